@@ -73,6 +73,8 @@ pub struct Quarantined {
     pub message: String,
     /// The player who sent that, if the actor still runs it for all others.
     pub player: Option<String>,
+    /// The same for the actor whose letter it was.
+    pub sender: Option<String>,
 }
 
 /// What a node reports to `decant doctor`: some settings, and the results of checks it just ran.

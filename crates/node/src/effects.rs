@@ -1,22 +1,16 @@
 //! Runs effects, which are the work that actors ask for outside the cluster. They have threads of
-//! their own, so that an effect that blocks stalls only other effects.
+//! their own, so that an effect that blocks stalls no turn.
 
-use std::{
-    future::poll_fn,
-    io,
-    pin::{Pin, pin},
-    sync::Arc,
-};
+use std::{io, pin::Pin, sync::Arc};
 
 use decant_core::{
-    api::work::effect_task,
     driver::Event,
     ids::{ActorId, EffectId},
 };
 use decant_wire::{Address, Message};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::tuning::effects::{FIRST_RETRY, SLOWEST_RETRY, THREADS, WORRYING_RETRY};
+use crate::tuning::effects::{FIRST_RETRY, MOST_THREADS, SLOWEST_RETRY, THREADS, WORRYING_RETRY};
 use crate::tuning::workers::STACK_BYTES;
 use crate::{
     health::Health,
@@ -54,7 +48,7 @@ impl Effects {
         health: Health,
         roster: &Roster,
     ) -> Self {
-        Self { runner, inbox, health, watch: EffectWatch(roster.clone()), runtime: None }
+        Self { runner, inbox, health, watch: EffectWatch::new(roster), runtime: None }
     }
 
     pub(crate) fn start(
@@ -70,6 +64,7 @@ impl Effects {
             None => self.runtime.insert(
                 Builder::new_multi_thread()
                     .worker_threads(THREADS)
+                    .max_blocking_threads(MOST_THREADS)
                     .thread_name("effects")
                     .thread_stack_size(STACK_BYTES)
                     .on_thread_start(move || watch.begin_thread())
@@ -112,9 +107,8 @@ async fn run_until_done(
         let attempt = (runner.clone(), actor.clone(), work.clone());
         let task = tokio::spawn(async move {
             let ((runner, watch), actor, work) = attempt;
-            let task = effect_task(&work.name);
-            let mut run = pin!(async { runner.run(actor.clone(), effect, work).await });
-            poll_fn(|cx| watch.run(&actor, &task, || run.as_mut().poll(cx))).await
+            let name = work.name.clone();
+            watch.run(&actor, &name, async { runner.run(actor.clone(), effect, work).await }).await
         });
         match task.await {
             Ok(result) => return result,

@@ -277,12 +277,21 @@ pub(crate) mod workers {
     pub(crate) const GIVE_UP_SECONDS: u32 = 30;
     /// A node restarts to be rid of this many abandoned threads.
     pub(crate) const MOST_ABANDONED: usize = 2048;
-    /// From here on players can't call a handler that has hung, so they can never restart a node.
+    /// From here on nobody can call a handler that has hung, so players can never restart a node.
     pub(crate) const MOST_ABANDONED_BY_PLAYERS: usize = MOST_ABANDONED * 3 / 4;
     /// How many overdue turns one player may have.
     pub(crate) const OVERDUE_PER_PLAYER: usize = 4;
     /// A handler may have two overdue turns for each core, and this many more.
     pub(crate) const SPARE_OVERDUE_PER_HANDLER: usize = 8;
+    /// Timers and the like may have this many overdue turns of a handler that has never hung.
+    pub(crate) const OVERDUE_BEFORE_A_HANG: usize = 128;
+    /// All callers that are no players may have this many, and then one of each further handler.
+    pub(crate) const MOST_OVERDUE_OF_OTHERS: usize = 256;
+    /// A handler runs no more of an actor's letters once this many have hung. The sender may be a
+    /// room that speaks for many, so it gets more tries than a player.
+    pub(crate) const HANGS_TO_STOP_SENDER: u32 = 16;
+    /// After this many hangs that no player's message has caused, it runs only for players.
+    pub(crate) const HANGS_TO_STOP_OTHERS: u32 = 256;
     /// A handler is under siege once this many players have made it hang.
     pub(crate) const PLAYERS_TO_BESIEGE: usize = 4;
     /// A siege ends this long after its last hang.
@@ -297,8 +306,12 @@ pub(crate) mod effects {
 
     use super::{ms, secs};
 
-    /// How many threads run effects.
+    /// How many threads wait for effects' sockets and timers. Each step of an effect has another.
     pub(crate) const THREADS: usize = 2;
+    /// How many effects of one name may be in a step at once.
+    pub(crate) const STEPS_AT_ONCE: usize = 4;
+    /// Enough for those that hang, and for what effects ask for themselves.
+    pub(crate) const MOST_THREADS: usize = 2 * super::workers::MOST_ABANDONED;
     /// The pause after an effect's first failure.
     pub(crate) const FIRST_RETRY: Duration = ms(100);
     /// An effect that has failed so often that it waits this long is a problem in the node's
@@ -340,10 +353,13 @@ const _: () = {
 
 /// How they must relate to each other.
 const _: () = {
-    use workers::{MOST_ABANDONED, MOST_ABANDONED_BY_PLAYERS};
+    use workers::{MOST_ABANDONED, MOST_ABANDONED_BY_PLAYERS, MOST_OVERDUE_OF_OTHERS};
     assert!(fits(1, peers::FIRST_BACKOFF, peers::MAX_BACKOFF), "a backoff only grows");
     assert!(fits(1, workers::CHEAP, event_loop::OWN_JOBS_TIME), "a cheap job fits into a pass");
-    assert!(MOST_ABANDONED_BY_PLAYERS < MOST_ABANDONED, "players can't restart a node");
+    assert!(
+        MOST_ABANDONED_BY_PLAYERS + MOST_OVERDUE_OF_OTHERS < MOST_ABANDONED,
+        "players can't restart a node"
+    );
     assert!(
         fits(2, effects::FIRST_RETRY, effects::WORRYING_RETRY)
             && fits(1, effects::WORRYING_RETRY, effects::SLOWEST_RETRY),

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use decant::{Actor, Context, Game, Handle, Inbox, Job, message};
+use decant::{Actor, Client, Context, Failure, Game, Handle, Inbox, Job, SessionId, message};
 use decant_harness::clock::burn;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
 
@@ -80,6 +80,12 @@ macro_rules! messages {
             fn register(inbox: &mut Inbox<Self>) {
                 $(inbox.public::<$type>();)*
             }
+
+            fn on_leave(&mut self, _: SessionId, client: &Client, _: &Failure, _: &mut Context<Self>) {
+                if client.subject == "hangs-on-leave" {
+                    hang();
+                }
+            }
         }
     };
 }
@@ -95,6 +101,8 @@ pub enum Peril {
     Overflow,
     Segfault,
     Exit,
+    /// An abort on a thread that the game has started itself.
+    AbortOnOwnThread,
 }
 
 impl Peril {
@@ -112,6 +120,7 @@ impl Peril {
                 hint::black_box(ptr::dangling_mut::<u64>()).write_volatile(1)
             },
             Self::Exit => std::process::exit(1),
+            Self::AbortOnOwnThread => _ = thread::spawn(|| std::process::abort()).join(),
         }
     }
 }

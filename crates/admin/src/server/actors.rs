@@ -7,7 +7,7 @@ use decant_core::api::{
     actors::{ActorDetails, ActorName, ActorPage, ListRequest, Remedy},
     directory::{ABORT, LAST_LIFT, Outcome, QUARANTINE, Txn},
     operator::{Command, Refusal, Reply, Standing},
-    work::is_effect_task,
+    work::{Quarantine, is_effect_task},
 };
 use decant_wire::Address;
 use futures_util::future::join_all;
@@ -77,8 +77,13 @@ impl Node {
                 directory.entries(&key).into_iter().find(|it| it.0 == key).map(|it| it.1)
             };
             let aborts = value(ABORT).and_then(|it| serde_json::from_str::<Vec<Abort>>(&it).ok());
-            let holds_an_effect = aborts.iter().flatten().any(|it| is_effect_task(&it.task));
-            if value(QUARANTINE).is_some() && !holds_an_effect {
+            let quarantine = value(QUARANTINE);
+            let listed =
+                quarantine.as_ref().and_then(|it| serde_json::from_str::<Quarantine>(it).ok());
+            let tasks = aborts.iter().flatten().map(|it| &*it.task);
+            let holds_an_effect =
+                tasks.chain(listed.iter().map(Quarantine::task)).any(is_effect_task);
+            if quarantine.is_some() && !holds_an_effect {
                 self.lift_quarantine(&actor).await?;
             }
         }

@@ -15,7 +15,7 @@ use decant_core::api::{
     actors::{ActorDetails, ActorPage, ListRequest, Remedy},
     directory::QUARANTINE,
     operator::{ClusterStatus, Command, Location, NodeStatus, Refusal, Reply},
-    work::Quarantine,
+    work::{Caller, Quarantine},
 };
 use decant_directory::Memory;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -211,7 +211,8 @@ async fn quarantined(State(node): Here) -> Answer<Json<Vec<Quarantined>>> {
     let all = entries.map(|(key, value)| {
         let it = serde_json::from_str(&value).unwrap_or(Quarantine::ForAll(value));
         let (message, player) = (it.task().into(), it.player().map(Into::into));
-        Quarantined { actor: key[QUARANTINE.len()..].into(), message, player }
+        let sender = it.caller().and_then(Caller::sender).map(ToString::to_string);
+        Quarantined { actor: key[QUARANTINE.len()..].into(), message, player, sender }
     });
     Ok(Json(all.collect()))
 }

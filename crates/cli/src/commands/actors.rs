@@ -67,7 +67,9 @@ impl Quarantine {
         let all = cluster.entry.quarantined().await?;
         let Some(Action::Lift { actor }) = self.action else {
             let lines = all.iter().map(|it| {
-                let whom = it.player.as_ref().map_or("all".into(), |player| format!("{player:?}"));
+                let player = it.player.as_ref().map(|player| format!("{player:?}"));
+                let sender = it.sender.as_ref().map(|sender| format!("letters from {sender}"));
+                let whom = player.or(sender).unwrap_or("all".into());
                 format!("{}\thung in {}\tfails for {whom}", it.actor, it.message)
             });
             let none = || "No actor is in quarantine.".into();

@@ -48,7 +48,7 @@ pub(super) fn payer_of<'a>(
     is_outflow_short: bool,
 ) -> Option<Payer<'a>> {
     match input {
-        Input::Send { .. } => call.player().map(Payer),
+        Input::Send { .. } => call.caller().player().map(Payer),
         Input::Letter(letter) if is_outflow_short => Some(Payer(letter.from.as_str())),
         _ => None,
     }

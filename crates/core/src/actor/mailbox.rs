@@ -33,6 +33,8 @@ pub(super) struct Mailbox {
     /// A message or a letter that may not run yet, and all that came after it from its session or on its
     /// stream. They stand aside, so that they hold up no other sender.
     pub(super) postponed: BTreeMap<Origin, Inputs>,
+    /// Whether an input was parked only because it may not run yet.
+    pub(super) retries_parked: bool,
     /// The sessions whose next message found no room.
     pub(super) line: WaitingLine<SessionId>,
     /// Timers, clients and the rest take turns at going first.
@@ -96,12 +98,18 @@ impl Mailbox {
     }
 
     pub(super) fn has_postponed(&self) -> bool {
-        !self.postponed.is_empty()
+        !self.postponed.is_empty() || self.retries_parked
     }
 
     /// A join is dropped instead, since its gateway repeats it until it is answered.
     pub(super) fn postpone(&mut self, input: Input) {
-        if let Some(origin) = input.origin() {
+        let origin = match input {
+            Input::Leave { session, .. } | Input::Away(session) | Input::Back(session) => {
+                Some(Origin::Session(session))
+            }
+            _ => input.origin(),
+        };
+        if let Some(origin) = origin {
             self.postponed.entry(origin).or_default().push_back(input);
         }
     }
@@ -116,10 +124,17 @@ impl Mailbox {
     fn next_from_clients(&mut self) -> Option<Input> {
         loop {
             let input = self.from_clients.pop_front()?;
-            let (Input::Send { session, .. } | Input::Leave { session, .. }) = input else {
+            let (Input::Send { session, .. }
+            | Input::Leave { session, .. }
+            | Input::Away(session)
+            | Input::Back(session)) = input
+            else {
                 return Some(input);
             };
-            match self.postponed.get_mut(&Origin::Session(session)) {
+            // News of a client's presence waits only behind other such news.
+            let is_news = |it: &Input| matches!(it, Input::Away(_) | Input::Back(_));
+            let earlier = self.postponed.get_mut(&Origin::Session(session));
+            match earlier.filter(|it| !is_news(&input) || it.all.iter().any(is_news)) {
                 Some(earlier) => earlier.push_back(input),
                 None => return Some(input),
             }

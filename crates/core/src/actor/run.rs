@@ -6,7 +6,7 @@
 //! actor that runs ahead, which `real_time` saves later.
 
 use bytes::Bytes;
-use decant_wire::Failure;
+use decant_wire::{Code, Failure};
 
 use super::fan_out::{deliveries_of, payer_of};
 use super::runtime_state::Sink;
@@ -16,6 +16,7 @@ use super::{Actor, Report, delta};
 use crate::api::actors::{ParkedAction, ParkedOrder};
 use crate::api::game::{Call, Output};
 use crate::api::tuning::credit::DELIVERIES_PER_VISIT;
+use crate::api::work::Caller;
 use crate::encoding::encode_into;
 use crate::ids::{Generation, ParkedId};
 use crate::mail::Outgoing;
@@ -128,7 +129,9 @@ impl Actor {
         // With the save itself in quarantine, no message of the actor could run any more.
         let calls = group.iter().filter_map(|it| self.runtime.call_for(&it.input));
         if let Some(name) = the_same(calls.clone().map(Call::name)) {
-            run.runner.worker.blame(name, the_same(calls.map(Call::player)).flatten());
+            run.runner
+                .worker
+                .blame(name, the_same(calls.map(Call::caller)).unwrap_or(Caller::Other));
         }
         let saved = self.state.bytes(run.runner, &self.runtime.address)?;
         if saved == self.state.saved && !self.runtime.has_turns_to_replay {
@@ -163,6 +166,12 @@ impl Actor {
         }
         match run.runner.admits(&runtime.address, call, time) {
             Ok(true) => {}
+            Ok(false) if input.comes_from_the_actor() => {
+                mailbox.retries_parked = true;
+                let reason = format!("it waits, since many turns of {} are overdue", call.name());
+                let result = Err(Failure::new(Code::Halted, reason));
+                return Some(TurnRecord { time, seed, input, result, replay: None });
+            }
             Ok(false) => {
                 mailbox.postpone(input);
                 return None;
@@ -183,7 +192,7 @@ impl Actor {
             backlogged: runtime.letters.backlogged(run.room_for_letters),
         };
         let task = (&runtime.address, call.name());
-        run.runner.worker.blame(call.name(), call.player());
+        run.runner.worker.blame(call.name(), call.caller());
         let result = state.run_handler(run.runner, task, call, (time, seed, &setting));
         let result = result.and_then(|turn| {
             room.take(runtime, &input, &turn).inspect_err(|_| state.unload()).map(|()| turn)

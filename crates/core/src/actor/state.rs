@@ -10,7 +10,7 @@ use super::{Setup, delta};
 use crate::api::errors::{DataError, Halt};
 use crate::api::game::{Call, Instance, Turn, catching, check_size};
 use crate::api::tuning::limits::MAX_STATE_BYTES;
-use crate::api::work::{Admission, LOAD, SAVE, Worker};
+use crate::api::work::{Admission, Caller, LOAD, SAVE, Worker};
 use crate::time::WallTime;
 
 /// A worker, and the game as this node has it.
@@ -20,13 +20,8 @@ pub(super) struct GameRunner<'a> {
 }
 
 impl GameRunner<'_> {
-    fn check_quarantine(
-        &self,
-        actor: &Address,
-        task: &str,
-        player: Option<&str>,
-    ) -> Result<(), Failure> {
-        if self.setup.quarantined.get(actor).is_some_and(|it| it.stops(task, player)) {
+    fn check_quarantine(&self, actor: &Address, task: &str, caller: Caller) -> Result<(), Failure> {
+        if self.setup.quarantined.get(actor).is_some_and(|it| it.stops(task, caller)) {
             let reason = format!("{task} is quarantined here, since a turn of it never ended");
             return Err(Failure::new(Code::Halted, reason));
         }
@@ -40,20 +35,20 @@ impl GameRunner<'_> {
         call: Call,
         time: WallTime,
     ) -> Result<bool, Failure> {
-        let (handler, player) = (call.name(), call.player());
-        self.check_quarantine(actor, handler, player)?;
+        let (handler, caller) = (call.name(), call.caller());
+        let player = caller.player();
+        self.check_quarantine(actor, handler, caller)?;
         if self.setup.closures.iter().any(|it| it.stops(actor, handler, player.is_some())) {
             let kind = actor.kind();
             let reason =
                 format!("{handler} is quarantined at every {kind}, since it keeps ending nodes");
             return Err(Failure::new(Code::Halted, reason));
         }
-        let Some(player) = player else { return Ok(true) };
-        let ban = self.setup.barred.get(player).filter(|ban| ban.holds_at(time));
+        let ban = player.and_then(|it| self.setup.barred.get(it)).filter(|ban| ban.holds_at(time));
         if let Some(ban) = ban.filter(|ban| ban.covers(handler)) {
             return Err(Failure::new(Code::Halted, format!("barred: {}", ban.reason)));
         }
-        match self.worker.admit(actor, handler, player) {
+        match self.worker.admit(actor, handler, caller) {
             Admission::Now => Ok(true),
             Admission::Later => Ok(false),
             Admission::Never => {
@@ -71,7 +66,7 @@ impl GameRunner<'_> {
         code: impl FnOnce() -> T,
     ) -> Result<T, Failure> {
         // Leaving makes the worker forget whom it was told to blame.
-        self.check_quarantine(actor, task, None).inspect_err(|_| self.worker.leave())?;
+        self.check_quarantine(actor, task, Caller::Other).inspect_err(|_| self.worker.leave())?;
         self.worker.enter(actor, task);
         let result = catching(code);
         self.worker.leave();

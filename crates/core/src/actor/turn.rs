@@ -69,6 +69,11 @@ impl Input {
             _ => None,
         }
     }
+
+    /// Whether it has no sender whose order it must keep, so that it can be parked while it waits.
+    pub(super) fn comes_from_the_actor(&self) -> bool {
+        matches!(self, Self::Timer(_) | Self::Retry(_) | Self::EffectDone { .. })
+    }
 }
 
 /// One change to an actor, as the log keeps it. An actor is its snapshot and the entries since.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::access::Ban;
 use super::directory::{ABORT, BAN, Entry, LAST_LIFT, QUARANTINE, Txn};
 use super::tuning::operator::{ABORTS_TO_CLOSE, ABORTS_WITHIN};
-use super::work::{LOAD, Quarantine, REPLAY, SAVE};
+use super::work::{Caller, LOAD, Quarantine, REPLAY, SAVE};
 use crate::time::WallTime;
 
 /// One end of a process.
@@ -41,7 +41,7 @@ impl Abort {
             return None;
         }
         all.push(self.clone());
-        let new = Quarantine::new(self.task.clone(), self.player.clone());
+        let new = Quarantine::new(self.task.clone(), Caller::of(self.player.as_deref(), None));
         let new = read(&quarantine).map(|old: Quarantine| old.and(&new)).unwrap_or(new);
         let mut write = vec![replace(&aborts, &all), replace(&quarantine, &new)];
         let mut expect = vec![entry(LAST_LIFT.into()), aborts, quarantine];

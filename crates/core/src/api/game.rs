@@ -8,6 +8,7 @@ use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::api::tuning::limits::{MAX_BODY_BYTES, PANIC_CHARS};
+use crate::api::work::Caller;
 use crate::ids::{AskId, EffectId, Generation, SessionId, TimerId};
 use crate::time::WallTime;
 
@@ -119,14 +120,20 @@ pub enum Call<'a> {
 }
 
 impl<'a> Call<'a> {
-    /// The player that sent this message or join. A backend is no player.
-    pub(crate) fn player(self) -> Option<&'a str> {
-        let (Self::Message { from: Sender::Session(_, client), .. } | Self::Join { client, .. }) =
-            self
-        else {
-            return None;
-        };
-        (!client.backend).then_some(&client.subject)
+    pub(crate) fn caller(self) -> Caller<'a> {
+        match self {
+            Self::Message { from: Sender::Actor(sender), .. } => Caller::Actor(sender),
+            Self::Message { from: Sender::Session(_, client), .. }
+            | Self::Join { client, .. }
+            | Self::Leave { client, .. }
+            | Self::Away { client, .. }
+            | Self::Back { client, .. }
+                if !client.backend =>
+            {
+                Caller::Player(&client.subject)
+            }
+            _ => Caller::Other,
+        }
     }
 
     /// Names the handler, in reports and in a quarantine.

@@ -45,27 +45,54 @@ pub trait Worker {
     /// one of [`LOAD`], [`SAVE`] and [`REPLAY`].
     fn enter(&mut self, actor: &Address, task: &str);
 
-    /// Whether this handler may run for this player, in view of the calls that haven't ended.
-    fn admit(&mut self, _actor: &Address, _handler: &str, _player: &str) -> Admission {
+    /// Whether this handler may run for this caller, in view of the calls that haven't ended.
+    fn admit(&mut self, _actor: &Address, _handler: &str, _caller: Caller) -> Admission {
         Admission::Now
     }
 
-    /// Holds this handler to account if the next call never ends, and the player who caused it if
-    /// one did. That call is the handler itself, or saves the state that it left.
-    fn blame(&mut self, _handler: &str, _player: Option<&str>) {}
+    /// Holds this handler to account if the next call never ends, and its caller. That call is the handler itself, or saves the state that it left.
+    fn blame(&mut self, _handler: &str, _caller: Caller) {}
 
     /// The game's code has returned or panicked.
     fn leave(&mut self);
 }
 
-/// When a player's message may run. A thread that hangs is lost for good, so the driver rations them.
+/// Who has caused a call.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Caller<'a> {
+    /// A player, by a message or by coming or going.
+    Player(&'a str),
+    /// An actor, by a letter.
+    Actor(&'a Address),
+    /// A backend, a timer, an answer or an effect's result.
+    Other,
+}
+
+impl<'a> Caller<'a> {
+    /// The player if there is one, or else the sender.
+    pub fn of(player: Option<&'a str>, sender: Option<&'a Address>) -> Self {
+        player.map(Self::Player).or(sender.map(Self::Actor)).unwrap_or(Self::Other)
+    }
+
+    /// Its subject, if it is a player.
+    pub fn player(self) -> Option<&'a str> {
+        if let Self::Player(player) = self { Some(player) } else { None }
+    }
+
+    /// Its address, if it is an actor.
+    pub fn sender(self) -> Option<&'a Address> {
+        if let Self::Actor(sender) = self { Some(sender) } else { None }
+    }
+}
+
+/// When a call may run. A thread that hangs is lost for good, so the driver rations them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Admission {
     /// At once.
     Now,
-    /// Too many calls of that player, or of that handler, are overdue. It waits in its mailbox.
+    /// Too many calls of that caller, or of that handler, are overdue. It waits with its actor.
     Later,
-    /// The node can't spare another thread for a handler that has hung. The message fails.
+    /// The node can't spare another thread for a handler that has hung. The input fails, or is parked.
     Never,
 }
 
@@ -99,6 +126,8 @@ pub enum Quarantine {
     ForAll(String),
     /// The actor runs it for all but the one player whose message made it hang.
     ForPlayer { task: String, player: String },
+    /// The actor runs it for all but the one actor whose letter made it hang.
+    ForSender { task: String, sender: Address },
 }
 
 /// Each actor's quarantine. A thread that hangs keeps the version that it began with for good, so
@@ -106,56 +135,69 @@ pub enum Quarantine {
 pub(crate) type Quarantined = rpds::RedBlackTreeMapSync<Address, Quarantine>;
 
 impl Quarantine {
-    pub(crate) fn new(task: String, player: Option<String>) -> Self {
-        match player {
-            Some(player) => Self::ForPlayer { task, player },
-            None => Self::ForAll(task),
+    pub(crate) fn new(task: String, caller: Caller) -> Self {
+        match caller {
+            Caller::Player(player) => Self::ForPlayer { task, player: player.into() },
+            Caller::Actor(sender) => Self::ForSender { task, sender: sender.clone() },
+            Caller::Other => Self::ForAll(task),
         }
     }
 
     /// The name of a handler or of another task, or [`EVERY_TASK`].
     pub fn task(&self) -> &str {
-        let (Self::ForAll(task) | Self::ForPlayer { task, .. }) = self;
+        let (Self::ForAll(task) | Self::ForPlayer { task, .. } | Self::ForSender { task, .. }) =
+            self;
         task
     }
 
-    /// The one player that it holds for, unless it holds for all.
-    pub fn player(&self) -> Option<&str> {
+    /// The one caller that it holds for, unless it holds for all.
+    pub fn caller(&self) -> Option<Caller<'_>> {
         match self {
             Self::ForAll(_) => None,
-            Self::ForPlayer { player, .. } => Some(player),
+            Self::ForPlayer { player, .. } => Some(Caller::Player(player)),
+            Self::ForSender { sender, .. } => Some(Caller::Actor(sender)),
         }
     }
 
-    /// Names its player, for the end of a sentence.
-    pub(crate) fn for_whom(&self) -> String {
-        self.player().map(|player| format!(" for the player {player:?}")).unwrap_or_default()
+    /// That caller, if it is a player.
+    pub fn player(&self) -> Option<&str> {
+        self.caller()?.player()
     }
 
-    pub(crate) fn stops(&self, task: &str, player: Option<&str>) -> bool {
-        [task, EVERY_TASK].contains(&self.task())
-            && self.player().is_none_or(|it| Some(it) == player)
+    /// Names that caller, for the end of a sentence.
+    pub(crate) fn for_whom(&self) -> String {
+        match self {
+            Self::ForAll(_) => String::new(),
+            Self::ForPlayer { player, .. } => format!(" for the player {player:?}"),
+            Self::ForSender { sender, .. } => format!(" for letters from {sender}"),
+        }
+    }
+
+    pub(crate) fn stops(&self, task: &str, caller: Caller) -> bool {
+        [task, EVERY_TASK].contains(&self.task()) && self.caller().is_none_or(|it| it == caller)
     }
 
     /// The narrowest quarantine that covers both, since an actor has only one.
     pub(crate) fn and(&self, other: &Self) -> Self {
         let task = if self.task() == other.task() { self.task() } else { EVERY_TASK };
-        let player = self.player().filter(|it| Some(*it) == other.player());
-        Self::new(task.into(), player.map(Into::into))
+        let caller = self.caller().filter(|it| Some(*it) == other.caller());
+        Self::new(task.into(), caller.unwrap_or(Caller::Other))
     }
 }
 
-/// A job whose call of the game's code doesn't return. The driver has abandoned its thread.
+/// A call of the game's code that doesn't return. The driver has abandoned its thread.
 #[derive(Debug, Clone)]
 pub struct Hung {
-    /// The job.
-    pub id: JobId,
+    /// Its job. An effect has none.
+    pub id: Option<JobId>,
     /// The actor and the task that were last given to [`Worker::enter`], or to [`Worker::blame`].
     pub actor: Address,
     /// See `actor`.
     pub task: String,
     /// The player who caused the call, if one did.
     pub player: Option<String>,
+    /// The actor whose letter did.
+    pub sender: Option<Address>,
     /// Whether that player has to be kept from this handler on all actors.
     pub bars_player: bool,
 }

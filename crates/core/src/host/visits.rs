@@ -1,5 +1,7 @@
 //! Sending actors to the workers, and taking in what they did there.
 
+use decant_wire::Address;
+
 use super::Host;
 use super::actors::{Obstacle, State, Twin};
 use super::scheduler::Running;
@@ -9,7 +11,7 @@ use crate::actor::{Chores, Replay, Report, Visit};
 use crate::api::errors::Halt;
 use crate::api::tuning::turns::{LONG_SLICE, SLICE, START_WITHIN};
 use crate::api::warning::Warning;
-use crate::api::work::{Hung, JobId, Lane};
+use crate::api::work::{JobId, Lane};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
@@ -193,12 +195,12 @@ impl Host {
     }
 
     /// Gives up a job whose thread hangs. The actor is restored from its image.
-    pub(crate) fn handle_hung(&mut self, hung: &Hung) {
-        let id = self.setup.key.id_of(&hung.actor);
-        if let Some(slot) = self.actors.get_mut(id).filter(|it| it.twin == Twin::Saving(hung.id)) {
+    pub(crate) fn handle_hung(&mut self, job: JobId, actor: &Address) {
+        let id = self.setup.key.id_of(actor);
+        if let Some(slot) = self.actors.get_mut(id).filter(|it| it.twin == Twin::Saving(job)) {
             slot.twin = Twin::Failed;
         }
-        self.give_up(hung.id);
+        self.give_up(job);
     }
 
     /// Discards the result of a visit, if it ever has one.

@@ -1,13 +1,27 @@
-//! Shows the watchdog which effect a thread runs.
+//! Shows the watchdog which effect a thread runs, and keeps one that hangs from holding up the others.
 
-use std::{cell::RefCell, mem::ManuallyDrop};
+use std::{
+    cell::RefCell,
+    collections::HashMap,
+    future::poll_fn,
+    mem::ManuallyDrop,
+    pin::pin,
+    sync::{Arc, Mutex, PoisonError, Weak},
+    task::Poll,
+};
 
+use decant_core::api::work::effect_task;
 use decant_wire::Address;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    task::block_in_place,
+};
 
 use super::{
     Roster, aborts,
-    thread::{Call, Watched},
+    thread::{Call, Notes, Watched},
 };
+use crate::tuning::effects::STEPS_AT_ONCE;
 
 thread_local! {
     /// It has no destructor, since `exit` would run that before it can be caught.
@@ -16,12 +30,47 @@ thread_local! {
 
 /// The watchdog's hold on the threads of effects.
 #[derive(Clone)]
-pub(crate) struct EffectWatch(pub(crate) Roster);
+pub(crate) struct EffectWatch {
+    roster: Roster,
+    rations: Arc<Mutex<Rations>>,
+}
+
+#[derive(Default)]
+struct Rations {
+    by_name: HashMap<String, Arc<Semaphore>>,
+    /// An actor's effects of one name take their steps in turn, so they can cost only one thread.
+    by_actor: HashMap<(Address, String), Weak<Semaphore>>,
+}
+
+impl Rations {
+    fn of(&mut self, actor: &Address, name: &str) -> [Arc<Semaphore>; 2] {
+        if self.by_actor.len() == self.by_actor.capacity() {
+            self.by_actor.retain(|_, it| it.strong_count() > 0);
+            self.by_actor.reserve(self.by_actor.len());
+        }
+        let known = self.by_actor.entry((actor.clone(), name.into())).or_default();
+        let of_actor = known.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(1)));
+        *known = Arc::downgrade(&of_actor);
+        let of_name = self
+            .by_name
+            .entry(name.into())
+            .or_insert_with(|| Arc::new(Semaphore::new(STEPS_AT_ONCE)));
+        [of_actor, of_name.clone()]
+    }
+}
 
 impl EffectWatch {
+    pub(crate) fn new(roster: &Roster) -> Self {
+        Self { roster: roster.clone(), rations: Arc::default() }
+    }
+
     pub(crate) fn begin_thread(&self) {
-        match Watched::new(&self.0, true) {
-            Ok(watched) => WATCHED.set(Some(ManuallyDrop::new(watched))),
+        match Watched::new(&self.roster, true) {
+            Ok(watched) => {
+                // Like a worker, it must not take the cores from the loop.
+                watched.notes.thread.lower_priority(5);
+                WATCHED.set(Some(ManuallyDrop::new(watched)));
+            }
             Err(why) => tracing::warn!(%why, "an effect that aborts on this thread isn't caught"),
         }
     }
@@ -30,14 +79,48 @@ impl EffectWatch {
         drop(WATCHED.take().map(ManuallyDrop::into_inner));
     }
 
-    /// Runs one step of an effect.
-    pub(crate) fn run<T>(&self, actor: &Address, task: &str, step: impl FnOnce() -> T) -> T {
+    /// Runs an effect. For each of its steps, the runtime goes on with another thread.
+    pub(crate) async fn run<T>(
+        &self,
+        actor: &Address,
+        name: &str,
+        effect: impl Future<Output = T>,
+    ) -> T {
+        let [of_actor, of_name] =
+            self.rations.lock().unwrap_or_else(PoisonError::into_inner).of(actor, name);
+        let (task, mut effect) = (effect_task(name), pin!(effect));
+        loop {
+            let turn = of_actor.acquire().await.ok();
+            let mut permits = Some((turn, of_name.clone().acquire_owned().await.ok()));
+            let step = poll_fn(|cx| {
+                // The second poll only says that the effect was woken.
+                let Some((_turn, permit)) = permits.take() else { return Poll::Ready(None) };
+                block_in_place(|| self.step(actor, &task, permit, || effect.as_mut().poll(cx)))
+                    .map(Some)
+            });
+            if let Some(result) = step.await {
+                return result;
+            }
+        }
+    }
+
+    fn step<T>(
+        &self,
+        actor: &Address,
+        task: &str,
+        permit: Option<OwnedSemaphorePermit>,
+        step: impl FnOnce() -> T,
+    ) -> T {
         /// A step may panic.
         struct Leave;
 
         impl Drop for Leave {
             fn drop(&mut self) {
-                note(|call| call.actor = None);
+                note(|notes| {
+                    notes.swap_permit(None);
+                    let mut call = notes.call();
+                    (call.actor, call.is_abandoned) = (None, false);
+                });
             }
         }
 
@@ -46,16 +129,19 @@ impl EffectWatch {
             call.actor = Some(actor.clone());
             task.clone_into(&mut call.task);
         };
-        note(enter);
+        note(|notes| {
+            notes.swap_permit(permit);
+            enter(&mut notes.call());
+        });
         // Nothing says who has spawned a task. If one aborts, it was most likely the effect before.
         if !aborts::was_caught() {
-            enter(&mut self.0.last_effect());
+            enter(&mut self.roster.last_effect());
         }
         let _leave = Leave;
         step()
     }
 }
 
-fn note(change: impl FnOnce(&mut Call)) {
-    WATCHED.with_borrow(|watched| watched.as_ref().map(|it| change(&mut it.notes.call())));
+fn note(change: impl FnOnce(&Notes)) {
+    WATCHED.with_borrow(|watched| watched.as_ref().map(|it| change(&it.notes)));
 }

@@ -1,11 +1,15 @@
-//! Keeps players from using up the node's threads with messages that hang.
+//! Keeps handlers that hang from using up the node's threads, however they are reached.
 //!
 //! A hung turn is known only after seconds, and a player could start hundreds meanwhile. So only a
 //! few turns of one player, and of one handler, may be overdue at once. Further ones wait.
 //!
 //! Many accounts could keep a handler's honest users waiting for minutes that way. So a handler
 //! that has hung for several players is *under siege*: a call of it is given up once it has taken much
-//! longer than any that ended, and one such call bars its player.
+//! longer than any that ended, and one such call bars its player. All handlers under siege share one ration.
+//!
+//! A player also reaches handlers by way of letters and timers, which don't say who is behind them. So
+//! those calls have rations of their own, which take nothing from players' messages. A handler that keeps
+//! hanging is stopped for the actor that writes to it, and in the end for all of them.
 
 use std::{
     collections::HashMap,
@@ -13,11 +17,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::api::{tuning::operator::HANGS_TO_BAR, work::Admission};
+use decant_core::api::{
+    tuning::operator::HANGS_TO_BAR,
+    work::{Admission, Caller},
+};
+use decant_wire::Address;
 
 use super::thread::Notes;
 use crate::tuning::workers::{
-    MOST_ABANDONED_BY_PLAYERS, OVERDUE_PER_PLAYER, PLAYERS_TO_BESIEGE, SIEGE_HASTE, SIEGE_LASTS,
+    HANGS_TO_STOP_OTHERS, HANGS_TO_STOP_SENDER, MOST_ABANDONED_BY_PLAYERS, MOST_OVERDUE_OF_OTHERS,
+    OVERDUE_BEFORE_A_HANG, OVERDUE_PER_PLAYER, PLAYERS_TO_BESIEGE, SIEGE_HASTE, SIEGE_LASTS,
     SPARE_OVERDUE_PER_HANDLER,
 };
 
@@ -35,15 +44,26 @@ pub(super) struct Rationing {
     players: HashMap<String, u32>,
     /// The longest call of each handler that was overdue, and ended after all.
     longest: HashMap<Handler, Duration>,
+    /// Whether some handler is stopped for a caller that is no player.
+    stops_others: bool,
 }
 
 struct Hangs {
     last: Instant,
     /// The first few players that it hung for lately.
     players: Vec<String>,
+    /// How often it has hung for other callers, and for each actor among them.
+    of_others: u32,
+    of_senders: HashMap<Address, u32>,
 }
 
 impl Hangs {
+    fn stops(&self, sender: Option<&Address>) -> bool {
+        let of_sender = sender.and_then(|it| self.of_senders.get(it));
+        self.of_others >= HANGS_TO_STOP_OTHERS
+            || of_sender.is_some_and(|it| *it >= HANGS_TO_STOP_SENDER)
+    }
+
     fn is_siege(&self, now: Instant) -> bool {
         self.players.len() >= PLAYERS_TO_BESIEGE && now < self.last + SIEGE_LASTS
     }
@@ -55,25 +75,76 @@ impl Rationing {
         self.overdue.is_empty() && self.abandoned < MOST_ABANDONED_BY_PLAYERS
     }
 
+    /// The same, for callers that are no players.
+    pub(super) fn is_calm_for_others(&self) -> bool {
+        self.overdue.len() < SPARE_OVERDUE_PER_HANDLER
+            && self.abandoned < MOST_ABANDONED_BY_PLAYERS
+            && !self.stops_others
+    }
+
     pub(super) fn admit(
         &self,
         handler: &Handler,
-        player: &str,
+        caller: Caller,
         cores: usize,
         now: Instant,
     ) -> Admission {
-        if self.abandoned >= MOST_ABANDONED_BY_PLAYERS && self.has_hung(handler) {
-            return Admission::Never;
-        }
-        let (mut of_player, mut of_handler) = (0, 0);
+        let ration = 2 * cores + SPARE_OVERDUE_PER_HANDLER;
+        let has_room = match caller {
+            _ if self.is_stopped(handler, caller) => return Admission::Never,
+            Caller::Player(player) => self.has_room_for_player(handler, player, ration, now),
+            _ => self.has_room_for_other(handler, caller, ration),
+        };
+        if has_room { Admission::Now } else { Admission::Later }
+    }
+
+    pub(super) fn is_stopped(&self, handler: &Handler, caller: Caller) -> bool {
+        self.handlers.get(handler).is_some_and(|hangs| {
+            self.abandoned >= MOST_ABANDONED_BY_PLAYERS
+                || (caller.player().is_none() && hangs.stops(caller.sender()))
+        })
+    }
+
+    fn has_room_for_player(
+        &self,
+        handler: &Handler,
+        player: &str,
+        ration: usize,
+        now: Instant,
+    ) -> bool {
+        let is_besieged = self.is_besieged(handler, now);
+        // A call holds up a worker until it is overdue. With a ration each, a few handlers whose calls
+        // are given up in haste would hold up all workers.
+        let besieged = self.handlers.iter().filter(|(_, hangs)| is_besieged && hangs.is_siege(now));
+        let sharing: Vec<_> = besieged.map(|(handler, _)| handler).chain([handler]).collect();
+        let (mut of_player, mut of_handlers) = (0, 0);
         for call in self.overdue.iter().map(|notes| notes.call()).filter(|it| it.player().is_some())
         {
             of_player += usize::from(call.player() == Some(player));
-            of_handler += usize::from(call.is_in(handler));
+            of_handlers += usize::from(sharing.iter().any(|it| call.is_in(it)));
         }
-        let per_player = if self.is_besieged(handler, now) { 1 } else { OVERDUE_PER_PLAYER };
-        let has_room = of_player < per_player && of_handler < 2 * cores + SPARE_OVERDUE_PER_HANDLER;
-        if has_room { Admission::Now } else { Admission::Later }
+        of_player < if is_besieged { 1 } else { OVERDUE_PER_PLAYER } && of_handlers < ration
+    }
+
+    fn has_room_for_other(&self, handler: &Handler, caller: Caller, ration: usize) -> bool {
+        let (mut of_all, mut of_handler, mut of_caller) = (0, 0, 0);
+        for call in self.overdue.iter().map(|notes| notes.call()).filter(|it| it.player().is_none())
+        {
+            of_all += 1;
+            of_handler += usize::from(call.is_in(handler));
+            of_caller += usize::from(call.is_in(handler) && call.caller() == caller);
+        }
+        let (per_handler, per_caller) = match caller {
+            // A timer has to be parked to wait, so mere overload mustn't bring that about.
+            Caller::Other if !self.has_hung(handler) => {
+                (OVERDUE_BEFORE_A_HANG.max(2 * ration), usize::MAX)
+            }
+            _ => (2 * ration, ration),
+        };
+        of_handler == 0
+            || (of_caller < per_caller
+                && of_handler < per_handler
+                && of_all < MOST_OVERDUE_OF_OTHERS)
     }
 
     pub(super) fn has_hung(&self, handler: &Handler) -> bool {
@@ -103,15 +174,22 @@ impl Rationing {
     }
 
     /// Counts a call that was abandoned. Returns whether its player is to be barred.
-    pub(super) fn note_hang(
-        &mut self,
-        handler: Handler,
-        player: Option<&str>,
-        now: Instant,
-    ) -> bool {
-        let hangs =
-            self.handlers.entry(handler).or_insert(Hangs { last: now, players: Vec::new() });
-        let Some(player) = player else { return false };
+    pub(super) fn note_hang(&mut self, handler: Handler, caller: Caller, now: Instant) -> bool {
+        let (players, of_senders) = Default::default();
+        let hangs = self.handlers.entry(handler).or_insert(Hangs {
+            last: now,
+            players,
+            of_others: 0,
+            of_senders,
+        });
+        let Caller::Player(player) = caller else {
+            hangs.of_others += 1;
+            if let Some(sender) = caller.sender() {
+                *hangs.of_senders.entry(sender.clone()).or_default() += 1;
+            }
+            self.stops_others |= hangs.stops(caller.sender());
+            return false;
+        };
         let was_siege = hangs.is_siege(now);
         if now >= std::mem::replace(&mut hangs.last, now) + SIEGE_LASTS {
             hangs.players.clear();
@@ -136,7 +214,8 @@ mod tests {
     #[test]
     fn it_takes_three_hangs_to_be_barred_and_one_while_several_players_besiege_the_handler() {
         let (mut rationing, start) = (Rationing::default(), Instant::now());
-        let mut hang = |player, now| rationing.note_hang(handler("say"), Some(player), now);
+        let mut hang =
+            |player, now| rationing.note_hang(handler("say"), Caller::Player(player), now);
         assert_eq!(["a", "a", "a", "a"].map(|it| hang(it, start)), [false, false, true, true]);
         assert_eq!(["b", "c", "d", "e"].map(|it| hang(it, start)), [false, false, false, true]);
         assert_eq!(["f", "g"].map(|it| hang(it, start + SIEGE_LASTS)), [false, false]);
@@ -149,7 +228,7 @@ mod tests {
         let limit = |rationing: &Rationing| rationing.limit_for(&handler("say"), ms(5000), now);
         assert_eq!(limit(&rationing), ms(5000));
         for player in ["a", "b", "c", "d"] {
-            rationing.note_hang(handler("say"), Some(player), now);
+            rationing.note_hang(handler("say"), Caller::Player(player), now);
         }
         assert_eq!(limit(&rationing), ms(200));
         rationing.note_late_end(handler("say"), ms(400));
@@ -159,13 +238,45 @@ mod tests {
     #[test]
     fn players_lose_a_handler_that_has_hung_before_the_node_runs_out_of_threads() {
         let (mut rationing, now) = (Rationing::default(), Instant::now());
-        rationing.note_hang(handler("say"), Some("eve"), now);
+        rationing.note_hang(handler("say"), Caller::Player("eve"), now);
         let admit = |rationing: &Rationing| {
-            ["say", "step"].map(|it| rationing.admit(&handler(it), "ada", 1, now))
+            ["say", "step"].map(|it| rationing.admit(&handler(it), Caller::Player("ada"), 1, now))
         };
         assert_eq!(admit(&rationing), [Admission::Now; 2]);
         rationing.abandoned = MOST_ABANDONED_BY_PLAYERS;
         assert!(!rationing.is_calm());
         assert_eq!(admit(&rationing), [Admission::Never, Admission::Now]);
+    }
+
+    /// Makes a call of this handler overdue, for a new player.
+    fn add_overdue(rationing: &mut Rationing, name: &str) {
+        let player = format!("eve-{}", rationing.overdue.len());
+        rationing.overdue.push(Notes::in_a_call("room/1", name, &player));
+    }
+
+    #[test]
+    fn handlers_under_siege_share_one_ration() {
+        let (mut rationing, now) = (Rationing::default(), Instant::now());
+        for (name, player) in
+            ["say", "kick"].into_iter().flat_map(|it| ["a", "b", "c", "d"].map(|p| (it, p)))
+        {
+            rationing.note_hang(handler(name), Caller::Player(player), now);
+        }
+        (0..2 + SPARE_OVERDUE_PER_HANDLER).for_each(|_| add_overdue(&mut rationing, "say"));
+        let admit = |name| rationing.admit(&handler(name), Caller::Player("ada"), 1, now);
+        assert_eq!(["kick", "step"].map(admit), [Admission::Later, Admission::Now]);
+    }
+
+    /// Nothing tells one more attacker from an honest player, and a thread that hangs never comes back.
+    #[test]
+    #[should_panic(expected = "an honest player has lost the handler")]
+    fn known_issue_honest_players_keep_a_handler_that_thousands_of_accounts_have_hung() {
+        let (mut rationing, now) = (Rationing::default(), Instant::now());
+        for number in 0..MOST_ABANDONED_BY_PLAYERS {
+            rationing.note_hang(handler("say"), Caller::Player(&format!("eve-{number}")), now);
+            rationing.abandoned += 1;
+        }
+        let admission = rationing.admit(&handler("say"), Caller::Player("ada"), 1, now);
+        assert!(admission != Admission::Never, "an honest player has lost the handler");
     }
 }

@@ -12,11 +12,12 @@ use std::{
 };
 
 use decant_core::{
-    api::work::{Admission, JobId, Lane, Worker},
+    api::work::{Admission, Caller, JobId, Lane, Worker},
     driver::{Done, Job},
     time::Instant,
 };
 use decant_wire::Address;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
     aborts,
@@ -40,10 +41,11 @@ pub(super) struct Call {
     /// Absent between calls.
     pub(super) actor: Option<Address>,
     pub(super) task: String,
-    /// The handler that goes into quarantine in the task's place, and the player who called it.
-    /// Each is empty if there is none.
+    /// The handler that goes into quarantine in the task's place, and the player or the actor who
+    /// called it. Each is empty if there is none.
     blamed: String,
     player: String,
+    sender: Option<Address>,
     is_overdue: bool,
     /// The watchdog has given the job up, so its result must not be handed in.
     pub(super) is_abandoned: bool,
@@ -59,6 +61,10 @@ impl Call {
         Some(&*self.player).filter(|it| !it.is_empty())
     }
 
+    pub(super) fn caller(&self) -> Caller<'_> {
+        Caller::of(self.player(), self.sender.as_ref())
+    }
+
     pub(super) fn handler(&self) -> Option<Handler> {
         Some((self.actor.as_ref()?.kind().into(), self.culprit().into()))
     }
@@ -72,9 +78,25 @@ impl Call {
 pub(super) struct Notes {
     pub(super) thread: Thread,
     call: Mutex<Call>,
+    /// What the effect that it runs has of its ration.
+    permit: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 impl Notes {
+    #[cfg(test)]
+    pub(super) fn in_a_call(actor: &str, task: &str, player: &str) -> Arc<Self> {
+        let (actor, task, player) = (actor.parse().ok(), task.into(), player.into());
+        let call = Mutex::new(Call { actor, task, player, ..Call::default() });
+        Arc::new(Self { thread: Thread::current(), call, permit: Mutex::default() })
+    }
+
+    pub(super) fn swap_permit(
+        &self,
+        new: Option<OwnedSemaphorePermit>,
+    ) -> Option<OwnedSemaphorePermit> {
+        std::mem::replace(&mut self.permit.lock().unwrap_or_else(PoisonError::into_inner), new)
+    }
+
     pub(super) fn call(&self) -> MutexGuard<'_, Call> {
         self.call.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -91,6 +113,8 @@ struct Lists {
     rationing: Mutex<Rationing>,
     /// Spares turns the lock while nothing is overdue.
     rations: AtomicBool,
+    /// The same for turns that no player has caused, while little is.
+    rations_others: AtomicBool,
     /// The effect that ran last.
     last_effect: Mutex<Call>,
 }
@@ -104,6 +128,7 @@ impl Roster {
         let mut rationing = self.0.rationing.lock().unwrap_or_else(PoisonError::into_inner);
         let result = with(&mut rationing);
         self.0.rations.store(!rationing.is_calm(), Relaxed);
+        self.0.rations_others.store(!rationing.is_calm_for_others(), Relaxed);
         result
     }
 
@@ -134,7 +159,11 @@ pub(super) struct Watched {
 
 impl Watched {
     pub(super) fn new(roster: &Roster, is_the_games: bool) -> io::Result<Self> {
-        let notes = Arc::new(Notes { thread: Thread::current(), call: Mutex::default() });
+        let notes = Arc::new(Notes {
+            thread: Thread::current(),
+            call: Mutex::default(),
+            permit: Mutex::default(),
+        });
         let _stack = aborts::catch_aborts(is_the_games)?;
         roster.lock().push(notes.clone());
         Ok(Self { notes, roster: roster.clone(), _stack })
@@ -223,18 +252,21 @@ impl Worker for Runner {
         IN_TURN.set(true);
     }
 
-    fn admit(&mut self, actor: &Address, handler: &str, player: &str) -> Admission {
-        if !self.roster.0.rations.load(Relaxed) {
+    fn admit(&mut self, actor: &Address, handler: &str, caller: Caller) -> Admission {
+        let Lists { rations, rations_others, .. } = &*self.roster.0;
+        let rations = if caller.player().is_some() { rations } else { rations_others };
+        if !rations.load(Relaxed) {
             return Admission::Now;
         }
         let (handler, now) = ((actor.kind().into(), handler.into()), std::time::Instant::now());
-        self.roster.rationing(|it| it.admit(&handler, player, self.cores, now))
+        self.roster.rationing(|it| it.admit(&handler, caller, self.cores, now))
     }
 
-    fn blame(&mut self, handler: &str, player: Option<&str>) {
+    fn blame(&mut self, handler: &str, caller: Caller) {
         let mut call = self.notes.call();
         handler.clone_into(&mut call.blamed);
-        player.unwrap_or_default().clone_into(&mut call.player);
+        caller.player().unwrap_or_default().clone_into(&mut call.player);
+        call.sender = caller.sender().cloned();
     }
 
     fn leave(&mut self) {
@@ -244,6 +276,7 @@ impl Worker for Runner {
         call.actor = None;
         call.blamed.clear();
         call.player.clear();
+        call.sender = None;
         drop(call);
         if let Some(handler) = late {
             let took = self.now().since(self.entered);

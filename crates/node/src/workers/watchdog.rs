@@ -14,7 +14,7 @@ use decant_core::{
     api::{
         aborts::Abort,
         directory::{Outcome, TxnId},
-        work::{Hung, LOAD, REPLAY, SAVE},
+        work::{Caller, Hung, LOAD, REPLAY, SAVE, is_effect_task},
     },
     driver::Event,
 };
@@ -150,13 +150,19 @@ impl Watchdog {
     fn abandon(&self, notes: &Arc<Notes>, call: Call, handler: Handler) {
         let hung = self.roster.rationing(|rationing| {
             let mut now = notes.call();
-            let (id, actor) =
-                now.job.zip(now.actor.clone()).filter(|_| now.number == call.number)?;
+            let (id, actor) = (now.job, now.actor.clone().filter(|_| now.number == call.number)?);
             now.is_abandoned = true;
             rationing.overdue.retain(|other| !Arc::ptr_eq(other, notes));
-            let bars_player = rationing.note_hang(handler, call.player(), Instant::now());
+            let bars_player = rationing.note_hang(handler.clone(), call.caller(), Instant::now());
+            // Another effect of that name gets this one's place, until too many have hung.
+            if let Some(permit) = notes.swap_permit(None)
+                && rationing.is_stopped(&handler, Caller::Other)
+            {
+                permit.forget();
+            }
             let (task, player) = (call.culprit().into(), call.player().map(Into::into));
-            Some(Hung { id, actor, task, player, bars_player })
+            let sender = call.caller().sender().cloned();
+            Some(Hung { id, actor, task, player, sender, bars_player })
         });
         if let Some(hung) = hung {
             notes.thread.lower_priority(LOWEST_PRIORITY);
@@ -165,10 +171,11 @@ impl Watchdog {
         }
     }
 
-    /// A large state takes long to save, and a replay must not fail where the turn just passed.
+    /// A large state takes long to save, an effect may block for a while, and a replay must not fail where the turn just passed.
     fn limit_for(&self, task: &str) -> Duration {
         match task {
             LOAD | SAVE => self.limit * 6,
+            _ if is_effect_task(task) => self.limit * 6,
             REPLAY => self.limit * 2,
             _ => self.limit,
         }

@@ -230,3 +230,17 @@ fn a_balancer_that_passes_tls_through_keeps_its_nodes_when_their_authority_chang
         eventually(|| catch_unwind(AssertUnwindSafe(connect)).ok().context("it has no node"))?;
     Ok(client.hello(&player_token(&cluster, "ada"), None)?)
 }
+
+/// The file is then byte for byte what the last step of a rotation leaves.
+#[test]
+#[should_panic(expected = "the session has ended")]
+fn known_issue_a_token_key_that_stays_cut_at_the_end_of_a_line_ends_no_session() {
+    let (cluster, first) = (start(1, &[]).unwrap(), Credentials::generate(&[]).unwrap().token_key);
+    let whole = format!("{first}\n{}\n", cluster.credentials().token_key);
+    install(&cluster, &[(file::TOKEN_KEY, &whole)]).unwrap();
+    let mut early = RawClient::joined(&cluster, "n1", "counter/1");
+    install(&cluster, &[(file::TOKEN_KEY, &whole[..=first.len()])]).unwrap();
+    install(&cluster, &[(file::TOKEN_KEY, &whole)]).unwrap();
+    let answer = catch_unwind(AssertUnwindSafe(|| early.ask("add")));
+    assert!(matches!(answer, Ok(Ok(1))), "the session has ended");
+}

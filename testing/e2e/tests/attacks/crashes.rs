@@ -2,13 +2,20 @@
 
 use anyhow::{Result, ensure};
 use decant_e2e::troublemaker::{Add, Detour, Peril, Read, Risk, RiskBy};
-use decant_harness::{check, cluster::Cluster, eventually, raw::RawClient, stage::Stage};
+use decant_harness::{
+    check,
+    cluster::Cluster,
+    eventually,
+    raw::{CHANNEL, RawClient},
+    stage::Stage,
+};
 use decant_wire::Code;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::{
     command::{Exits, decant, has},
     siege::TARGET,
-    support::{is_refused, log_in, plan},
+    support::{frame, is_refused, log_in, plan, send_all},
 };
 
 /// Actors stay where they are put, so that no crash hits the players' gateway.
@@ -124,4 +131,20 @@ fn a_player_whose_message_overflows_the_stack_is_barred_and_three_close_the_hand
     settles_after(&cluster, 3)?;
     decant(&cluster, &format!("quarantine lift {actor}")).exits_with(0)?;
     eventually(|| Ok(ada.call(&Risk(Peril::None)).map(drop)?))
+}
+
+/// Nothing says for which actor such a thread works. Nor does a kill for memory leave a trace.
+#[test]
+#[should_panic(expected = "the process has ended, and nothing is in quarantine")]
+fn known_issue_a_crash_on_a_thread_of_the_games_own_is_quarantined() {
+    let cluster = start().unwrap();
+    let (mut eve, _) = player(&cluster, "eve", 0).unwrap();
+    for node in cluster.running() {
+        let pid = Pid::from_raw(cluster.pid(&node).unwrap() as i32);
+        prlimit(pid, Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+    }
+    send_all(&mut eve, [frame(CHANNEL.0, false, &Risk(Peril::AbortOnOwnThread))]);
+    let has_ended = || cluster.check_processes().is_err();
+    eventually(|| check!(has_ended() || restarts(&cluster) > 0, "nothing has happened")).unwrap();
+    assert!(!has_ended(), "the process has ended, and nothing is in quarantine");
 }

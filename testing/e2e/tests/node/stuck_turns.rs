@@ -39,7 +39,10 @@ fn await_quarantine(cluster: &Cluster, actor: &str, message: &str) {
         eventually("it is listed", || Some(quarantined(cluster)).filter(|all| !all.is_empty()));
     // A turn stops only the player who sent it. All else stops every sender.
     let player = (!["(save)", "(load)"].contains(&message)).then(|| "player".into());
-    assert_eq!(listed, [Quarantined { actor: actor.into(), message: message.into(), player }]);
+    assert_eq!(
+        listed,
+        [Quarantined { actor: actor.into(), message: message.into(), player, sender: None }]
+    );
     eventually("a status names it", || {
         cluster.problems().ok()?.into_iter().find(|it| it.contains(&format!("quarantined {actor}")))
     });

@@ -101,7 +101,14 @@ impl World {
             (Err(_), Some((actor, task))) => {
                 self.totals.count("hung jobs", 1);
                 (
-                    Event::Hung(Hung { id, actor, task, player: None, bars_player: false }),
+                    Event::Hung(Hung {
+                        id: Some(id),
+                        actor,
+                        task,
+                        player: None,
+                        sender: None,
+                        bars_player: false,
+                    }),
                     self.rng.u64(200..3_000) * MILLISECOND,
                 )
             }
