@@ -41,6 +41,8 @@ pub(crate) enum JobResult {
     Fetch(Errand, Fetched),
     Inspection(Ticket, Box<Result<(Address, ActorContents), DataError>>),
     Checkpoint(Packed),
+    /// The long tails of a dead node's log.
+    Tails(Packed),
     Backup(Box<Result<BackupSoFar, DataError>>),
     /// It only freed memory.
     Nothing,

@@ -225,6 +225,12 @@ impl Config {
     pub(crate) fn small_log_bytes(&self) -> u64 {
         self.log_trim_bytes / 32
     }
+
+    /// The most of one actor that a recovery writes into another log. All the shards that it gives
+    /// away at once must fit in a disk's reserve.
+    pub(crate) fn longest_tail_bytes(&self) -> usize {
+        (self.log_trim_bytes / 4) as usize
+    }
 }
 
 impl Default for Config {

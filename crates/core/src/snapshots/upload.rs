@@ -28,4 +28,8 @@ impl Upload {
         }
         self.putting.is_empty()
     }
+
+    pub(crate) fn stop(&self, cx: &mut Context) {
+        self.putting.iter().for_each(|put| cx.store.abandon(*put));
+    }
 }
