@@ -1,4 +1,5 @@
-//! Whether this node is sick: alive, but far slower than its peers.
+//! Whether this node is sick: alive, but far slower than its peers, or without the object store
+//! that they have.
 //!
 //! Each node judges only itself, once a round, by its own [`Vitals`] and those that come with its
 //! neighbours' pongs. What is slow for all of them stands out for none. The verdict goes into the
@@ -11,6 +12,7 @@ use crate::api::tuning::health::{
     BUSY_BYTES, BUSY_LATENESS, EMPTIES_AT, MOST_DOUBLINGS, NODES_PER_EMPTYING, PROBATION, SICK_AT,
     STANDS_OUT,
 };
+use crate::api::tuning::objects::STORE_AWAY_AFTER;
 use crate::api::warning::Warning;
 use crate::cluster::view::{Member, View};
 use crate::load::Vitals;
@@ -47,6 +49,7 @@ impl Checkup {
         let has_more_work = is_hot || (!is_starved && mine.mail > usual.mail + usual.mail / 4);
         self.is_busy = (has_more_work && mine.lateness > BUSY_LATENESS)
             || mine.bytes > BUSY_BYTES.max(2 * usual.bytes);
+        self.is_busy &= !lacks_the_store(mine, &usual);
         self.symptom = symptom;
         self.score = match self.probation {
             Some(probation) => probation.min(self.score + SICK_AT),
@@ -121,6 +124,8 @@ fn usual(peers: &[Vitals]) -> Option<Vitals> {
         bytes: median(peers, |it| it.bytes),
         turn_cpu: median(peers, |it| it.turn_cpu),
         loop_cpu: median(peers, |it| it.loop_cpu),
+        store_refuses_for: median(peers, |it| it.store_refuses_for),
+        since_stored: median(peers, |it| it.since_stored),
     })
 }
 
@@ -136,6 +141,19 @@ fn symptom(mine: &Vitals, usual: &Vitals) -> Option<String> {
     compare("it is short of CPU time: its work waits", |it| it.lateness)
         .or_else(|| compare("its round trips take", |it| it.round_trip))
         .or_else(|| compare("its disk's syncs take", |it| it.sync))
+        .or_else(|| {
+            let seconds = mine.store_refuses_for.as_secs();
+            lacks_the_store(mine, usual).then(|| {
+                format!(
+                    "the object store has taken no upload of it for {seconds} s, and takes theirs"
+                )
+            })
+        })
+}
+
+/// Whether the peers have stored something since its trouble began. Their figures are a little old.
+fn lacks_the_store(mine: &Vitals, usual: &Vitals) -> bool {
+    mine.store_refuses_for > STORE_AWAY_AFTER && usual.since_stored < mine.store_refuses_for / 2
 }
 
 /// Whether one more node may empty itself.

@@ -4,6 +4,7 @@
 //! it. For all others the store is away, which every part must allow for anyway.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::api::objects::{ObjectError, ObjectReply, ObjectRequest, RequestId};
 use crate::api::tuning::objects::{STORE_AWAY_AFTER, STORE_RETRY};
@@ -30,6 +31,7 @@ pub(crate) struct Requests {
     /// Whether the store has changed since a proof last began.
     pub(crate) was_replaced: bool,
     answered_at: Instant,
+    stored_at: Instant,
 }
 
 impl Requests {
@@ -67,6 +69,9 @@ impl Requests {
             _ if open.needs_proof && !self.is_proven => UNPROVEN.into(),
             reply => {
                 self.answered_at = now;
+                if reply == Ok(ObjectReply::Stored) {
+                    self.stored_at = now;
+                }
                 self.open.remove(&id);
                 self.replies.insert(id, reply.ok());
                 return;
@@ -115,6 +120,22 @@ impl Requests {
     /// When the store last answered any request.
     pub(crate) fn answered_at(&self) -> Instant {
         self.answered_at
+    }
+
+    /// When it last stored an object.
+    pub(crate) fn stored_at(&self) -> Instant {
+        self.stored_at
+    }
+
+    /// For how long it has been asked to store objects, and has stored none. An upload that is
+    /// merely under way may be large, so only that of a proof counts before it has failed.
+    pub(crate) fn refuses_for(&self, now: Instant) -> Duration {
+        let is_refused = |open: &&Open| {
+            matches!(open.request, ObjectRequest::Put { .. })
+                && (open.failure.is_some() || !open.needs_proof)
+        };
+        let oldest = self.open.values().find(is_refused);
+        oldest.map_or(Duration::ZERO, |open| now.since(open.since.max(self.stored_at)))
     }
 
     pub(crate) fn abandon(&mut self, id: RequestId) {

@@ -25,6 +25,9 @@ pub(crate) struct Vitals {
     pub(crate) turn_cpu: Duration,
     /// The CPU time of its event loop.
     pub(crate) loop_cpu: Duration,
+    /// For how long the object store has refused its uploads, and how long ago it took one.
+    pub(crate) store_refuses_for: Duration,
+    pub(crate) since_stored: Duration,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -84,11 +87,19 @@ impl Meter {
     }
 
     /// A slow loop ends its rounds late, so its work is divided by the `stretch` of this one.
-    pub(crate) fn end_round(&mut self, round_trip: Duration, stretch: f64, now: Instant) -> Vitals {
+    pub(crate) fn end_round(
+        &mut self,
+        round_trip: Duration,
+        (store_refuses_for, since_stored): (Duration, Duration),
+        stretch: f64,
+        now: Instant,
+    ) -> Vitals {
         let per_round = |count: &mut u64| (std::mem::take(count) as f64 / stretch) as u64;
         let unsynced = self.syncing.map(|(_, since)| now.since(since));
         *self.last.insert(Vitals {
             round_trip,
+            store_refuses_for,
+            since_stored,
             sync: self.sync.take().or(unsynced).unwrap_or_default(),
             commit: self.commit.take().unwrap_or_default(),
             lateness: self.lateness.take().unwrap_or_default(),

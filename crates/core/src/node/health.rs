@@ -6,6 +6,7 @@
 use super::{Node, Unordered};
 use crate::api::operator::{Health, HealthStatus, Notice, Refusal};
 use crate::api::tuning::liveness::TICK;
+use crate::api::tuning::objects::PROVE_AGAIN_AFTER;
 use crate::api::tuning::placement::CROWDED;
 use crate::api::tuning::usage::MOVES_ALONE;
 use crate::api::warning::Warning;
@@ -13,6 +14,8 @@ use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::load::{Deadline, Load};
+use crate::peer::Traffic;
+use crate::peer::store::ProofMessage;
 use crate::placement::Drain;
 use crate::placer::{self, Survey};
 
@@ -48,7 +51,16 @@ impl Node {
         let Self { cx, host, checkup, .. } = self;
         let (round_trip, peers) = self.liveness.end_round(cx);
         let now = cx.now.instant;
-        let mine = cx.meter.end_round(round_trip, stretch, now);
+        let store = (cx.store.refuses_for(now), now.since(cx.store.stored_at()));
+        let mine = cx.meter.end_round(round_trip, store, stretch, now);
+        // An idle node may not upload for a while, so only proofs tell whose the trouble is.
+        if cx.store.trouble(now).is_some() {
+            self.proof.hurry();
+        }
+        if mine.store_refuses_for > PROVE_AGAIN_AFTER {
+            let doubt = || Traffic::Proof(ProofMessage::Doubt);
+            self.liveness.neighbours().for_each(|node| cx.send(node, doubt()));
+        }
         let is_crowded = host.load().cpu as f64 > Load::capacity(&cx.config).cpu as f64 * CROWDED;
         let is_hot = is_crowded || host.census.loads.heavy().any(|(_, it)| it.cpu >= MOVES_ALONE);
         let was_sick = checkup.is_sick();

@@ -26,6 +26,8 @@ pub(crate) struct Bulletin {
     /// A node that can't reach the directory doesn't learn of other nodes' deaths.
     pub(crate) reaches_directory: bool,
     pub(crate) wall: WallTime,
+    /// Whether a recovery that it coordinates is held up by something that others may not lack.
+    pub(crate) is_hindered: bool,
 }
 
 /// Between the node that a client asked, over the connection `spare`, and the one that it asked about.

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use self::verdict::Verdict;
 use self::witness::Witness;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
-use crate::api::tuning::objects::PROVE_EVERY;
+use crate::api::tuning::objects::{PROVE_AGAIN_AFTER, PROVE_EVERY};
 use crate::api::warning::Warning;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -57,8 +57,9 @@ pub(crate) struct Proof {
     /// The number of the last challenge, and when the next is due.
     number: u32,
     due: Instant,
-    /// When the first began.
+    /// When the first began, and the last.
     since: Instant,
+    began: Instant,
     heard: BTreeMap<NodeId, Testimony>,
     receipts: BTreeMap<NodeId, RequestId>,
     /// If the last verdict was against this node, the names of those that don't share its store.
@@ -68,9 +69,9 @@ pub(crate) struct Proof {
 
 impl Proof {
     pub(crate) fn new() -> Self {
-        let (due, heard, receipts, apart_from, witness) = Default::default();
+        let (due, began, heard, receipts, apart_from, witness) = Default::default();
         let (step, since) = (Step::Resting, Instant::NEVER);
-        Self { step, number: 0, due, since, heard, receipts, apart_from, witness }
+        Self { step, number: 0, due, since, began, heard, receipts, apart_from, witness }
     }
 
     /// Whether this node is known to have another store than the cluster.
@@ -89,9 +90,15 @@ impl Proof {
         Some(Warning::OtherStore { others: self.apart_from.clone()? })
     }
 
+    /// Has the next proof made soon.
+    pub(crate) fn hurry(&mut self) {
+        self.due = self.due.min(self.began + PROVE_AGAIN_AFTER);
+    }
+
     pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, message: ProofMessage) {
         match message {
             ProofMessage::Challenge(number) => self.witness.examine(cx, from, number),
+            ProofMessage::Doubt => self.hurry(),
             ProofMessage::Answer(number, mut testimony) => {
                 if number != self.number || !matches!(self.step, Step::Asking) {
                     return;
@@ -134,6 +141,7 @@ impl Proof {
             cx.store.was_replaced = false;
             self.forget_answers(cx);
             (self.number, self.since) = (self.number + 1, self.since.min(cx.now.instant));
+            self.began = cx.now.instant;
             self.step = Step::Writing(put(cx, challenge_key(cx.me.id, self.number)));
         }
         if cx.store.has_replies() {

@@ -1,0 +1,21 @@
+# One node without the object store stopped the actors of others
+
+**How it showed.** A node had lost its mount of the store, which worked for all others. When its neighbour died, it was the coordinator, and
+the recovery waited for ever. Drains also went on giving it actors, which then couldn't wake, or stopped at its log's limit.
+
+**The causes.** Only a lack of the directory had a coordinator passed over. And trouble with the store was no sign of sickness, since in an
+outage every node has it.
+
+**The fix.**
+- A coordinator says in its pongs when it is *hindered*: it waits for the store, for a replica that runs, for reads, or has no target
+  that takes a shard. The next node on the ring then stands in. It steps down again if the first gets on before it has read the log.
+- A node is sick if the store has refused its uploads for 5 s and has taken its neighbours' since. It is then given nothing, and empties
+  itself. Idle nodes upload nothing, so a node in trouble has itself and its neighbours repeat their proofs every 2 s.
+
+**The tests.** The stories in `scenes/neighbours.rs`, one of which demands that an outage of the whole store makes nobody sick. The mutants
+are `bug-nobody-stands-in` and `bug-no-store-is-no-sickness`.
+
+**What is left.** An idle node notices its loss only at its next proof, within 30 s. Sleepers that it was given meanwhile wait until it has
+emptied itself, which it doesn't do if the rest lack room or three replicas. A node that can write and not read isn't called sick.
+
+**What it costs.** In an outage of the whole store, up to four nodes begin each recovery and report it. The peer protocol has new fields.

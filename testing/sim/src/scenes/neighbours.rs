@@ -1,0 +1,129 @@
+//! One node has lost its way to the object store or to a peer, and all others have theirs.
+
+use decant_core::api::operator::{Command, Health};
+
+use super::stage::{SAVED, Seat, tell, tell_with};
+use crate::agenda::{Micros, SECOND};
+use crate::check::{Verdict, ensure};
+use crate::game::Deed;
+use crate::world::{Host, World};
+
+const HOUR: Micros = 3600 * SECOND;
+
+/// The machines in the order of the ring, beginning after this one.
+fn ring_after(world: &World, host: Host) -> Vec<Host> {
+    let mut others: Vec<_> = world.running().into_iter().filter(|it| *it != host).collect();
+    others.sort_by_key(|it| (world.node_on(*it) < world.node_on(host), world.node_on(*it)));
+    others
+}
+
+/// n1 dies just as the trouble begins, so that nobody has called its coordinator sick.
+#[test]
+fn a_dead_node_is_recovered_though_its_coordinator_cannot_reach_the_store() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.sit_at(2, SAVED)?;
+        world.run_for(SECOND)?;
+        let coordinator = ring_after(world, 1)[0];
+        world.machines[coordinator].no_store_until = u64::MAX;
+        world.power_off(1)?;
+        world.run_for(9 * SECOND)?;
+
+        let unrecovered = world.unrecovered()?;
+        ensure!(unrecovered.is_none(), Progress, "{unrecovered:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_dead_node_is_recovered_though_its_coordinator_cannot_reach_the_other_replica() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let ring = ring_after(world, 1);
+        let seat = world.sit_at(ring[3], SAVED)?;
+        world.run_for(SECOND)?;
+        world.cut(ring[0], ring[1], 30 * SECOND);
+        world.power_off(1)?;
+        world.run_for(15 * SECOND)?;
+
+        let unrecovered = world.unrecovered()?;
+        ensure!(unrecovered.is_none(), Progress, "{unrecovered:?}");
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+fn require_answers(world: &mut World, seats: &[Seat]) -> Verdict {
+    seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
+    world.run_for(10 * SECOND)?;
+    let silent = seats.iter().filter(|seat| !world.is_answered(**seat)).count();
+    ensure!(silent == 0, Progress, "{silent} of {} actors don't answer", seats.len());
+    Ok(())
+}
+
+/// Three other nodes could wake the sleepers. If the drain comes before n2 has noticed its trouble,
+/// it gives them up again.
+#[test]
+fn a_drain_leaves_no_sleeper_on_a_node_that_cannot_reach_the_store() {
+    for (before, after) in [(60 * SECOND, 0), (0, 60 * SECOND)] {
+        tell_with(
+            |plan| (plan.actors, plan.nodes) = (12, 6),
+            |world| {
+                for actor in 0..12 {
+                    world.place(actor, 1)?;
+                    world.put_to_bed(actor)?;
+                }
+                world.machines[2].no_store_until = world.now() + HOUR;
+                world.run_for(before)?;
+                world.order_drain(1, Command::Drain);
+                world.until_safe(1, 90 * SECOND)?;
+                world.run_for(after)?;
+
+                let player = world.add_player(false);
+                let seats: Result<Vec<_>, _> =
+                    (0..12).map(|it| world.try_to_sit(player, it)).collect();
+                require_answers(world, &seats?)
+            },
+        );
+    }
+}
+
+/// The log of n2 reaches its limit, so that it would run no turn. The three other targets are well.
+#[test]
+fn a_drain_gives_no_running_actor_to_a_node_that_cannot_reach_the_store() {
+    tell_with(
+        |plan| (plan.actors, plan.config.log_limit_bytes) = (13, 1 << 20),
+        |world| {
+            let seats =
+                (0..12).map(|actor| world.place(actor, 1).and_then(|()| world.sit_at(3, actor)));
+            let mut seats = seats.collect::<Result<Vec<_>, _>>()?;
+            world.place(12, 2)?;
+            let filler = world.sit_at(3, 12)?;
+            world.machines[2].no_store_until = world.now() + HOUR;
+            (0..20).try_for_each(|_| world.send_from(filler, Deed::bulk()))?;
+            world.run_for(60 * SECOND)?;
+
+            world.order_drain(1, Command::Drain);
+            world.until_safe(1, 90 * SECOND)?;
+            seats.push(filler);
+            require_answers(world, &seats)
+        },
+    );
+}
+
+/// Only one node has anything to upload, so only that one notices at first.
+#[test]
+fn an_outage_of_the_whole_store_makes_no_node_sick() {
+    tell(|world| {
+        let seat = world.sit(SAVED)?;
+        world.objects.down_until = world.now() + 40 * SECOND;
+        for _ in 0..60 {
+            world.ask(seat, Deed::Nothing)?;
+            world.run_for(SECOND)?;
+            for host in world.running() {
+                let state = world.status(host)?.health.state;
+                ensure!(state == Health::Well, Undisturbed, "n{host} is {state:?}");
+            }
+        }
+        Ok(())
+    });
+}
