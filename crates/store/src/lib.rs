@@ -11,9 +11,11 @@
 //! | `catalog` | Where each batch is. |
 //! | `space` | Which file to write, reuse, empty or delete. |
 //! | `recovery` | Rebuilds the catalog at the start, and finds damage. |
+//! | `bookmark` | Tells the next run in this process how far the disk had got. |
 //! | `writer` | The thread that takes requests in order, and syncs. |
 //! | `reader`, `janitor` | The threads that do what would delay a sync. |
 
+mod bookmark;
 mod catalog;
 #[cfg_attr(all(feature = "linux", target_os = "linux"), path = "disk/linux.rs")]
 #[cfg_attr(not(all(feature = "linux", target_os = "linux")), path = "disk/portable.rs")]
@@ -46,7 +48,7 @@ use decant_core::{
     ids::DiskId,
 };
 
-pub use crate::wait::Wait;
+pub use crate::{bookmark::Bookmark, wait::Wait};
 use crate::{
     folder::Folder,
     space::{Limits, Space},
@@ -90,6 +92,7 @@ struct Shared {
     backlog: AtomicUsize,
     is_overrun: AtomicBool,
     wait: Wait,
+    bookmark: Bookmark,
 }
 
 /// An open data folder. Dropping it finishes the submitted work, and unlocks the folder.
@@ -126,7 +129,14 @@ impl Store {
         let files = folder.open_all()?;
         let found = recovery::recover(&files, folder.forgotten()?)?;
         let (disk, inventory) = (found.disk, found.inventory());
+        let bookmark = Bookmark {
+            disk,
+            found: (!inventory.damaged && !inventory.unread).then_some(found.next_frame),
+            frames: Arc::new(found.next_frame.into()),
+            runs: Vec::new(),
+        };
         let shared = Arc::new(Shared {
+            bookmark,
             folder,
             on_event,
             closing: AtomicBool::default(),
@@ -186,6 +196,11 @@ impl Store {
         backlog.fetch_add(requests.iter().map(batch_bytes).sum(), Relaxed);
         self.shared.wait.begin();
         self.writer.send(Input::Requests(requests)).expect("the store's writer has panicked");
+    }
+
+    /// A way to see how far the disk has got.
+    pub fn bookmark(&self) -> Bookmark {
+        self.shared.bookmark.clone()
     }
 
     /// A way to see whether the disk has stalled.

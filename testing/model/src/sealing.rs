@@ -28,6 +28,8 @@ pub enum Flaw {
     AnswerBeforeSync,
     /// Any two answers are enough, even from replicas that restarted.
     TrustRestarted,
+    /// A replica that has restarted itself is trusted without a look at its disk.
+    TrustOwnRestart,
     /// Two disks lose what they had synced.
     TwoBadDisks,
     /// A replica that has freed batches forgets the checkpoint when it restarts.
@@ -45,6 +47,8 @@ struct Replica {
     /// The newest acknowledgement on its way, which outlives a restart.
     sent: u8,
     restarted: bool,
+    /// Whether it has ever restarted without knowing how far its disk had got.
+    is_doubted: bool,
     sealed: bool,
     /// How many batches the last checkpoint that it knows of covers, and how many it has freed.
     told: u8,
@@ -91,6 +95,8 @@ pub enum Step {
     Free(usize),
     /// The replica restarts, and finds this many batches on its disk.
     Restart(usize, u8),
+    /// The replica restarts itself, and finds this many batches. It knows how many it had synced.
+    RestartItself(usize, u8),
     /// The replica is sealed, and answers the coordinator.
     Seal(usize),
     /// The coordinator reads the longest replica, from this replica.
@@ -141,8 +147,10 @@ impl Sealing {
                 let replica = &mut state.replicas[number];
                 replica.freed = Some(replica.told).filter(|told| *told <= replica.synced)?;
             }
-            Step::Restart(number, found) => {
+            Step::Restart(number, found) | Step::RestartItself(number, found) => {
                 let replica = &mut state.replicas[number];
+                let is_whole = found >= replica.synced || self.has(Flaw::TrustOwnRestart);
+                replica.is_doubted |= matches!(step, Step::Restart(..)) || !is_whole;
                 state.bad_disks += u8::from(found < replica.synced);
                 (state.bad_disks <= 1 + u8::from(self.has(Flaw::TwoBadDisks))).then_some(())?;
                 (replica.written, replica.synced) = (found, found);
@@ -155,7 +163,7 @@ impl Sealing {
                 let replica = &mut state.replicas[number];
                 (replica.synced == replica.written || self.has(Flaw::AnswerBeforeSync))
                     .then_some(())?;
-                let is_trusted = !replica.restarted || self.has(Flaw::TrustRestarted);
+                let is_trusted = !replica.is_doubted || self.has(Flaw::TrustRestarted);
                 let answer =
                     Answer { length: replica.synced, checkpoint: replica.told, is_trusted };
                 (replica.sealed, replica.answer) = (true, Some(answer));
@@ -198,6 +206,9 @@ impl Model for Sealing {
             ];
             steps.extend(own.map(|step| step(number)));
             steps.extend((0..=replica.written).map(|found| Step::Restart(number, found)));
+            // The model would be too large if each of them could.
+            let found = (0..=replica.written).filter(|_| number == 1);
+            steps.extend(found.map(|found| Step::RestartItself(number, found)));
         }
     }
 

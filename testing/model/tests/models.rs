@@ -80,7 +80,9 @@ fn sealing_finds_every_committed_batch_of_a_longer_log_that_is_trimmed() {
 #[test]
 fn sealing_needs_each_of_its_rules() {
     use sealing::Flaw::*;
-    for flaw in [NoSync, AppendAfterSeal, AnswerBeforeSync, TrustRestarted, TwoBadDisks] {
+    for flaw in
+        [NoSync, AppendAfterSeal, AnswerBeforeSync, TrustRestarted, TrustOwnRestart, TwoBadDisks]
+    {
         breaks(flaw, LOST, check(Sealing { batches: 1, trims: false, flaw: Some(flaw) }));
     }
     for (flaw, promise) in [(FreeWithoutRecord, PROGRESS), (FreeBeforeUpload, LOST)] {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Index, SegmentId};
+use crate::ids::{Index, NodeId, SegmentId};
 
 /// The version of all that is stored: the records in a batch, and the files around them.
 pub const LOG_FORMAT: u32 = 5;
@@ -19,6 +19,9 @@ pub struct Inventory {
     pub damaged: bool,
     /// Whether the disk refused to read a file. It may have more than is listed, and be whole.
     pub unread: bool,
+    /// The earlier runs of this node of which it is known to have every sync. Only a run that
+    /// restarts itself can tell the next how far the disk had got.
+    pub earlier_runs: Vec<NodeId>,
 }
 
 /// Matches a page with its read.

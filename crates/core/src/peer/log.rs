@@ -67,6 +67,8 @@ pub(crate) struct SealResponse {
     pub(crate) damaged: bool,
     /// Whether its disk refused a read at its start, so that it may have more than it knows of.
     pub(crate) unread: bool,
+    /// The earlier runs of this node whose syncs its disk is known to have.
+    pub(crate) earlier_runs: Vec<NodeId>,
     /// The last synced batch of each of the writer's segments that it has, by number.
     pub(crate) ends: BTreeMap<u32, Index>,
 }

@@ -111,21 +111,24 @@ impl Sealing {
     }
 
     /// A committed batch is on a majority of the disks, so a minority of the replicas may be
-    /// silent. A replica that has restarted can't tell whether its disk is an older one. Its
-    /// response counts only once all replicas have responded, and then at most a minority of the
-    /// disks may be bad. One that couldn't read its disk counts as silent.
+    /// silent. A replica that has restarted can't tell whether its disk is an older one, unless it
+    /// restarted itself. Its response counts only once all replicas have responded, and then at
+    /// most a minority of the disks may be bad. One that couldn't read its disk counts as silent.
     fn judge(&self, segment: &SegmentRecord) -> Result<(), RecoveryError> {
         let replicas = &segment.replicas;
         let heard =
             |replica: &ReplicaRecord| self.heard.get(&replica.name).filter(|it| !it.1.unread);
-        let never_restarted =
-            |replica: &&ReplicaRecord| heard(replica).is_some_and(|it| it.0 == replica.id);
+        let is_trusted = |replica: &&ReplicaRecord| {
+            heard(replica).is_some_and(|(run, it)| {
+                *run == replica.id || it.earlier_runs.contains(&replica.id)
+            })
+        };
         let lost = |replica: &&ReplicaRecord| {
             let bad = |(_, it): &(NodeId, SealResponse)| it.damaged || it.disk != replica.disk;
-            !never_restarted(replica) && heard(replica).is_some_and(bad)
+            !is_trusted(replica) && heard(replica).is_some_and(bad)
         };
         let majority = replicas.len() / 2 + 1;
-        if replicas.iter().filter(never_restarted).count() > replicas.len() - majority {
+        if replicas.iter().filter(is_trusted).count() > replicas.len() - majority {
             return Ok(());
         }
         let silent = names(replicas.iter().filter(|replica| heard(replica).is_none()));

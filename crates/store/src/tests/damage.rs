@@ -84,6 +84,34 @@ fn damage_is_reported_at_every_start_until_the_copy_is_forgotten() {
 }
 
 #[test]
+fn a_bookmark_vouches_for_earlier_runs_only_while_the_disk_has_all_their_syncs() {
+    let run = |folder: &Path, last: &str, number: u64| {
+        let mut disk = Disk::open(folder);
+        let mut bookmark = disk.store.bookmark();
+        let earlier = bookmark.follow(last, NodeId(number));
+        assert!(disk.write(number as u32, FIRST + number, SIZE));
+        (Vec::from_iter(earlier.iter().map(|run| run.0)), bookmark.to_string())
+    };
+    let folder = tempdir().unwrap();
+    let (none, first) = run(folder.path(), "", 1);
+    let (_, second) = run(folder.path(), &first, 2);
+    let (both, third) = run(folder.path(), &second, 3);
+    assert_eq!((none, both), (vec![], vec![2, 1]));
+    assert_eq!(run(written(20).path(), &third, 4).0, [0; 0], "it is another disk");
+
+    // Without a bookmark, the loss of the last sync can't be told from a torn write.
+    let start = batch(segment(3), FIRST + 3, 32);
+    for file in files(folder.path()) {
+        let mut contents = fs::read(&file).unwrap();
+        if let Some(at) = contents.windows(start.len()).position(|window| window == start) {
+            contents[at] ^= 1;
+            fs::write(file, contents).unwrap();
+        }
+    }
+    assert_eq!(run(folder.path(), &third, 4).0, [0; 0]);
+}
+
+#[test]
 fn a_folder_of_garbage_is_another_disk() {
     let folder = written(3);
     let id = Disk::open(folder.path()).id;

@@ -1,0 +1,48 @@
+//! How far a disk has got, for a process that restarts itself to tell its next run.
+
+use std::{
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use decant_core::ids::{DiskId, NodeId};
+
+/// The most runs that are remembered. A log outlives so many of one replica only if it is stuck.
+const MOST_RUNS: usize = 16;
+
+/// It follows the store's syncs, and any thread may write it down as text.
+#[derive(Debug, Clone)]
+pub struct Bookmark {
+    pub(crate) disk: DiskId,
+    /// How many frames the disk had at the start, if it was sound, and how many it has now.
+    pub(crate) found: Option<u64>,
+    pub(crate) frames: Arc<AtomicU64>,
+    pub(crate) runs: Vec<NodeId>,
+}
+
+impl Bookmark {
+    /// Begins the run `me`. Returns the earlier runs whose every sync the disk has, going by the
+    /// text that the last one left.
+    pub fn follow(&mut self, last: &str, me: NodeId) -> Vec<NodeId> {
+        let earlier = self.vouch_for(last).unwrap_or_default();
+        self.runs = [me].into_iter().chain(earlier.clone()).take(MOST_RUNS).collect();
+        earlier
+    }
+
+    fn vouch_for(&self, last: &str) -> Option<Vec<NodeId>> {
+        let mut numbers = last.split(' ').map(|number| u64::from_str_radix(number, 16).ok());
+        let (disk, frames) = (DiskId(numbers.next()??), numbers.next()??);
+        (disk == self.disk && self.found? >= frames).then_some(())?;
+        numbers.map(|number| number.map(NodeId)).collect()
+    }
+}
+
+impl fmt::Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x} {:x}", self.disk.0, self.frames.load(Relaxed))?;
+        self.runs.iter().try_for_each(|run| write!(f, " {:x}", run.0))
+    }
+}
