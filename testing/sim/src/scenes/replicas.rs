@@ -224,7 +224,7 @@ fn a_shard_that_a_salvage_hands_back_is_interrupted_though_its_source_dies() {
                 let dead = world.lose_disks(&[1, one, other])?;
                 world.run_for(10 * SECOND)?;
 
-                dead.into_iter().for_each(|dead| world.order_salvage(dead));
+                dead.iter().for_each(|dead| world.order_salvage(*dead));
                 world.operator.has_salvaged = true;
                 let is_back = |world: &World| {
                     world.directory.keys.keys().any(|it| it.starts_with("interrupted/"))
@@ -236,6 +236,8 @@ fn a_shard_that_a_salvage_hands_back_is_interrupted_though_its_source_dies() {
                     world.start(source);
                 }
                 world.run_for(10 * SECOND)?;
+                // The source may have been a coordinator, and the order has died with it.
+                dead.iter().for_each(|dead| world.order_salvage(*dead));
                 let code = world.closing_code(seat);
                 ensure!(code == Some(Code::Expired), Progress, "the old session went on: {code:?}");
                 Ok(())
