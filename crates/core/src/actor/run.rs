@@ -39,7 +39,8 @@ pub(super) struct Run<'a, 'b> {
 impl Actor {
     /// Runs turns until none waits, or until `slice_end`.
     pub(super) fn run_turns(&mut self, run: &mut Run, slice_end: Instant) {
-        let replays = self.replays(run.runner.setup) && !run.runner.setup.saves_all;
+        let setup = run.runner.setup;
+        let replays = self.replays(setup) && !setup.saves_all && !setup.is_alone_in_build;
         let mut began = run.runner.worker.now();
         while began < run.deadline
             && self.state.halt().is_none()

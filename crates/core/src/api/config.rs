@@ -66,6 +66,11 @@ impl Identity {
         self.unreadable_kind(owner).is_none()
     }
 
+    /// Whether this node can also run every actor of `owner`, since it has dropped no kind.
+    pub fn can_relieve(&self, owner: &Self) -> bool {
+        owner.kinds.iter().all(|(kind, theirs)| self.kinds.get(kind) >= Some(theirs))
+    }
+
     /// Whether the two nodes can run the same actors.
     pub fn is_alike(&self, other: &Self) -> bool {
         self.build == other.build && self.kinds == other.kinds

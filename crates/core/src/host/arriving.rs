@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
+use decant_wire::Address;
+
 use super::Host;
 use super::actors::Obstacle;
 use super::moves::Rebuild;
@@ -122,9 +124,15 @@ impl Host {
         self.moves.arrival(range.first).is_some_and(|arrival| arrival.lacks_pieces())
     }
 
-    /// Why an actor of the shard can't run here, leaving out those that couldn't at the source.
-    pub(crate) fn unfit(&self, range: Range, excused: &BTreeSet<ActorId>) -> Option<Warning> {
-        self.moves.arrival(range.first)?.unfit(&self.actors, excused)
+    /// Why an actor of the shard can't run here, leaving out those that couldn't at the source, and
+    /// those that `may_wait` for a build that reads them.
+    pub(crate) fn unfit(
+        &self,
+        range: Range,
+        excused: &BTreeSet<ActorId>,
+        may_wait: impl Fn(&Address) -> bool,
+    ) -> Option<Warning> {
+        self.moves.arrival(range.first)?.unfit(&self.actors, excused, may_wait)
     }
 
     /// Starts to run a shard that has arrived, and the mail that was queued for it. Its outputs
@@ -159,6 +167,7 @@ impl Host {
             slot.chores.resend |= slot.actor.as_ref().is_none_or(|it| it.has_unfinished_outputs());
             slot.chores.export = false;
             slot.chores.load |= self.setup.saves_all && !slot.is_logged;
+            slot.chores.load |= self.setup.is_alone_in_build && slot.may_have_turns_to_replay();
             if !slot.is_asleep() {
                 self.actors.look_ahead(cx, &self.shards, id);
             }
@@ -170,5 +179,6 @@ impl Host {
     pub(crate) fn turn_away(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
         self.moves.end_arrival(range);
         self.clear(cx, log, range);
+        self.last_turned_away = log.next_batch();
     }
 }

@@ -96,6 +96,7 @@ impl Host {
         let is_saved = |slot: &Slot| slot.is_logged && slot.last_batch <= log.committed();
         let mut slots = self.actors.within(Range::ALL);
         self.setup.saves_all
+            && self.last_turned_away <= log.committed()
             && slots.all(|(id, slot)| is_saved(slot) || self.actors.stopped(id).is_some())
     }
 

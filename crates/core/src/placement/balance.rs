@@ -5,7 +5,7 @@
 //! by the next.
 
 use super::heavy::HeavyActors;
-use super::{Choice, canary, takes_from};
+use super::{Choice, canary, relieves};
 use crate::api::config::Identity;
 use crate::api::operator::Standing;
 use crate::api::tuning::placement::{LENIENCE, OVERSIZE, SHARE_TOLERANCE};
@@ -50,7 +50,7 @@ fn is_within(view: &View, units: f64) -> bool {
     }
     fullest.into_iter().all(|giver| {
         let surplus = shares.surplus(giver).max(0.0);
-        let takers = shares::regular(view).filter(|it| it.can_follow(giver));
+        let takers = shares::regular(view).filter(|it| it.can_relieve(giver));
         let lack = takers.map(|it| -shares.surplus(it)).fold(0.0, f64::max);
         surplus.max(lack) <= slack || surplus.min(lack) == 0.0
     })
@@ -112,10 +112,10 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
     let idle = host.shards().filter(|shard| shard.is_idle());
     let mine = idle.map(|it| it.record().range.share()).sum::<f64>() - shares.due(&cx.me);
     // One new node needs a few units, not one from each of a thousand nodes: the fullest give.
-    let takers = shares::regular(&cx.view).filter(|it| it.can_follow(&cx.me));
+    let takers = shares::regular(&cx.view).filter(|it| it.can_relieve(&cx.me));
     let lacks = takers.map(|it| -shares.surplus(it) / unit);
     let units_lacking: f64 = lacks.filter(|units| *units > SHARE_TOLERANCE).sum();
-    let givers = shares::regular(&cx.view).filter(|it| cx.me.can_follow(it));
+    let givers = shares::regular(&cx.view).filter(|it| cx.me.can_relieve(it));
     let fuller = givers.filter(|it| shares.surplus(it) > mine + unit / 1000.0).count();
     if !shares::regular(&cx.view).any(|it| it.id == cx.me.id)
         || mine <= 0.0
@@ -123,7 +123,7 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
     {
         return None;
     }
-    let target = placer::pick_by_share(cx, handoffs.departing(), takes_from(&cx.me))?;
+    let target = placer::pick_by_share(cx, handoffs.departing(), relieves(&cx.me))?;
     let promised: f64 =
         handoffs.departing().filter(|it| it.0 == target).map(|it| it.1.share()).sum();
     let taker = cx.view.member(target).filter(|it| it.is_well())?;
@@ -179,7 +179,7 @@ fn return_stray(cx: &Context, host: &Host) -> Option<Choice> {
             cx.view.member(cx.view.shard(ActorId(range.first.0.checked_sub(1)?))?.owner)?;
         let able = neighbour.takes_actors()
             && neighbour.is_well()
-            && takes_from(&cx.me)(neighbour.identity());
+            && relieves(&cx.me)(neighbour.identity());
         able.then(|| Choice::Move { range, target: neighbour.id(), purpose: Purpose::Required })
     })
 }

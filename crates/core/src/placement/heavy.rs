@@ -5,7 +5,7 @@
 //! and the new node checks that, with all that is on its way there. So under a steady load each
 //! move evens things out, and the moves come to an end.
 
-use super::{Choice, takes_from};
+use super::{Choice, relieves};
 use crate::api::tuning::usage::{GAIN, UNEVEN_AGAIN_FOR, UNEVEN_FOR};
 use crate::context::Context;
 use crate::handoff::Handoffs;
@@ -61,7 +61,7 @@ pub(super) fn candidates(cx: &Context, host: &Host) -> impl Iterator<Item = (Act
 
 /// The move that evens things out most. It is better not to leave the target fuller than this node.
 fn best_move(cx: &Context, host: &Host, mine: f64) -> Option<(ActorId, NodeId)> {
-    let (all, capacity, takes) = (host.load(), Load::capacity(&cx.config), takes_from(&cx.me));
+    let (all, capacity, takes) = (host.load(), Load::capacity(&cx.config), relieves(&cx.me));
     let moves = candidates(cx, host).filter_map(|(actor, load)| {
         let (target, theirs) =
             placer::cheapest(cx, Cargo::HeavyActor, &takes, |it| it.fullness_with(load))?;

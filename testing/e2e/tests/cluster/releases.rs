@@ -10,7 +10,7 @@ use decant_core::api::operator::{Command, Refusal};
 use decant_e2e::hazards::purse::{NEW_PRICE, OLD_PRICE, Purse, Spent, Use};
 use decant_e2e::lots::{Bid, Lot};
 use decant_e2e::troublemaker::{Add, Read, ReplayedCounter};
-use decant_harness::cluster::Disk;
+use decant_harness::cluster::{Disk, Plan};
 use decant_harness::ledger::{Account, Enter, Ledger};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -69,9 +69,9 @@ fn a_release_that_changed_no_state_rolls_back_under_load_with_a_crash_midway() -
 }
 
 #[test]
-fn when_the_last_new_node_crashes_in_a_rollback_only_its_replayed_actors_wait() -> Result<()> {
-    let stage = Stage::start(plan_of("hazards-1", 4, &[]))?;
-    replace_all(&stage, &["n4"], "hazards-2")?;
+fn when_the_last_new_nodes_crash_in_a_rollback_only_their_replayed_actors_wait() -> Result<()> {
+    let stage = Stage::start(Plan { zones: 3, ..plan_of("hazards-1", 4, &[]) })?;
+    replace_all(&stage, &["n1", "n4"], "hazards-2")?;
     let crowd = Crowd::start(&stage)?;
     let saved = stage.player("ann", &actor_on::<Purse<false>>(&stage, "n4")?)?;
     let replayed = stage.player("ann", &actor_on::<Purse<true>>(&stage, "n4")?)?;
@@ -79,9 +79,10 @@ fn when_the_last_new_node_crashes_in_a_rollback_only_its_replayed_actors_wait() 
     replayed.ask(Use::KeepBusy)?;
     replayed.ask(Use::Buy)?;
 
-    stage.kill("n4")?;
+    stage.kill_pair(["n1", "n4"])?;
     assert_eq!(saved.ask(Spent)?, NEW_PRICE);
     wait_for_problem(&stage, "version 2")?;
+    stage.restart_with("n1", NODE, &["hazards-1"])?;
     stage.restart("n4")?;
     assert_eq!(replayed.ask(Spent)?, NEW_PRICE);
     stage.wait_settled()?;
@@ -115,6 +116,27 @@ fn a_rollback_past_a_changed_state_or_a_new_kind_is_refused_at_its_first_node() 
 }
 
 #[test]
+fn a_release_that_drops_a_kind_rolls_and_its_actors_run_until_the_last_old_node_leaves()
+-> Result<()> {
+    let stage = Stage::start(plan_of("arcade-2-with-purses", 4, &[]))?;
+    let lines = (0..40).map(|key| stage.player("ann", &Purse::<false>::at(key)));
+    let lines = lines.collect::<Result<Vec<_>>>()?;
+    lines.iter().try_for_each(|line| line.ask(Use::Buy))?;
+
+    replace_all(&stage, &["n1", "n2", "n3"], "arcade-3")?;
+    lines.iter().try_for_each(|line| line.ask(Use::Buy))?;
+    replace_all(&stage, &["n4"], "arcade-3")?;
+    wait_for_problem(&stage, "waits for a build that reads its kind")?;
+
+    // The kind was dropped by mistake after all, and nothing of it is lost.
+    stage.add(1)?;
+    for line in &lines {
+        assert_eq!(line.ask_within(Duration::from_secs(60), Spent)?, 2 * OLD_PRICE);
+    }
+    Ok(())
+}
+
+#[test]
 fn in_the_middle_of_a_roll_an_old_machine_may_join_but_a_new_node_may_not_go_back() -> Result<()> {
     let stage = Stage::start(plan(4, &[]))?;
     replace_all(&stage, &["n1", "n2"], "arcade-2")?;
@@ -133,12 +155,15 @@ fn in_the_middle_of_a_roll_an_old_machine_may_join_but_a_new_node_may_not_go_bac
 
 #[test]
 fn an_old_version_without_a_share_may_always_join_to_replay_its_turns() -> Result<()> {
-    let stage = Stage::start(plan(4, &[]))?;
-    replace_all(&stage, &["n1", "n2", "n3"], "arcade-2")?;
+    let stage = Stage::start(Plan { zones: 3, ..plan(4, &[]) })?;
+    replace_all(&stage, &["n2", "n3"], "arcade-2")?;
     let counter = stage.player("ann", &actor_on::<ReplayedCounter>(&stage, "n4")?)?;
     assert_eq!(counter.ask(Add(None))?, 1);
+    stage.kill_pair(["n1", "n4"])?;
     stage.switch_off("n4", Disk::Empty)?;
     wait_for_problem(&stage, "version 1")?;
+    stage.restart_with("n1", NODE, &["arcade-2"])?;
+    stage.wait_settled()?;
 
     let said = refusal(&stage, "n4", "arcade-1")?;
     ensure!(said.contains("canary_share = 0"), "{said}");
@@ -216,8 +241,7 @@ fn undoing_a_changed_state_as_kubernetes_does_stops_only_what_the_old_build_cann
 }
 
 #[test]
-fn replayed_actors_of_a_changed_kind_wait_for_the_release_that_crashed_with_their_turns()
--> Result<()> {
+fn replayed_actors_of_a_changed_kind_wait_for_the_release_that_crashed() -> Result<()> {
     go_back_from_a_changed_state(|stage| stage.kill("n4"))
 }
 

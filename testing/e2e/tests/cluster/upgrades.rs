@@ -11,9 +11,9 @@ use decant::{Actor, Ref};
 use decant_core::api::operator::{Command, Refusal};
 use decant_e2e::troublemaker::{Add, ReplayedCounter};
 use decant_e2e::upgrade::{BOTCHED, GIFT};
-use decant_harness::cluster::Disk;
+use decant_harness::cluster::{Disk, Plan};
 
-use crate::support::{Crowd, Line, Stage, eventually, plan, replace};
+use crate::support::{Crowd, Line, NODE, Stage, eventually, plan, replace};
 
 struct Contestant {
     name: String,
@@ -141,9 +141,9 @@ fn a_drain_finishes_around_a_target_that_cannot_load_its_states() -> Result<()> 
 }
 
 #[test]
-fn only_replayed_turns_wait_for_the_old_version_when_its_last_node_crashes() -> Result<()> {
-    let stage = Stage::start(plan(4, &[]))?;
-    for node in ["n1", "n2", "n3"] {
+fn only_replayed_turns_wait_for_the_old_version_when_its_last_nodes_crash() -> Result<()> {
+    let stage = Stage::start(Plan { zones: 3, ..plan(4, &[]) })?;
+    for node in ["n2", "n3"] {
         replace(&stage, node, "arcade-2")?;
         stage.wait_settled()?;
     }
@@ -160,7 +160,7 @@ fn only_replayed_turns_wait_for_the_old_version_when_its_last_node_crashes() -> 
     let line = stage.player("ann", &counter)?;
     assert_eq!(line.ask(Add(None))?, 1);
 
-    stage.kill("n4")?;
+    stage.kill_pair(["n1", "n4"])?;
     assert_eq!(own.ask(GetProfile {})?.coins, GIFT, "a saved state is migrated at once");
     let address = counter.address().to_string();
     eventually(|| {
@@ -168,6 +168,7 @@ fn only_replayed_turns_wait_for_the_old_version_when_its_last_node_crashes() -> 
         let names_it = |text: &String| text.contains(&address) && text.contains("version 1");
         check!(problems.iter().any(names_it), "{problems:?}")
     })?;
+    stage.restart_with("n1", NODE, &["arcade-2"])?;
     stage.restart("n4")?;
     assert_eq!(line.ask(Add(None))?, 2);
     stage.wait_settled()?;

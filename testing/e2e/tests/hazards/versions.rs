@@ -8,7 +8,7 @@ use decant_e2e::hazards::board::{Board, ENTRY_BYTES, Enrol};
 use decant_e2e::hazards::purse::{NEW_PRICE, OLD_PRICE, Purse, Spent, Use};
 use decant_harness::{
     check,
-    cluster::{Cluster, Disk, retry},
+    cluster::{Cluster, Disk, Plan, retry},
     crowd::Crowd,
     eventually,
     stage::{Line, Stage},
@@ -17,7 +17,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     command::{Exits, has},
-    support::{NODE, actor_on, actors_on, await_no_problems, decant, start, status_names},
+    support::{NODE, actor_on, actors_on, await_no_problems, decant, plan, start, status_names},
 };
 
 const PURCHASES: u64 = 3;
@@ -25,8 +25,16 @@ const PAID: u64 = PURCHASES * OLD_PRICE;
 
 /// A cluster in which only `n4` still runs version 1.
 fn nearly_upgraded() -> Result<Stage> {
-    let stage = start(4)?;
-    for node in ["n1", "n2", "n3"] {
+    upgraded(start(4)?, &["n1", "n2", "n3"])
+}
+
+/// One in which `n1` does too, and shares its zone.
+fn half_upgraded() -> Result<Stage> {
+    upgraded(Stage::start(Plan { zones: 3, ..plan(4) })?, &["n2", "n3"])
+}
+
+fn upgraded(stage: Stage, nodes: &[&str]) -> Result<Stage> {
+    for node in nodes {
         // It is refused until the node has seen the one before it return.
         eventually(|| stage.drain(node))?;
         stage.switch_off(node, Disk::Kept)?;
@@ -77,8 +85,21 @@ fn saved_actors_do_not_wait_though_the_new_version_would_have_answered_otherwise
     saved_purses_outlive_their_version(|line| line.ask(Spent).map(drop))
 }
 
-/// Crashes the last node of version 1 under a busy replayed purse, and checks that this purse, and
-/// no other actor, waits.
+#[test]
+fn a_replayed_actor_goes_on_when_the_last_node_of_its_version_crashes() -> Result<()> {
+    let stage = nearly_upgraded()?;
+    let purse = actor_on::<Purse<true>>(&stage, "n4")?;
+    let line = shop(&stage, &purse)?;
+    line.ask(Use::KeepBusy)?;
+    line.ask(Use::Tick)?;
+
+    stage.kill("n4")?;
+    check_upgraded(&line)?;
+    await_no_problems(&stage)
+}
+
+/// Crashes the last two nodes of version 1 at once, under a busy replayed purse, and checks that this
+/// purse, and no other actor, waits.
 fn strand_a_replayed_purse(stage: &Stage) -> Result<Ref<Purse<true>>> {
     let mut purses = actors_on::<Purse<true>>(stage, "n4", 21)?;
     let purse = purses.remove(0);
@@ -87,7 +108,7 @@ fn strand_a_replayed_purse(stage: &Stage) -> Result<Ref<Purse<true>>> {
     line.ask(Use::KeepBusy)?;
     line.ask(Use::Tick)?;
 
-    stage.kill("n4")?;
+    stage.kill_pair(["n1", "n4"])?;
     let read = || line.ask_within(Duration::from_secs(1), Spent).ok();
     let answer = eventually(|| match read() {
         None => status_names(stage, &purse).map(|()| read()),
@@ -96,6 +117,8 @@ fn strand_a_replayed_purse(stage: &Stage) -> Result<Ref<Purse<true>>> {
     if let Some(spent) = answer {
         bail!("version 2 replayed turns of version 1: {PAID} coins were paid, and it says {spent}");
     }
+    stage.restart_with("n1", NODE, &["hazards-2"])?;
+    stage.wait_settled()?;
     has(&decant(stage, "actor list").exits_with(0)?, &purse.address().to_string())?;
 
     // Actors that have no such turns run, though they are of the same kind and the same shards.
@@ -108,7 +131,7 @@ fn strand_a_replayed_purse(stage: &Stage) -> Result<Ref<Purse<true>>> {
 
 #[test]
 fn a_replayed_actor_alone_waits_for_its_version_and_goes_on_when_that_is_started() -> Result<()> {
-    let stage = nearly_upgraded()?;
+    let stage = half_upgraded()?;
     let purse = strand_a_replayed_purse(&stage)?;
 
     stage.restart("n4")?;
@@ -118,7 +141,7 @@ fn a_replayed_actor_alone_waits_for_its_version_and_goes_on_when_that_is_started
 
 #[test]
 fn an_operator_can_accept_that_the_new_version_replays_the_turns_of_the_old() -> Result<()> {
-    let stage = nearly_upgraded()?;
+    let stage = half_upgraded()?;
     let purse = strand_a_replayed_purse(&stage)?;
 
     decant(&stage, "actor accept-replay --version 1").exits_with(0)?;

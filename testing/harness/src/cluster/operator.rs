@@ -86,6 +86,20 @@ impl Cluster {
         .with_context(|| format!("the cluster didn't settle within {patience:?}"))?
     }
 
+    /// Kills two nodes at once that share a zone, when no log has a replica on both. The last node of
+    /// a build saves its replayed actors, so it takes the last two to leave turns behind.
+    pub fn kill_pair(&self, pair: [&str; 2]) -> Result<()> {
+        let pair = pair.map(String::from);
+        crate::eventually(|| {
+            let members = self.overview()?.members;
+            let shared =
+                members.iter().find(|it| pair.iter().all(|node| it.replicas.contains(node)));
+            ensure!(shared.is_none(), "a log has replicas on both: {shared:?}");
+            Ok(())
+        })?;
+        self.kill_together(&pair)
+    }
+
     fn is_settled(&self) -> Result<()> {
         let overview = self.overview()?;
         ensure!(overview.settled, "it says: {overview:?}");

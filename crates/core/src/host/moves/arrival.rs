@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use decant_wire::Address;
 
 use crate::actor::{Replay, Visit};
 use crate::api::errors::Halt;
@@ -91,10 +92,12 @@ impl Arrival {
         &self,
         actors: &Actors,
         excused: &BTreeSet<ActorId>,
+        may_wait: impl Fn(&Address) -> bool,
     ) -> Option<Warning> {
         let mut unfit = actors.stopped_in(self.range).filter(|(id, it)| {
             let is_unfit = match it.why {
                 Halt::WaitsForBuild(..) => false,
+                Halt::WaitsForReader(_) if it.address.as_ref().is_some_and(&may_wait) => false,
                 // A source of this version can't run it either, though it may not have noticed yet.
                 Halt::WaitsForReader(_) => self.rebuild.checks_states,
                 Halt::Unreadable(_) | Halt::Broken(_) => true,

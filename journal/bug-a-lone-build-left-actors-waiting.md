@@ -1,0 +1,23 @@
+# The loss of a build's only node left its replayed actors waiting
+
+**How it showed.** A canary was killed, and its replayed actors gave no answer until an operator started that build again. The same held
+for the first and the last node of every roll.
+
+**The cause.** Only the build that ran a turn may replay it, and the node went on logging turns for a replay though no other node could
+have done one.
+
+**The fix.** While all other active nodes are of other builds, a node saves its replayed actors after each turn. When that begins it logs
+the whole state of each actor that has turns to replay, and of each that arrives with some. It ends when a second node of its build is active.
+Real-time kinds go on running ahead, since they log states and not turns.
+
+**The tests.** The story `the_loss_of_the_last_node_of_a_build_leaves_no_actor_waiting` fails without the fix, and
+`a_node_logs_turns_for_a_replay_again_once_another_has_its_build` guards the way back.
+`a_replayed_actor_goes_on_when_the_last_node_of_its_version_crashes` plays it on real processes.
+
+**What failed on the way.** Five cluster tests killed a last node in order to make an actor wait. They now kill the last two at once. Those
+share a zone, so that no log loses two replicas. Killing any two and starting one again was tried first, and left their lists of actors short.
+
+**What is left.** If the last two nodes of a build die together, or the last dies before it has learnt that it is the last, its actors still wait.
+
+**What it costs.** On such a node a replayed kind is as slow as a saved one, so a large and busy room answers later, and the log gets
+each replayed actor's whole state once. This was not measured.
