@@ -6,7 +6,8 @@
 //!
 //! A letter that this build can't run waits *in line*: later letters from its sender are parked
 //! behind it, so that they keep their order. A line is bounded in size and in time. All other parked
-//! inputs hold up nothing, and stay for as long as it takes.
+//! inputs hold up nothing, and stay for as long as it takes. So they are bounded at their source: an
+//! actor that has too many may start nothing more that could end up here.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,8 +18,9 @@ use serde::{Deserialize, Serialize};
 use super::turn::Input;
 use crate::api::actors::ParkedAction;
 use crate::api::game::Client;
+use crate::api::tuning::credit::BOOKKEEPING_BYTES;
 use crate::ids::{EffectId, ParkedId, SessionId, TimerId};
-use crate::mail::Content;
+use crate::mail::{Content, message_weight};
 use crate::time::WallTime;
 
 /// An input, with all that its handler needs.
@@ -62,6 +64,10 @@ pub(super) struct Parking {
     in_line: BTreeSet<ParkedId>,
     /// The weight of those.
     line_bytes: usize,
+    /// The weight of the inputs that have nowhere to go back to, and of the letters among them by whom
+    /// they came from.
+    stranded_bytes: usize,
+    stranded_from: BTreeMap<Address, usize>,
     timers: BTreeMap<TimerId, ParkedId>,
     /// The inputs that are to be tried. After a load that is all of them, which `None` stands for.
     #[serde(skip)]
@@ -80,6 +86,19 @@ impl Unrun {
     /// Whether its sender can take it back.
     pub(super) fn can_go_back(&self) -> bool {
         matches!(self, Self::Letter { content, .. } if content.can_go_back())
+    }
+
+    /// What it counts as, unless it can go back. Most are small, and come with a reason.
+    fn stranded_weight(&self) -> Option<usize> {
+        let weight = match self {
+            Self::Letter { content, .. } if content.can_go_back() => return None,
+            Self::Letter { content, .. } => content.weight(),
+            Self::Timer { message, .. } | Self::Result { result: message, .. } => {
+                message_weight(message)
+            }
+            Self::Leave { client, .. } => client.claims.len(),
+        };
+        Some(weight + BOOKKEEPING_BYTES)
     }
 
     /// Its sender and its weight, if it is a letter that keeps its place among that sender's.
@@ -104,6 +123,16 @@ impl Parking {
 
     pub(super) fn line_bytes(&self) -> usize {
         self.line_bytes
+    }
+
+    pub(super) fn stranded_bytes(&self) -> usize {
+        self.stranded_bytes
+    }
+
+    /// The receivers from which `limit` bytes or more have come back, as letters or as answers.
+    pub(super) fn backlogged(&self, limit: usize) -> impl Iterator<Item = &Address> {
+        let all = (self.stranded_bytes >= limit).then_some(&self.stranded_from);
+        all.into_iter().flatten().filter(move |(_, bytes)| **bytes >= limit).map(|(from, _)| from)
     }
 
     /// Whether a new letter from this sender must wait behind an earlier one.
@@ -144,6 +173,12 @@ impl Parking {
             self.in_line.insert(id);
             self.line_bytes += weight;
         }
+        if let Some(weight) = input.stranded_weight() {
+            self.stranded_bytes += weight;
+            if let Unrun::Letter { from, .. } = &input {
+                *self.stranded_from.entry(from.clone()).or_default() += weight;
+            }
+        }
         self.last = id;
         self.inputs.insert(id, Parked { input, since, why });
     }
@@ -172,6 +207,16 @@ impl Parking {
         let parked = self.inputs.remove(&id)?;
         if let Unrun::Timer { id: timer, .. } = parked.input {
             self.timers.remove(&timer);
+        }
+        if let Some(weight) = parked.input.stranded_weight() {
+            self.stranded_bytes -= weight;
+            if let Unrun::Letter { from, .. } = &parked.input {
+                let bytes = self.stranded_from.get_mut(from).expect("it was counted");
+                *bytes -= weight;
+                if *bytes == 0 {
+                    self.stranded_from.remove(from);
+                }
+            }
         }
         Some(parked)
     }

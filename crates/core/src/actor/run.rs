@@ -33,6 +33,7 @@ pub(super) struct Run<'a, 'b> {
     /// No turn starts from then on, because the node may no longer own the actor.
     pub(super) deadline: Instant,
     pub(super) room_for_letters: usize,
+    pub(super) room_for_parked: usize,
     pub(super) is_outflow_short: bool,
 }
 
@@ -190,13 +191,15 @@ impl Actor {
             build: setup.build,
             node: setup.node.clone(),
             generation: run.generation,
-            backlogged: runtime.letters.backlogged(run.room_for_letters),
+            backlogged: runtime.backlogged(run.room_for_letters, run.room_for_parked),
         };
         let task = (&runtime.address, call.name());
         run.runner.worker.blame(call.name(), call.caller());
         let result = state.run_handler(run.runner, task, call, (time, seed, &setting));
         let result = result.and_then(|turn| {
-            room.take(runtime, &input, &turn).inspect_err(|_| state.unload()).map(|()| turn)
+            let fits = runtime.check_parking(run.room_for_parked, (&input, call), &turn.outputs);
+            let fits = fits.and_then(|()| room.take(runtime, &input, &turn));
+            fits.inspect_err(|_| state.unload()).map(|()| turn)
         });
         state.is_ahead |= result.is_ok();
         if let Ok(turn) = &result {

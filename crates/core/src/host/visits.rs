@@ -75,6 +75,7 @@ impl Host {
         let shard = self.shards.get(id).filter(|_| runs_turns);
         let clock = self.actors.agenda.clock_of_sleeper(id);
         let room_for_letters = self.actors.room_for_letters(cx);
+        let room_for_parked = self.actors.room_for_parked();
         let slot = self.actors.enter(id, State::Visited);
         let mut visit = Visit {
             setup: self.setup.clone(),
@@ -89,6 +90,7 @@ impl Host {
             replay: Replay::OwnBuild,
             mail: Vec::new(),
             room_for_letters,
+            room_for_parked,
             is_outflow_short: self.outflow.is_short(cx),
             lease: shard.map(|shard| (shard.record().generation, deadline)),
             slice: if lane == Lane::Quick { SLICE } else { LONG_SLICE },

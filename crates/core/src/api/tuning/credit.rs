@@ -44,6 +44,12 @@ pub(crate) const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
 pub(crate) const BOOKKEEPING_BYTES: usize = 512;
 /// The pool for the unacknowledged letters of a node's actors is this many times `letter_backlog_bytes`.
 pub(crate) const LETTER_BACKLOGS_PER_NODE: usize = 16;
+/// What a node's awake actors share for parked inputs that have nowhere to go back to, and the least
+/// and the most that each may have of those.
+pub(crate) const PARKED_POOL_BYTES: usize = 32 << 20;
+pub(crate) const PARKED_BYTES: (usize, usize) = (256 << 10, 8 << 20);
+/// What has come back from one receiver may take one part in this many of that.
+pub(crate) const RECEIVERS_TO_FILL_PARKING: usize = 4;
 /// The pool for what they keep for players is this many times a player's `kept_bytes`.
 pub(crate) const HOARDS_PER_NODE: usize = 32;
 /// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.

@@ -1,5 +1,5 @@
-//! What all of a node's actors may hold together, of mail that waits for their turns and of letters
-//! that they have written.
+//! What all of a node's actors may hold together, of mail that waits for their turns, of letters
+//! that they have written, and of inputs that they have parked.
 //!
 //! Each is a [`Pool`]. A message or a letter that finds no room is dropped here, waits at its sender,
 //! and is called back. A letter that has been written can't be dropped, so its handler is told
@@ -13,7 +13,9 @@ use std::collections::VecDeque;
 use super::Actors;
 use super::slot::Slot;
 use crate::actor::{Backlog, WaitingLine};
-use crate::api::tuning::credit::{Credit as Tuning, LETTER_BACKLOGS_PER_NODE};
+use crate::api::tuning::credit::{
+    Credit as Tuning, LETTER_BACKLOGS_PER_NODE, PARKED_BYTES, PARKED_POOL_BYTES,
+};
 use crate::context::Context;
 use crate::host::shard::Shards;
 use crate::ids::{ActorId, StreamId};
@@ -25,6 +27,7 @@ use crate::pool::Pool;
 pub(super) struct Credit {
     mail: Pool,
     letters: Pool,
+    parked: Pool,
     /// The actors that have turned senders away, which each tick looks at.
     listed: VecDeque<ActorId>,
 }
@@ -34,8 +37,8 @@ pub(super) struct Credit {
 pub(super) struct Account {
     /// What waits for its turns, in its slot and its mailbox together.
     held: [usize; Backlog::ALL.len()],
-    /// What it has drawn from the pools of mail and of letters.
-    drawn: (usize, usize),
+    /// What it has drawn from the pools of mail, of letters and of parked inputs.
+    drawn: (usize, usize, usize),
     /// The sessions and streams whose mail counts as postponed.
     postponed: Box<[Origin]>,
     /// Present while the actor is listed.
@@ -87,6 +90,7 @@ impl Credit {
     pub(super) fn close(&mut self, account: &mut Account) {
         self.mail.draw(&mut account.drawn.0, 0);
         self.letters.draw(&mut account.drawn.1, 0);
+        self.parked.draw(&mut account.drawn.2, 0);
         *account = Account::default();
     }
 
@@ -101,6 +105,7 @@ impl Credit {
         self.draw_mail(tuning, account);
         let beyond = actor.letter_backlog_bytes().saturating_sub(tuning.allowance_bytes);
         self.letters.draw(&mut account.drawn.1, beyond);
+        self.parked.draw(&mut account.drawn.2, actor.stranded_bytes());
     }
 
     /// Calls back those for whom the actor has room now. Returns its outputs for that.
@@ -180,6 +185,11 @@ impl Actors {
         let most = cx.config.letter_backlog_bytes;
         let free = self.credit.letters.free(most.saturating_mul(LETTER_BACKLOGS_PER_NODE));
         (cx.config.tuning.credit.allowance_bytes + free).max(1).min(most)
+    }
+
+    /// How much an actor may have parked that has nowhere to go back to.
+    pub(in crate::host) fn room_for_parked(&self) -> usize {
+        self.credit.parked.free(PARKED_POOL_BYTES).clamp(PARKED_BYTES.0, PARKED_BYTES.1)
     }
 
     /// Calls back those who wait for room that other actors have made. A different actor goes first
