@@ -236,6 +236,11 @@ impl SubjectId {
     pub fn with_expired_token(self) -> Self {
         Self(!self.0)
     }
+
+    /// The same for those that were let in, whose budgets the ones on trial must not use up either.
+    pub(crate) fn past_expiry(self) -> Self {
+        Self(self.0 ^ 1)
+    }
 }
 
 /// So much of something in each period. A subject that has used none may use all of it at once.

@@ -61,15 +61,11 @@ impl Gateway {
         let Some(connection) = connection.filter(|it| !it.channels.contains_key(&channel)) else {
             return true;
         };
-        let key = (connection.session.with_channel(channel), cx.view.id_of(actor));
         let verdict = check_channel(cx, connection, actor).and_then(|()| match binding {
             None => self.check_join(cx, id),
             Some(_) => Ok(()),
         });
-        let Err(mut why) = verdict else {
-            self.subjects.take_up(key, binding);
-            return true;
-        };
+        let Err(mut why) = verdict else { return true };
         if binding.is_some() {
             // Messages after `ack` may have run over the old connection. This is the only error
             // code that tells the client so.

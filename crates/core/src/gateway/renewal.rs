@@ -9,9 +9,10 @@ use super::expiry::Standing;
 use super::watchlist::Watchlist;
 use super::{Connection, Gateway, send};
 use crate::api::access::Refused;
-use crate::api::client::Grant;
+use crate::api::client::{ClientAction, Grant};
 use crate::api::tuning::gateway::{FIRST_REMINDER, REMINDER_PAUSES};
 use crate::context::Context;
+use crate::driver::Action;
 use crate::ids::ConnectionId;
 use crate::time::WallTime;
 
@@ -30,6 +31,7 @@ impl Gateway {
                 // to ask it in a loop.
                 let lasts_longer = grant.expires > connection.grant.expires;
                 (connection.grant, connection.standing) = (grant, Standing::Admitted);
+                cx.act(Action::Client(id, ClientAction::ChangePayer(connection.grant.payer())));
                 send(cx, id, DoorFrame::Renewed);
                 if connection.update_bearer(cx) {
                     connection.announce_bearer(cx, id, &mut self.shared.watched);

@@ -6,7 +6,10 @@
 use std::{collections::BTreeSet, time::Instant};
 
 use decant_core::{
-    api::access::{AccessLimits, Buckets, Rate, Refused, SubjectId},
+    api::{
+        access::{AccessLimits, Buckets, Rate, Refused},
+        client::Payer,
+    },
     ids::ConnectionId,
     time,
 };
@@ -14,14 +17,8 @@ use decant_wire::{Code, Failure};
 use rustc_hash::FxHashMap;
 
 use super::logins::Refusal;
+use crate::clock::Clock;
 use crate::tuning::clients::{LOGIN_PERIOD, LOGINS_PER_CONNECTION};
-
-/// Whose budget a connection uses.
-#[derive(Clone, Copy)]
-pub(super) struct Payer {
-    pub(super) subject: SubjectId,
-    pub(super) backend: bool,
-}
 
 struct Meter {
     payer: Payer,
@@ -63,7 +60,8 @@ impl Meters {
         self.meters.get(&id).map(|it| it.payer).map_or(Ok(()), |payer| self.count_login(payer))
     }
 
-    fn count_login(&mut self, Payer { subject, backend }: Payer) -> Result<(), Refusal> {
+    fn count_login(&mut self, payer: Payer) -> Result<(), Refusal> {
+        let (subject, backend) = (payer.at(Clock::wall()), payer.backend);
         let amount =
             LOGINS_PER_CONNECTION.saturating_mul(self.limits.of(backend).connections as u64);
         let (rate, now) = (Rate { amount, per: LOGIN_PERIOD }, self.since_start(Instant::now()));
@@ -79,6 +77,10 @@ impl Meters {
         self.meters.insert(id, Meter { payer, held_by_gateway: false, slowed_until: None });
     }
 
+    pub(super) fn change_payer(&mut self, id: ConnectionId, payer: Payer) {
+        self.meters.entry(id).and_modify(|meter| meter.payer = payer);
+    }
+
     pub(super) fn remove(&mut self, id: ConnectionId) {
         if let Some(until) = self.meters.remove(&id).and_then(|meter| meter.slowed_until) {
             self.slowed.remove(&(until, id));
@@ -89,7 +91,7 @@ impl Meters {
     pub(super) fn charge(&mut self, id: ConnectionId, bytes: usize, now: Instant) -> bool {
         let time = self.since_start(now);
         let Some(meter) = self.meters.get_mut(&id) else { return false };
-        let Payer { subject, backend } = meter.payer;
+        let (subject, backend) = (meter.payer.at(Clock::wall()), meter.payer.backend);
         let rate = Rate::per_second(self.limits.of(backend).bytes_per_second);
         let debt = self.bytes.take(subject, bytes as u64, rate, time);
         if debt.is_zero() {

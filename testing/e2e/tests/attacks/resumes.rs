@@ -12,12 +12,12 @@ use decant_harness::{
     cluster::Cluster,
     raw::{CHANNEL, RawClient},
 };
-use decant_wire::ClientFrame;
+use decant_wire::{Address, Binding, Channel, ClientFrame, Code};
 use tungstenite::stream::MaybeTlsStream;
 
 use crate::{
     siege::{Siege, TARGET},
-    support::{attempt, come_back, frame, log_in, send_all, start, token_for},
+    support::{attempt, come_back, frame, is_refused, log_in, send_all, start, token_for},
 };
 
 /// Ten accounts each `prepare` a session and the numbers of its resume, and then send more on it than
@@ -92,4 +92,23 @@ fn a_client_that_never_reads_up_to_its_close_keeps_nobody_from_sending_a_large_m
         referee.call(&Referee::End)?;
         Ok(ClientFrame::Resume { channel: CHANNEL, actor, binding, ack: 0, received: 0 })
     })
+}
+
+/// What counts against a subject is what its node remembers.
+#[test]
+fn resumes_that_were_made_up_are_not_remembered() -> Result<()> {
+    let cluster = start(&[])?;
+    let (token, actor) = (token_for(&cluster, "mallory", 600), "lobby/nowhere".parse::<Address>()?);
+    for name in 0..10 {
+        let mut client = come_back(&cluster, TARGET, &token, &name.to_string())?;
+        let resumes = (0..64).map(|channel| {
+            let (channel, actor) = (Channel(channel), actor.clone());
+            ClientFrame::Resume { channel, actor, binding: Binding(1), ack: 0, received: 0 }
+        });
+        // A channel that is open already ends the connection, before any actor can answer.
+        send_all(&mut client, resumes.clone().chain(resumes.take(1)));
+        is_refused(client.wait_for(|_| None::<()>), Code::Malformed, "open already")?;
+    }
+    log_in(&cluster, TARGET, &token)?.join("counter/1")?;
+    Ok(())
 }

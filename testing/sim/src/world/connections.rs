@@ -276,7 +276,7 @@ impl World {
             }
             ClientAction::PauseReading => self.socket(id).paused = true,
             ClientAction::ResumeReading => self.socket(id).paused = false,
-            ClientAction::Meter { .. } => {}
+            ClientAction::Meter(_) | ClientAction::ChangePayer(_) => {}
             ClientAction::Watch { is_silent } => {
                 self.socket(id).watched = true;
                 if is_silent != self.flows[flow].congested {
