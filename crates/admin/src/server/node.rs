@@ -176,7 +176,12 @@ impl Node {
 
     pub(super) async fn own_report(&self, seconds: u64) -> Answer<OwnReport> {
         // The shards of a thousand nodes would be most of the answer, and nobody looks at them.
-        let status = NodeStatus { ranges: Vec::new(), ..self.status().await? };
+        // The token that only reads gets this too, and must not get the key.
+        let status = NodeStatus {
+            ranges: Vec::new(),
+            address_key: Default::default(),
+            ..self.status().await?
+        };
         Ok(OwnReport {
             status,
             delays: self.metrics.recent(seconds),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::SystemTime};
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::{FromRequest, MatchedPath, Path, Query, Request, State},
     http::{HeaderMap, Method, StatusCode, header},
     middleware::{self, Next},
@@ -80,13 +80,16 @@ pub(super) fn health_checks(node: Arc<Node>) -> Router {
     Router::new().route("/healthz", get(health)).route("/readyz", get(readiness)).with_state(node)
 }
 
-async fn guard(State(token): State<AdminToken>, request: Request, next: Next) -> Response {
+async fn guard(State(token): State<AdminToken>, mut request: Request, next: Next) -> Response {
     let path = request.extensions().get::<MatchedPath>().map(MatchedPath::as_str);
     let only_reads =
         request.method() == Method::GET && path.is_some_and(|it| MONITORING.contains(&it));
     match token.rights(request.headers()) {
         Some(Rights::Read) if !only_reads => ClientError::ReadOnly.into_response(),
-        Some(_) => next.run(request).await,
+        Some(rights) => {
+            request.extensions_mut().insert(rights);
+            next.run(request).await
+        }
         None => {
             let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
             (headers, ClientError::Unauthorized).into_response()
@@ -133,8 +136,19 @@ async fn fleet(State(node): Here, Query(history): Query<History>) -> Answer<Json
     node.fleet(history.seconds).await.map(Json)
 }
 
-async fn status(State(node): Here) -> Answer<Json<NodeStatus>> {
-    node.status().await.map(Json)
+async fn status(
+    State(node): Here,
+    Extension(rights): Extension<Rights>,
+) -> Answer<Json<NodeStatus>> {
+    node.status().await.map(|status| shown(status, rights))
+}
+
+/// Whoever knows the address key can aim actors at one node.
+fn shown(status: NodeStatus, rights: Rights) -> Json<NodeStatus> {
+    Json(match rights {
+        Rights::All => status,
+        Rights::Read => NodeStatus { address_key: Default::default(), ..status },
+    })
 }
 
 async fn report(State(node): Here, Query(history): Query<History>) -> Answer<Json<OwnReport>> {
@@ -170,8 +184,12 @@ async fn command(State(node): Here, Body(body): Body<CommandRequest>) -> Answer<
     }
 }
 
-async fn node_status(State(node): Here, Path(name): Path<String>) -> Answer<Json<NodeStatus>> {
-    as_status(node.ask_node(&name, Command::Status).await?).map(Json)
+async fn node_status(
+    State(node): Here,
+    Extension(rights): Extension<Rights>,
+    Path(name): Path<String>,
+) -> Answer<Json<NodeStatus>> {
+    as_status(node.ask_node(&name, Command::Status).await?).map(|status| shown(status, rights))
 }
 
 async fn connections(

@@ -277,7 +277,8 @@ pub struct NodeStatus {
     pub ready: bool,
     /// Its shards.
     pub ranges: Vec<Range>,
-    /// The key of the hash that gives an actor its place among the shards.
+    /// The key of the hash that gives an actor its place among the shards. It is 0 for the token that
+    /// only reads.
     pub address_key: AddressKey,
     /// How many actors it has. One that moves counts here until its target runs it.
     pub actors: u64,

@@ -106,3 +106,15 @@ fn the_threads_that_run_the_games_code_have_no_capabilities() -> Result<()> {
     ensure!(named("clients").all(|status| !status.contains(NONE)), "doors need theirs");
     siege.end()
 }
+
+#[test]
+fn the_token_that_only_reads_does_not_learn_the_key_that_places_actors() -> Result<()> {
+    let cluster = start(&[])?;
+    let token = fs::read_to_string(cluster.credentials_dir().join(file::READ_TOKEN))?;
+    let key = serde_json::to_string(&cluster.status(TARGET)?.address_key)?;
+    for path in ["/v1/status", "/v1/nodes/n3/status", "/v1/fleet", "/v1/cluster", "/metrics"] {
+        let answer = cluster.admin_get(TARGET, path, token.trim())?;
+        ensure!(answer.contains("200 OK") && !answer.contains(&key), "{path} shows the key");
+    }
+    Ok(())
+}
