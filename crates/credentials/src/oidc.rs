@@ -94,7 +94,10 @@ impl Pattern {
         // Users choose some of their claims, and must not make a prefix of an address that way.
         let plain = texts
             .filter(|text| !text.is_empty() && !text.contains('*') && !text.contains(separators));
-        plain.map(|text| format!("{}{text}{after}", self.before)).collect()
+        // Nor may a `*` stand for the separator, or it would cover what the game has made for `bob-2`.
+        let separator = after.chars().next().filter(|_| after.ends_with('*'));
+        let limit = separator.map(|it| format!("!{it}")).unwrap_or_default();
+        plain.map(|text| format!("{}{text}{after}{limit}", self.before)).collect()
     }
 }
 

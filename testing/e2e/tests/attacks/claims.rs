@@ -34,7 +34,8 @@ fn no_address_is_within_the_patterns_of_two_users() -> Result<()> {
     under_rules(
         "actors = ['counter/{sub}-*', 'guest/{sub}', 'guest/{sub}.chat', 'shop/{sub}-own']",
         &[
-            (user("bob"), "counter/bob-2-private", true),
+            (user("bob"), "counter/bob-private", true),
+            (user("bob"), "counter/bob-2-private", false),
             (user("bob-2"), "counter/bob-2-private", false),
             (user("bob"), "guest/bob.chat", true),
             (user("bob.chat"), "guest/bob.chat", false),
