@@ -1,4 +1,4 @@
-//! The frames that came after a connection was paused, while its node had no room for more input.
+//! The frames that came after a connection was paused, while its node or its subject had no room for more input.
 //!
 //! A pause takes effect only after a WebSocket message, which may hold thousands of frames. Queued
 //! for their actors, small ones take twenty times their size. So they wait here as they came, as if

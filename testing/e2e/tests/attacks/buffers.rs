@@ -142,6 +142,50 @@ fn large_messages_to_a_slow_actor_fill_no_node() -> Result<()> {
     flood_a_slow_actor(&tells([(CHANNEL, LARGE)]))
 }
 
+/// Fails unless a newcomer's message of 50 KB is answered within ten seconds.
+fn large_message_gets_through(cluster: &Cluster) -> Result<()> {
+    let mut ann = log_in(cluster, TARGET, &token_for(cluster, "ann", 600))?;
+    ann.join("counter/ann")?;
+    let began = Instant::now();
+    let answer = attempt(|| ann.call(&Add(Some("x".repeat(50_000)))));
+    check!(answer.is_some() && began.elapsed().as_secs() < 10, "a large message was held up")
+}
+
+/// So many accounts begin a large message on so many connections each, and send no more.
+fn stall_uploads(accounts: usize, connections: usize) -> Result<()> {
+    allow_many_files();
+    let cluster = start(&[])?;
+    let member = |number: usize| {
+        let subject = format!("mallory-{}", number / connections);
+        log_in(&cluster, TARGET, &token_for(&cluster, &subject, 600))
+    };
+    let mut mob = (0..accounts * connections).map(member).collect::<Result<Vec<_>, _>>()?;
+    push(&mut mob, &tells([(CHANNEL, LARGE)])[..30_000])?;
+    large_message_gets_through(&cluster)
+}
+
+#[test]
+fn ten_accounts_that_stall_on_all_their_connections_hold_up_no_large_message() -> Result<()> {
+    stall_uploads(10, 16)
+}
+
+#[test]
+fn one_account_with_a_slow_actor_holds_up_no_large_message() -> Result<()> {
+    let cluster = start(&["limits.player.bytes_per_second=100000000"])?;
+    let (actor, mut accomplice) = slow_actor(&cluster)?;
+    let member = |_| -> Result<_> {
+        let mut client = log_in(&cluster, TARGET, &token_for(&cluster, "mallory", 600))?;
+        client.join(&actor)?;
+        Ok(client)
+    };
+    let mut mob = (0..16).map(member).collect::<Result<Vec<_>>>()?;
+    keep_busy(&mut accomplice);
+    for client in mob.chunks_mut(4) {
+        push(client, &tells([(CHANNEL, LARGE)]).repeat(3))?;
+    }
+    large_message_gets_through(&cluster)
+}
+
 #[test]
 fn thousands_of_tells_in_one_message_fill_no_node() -> Result<()> {
     flood_a_slow_actor(&tells([(CHANNEL, 0); 2500]))
