@@ -19,37 +19,30 @@ use crate::time::Instant;
 #[derive(Default)]
 pub(super) struct FanOut(Option<Box<Buckets>>);
 
-/// A player's subject, or the address of a letter's sender.
-#[derive(Clone, Copy)]
-pub(super) struct Payer<'a>(&'a str);
-
 impl FanOut {
-    pub(super) fn is_in_debt(&self, tuning: &Tuning, Payer(name): Payer, now: Instant) -> bool {
-        self.0.as_ref().is_some_and(|it| it.is_overdrawn(SubjectId::of(name), rate(tuning), now))
+    pub(super) fn is_in_debt(&self, tuning: &Tuning, payer: SubjectId, now: Instant) -> bool {
+        self.0.as_ref().is_some_and(|it| it.is_overdrawn(payer, rate(tuning), now))
     }
 
     pub(super) fn charge(
         &mut self,
         tuning: &Tuning,
-        Payer(name): Payer,
+        payer: SubjectId,
         deliveries: usize,
         now: Instant,
     ) {
         if deliveries > FREE_FAN_OUT {
             let buckets = self.0.get_or_insert_default();
-            buckets.take(SubjectId::of(name), deliveries as u64, rate(tuning), now);
+            buckets.take(payer, deliveries as u64, rate(tuning), now);
         }
     }
 }
 
-pub(super) fn payer_of<'a>(
-    input: &'a Input,
-    call: Call<'a>,
-    is_outflow_short: bool,
-) -> Option<Payer<'a>> {
+/// The address of a letter's sender stands in for a subject.
+pub(super) fn payer_of(input: &Input, call: Call, is_outflow_short: bool) -> Option<SubjectId> {
     match input {
-        Input::Send { .. } => call.caller().player().map(Payer),
-        Input::Letter(letter) if is_outflow_short => Some(Payer(letter.from.as_str())),
+        Input::Send { .. } => call.caller().player().map(SubjectId::of),
+        Input::Letter(letter) if is_outflow_short => Some(SubjectId::of(letter.from.as_str())),
         _ => None,
     }
 }

@@ -5,6 +5,8 @@
 //! A kind that chose replay isn't saved here: the log gets each turn's input instead. Nor is an
 //! actor that runs ahead, which `real_time` saves later.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use decant_wire::{Code, Failure};
 
@@ -13,6 +15,7 @@ use super::runtime_state::Sink;
 use super::state::{GameRunner, State};
 use super::turn::{Entry, Input, Setting, TurnRecord, TurnResult};
 use super::{Actor, Report, delta};
+use crate::api::access::SubjectId;
 use crate::api::actors::{ParkedAction, ParkedOrder};
 use crate::api::game::{Call, Output};
 use crate::api::tuning::credit::DELIVERIES_PER_VISIT;
@@ -35,6 +38,7 @@ pub(super) struct Run<'a, 'b> {
     pub(super) room_for_letters: usize,
     pub(super) room_for_parked: usize,
     pub(super) is_outflow_short: bool,
+    pub(super) slowed: Arc<Vec<SubjectId>>,
 }
 
 impl Actor {
@@ -162,7 +166,10 @@ impl Actor {
             return Some(TurnRecord { time, seed, input, result, replay: None });
         };
         let payer = payer_of(&input, call, run.is_outflow_short);
-        if payer.is_some_and(|it| fan_out.is_in_debt(&setup.tuning, it, run.now)) {
+        let player = payer.filter(|_| matches!(input, Input::Send { .. }));
+        if payer.is_some_and(|it| fan_out.is_in_debt(&setup.tuning, it, run.now))
+            || player.is_some_and(|it| run.slowed.contains(&it))
+        {
             mailbox.postpone(input);
             return None;
         }
@@ -208,6 +215,10 @@ impl Actor {
             payer.into_iter().for_each(|it| fan_out.charge(&setup.tuning, it, deliveries, run.now));
         }
         run.report.handlers += 1;
+        match (player, run.report.players.last_mut()) {
+            (Some(player), Some((last, count))) if player == *last => *count += 1,
+            _ => run.report.players.extend(player.map(|it| (it, 1))),
+        }
         Some(TurnRecord { time, seed, input, result, replay: Some(setting) })
     }
 

@@ -1,0 +1,15 @@
+# A player could multiply its rate by the number of gateways
+
+**How it showed.** By reading. Each gateway lets 500 messages a second of one player through, so on 400 nodes one account could send 200,000 to one node's actors.
+
+**Cause.** The rate was counted only at gateways, so that a login needs no round trip. Nothing counted the sum.
+
+**Fix.** A visit reports whose messages it ran, and `host/rates.rs` charges them to one bucket for each player, at twice a gateway's rate. While a player is in debt, its messages
+are postponed at all of that node's actors. They wait there in order, as far as the pool of mail has room, and the rest at their gateways.
+
+**Test.** `a_player_that_sends_through_every_gateway_gets_no_more_of_one_node_than_through_two` sends 800 messages through four gateways that each allow 50 a second.
+All must run, and take over 5.5 s. It failed on the old node.
+
+**Cost.** One hash of the subject for each message of a player, and one look into a table for each run of them in a visit. That was not measured.
+
+**Not covered.** Joins and bytes are still counted for each gateway. The owner doesn't know whose token has expired, so a thief who is still connected through three gateways slows its owner's messages.
