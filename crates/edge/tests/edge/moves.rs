@@ -9,12 +9,12 @@ use std::{
 };
 
 use decant_core::api::door::{DoorAction, DoorEvent};
-use decant_edge::{EdgeEvent, Kind};
+use decant_edge::{EdgeEvent, Kind, Limits};
 use rustls::version::{TLS12, TLS13};
 
 use crate::{
     clients::{self, assert_echoes},
-    network::{DOOR, Host, client_counter, shell, two_hosts},
+    network::{DOOR, Host, client_counter, shell, two_hosts, two_hosts_with},
 };
 
 const SILENCE: Duration = Duration::from_millis(300);
@@ -251,4 +251,36 @@ fn a_door_whose_address_is_taken_says_so() {
     let Some([_a, b]) = two_hosts(None) else { return };
     let _squatter = b.0.with(|_| std::net::TcpListener::bind("0.0.0.0:443").unwrap());
     assert!(matches!(b.ask(DoorAction::Open), DoorEvent::Failed(why) if why.contains("in use")));
+}
+
+/// A client is pinged once in each silence, so a second ping would mean that it had begun anew.
+#[test]
+fn a_silence_goes_on_through_a_move() {
+    let limits = Limits { silence: Duration::from_secs(2), ..Limits::default() };
+    let Some([a, b]) = two_hosts_with(limits, None) else { return };
+    let mut client = clients::connect(DOOR);
+    assert_echoes(&mut client, "hello");
+    let EdgeEvent::Message { connection, .. } = a.0.next() else { panic!("expected a message") };
+    a.0.with(move |edge| edge.watch(connection, false));
+    // Below the WebSocket, which would answer.
+    let mut frame = [0; 2];
+    client.get_mut().read_exact(&mut frame).unwrap();
+    assert_eq!(frame, [0x89, 0]);
+
+    a.divert_to(&b);
+    let moved = loop {
+        a.ask(DoorAction::Pick(1));
+        let DoorEvent::Frozen(images) = a.ask(DoorAction::Freeze) else { panic!("no images") };
+        let restored = b.ask(DoorAction::Restore(images.into_iter().flatten().collect()));
+        a.release(&b);
+        let DoorEvent::Restored(connections) = restored else { panic!("{restored:?}") };
+        if let [moved] = connections[..] {
+            break moved;
+        }
+    };
+    b.0.with(move |edge| edge.watch(moved, false));
+    assert!(matches!(b.0.next(), EdgeEvent::Silent(silent) if silent == moved));
+    b.0.with(move |edge| edge.send(moved, Kind::Text, b""));
+    client.get_mut().read_exact(&mut frame).unwrap();
+    assert_eq!(frame, [0x81, 0], "it was pinged again");
 }

@@ -9,6 +9,7 @@ use decant_core::ids::ConnectionId;
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
 
+use super::presence::{Presence, Silence};
 use super::{Table, find, index};
 use crate::{
     EdgeEvent,
@@ -29,6 +30,7 @@ struct Image {
     tls: Option<Vec<u8>>,
     websocket: WebSocket,
     tag: u32,
+    silence: Option<Silence>,
 }
 
 /// A connection that has been restored, but sends nothing until it is woken.
@@ -37,6 +39,7 @@ pub(crate) struct Dormant {
     stream: Stream,
     flow: Flow,
     tag: u32,
+    silence: Option<Silence>,
 }
 
 pub(crate) enum Movability {
@@ -114,7 +117,7 @@ impl Table {
     }
 
     pub(crate) fn restore(&self, image: &[u8]) -> io::Result<Dormant> {
-        let Image { flow, tcp, input, output, tls, websocket, tag } =
+        let Image { flow, tcp, input, output, tls, websocket, tag, silence } =
             postcard::from_bytes(image).map_err(io::Error::other)?;
         let tls = match (tls, &self.reader.acceptor) {
             (Some(secrets), Some(acceptor)) => {
@@ -129,12 +132,13 @@ impl Table {
             stream: Stream { input, output, written: 0, websocket, tls },
             flow,
             tag,
+            silence,
         })
     }
 
     /// Puts a restored connection in its reserved slot.
     pub(crate) fn wake(&mut self, id: ConnectionId, dormant: Dormant) {
-        let Dormant { socket, stream, flow, tag } = dormant;
+        let Dormant { socket, stream, flow, tag, silence } = dormant;
         let woken = socket.wake().and_then(|socket| {
             listener::tune(&socket)?;
             let origin = Origin::Socket((*flow.client.ip()).into());
@@ -146,6 +150,7 @@ impl Table {
                 tag,
             );
             connection.unread = Unread::Bytes;
+            connection.presence = Presence::restore(silence);
             self.fill(id, connection, Instant::now())
         });
         if let Err(error) = woken {
@@ -174,12 +179,12 @@ impl Table {
 }
 
 fn pack(connection: Connection) -> io::Result<Bytes> {
-    let Connection { socket, mut stream, flow, tag, .. } = connection;
+    let Connection { socket, mut stream, flow, tag, presence, .. } = connection;
     let flow = flow.expect("only a door's connections are picked");
     let tls = stream.tls.take().map(|tls| tls.save()).transpose().map_err(io::Error::other)?;
     let (tcp, mut output) = repair::freeze(socket)?;
     output.extend_from_slice(&stream.output);
     let (input, websocket) = (mem::take(&mut stream.input), stream.websocket);
-    let image = Image { flow, tcp, input, output, tls, websocket, tag };
+    let image = Image { flow, tcp, input, output, tls, websocket, tag, silence: presence.save() };
     Ok(postcard::to_stdvec(&image).map_err(io::Error::other)?.into())
 }

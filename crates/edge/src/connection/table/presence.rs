@@ -4,9 +4,10 @@
 //! own ping, which every client answers unasked. So a client that keeps sending costs no packet.
 //! Counting steps rather than time keeps a stall of this thread from being taken for silence.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use decant_core::ids::ConnectionId;
+use serde::{Deserialize, Serialize};
 
 use super::{Permit, Stage, Table, find};
 use crate::EdgeEvent;
@@ -20,25 +21,47 @@ pub(in crate::connection) struct Presence {
     is_silent: bool,
     /// How many times it has been checked since it last sent anything.
     looks: u8,
-    /// Whether it is in the queue for a check.
-    awaits_look: bool,
+    /// When it is next checked, if it is in the queue for that.
+    next_look: Option<Instant>,
+    /// What it has brought from its last node, until it is watched here or sends anything.
+    moved: Option<Silence>,
+}
+
+/// How far a connection's silence has come. It moves with the socket, or each move would begin it anew.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Silence {
+    looks: u8,
+    until_look: Duration,
 }
 
 impl Presence {
     /// Notes that something came, and returns whether that ends a silence.
     pub(super) fn hear(&mut self) -> bool {
-        self.looks = 0;
+        (self.looks, self.moved) = (0, None);
         std::mem::take(&mut self.is_silent)
+    }
+
+    pub(super) fn save(&self) -> Option<Silence> {
+        let until_look = self.next_look?.saturating_duration_since(Instant::now());
+        self.is_watched.then_some(Silence { looks: self.looks, until_look })
+    }
+
+    pub(super) fn restore(moved: Option<Silence>) -> Self {
+        Self { moved, ..Self::default() }
     }
 }
 
 impl Table {
     pub(crate) fn watch(&mut self, id: ConnectionId, is_silent: bool) {
+        let step = self.step();
         let Some(connection) = find(&mut self.slots, id) else { return };
-        let awaited_look = connection.presence.awaits_look;
-        connection.presence = Presence { is_watched: true, is_silent, looks: 0, awaits_look: true };
-        if !awaited_look {
-            self.plan_look(id, Instant::now());
+        let Presence { next_look, moved, .. } = connection.presence;
+        let Silence { looks, until_look } = moved.unwrap_or(Silence { looks: 0, until_look: step });
+        connection.presence =
+            Presence { is_watched: true, is_silent, looks, next_look, moved: None };
+        if next_look.is_none() {
+            // The packets that were held during a move need a moment to be read.
+            self.plan_look(id, Instant::now() + until_look.clamp(step / 8, step));
         }
     }
 
@@ -48,15 +71,20 @@ impl Table {
         }
     }
 
-    fn plan_look(&mut self, id: ConnectionId, now: Instant) {
-        let step = self.limits.silence / STEPS_TO_SILENCE.into();
-        self.presence_deadlines.push_back((now + step, id));
+    fn step(&self) -> Duration {
+        self.limits.silence / STEPS_TO_SILENCE.into()
+    }
+
+    fn plan_look(&mut self, id: ConnectionId, at: Instant) {
+        find(&mut self.slots, id).into_iter().for_each(|it| it.presence.next_look = Some(at));
+        let place = self.presence_deadlines.partition_point(|(due, _)| *due <= at);
+        self.presence_deadlines.insert(place, (at, id));
     }
 
     pub(super) fn look(&mut self, id: ConnectionId, now: Instant) {
         let Some(connection) = find(&mut self.slots, id) else { return };
         let presence = &mut connection.presence;
-        presence.awaits_look = presence.is_watched;
+        presence.next_look = None;
         if !presence.is_watched {
             return;
         }
@@ -65,15 +93,20 @@ impl Table {
             && !connection.paused
             && !connection.awaits_turn
             && connection.permit != Permit::Awaited;
-        presence.looks = if is_listening { presence.looks.saturating_add(1) } else { 0 };
+        presence.looks = match connection.stage {
+            _ if is_listening => presence.looks.saturating_add(1),
+            // What the client sends meanwhile is held, and gets a whole step to be read.
+            Stage::Still => presence.looks.min(STEPS_TO_SILENCE - 1),
+            _ => 0,
+        };
         if presence.looks > STEPS_TO_SILENCE && !std::mem::replace(&mut presence.is_silent, true) {
             self.events.push_back(EdgeEvent::Silent(id));
         }
         // TCP delivers the one ping whenever the client is back.
-        if presence.looks == 2 {
+        if presence.looks == 2 && is_listening {
             connection.stream.websocket.ping();
             self.want_write(id);
         }
-        self.plan_look(id, now);
+        self.plan_look(id, now + self.step());
     }
 }
