@@ -177,6 +177,9 @@ pub(crate) mod peers {
     pub(crate) const MAX_HELLO_BYTES: usize = 1024;
     /// A peer that falls this far behind loses its link, and the protocol sends again what matters.
     pub(crate) const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+    /// Beyond this a link takes no letters. Nothing else bounds what all streams together have on
+    /// their way to one node, and a new link has them send all of it at once.
+    pub(crate) const ROOM_FOR_LETTERS: usize = MAX_OUTPUT_BYTES / 4;
     /// While this much mail waits for a link, the actors that deliver much over it wait too.
     pub(crate) const SLOW_LINK_BYTES: usize = 4 << 20;
     /// Unless the link has taken nothing for this long. Its peer may be gone, and must hold up nobody.

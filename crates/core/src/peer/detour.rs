@@ -57,6 +57,11 @@ impl Freight {
 }
 
 impl DetourMessage {
+    pub(super) fn envelope(&self) -> Option<&Envelope> {
+        let (Self::To(_, freight) | Self::From(_, freight)) = self else { return None };
+        if let Freight::ToActor(envelope) = &**freight { Some(envelope) } else { None }
+    }
+
     pub(super) fn is_mail(&self) -> bool {
         let (Self::To(_, freight) | Self::From(_, freight)) = self else { return false };
         matches!(**freight, Freight::ToActor(_) | Freight::ToGateway(_))

@@ -115,7 +115,9 @@ impl Connection {
         let is_short =
             self.slow_lane.bytes().is_empty() && self.output.bytes().len() < SHORT_QUEUE_BYTES;
         match lane {
-            Lane::Slow | Lane::Lazy(_) if !is_short => self.slow_lane.push(message),
+            Lane::Slow | Lane::IfThereIsRoom | Lane::Lazy(_) if !is_short => {
+                self.slow_lane.push(message)
+            }
             _ => self.output.push(message),
         }
     }

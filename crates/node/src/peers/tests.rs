@@ -163,6 +163,22 @@ fn the_fast_lane_overtakes_a_backlog_which_stays_in_order() {
 }
 
 #[test]
+fn more_letters_than_a_link_may_hold_do_not_break_it() {
+    let [mut a, mut b] = pair(false);
+    a.link(&b);
+    run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
+    let letter = "x".repeat(1 << 20);
+    for _ in 0..=MAX_OUTPUT_BYTES / letter.len() {
+        b.peers.send(a.id, Lane::IfThereIsRoom, &letter, Instant::now());
+    }
+    b.peers.send(a.id, Lane::Slow, &"last".to_owned(), Instant::now());
+    let last = Message(b.id, "last".into());
+    run(&mut a, &mut b, |a, _| a.heard.last() == Some(&last));
+    let links = a.heard.iter().filter(|it| matches!(it, Up(_))).count();
+    assert_eq!((links, a.heard.len() - 2), (1, ROOM_FOR_LETTERS / letter.len()));
+}
+
+#[test]
 fn a_lazy_message_waits_for_another_or_for_its_time() {
     let [mut a, mut b] = pair(false);
     a.link(&b);
