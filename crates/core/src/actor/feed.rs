@@ -46,6 +46,11 @@ impl Feed {
         }
     }
 
+    /// Lets nothing replace the last broadcast of this name and key, if its position `is_needed`.
+    pub(super) fn spare_if(&mut self, of: (&str, &str), is_needed: impl FnOnce(u64) -> bool) {
+        self.newest.spare_if(of, is_needed);
+    }
+
     /// The first broadcast that is kept from `from` up to `until`, with its position.
     pub(super) fn first_between(&self, from: u64, until: u64) -> Option<(u64, &Message)> {
         let lasting = self.lasting_from(from).map(|it| (it.position, &it.message));

@@ -1,6 +1,7 @@
 //! Messages of which only the newest matters: the last one of each name and key.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use decant_wire::Message;
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ pub(super) struct Newest(Option<Box<Kept>>);
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Kept {
     by_number: BTreeMap<u64, (String, Message)>,
-    /// The number for each name and key.
+    /// For each name and key, the number of the message that the next replaces.
     numbers: BTreeMap<(String, String), u64>,
     bytes: usize,
 }
@@ -33,6 +34,16 @@ impl Newest {
         kept.by_number.insert(number, (key, message));
     }
 
+    /// Lets nothing replace the last message of this name and key, if its number `is_needed`.
+    pub(super) fn spare_if(&mut self, of: (&str, &str), is_needed: impl FnOnce(u64) -> bool) {
+        let Some(kept) = &mut self.0 else { return };
+        if let Entry::Occupied(last) = kept.numbers.entry((of.0.into(), of.1.into()))
+            && is_needed(*last.get())
+        {
+            last.remove();
+        }
+    }
+
     /// The first message with this number or a higher one.
     pub(super) fn first_from(&self, number: u64) -> Option<(u64, &Message)> {
         let (number, (_, message)) = self.0.as_ref()?.by_number.range(number..).next()?;
@@ -42,9 +53,13 @@ impl Newest {
     pub(super) fn forget_before(&mut self, number: u64) {
         let Some(kept) = &mut self.0 else { return };
         while let Some(first) = kept.by_number.first_entry().filter(|it| *it.key() < number) {
-            let (key, message) = first.remove();
+            let (forgotten, (key, message)) = first.remove_entry();
             kept.bytes -= weight(&key, &message);
-            kept.numbers.remove(&(message.name, key));
+            if let Entry::Occupied(last) = kept.numbers.entry((message.name, key))
+                && *last.get() == forgotten
+            {
+                last.remove();
+            }
         }
         self.0.take_if(|kept| kept.by_number.is_empty());
     }

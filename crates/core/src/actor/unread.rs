@@ -92,6 +92,11 @@ impl Unread {
         self.until = Some(self.feed_end(feed));
     }
 
+    /// Whether its part of the feed has ended, and it lacks the broadcast at this position.
+    pub(super) fn ends_with_unread(&self, position: u64) -> bool {
+        self.until.is_some_and(|until| (self.read.cursor..until).contains(&position))
+    }
+
     fn feed_end(&self, feed: &Feed) -> u64 {
         self.until.unwrap_or(feed.end())
     }

@@ -66,8 +66,8 @@ struct Stay {
     due: Vec<Heard>,
     /// Those of `due` of which only the newest matters.
     replaceable: Vec<Heard>,
-    /// The last of those that was a push. A broadcast can still be replaced after a close.
-    newest_push: Option<Heard>,
+    /// The last of those that was a broadcast, and the last that was a push.
+    newest: [Option<Heard>; 2],
     /// The asks that a later turn is to answer.
     deferred: BTreeMap<AskId, u64>,
     open: bool,
@@ -139,7 +139,7 @@ fn follow(present: &mut BTreeMap<SessionId, Stay>, id: TurnId, turn: &Record) {
                     let heard = Heard::Push(Note::read(&message.body).stamp);
                     stay.due.push(heard);
                     stay.replaceable.push(heard);
-                    stay.newest_push = session.map_or(stay.newest_push, |_| Some(heard));
+                    stay.newest[usize::from(session.is_some())] = Some(heard);
                 }
                 Output::Answer { ask, body } => {
                     let turn = Note::read(body).stamp;
@@ -197,7 +197,7 @@ fn check_stay(channel: &ChannelLog, heard: &[Heard], stay: &Stay, at_rest: bool)
     let was_replaced = |it: &Heard| {
         stay.replaceable.contains(it)
             && !heard.contains(it)
-            && !(at_rest && stay.newest_push == Some(*it))
+            && !(at_rest && stay.newest.contains(&Some(*it)))
     };
     let due: Vec<_> = stay.due.iter().copied().filter(|it| !was_replaced(it)).collect();
     // A client that leaves gives up what it hasn't read, but its library first waits for the answers.
