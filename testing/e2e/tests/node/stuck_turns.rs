@@ -3,6 +3,7 @@
 use std::{fs, sync::Arc, thread, time::Duration};
 
 use decant_admin::Quarantined;
+use decant_core::api::operator::Command;
 use decant_harness::{cluster::Cluster, raw::RawClient};
 use decant_wire::{Code, Failure};
 use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
@@ -15,7 +16,8 @@ for_both_kinds!(
     a_turn_that_blocks_is_quarantined,
     a_turn_that_overflows_its_stack_is_quarantined,
     a_turn_that_aborts_is_quarantined,
-    a_turn_that_hangs_holds_up_neither_a_neighbour_nor_a_drain,
+    a_drain_waits_for_a_turn_and_says_so_while_a_neighbour_goes_on,
+    a_turn_that_hangs_holds_up_a_drain_only_until_it_is_abandoned,
     a_load_that_hangs_is_quarantined_and_halts_the_actor,
 );
 
@@ -118,20 +120,44 @@ fn a_turn_that_aborts_is_quarantined(kind: &str) {
     fails_and_is_named(&start(4, &[]), kind, "abort", 1);
 }
 
-fn a_turn_that_hangs_holds_up_neither_a_neighbour_nor_a_drain(kind: &str) {
-    // The watchdog never steps in, so whatever waited for the turn would wait for ever.
-    let cluster = crate::start(4, &["limits.stuck_turn_ms=3600000"]);
+/// Has a player's turn hang on n2. Returns that player, and one at another actor of n2.
+fn hang_beside_a_neighbour(cluster: &Cluster, kind: &str) -> [RawClient; 2] {
     let other_kind = if kind == SAVED { REPLAYED } else { SAVED };
     let [mut player, mut neighbour] = [kind, other_kind]
-        .map(|kind| RawClient::joined(&cluster, "n1", &actor_of_kind_on(&cluster, kind, "n2")));
+        .map(|kind| RawClient::joined(cluster, "n1", &actor_of_kind_on(cluster, kind, "n2")));
     assert_eq!(player.ask("add"), Ok(1));
     let marker = cluster.data_dir("n2").with_file_name("in-turn");
     player.post(None, "hang_once", &marker);
     eventually("the turn runs", || marker.exists().then_some(()));
     assert_eq!(neighbour.ask("add"), Ok(1));
+    [player, neighbour]
+}
+
+fn a_drain_waits_for_a_turn_and_says_so_while_a_neighbour_goes_on(kind: &str) {
+    // The watchdog never steps in, so whatever waits for the turn waits for ever.
+    let cluster = crate::start(4, &["limits.stuck_turn_ms=3600000"]);
+    let [_player, mut neighbour] = hang_beside_a_neighbour(&cluster, kind);
+
+    cluster.command("n2", Command::Drain).unwrap().unwrap();
+    eventually("the drain names the turn", || {
+        cluster.status("n2").ok()?.drain?.blocked.filter(|why| why.contains("waits for a turn of"))
+    });
+    assert_eq!(neighbour.ask("add"), Ok(2));
+    assert_eq!(restarts(&cluster), 0);
+}
+
+fn a_turn_that_hangs_holds_up_a_drain_only_until_it_is_abandoned(kind: &str) {
+    let cluster = crate::start(4, &["limits.stuck_turn_ms=4000"]);
+    let [mut player, mut neighbour] = hang_beside_a_neighbour(&cluster, kind);
 
     cluster.drain("n2").unwrap();
-    assert_eq!(player.answer(), Ok(2), "the turn counts once, at the new owner");
+    // The new owner runs the message unless it has heard of the quarantine. It hangs only once.
+    let count = player.answer().unwrap_or_else(|why| {
+        assert_eq!(why.code, Code::Halted);
+        1
+    });
+    assert!(count <= 2, "the abandoned turn has counted");
+    assert_eq!(player.ask("add"), Ok(count + 1));
     assert_eq!(neighbour.ask("add"), Ok(2));
     assert_eq!(restarts(&cluster), 0);
 }

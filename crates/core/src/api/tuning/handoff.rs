@@ -56,5 +56,5 @@ pub(crate) const TIME_TO_CLOSE: Duration = secs(2);
 pub(crate) const LONGEST_PAUSE: Duration = secs(5);
 /// That doubles each time that a move of the shard is called off for it, but only this often.
 pub(crate) const MOST_DOUBLED_PAUSES: u32 = 3;
-/// A move that hasn't settled this long after its shard was opened is named as what holds a drain up.
-pub(crate) const SLOW_SETTLING: Duration = secs(3);
+/// A turn or a settling that keeps a move waiting for this long is named as what holds a drain up.
+pub(crate) const SLOW_STEP: Duration = secs(3);
