@@ -277,6 +277,19 @@ fn exactly_those_values_are_refused_that_would_not_come_back() {
     }
 }
 
+/// The two tell serde exactly the same, so only a `PartialEq` could tell them apart.
+#[test]
+#[should_panic(expected = "Sold { price: 5 }: Ok(Offered { price: 5 }), None")]
+fn known_issue_an_untagged_variant_that_looks_like_an_earlier_one_comes_back_as_that() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Lot {
+        Offered { price: u64 },
+        Sold { price: u64 },
+    }
+    refusal(&Lot::Sold { price: 5 });
+}
+
 #[test]
 fn a_value_may_nest_as_deeply_as_it_can_be_read() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]

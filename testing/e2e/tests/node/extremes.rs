@@ -42,6 +42,14 @@ fn a_turn_that_leaves_a_state_that_cannot_be_saved_fails_and_is_undone() {
 }
 
 #[test]
+#[should_panic(expected = "it was acknowledged")]
+fn known_issue_a_replayed_kind_acknowledges_a_turn_whose_state_cannot_be_saved() {
+    let cluster = start(1, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", &format!("{REPLAYED}/1"));
+    assert!(player.ask("fail_to_save").is_err(), "it was acknowledged");
+}
+
+#[test]
 fn a_replayed_actor_that_cannot_be_saved_halts_before_its_turns_pile_up() {
     let cluster = start(3, &[]);
     let actor = actor_of_kind_on(&cluster, REPLAYED, "n2");
