@@ -15,13 +15,14 @@ States, letters, timers, effects, results, `Then`s and answers to actors go thro
 would refuse every `HashMap`. Hence the fingerprint, which ignores the order of lists and maps. Refusing `Some(None)` was dropped before it was
 written: a player's `null` in an `Option<Value>` would have halted a replayed kind. The drawn values showed that serde can't read a unit struct from
 `[]` in an untagged enum, nor a `u128` in a tagged one. Both are refused.
+The first version also read back states of over 512 MiB, which are refused anyway, and so two tests of `hazards::large_states` ran out of time.
 
 **Tests.** `crates/wire/tests/values.rs` draws values of some thirty types in each of serde's places, and demands that `keep` refuses exactly those that
 don't come back equal by `PartialEq`. `crates/testing/tests/values.rs` sends the known cases through a state, a letter, a timer, an ask and an effect.
 
-**What it costs.** A save now writes, reads, and walks the copy. For a map of small records that took 31 ms in place of 2 ms at 3.5 MB, and 4 µs
-in place of 0.4 µs at 800 bytes (the best of 15 runs, with the system's allocator). Most of that is the load. Plain writing and reading are a fifth to two thirds slower.
+**What it costs.** A save now writes, reads, and walks the copy. For a map of small records that took 27 ms in place of 2 ms at 3.5 MB, and 3.7 µs
+in place of 0.4 µs at 800 bytes (the best of 40 runs, with the system's allocator). Most of that is the load. Writing alone takes up to twice as long as it did, and a load a tenth longer.
 Ids in a game's values are hexadecimal strings, for clients too, so their shape is that of any string. That is a new `LOG_FORMAT`.
 
 **What is left.** A replayed kind is checked only at its snapshots, so it halts there, with its turns kept. Two variants of an untagged enum with the
-same fields of the same types tell serde the same, and the first comes back.
+same fields of the same types tell serde the same, and the first comes back. Each has a `known_issue_` test.

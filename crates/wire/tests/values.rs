@@ -158,7 +158,7 @@ drawn! {
 /// Returns why the value is refused, if it is. It must be refused exactly if it wouldn't come back.
 fn refusal<T: Debug + PartialEq + Serialize + DeserializeOwned>(value: &T) -> Option<String> {
     let (mut kept, mut written) = (Vec::new(), Vec::new());
-    let refusal = typed::keep(&mut kept, value).err().map(|why| why.to_string());
+    let refusal = typed::keep(&mut kept, value, usize::MAX).err().map(|why| why.to_string());
     let again = typed::write(&mut written, value).and_then(|()| typed::read::<T>(&written));
     assert_eq!(refusal.is_none(), again.as_ref() == Ok(value), "{value:?}: {again:?}, {refusal:?}");
     assert_eq!(kept, written);
@@ -324,7 +324,7 @@ fn whatever_body_a_client_may_send_can_be_kept_and_passed_on() {
                 assert_eq!(refusal(&Tagged::Fields { one: Some(value) }), None);
             }
             if let Ok(value) = typed::decode_from_client::<rmpv::Value>(&body) {
-                assert!(typed::keep(&mut Vec::new(), &value).is_ok(), "{body:x?}");
+                assert!(typed::keep(&mut Vec::new(), &value, usize::MAX).is_ok(), "{body:x?}");
             }
             let rng = &mut Rng::with_seed(seed + body.len() as u64);
             let place = rng.usize(..body.len());

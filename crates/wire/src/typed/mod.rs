@@ -110,14 +110,19 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BodyError> {
 
 /// Appends what the game will read again, and fails unless that gives the same value.
 ///
-/// The same is what says the same to serde. So this can't miss a field with `#[serde(skip)]`, or
+/// The same is what says the same to serde. So this can't notice a field with `#[serde(skip)]`, or
 /// tell apart two variants of an untagged enum that have the same fields of the same types.
-pub fn keep<T>(out: &mut Vec<u8>, value: &T) -> Result<(), BodyError>
+///
+/// It isn't read back if `out` then has over `most_bytes`, which the caller must refuse.
+pub fn keep<T>(out: &mut Vec<u8>, value: &T, most_bytes: usize) -> Result<(), BodyError>
 where
     T: Serialize + DeserializeOwned,
 {
     let start = out.len();
     let written = value.serialize(&mut Writer::new(Some(out), For::Game))?;
+    if out.len() > most_bytes {
+        return Ok(());
+    }
     let copy: T = read(&out[start..])
         .map_err(|why| BodyError(format!("it couldn't be read again: {why}").into()))?;
     if copy.serialize(&mut Writer::new(None, For::Game))? != written {

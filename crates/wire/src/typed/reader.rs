@@ -93,6 +93,22 @@ fn visit_scalar<'de, V: Visitor<'de>>(item: Item<'de>, to: V) -> Result<V::Value
     }
 }
 
+macro_rules! integers {
+    ($($method:ident)*) => {$(
+        /// Most numbers in a state are small, and are their own markers.
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
+            match (&self.held, self.rest) {
+                (None, [number @ ..128, rest @ ..]) => {
+                    (self.rest, self.wrappers) = (rest, 0);
+                    to.visit_u8(*number)
+                }
+                _ => self.deserialize_any(to),
+            }
+        }
+    )*};
+}
+
 macro_rules! wide {
     ($($method:ident => $visit:ident($type:ty),)*) => {$(
         fn $method<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
@@ -113,8 +129,12 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     type Error = BodyError;
 
     forward_to_deserialize_any! {
-        bool u8 u16 u32 u64 i8 i16 i32 i64 f32 f64 char str string bytes byte_buf unit map
-        identifier ignored_any
+        bool f32 f64 char str string bytes byte_buf unit map identifier ignored_any
+    }
+
+    integers! {
+        deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64
+        deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64
     }
 
     wide! {

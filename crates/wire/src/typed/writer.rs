@@ -6,7 +6,7 @@
 
 use std::io;
 
-use rmp::encode;
+use rmp::encode::{self, write_bool, write_f32, write_f64, write_sint};
 use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
 use serde::ser::{self, Error, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,7 +30,13 @@ enum Term {
 impl Fingerprint {
     #[inline]
     fn of(term: Term) -> Self {
-        Self(0).and(term as u64)
+        Self(MIXER.wrapping_mul(term as u64 + 1))
+    }
+
+    /// It needs no mixing, since whatever contains it does that.
+    #[inline]
+    fn of_scalar(term: Term, word: u64) -> Self {
+        Self(Self::of(term).0 ^ word)
     }
 
     #[inline]
@@ -49,35 +55,6 @@ impl Fingerprint {
 /// An odd number whose bits look random.
 const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// Where the bytes go, if they are wanted.
-struct Out<'a>(Option<&'a mut Vec<u8>>);
-
-impl Out<'_> {
-    #[inline]
-    fn len(&self) -> usize {
-        self.0.as_ref().map_or(0, |bytes| bytes.len())
-    }
-}
-
-impl io::Write for Out<'_> {
-    #[inline]
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_all(bytes).map(|()| bytes.len())
-    }
-
-    #[inline]
-    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if let Some(out) = &mut self.0 {
-            out.extend_from_slice(bytes);
-        }
-        Ok(())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 /// Who will read the bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum For {
@@ -88,7 +65,8 @@ pub(super) enum For {
 }
 
 pub(super) struct Writer<'a> {
-    out: Out<'a>,
+    /// Where the bytes go, if they are wanted.
+    out: Option<&'a mut Vec<u8>>,
     reader: For,
     levels: usize,
     /// How many `Some` are around the next item.
@@ -97,14 +75,20 @@ pub(super) struct Writer<'a> {
 
 impl<'a> Writer<'a> {
     pub(super) fn new(out: Option<&'a mut Vec<u8>>, reader: For) -> Self {
-        Self { out: Out(out), reader, levels: 0, somes: 0 }
+        Self { out, reader, levels: 0, somes: 0 }
     }
 
     /// Writes one item.
     #[inline]
-    fn put<T, E>(&mut self, write: impl FnOnce(&mut Out<'a>) -> Result<T, E>) {
+    fn put<T, E>(&mut self, write: impl FnOnce(&mut Vec<u8>) -> Result<T, E>) {
         self.somes = 0;
-        assert!(write(&mut self.out).is_ok(), "writing to memory doesn't fail");
+        if let Some(out) = &mut self.out {
+            assert!(write(out).is_ok(), "writing to memory doesn't fail");
+        }
+    }
+
+    fn position(&self) -> usize {
+        self.out.as_ref().map_or(0, |out| out.len())
     }
 
     fn nil(&mut self, term: Term) -> Written {
@@ -139,9 +123,9 @@ impl<'a> Writer<'a> {
         fingerprint: Fingerprint,
     ) -> Result<Container<'_, 'a>, BodyError> {
         self.descend()?;
-        let (start, announced) = (self.out.len(), length(count)?);
+        let (start, announced) = (self.position(), length(count)?);
         self.put(|out| head(out, announced));
-        let place = start..self.out.len();
+        let place = start..self.position();
         Ok(Container { writer: self, head, place, announced, count: 0, fingerprint, sum: 0 })
     }
 }
@@ -151,16 +135,26 @@ fn length(count: usize) -> Result<u32, BodyError> {
     count.try_into().map_err(|_| Error::custom("a part of it is too long"))
 }
 
-type Head = fn(&mut Out, u32) -> io::Result<()>;
+type Head = fn(&mut Vec<u8>, u32) -> io::Result<()>;
 const LIST: Head = |out, count| Ok(encode::write_array_len(out, count).map(drop)?);
 const MAP: Head = |out, count| Ok(encode::write_map_len(out, count).map(drop)?);
+
+/// Most numbers in a state are small, and are their own markers.
+#[inline]
+fn write_uint(out: &mut Vec<u8>, number: u64) -> Result<(), encode::ValueWriteError> {
+    match number {
+        ..128 => out.push(number as u8),
+        _ => _ = encode::write_uint(out, number)?,
+    }
+    Ok(())
+}
 
 macro_rules! numbers {
     ($($method:ident($type:ty) => $term:ident, $write:ident, $word:expr;)*) => {$(
         #[inline]
         fn $method(self, number: $type) -> Written {
-            self.put(|out| encode::$write(out, number.into()));
-            Ok(Fingerprint::of(Term::$term).and($word(number) as u64))
+            self.put(|out| $write(out, number.into()));
+            Ok(Fingerprint::of_scalar(Term::$term, $word(number) as u64))
         }
     )*};
 }
@@ -208,7 +202,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     fn serialize_str(self, text: &str) -> Written {
         length(text.len())?;
         self.put(|out| encode::write_str(out, text));
-        Ok(Fingerprint::of(Term::Text).and(xxh3_64(text.as_bytes())))
+        Ok(Fingerprint::of_scalar(Term::Text, xxh3_64(text.as_bytes())))
     }
 
     fn serialize_bytes(self, bytes: &[u8]) -> Written {
@@ -348,9 +342,9 @@ impl Container<'_, '_> {
     #[inline]
     fn finish(self, levels: usize) -> Written {
         let count = length(self.count)?;
-        if let Some(out) = self.writer.out.0.as_mut().filter(|_| count != self.announced) {
+        if let Some(out) = self.writer.out.as_mut().filter(|_| count != self.announced) {
             let mut head = Vec::new();
-            (self.head)(&mut Out(Some(&mut head)), count).map_err(BodyError::custom)?;
+            (self.head)(&mut head, count).map_err(BodyError::custom)?;
             out.splice(self.place, head);
         }
         self.writer.levels -= levels;
