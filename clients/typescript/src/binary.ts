@@ -118,6 +118,8 @@ function readFrame(input: Reader): DoorFrame {
       return { type: "window", channel: input.channel(), messages: input.number() };
     case 0x95:
       return { type: "rewound", ...numbers(), ran: input.number() };
+    case 0x96:
+      return { type: "flowing" };
     default:
       throw new RangeError(`no frame from a door starts with the byte ${tag}`);
   }

@@ -78,6 +78,7 @@ export type DoorFrame =
   | { type: "pong" }
   | { type: "gone" }
   | { type: "alive" }
+  | { type: "flowing" }
   | { type: "behind"; seconds: number }
   | ({ type: "error" } & Failure)
   | TokenNews;

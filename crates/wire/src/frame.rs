@@ -55,7 +55,8 @@ pub enum ClientFrame {
     /// `RenewFailed` answers it.
     Renew { token: String },
     /// Asks about the session's other connection, which `node` holds and which has fallen silent.
-    /// `Gone`, `Alive` or `Pong` answers it at once, and `Alive` may follow a `Pong`.
+    /// `Gone`, `Alive` or `Pong` answers it at once, and one of the first two or `Flowing` may follow
+    /// a `Pong`.
     Probe { node: String },
 }
 
@@ -98,6 +99,9 @@ pub enum DoorFrame {
     /// The node that a `Probe` named isn't known to be dead, and had its chance to write to the
     /// silent connection. If the connection stays silent, its path is broken.
     Alive,
+    /// The node that a `Probe` named is in the middle of writing much to the silent connection, and
+    /// its path carries that.
+    Flowing,
     /// The node may not get to read this connection for so many seconds. Silence is no bad sign
     /// meanwhile.
     Behind { seconds: u32 },

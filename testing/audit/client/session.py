@@ -329,6 +329,8 @@ class ResumingClient(Client):
                         return "gone"
                     if frame["type"] in ("lost", "error", "handover"):
                         return None
+                    if frame["type"] == "flowing":
+                        give_up_at = time.time() + SILENCE_S
                     if frame["type"] == "alive":
                         give_up_at = min(give_up_at, time.time() + ALIVE_S)
         return "silent"

@@ -22,24 +22,22 @@ namespace Decant.Protocol
         {
             if (heartbeat.SilentSince != null && !MustHandOver) DropDial();
             heartbeat.Hear(now);
+            // A resume brings small frames first, and then the large one that the last connection was given up for. So
+            // only a connection that speaks after it would have been given up shows progress.
+            if (now >= current.OpenedAt + timing.Patience.TotalMilliseconds * (3 << silences)) silences = 0;
             if (frame is DoorFrame.Moved moved) current.Node = moved.Node;
             if (frame is DoorFrame.Renewed) tokens.NoteRenewed();
             if (frame is DoorFrame.RenewFailed refusal) tokens.NoteRefusedRenewal(IsFinal(refusal.Code));
             if (frame is DoorFrame.OfChannel ofChannel) HandleOnChannel(now, current.Link, ofChannel, long.MaxValue);
             else if (frame is DoorFrame.Notice notice) Events.Enqueue(new SessionEvent.Noticed { Notice = notice });
             else if (frame is DoorFrame.Handover handover) StartHandover(now, handover);
-            else if (frame is DoorFrame.Pong) HearPong();
+            else if (frame is DoorFrame.Pong) heartbeat.AwaitsPong = false;
             else if (frame is DoorFrame.Behind behind) heartbeat.BehindUntil = now + behind.Seconds * 1000;
             else if (frame is DoorFrame.Error error && IsFinal(error.Code)) Fail(error.Code, error.Reason);
-            // Those two are late answers, from when this connection was the spare.
-            else if (!(frame is DoorFrame.Gone || frame is DoorFrame.Alive)) HangUp(now, current.Link);
+            // Those three are late answers, from when this connection was the spare.
+            else if (!(frame is DoorFrame.Gone || frame is DoorFrame.Alive || frame is DoorFrame.Flowing))
+                HangUp(now, current.Link);
             if (!channels.HasOverlap) EndOverlap();
-        }
-
-        void HearPong()
-        {
-            heartbeat.AwaitsPong = false;
-            if (!channels.IsExpecting) silences = 0;
         }
 
         void StartHandover(double now, DoorFrame.Handover handover)
@@ -82,7 +80,6 @@ namespace Decant.Protocol
             if (ack > state.Ack)
             {
                 channels.Change(state, () => state.Acknowledge(ack));
-                silences = 0;
                 Events.Enqueue(new SessionEvent.Acked { Channel = state.Channel, Ack = ack });
             }
             if (frame is DoorFrame.Closed closed)
@@ -100,7 +97,6 @@ namespace Decant.Protocol
             var again = channels.Update(state, () => state.Receive(delivery));
             if (state.IsAckUrgent) Write(channels.Update(state, state.AckFrame));
             else ackAt = Math.Min(ackAt, now + AckDelayMs);
-            silences = 0;
             Events.Enqueue(new SessionEvent.Delivered { Channel = state.Channel, Delivery = delivery, Again = again });
         }
 

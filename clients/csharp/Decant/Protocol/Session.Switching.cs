@@ -10,7 +10,7 @@ namespace Decant.Protocol
     // read, until the actors deliver to the new one.
     internal sealed partial class Session
     {
-        /// <summary>A connection that has been silent this long is replaced whatever the cluster says.</summary>
+        /// <summary>A connection that has been silent this long is replaced, unless bytes flow to it.</summary>
         const double LongestSilenceMs = 45000;
         const double ShortestProbeGapMs = 500;
         /// <summary>The most times that the patience doubles.</summary>
@@ -80,6 +80,13 @@ namespace Decant.Protocol
             {
                 dialer.NoteAnswer();
                 spare.ProbeAt = now + Math.Max(ShortestProbeGapMs, (now - spare.Since) / 2);
+            }
+            else if (frame is DoorFrame.Flowing)
+            {
+                dialer.NoteAnswer();
+                spare.Since = now;
+                spare.ProbeAt = now + ShortestProbeGapMs;
+                spare.SwitchAt = now + LongestSilenceMs;
             }
             else if (frame is DoorFrame.Behind behind) dialer.ExpectAnswer(now + behind.Seconds * 1000);
             else if (frame is DoorFrame.Moved moved) spare.Welcome.Node = moved.Node;

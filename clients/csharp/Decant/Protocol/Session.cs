@@ -48,8 +48,8 @@ namespace Decant.Protocol
         string pass;
         bool wasConnected, failed;
         /// <summary>
-        /// Connections to live nodes that were replaced as silent since the last progress. A slow network can take
-        /// long over one large message, so each doubles the patience.
+        /// Connections to live nodes that were replaced as silent since the last progress. A proxy can hold a large
+        /// message for long without the node's knowing, so each doubles the patience.
         /// </summary>
         int silences;
         double ackAt = Never;

@@ -104,6 +104,8 @@ namespace Decant.Wire
 
         public sealed class Alive : DoorFrame { }
 
+        public sealed class Flowing : DoorFrame { }
+
         public sealed class Behind : DoorFrame
         {
             public long Seconds;

@@ -79,6 +79,8 @@ namespace Decant.Wire
                     return new DoorFrame.Window { Channel = Small(), Messages = Small() };
                 case 0x95:
                     return new DoorFrame.Rewound { Channel = Small(), Seq = Number(), Ack = Number(), Ran = Number() };
+                case 0x96:
+                    return new DoorFrame.Flowing();
                 default:
                     throw new FormatException($"no frame from a door starts with the byte {tag}");
             }

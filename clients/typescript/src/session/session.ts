@@ -29,7 +29,7 @@ const ACK_DELAY_MS = 20_000;
 /** A connection that lasts less than this counts as a failed dial, so that retries back off. */
 const STABLE_MS = 1000;
 
-/** A connection that has been silent this long is replaced whatever the cluster says. */
+/** A connection that has been silent this long is replaced, unless bytes flow to it. */
 const LONGEST_SILENCE_MS = 45_000;
 
 /** The most times that `patienceMs` doubles. */
@@ -59,8 +59,8 @@ export class Session {
   #wasConnected = false;
   #failed = false;
   /**
-   * Connections to live nodes that were replaced as silent since the last progress. A slow network
-   * can take longer than `patienceMs` over one large message, so each doubles it.
+   * Connections to live nodes that were replaced as silent since the last progress. A proxy can
+   * hold a large message for longer than `patienceMs` without the node's knowing, so each doubles it.
    */
   #silences = 0;
   #ackAt = Infinity;
@@ -180,6 +180,10 @@ export class Session {
     if (current?.link !== link) return;
     if (this.#heartbeat.silentSince !== undefined && !current.mustHandOver) this.#dropDial();
     this.#heartbeat.hear(now);
+    // A resume brings small frames first, and then the large one that the last connection was given
+    // up for. So only a connection that speaks after it would have been given up shows progress.
+    const trialMs = this.options.timing.patienceMs * (3 << this.#silences);
+    if (now >= current.openedAt + trialMs) this.#silences = 0;
     switch (frame.type) {
       case "moved":
         current.node = frame.node;
@@ -201,7 +205,6 @@ export class Session {
         return this.#dial(now);
       case "pong":
         this.#heartbeat.awaitsPong = false;
-        if (!this.#channels.isExpecting) this.#silences = 0;
         return;
       case "behind":
         this.#heartbeat.behindUntil = now + frame.seconds * 1000;
@@ -209,6 +212,7 @@ export class Session {
       // A late answer, from when this connection was the spare.
       case "gone":
       case "alive":
+      case "flowing":
         return;
       case "error":
         return isFinal(frame) ? this.fail(frame) : this.#hangUp(now, link);
@@ -265,6 +269,9 @@ export class Session {
       case "pong":
         this.#dialer.noteAnswer();
         return spare.hearPong(now);
+      case "flowing":
+        this.#dialer.noteAnswer();
+        return spare.hearFlowing(now, now + LONGEST_SILENCE_MS);
       case "behind":
         return this.#dialer.expectAnswer(now + frame.seconds * 1000);
       case "moved":
@@ -358,7 +365,6 @@ export class Session {
     const ack = Math.min(frame.ack, most);
     if (ack > state.ack) {
       this.#channels.update(state, () => state.acknowledge(ack));
-      this.#silences = 0;
       this.events.push({ type: "acked", channel, ack });
     }
     if (frame.type === "closed") {
@@ -374,7 +380,6 @@ export class Session {
       if (state.isAckUrgent) this.#write([state.ackFrame()]);
       else this.#ackAt = Math.min(this.#ackAt, now + ACK_DELAY_MS);
     });
-    this.#silences = 0;
   }
 
   /** Without a connection nothing is kept, since the next starts every channel afresh. */

@@ -13,7 +13,7 @@ export class Spare {
   constructor(
     readonly link: number,
     readonly welcome: Welcome,
-    private readonly since: number,
+    private since: number,
     private readonly graceMs: number,
     public switchAt: number,
   ) {
@@ -33,6 +33,12 @@ export class Spare {
 
   hearPong(now: number): void {
     this.#probeAt = now + Math.max(SHORTEST_PROBE_GAP_MS, (now - this.since) / 2);
+  }
+
+  hearFlowing(now: number, switchAt: number): void {
+    this.since = now;
+    this.switchAt = switchAt;
+    this.hearPong(now);
   }
 
   hearAlive(now: number): void {

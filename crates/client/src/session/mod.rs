@@ -65,8 +65,8 @@ pub struct Session {
     was_connected: bool,
     failed: bool,
     reading: bool,
-    /// Connections to live nodes that were replaced as silent since the last progress. A slow network
-    /// can take longer than `patience` over one large message, so each doubles it.
+    /// Connections to live nodes that were replaced as silent since the last progress. A proxy can hold
+    /// a large message for longer than `patience` without the node's knowing, so each doubles it.
     silences: u8,
     ack_at: Option<Instant>,
     /// Frames that don't count against the window.

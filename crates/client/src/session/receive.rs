@@ -18,8 +18,18 @@ impl Session {
         if self.link() == Some(link) {
             self.end_silence();
             self.heartbeat.hear(now);
+            self.forget_silences(now);
             self.handle_at_current(now, link, frame);
             self.end_overlap_if_needless();
+        }
+    }
+
+    /// A resume brings small frames first, and then the large one that the last connection was given
+    /// up for. So only a connection that speaks after it would have been given up shows progress.
+    fn forget_silences(&mut self, now: Instant) {
+        let trial = self.timing.patience * (3 << self.silences);
+        if self.current.as_ref().is_some_and(|it| now >= it.opened_at + trial) {
+            self.silences = 0;
         }
     }
 
@@ -59,15 +69,12 @@ impl Session {
                 self.dialer.start(now);
                 self.dial(now);
             }
-            DoorFrame::Pong => {
-                self.heartbeat.hear_pong();
-                self.silences = if self.channels.is_expecting() { self.silences } else { 0 };
-            }
+            DoorFrame::Pong => self.heartbeat.hear_pong(),
             DoorFrame::Behind { seconds } => {
                 self.heartbeat.hear_behind(now + Duration::from_secs(seconds.into()));
             }
             // A late answer, from when this connection was the spare.
-            DoorFrame::Gone | DoorFrame::Alive => {}
+            DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Flowing => {}
             DoorFrame::Expiring { seconds } => self.report_expiring(seconds),
             DoorFrame::Renewed => {
                 self.tokens.note_renewed();
@@ -116,7 +123,6 @@ impl Session {
 
     fn acknowledge(&mut self, channel: Channel, ack: u64) {
         if self.channels.update(channel, |state| state.acknowledge(ack)) == Some(true) {
-            self.silences = 0;
             self.events.push_back(Event::Acked { channel, ack });
         }
     }
@@ -128,7 +134,6 @@ impl Session {
                 return;
             }
             let again = state.receive(&delivery);
-            self.silences = 0;
             self.events.push_back(Event::Delivered { channel, seq, delivery, again });
             if state.is_ack_urgent() {
                 self.frames.push_back((link, state.ack_frame()));

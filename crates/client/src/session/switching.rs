@@ -10,7 +10,7 @@ use decant_wire::{ClientFrame, DoorFrame};
 
 use super::{Cause, Current, Event, Link, Session, receive::is_final};
 
-/// A connection that has been silent this long is replaced whatever the cluster says. Its node would
+/// A connection that has been silent this long is replaced, unless bytes flow to it. Its node would
 /// have been declared dead by then if it answered none of its peers.
 const LONGEST_SILENCE: Duration = Duration::from_secs(45);
 const SHORTEST_PROBE_GAP: Duration = Duration::from_millis(500);
@@ -27,6 +27,7 @@ pub(super) struct Welcomed {
 
 pub(super) struct Spare {
     welcomed: Welcomed,
+    /// When it was welcomed, or last heard that bytes flow.
     since: Instant,
     /// How long the silent connection has to speak, once its node has written to it.
     grace: Duration,
@@ -96,6 +97,11 @@ impl Session {
             DoorFrame::Pong => {
                 self.dialer.note_answer();
                 spare.probe_at = Some(now + SHORTEST_PROBE_GAP.max((now - spare.since) / 2));
+            }
+            DoorFrame::Flowing => {
+                self.dialer.note_answer();
+                (spare.since, spare.switch_at) = (now, now + LONGEST_SILENCE);
+                spare.probe_at = Some(now + SHORTEST_PROBE_GAP);
             }
             DoorFrame::Behind { seconds } => {
                 self.dialer.expect_answer(now + Duration::from_secs(seconds.into()));

@@ -32,7 +32,18 @@ pub(crate) struct Bulletin {
 
 /// Between the node that a client asked, over the connection `spare`, and the one that it asked about.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum ProbeMessage {
-    Write { session: SessionId, spare: ConnectionId },
-    Written { session: SessionId, spare: ConnectionId },
+pub(crate) struct ProbeMessage {
+    pub(crate) session: SessionId,
+    pub(crate) spare: ConnectionId,
+    pub(crate) step: ProbeStep,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum ProbeStep {
+    Write,
+    Written,
+    Flowing,
+    /// A node without the directory asks one that has it. Only `Gone` is answered.
+    IsGone(NodeId),
+    Gone,
 }

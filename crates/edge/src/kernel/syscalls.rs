@@ -62,6 +62,14 @@ pub(super) fn queued_bytes(socket: &impl AsRawFd, which: Queued) -> io::Result<u
     Ok(bytes as usize)
 }
 
+/// The bytes that a TCP socket has yet to get across, how often it has sent the first of them again,
+/// and how often its timer has backed off, which it also does while the window is closed.
+pub(crate) fn sending(socket: &impl AsRawFd) -> io::Result<(usize, u8, u8)> {
+    let info = get(socket, libc::SOL_TCP, libc::TCP_INFO)?.map(u32::to_ne_bytes);
+    let [[_, _, retransmits, _], [backoffs, ..]] = info;
+    Ok((queued_bytes(socket, Queued::Unacknowledged)?, retransmits, backoffs))
+}
+
 /// Takes a TCP socket's connection away, whoever else holds its file.
 pub(super) fn disconnect(socket: &impl AsRawFd) -> io::Result<()> {
     let nowhere = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };

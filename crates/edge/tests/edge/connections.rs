@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use decant_core::ids::ConnectionId;
 use decant_edge::{EdgeConfig, EdgeEvent, Kind, Limits};
 use rustls::{
     ClientConnection, HandshakeKind, NamedGroup,
@@ -269,4 +270,38 @@ fn a_client_that_hangs_up_while_its_large_message_has_to_wait_is_noticed() {
     client.send(vec![0; 40_000].into()).unwrap();
     drop(client);
     assert!(matches!(server.next(), EdgeEvent::Closed(closed) if closed == id));
+}
+
+/// Seventeen clients begin large messages, so one waits for a permit. All end them during `trouble`.
+fn gather_large_messages(trouble: fn(&Server, &[ConnectionId], &mut dyn FnMut())) {
+    const BYTES: usize = 100_000;
+    let server = server();
+    let (mut clients, ids): (Vec<_>, Vec<_>) = (0..17).map(|_| server.connect()).unzip();
+    let header = [&[0x82, 0xff][..], &(BYTES as u64).to_be_bytes(), &[0; 4]].concat();
+    let mut write = |bytes: &[u8]| {
+        clients.iter_mut().for_each(|client| client.get_mut().write_all(bytes).unwrap());
+    };
+    write(&[header, vec![0; 30_000]].concat());
+    thread::sleep(Duration::from_millis(200));
+    trouble(&server, &ids, &mut || write(&[0; BYTES - 30_000]));
+    clients.iter_mut().for_each(|client| assert_eq!(client.read().unwrap().len(), BYTES));
+}
+
+#[test]
+fn a_client_that_is_paused_in_a_large_message_is_not_closed_for_that() {
+    gather_large_messages(|server, ids, finish| {
+        ids[..16].iter().for_each(|&id| server.with(move |edge| edge.pause(id)));
+        finish();
+        thread::sleep(Duration::from_millis(5500));
+        ids.iter().for_each(|&id| server.with(move |edge| edge.resume(id)));
+    });
+}
+
+#[test]
+fn a_client_whose_large_message_the_edge_has_had_no_time_to_read_is_not_closed() {
+    gather_large_messages(|server, _, finish| {
+        server.remote.send(Some(Box::new(|_| thread::sleep(Duration::from_millis(5500)))));
+        thread::sleep(Duration::from_millis(100));
+        finish();
+    });
 }

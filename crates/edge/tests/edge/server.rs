@@ -28,7 +28,7 @@ pub(crate) struct Remote {
 }
 
 impl Remote {
-    fn send(&self, order: Option<Task>) {
+    pub(crate) fn send(&self, order: Option<Task>) {
         let _ = self.orders.send(order);
         let _ = self.waker.wake();
     }

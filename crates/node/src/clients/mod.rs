@@ -6,6 +6,7 @@
 
 mod logins;
 mod meters;
+mod pulse;
 mod reading;
 mod translator;
 
@@ -33,12 +34,12 @@ use decant_credentials::Keys;
 use decant_edge::Certificate;
 use mio::Registry;
 
-use self::reading::Reading;
 pub(crate) use self::{
     logins::{Fetched, Logins},
     meters::Meters,
     translator::Translator,
 };
+use self::{pulse::Pulse, reading::Reading};
 use crate::tuning::clients::{UNTAKEN_BYTES, UNTAKEN_WAIT};
 use crate::{
     clock::Clock,
@@ -69,6 +70,7 @@ pub(crate) enum EdgeCommand {
 pub(crate) struct Clients {
     pending: Vec<EdgeCommand>,
     commands: Queue<EdgeCommand>,
+    pulse: Pulse,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -77,7 +79,9 @@ impl Clients {
         self.pending.push(command);
     }
 
-    pub(crate) fn flush(&mut self) {
+    /// Ends a pass of the event loop.
+    pub(crate) fn flush(&mut self, now: Instant) {
+        self.pulse.beat(now);
         self.commands.post_all(self.pending.drain(..));
     }
 }
@@ -85,7 +89,7 @@ impl Clients {
 impl Drop for Clients {
     fn drop(&mut self) {
         self.command(EdgeCommand::Stop);
-        self.flush();
+        self.flush(Instant::now());
         self.thread.take().map(JoinHandle::join);
     }
 }
@@ -96,6 +100,7 @@ pub(crate) struct ClientLoop {
     reading: Reading,
     ack_delay: Duration,
     untaken: Arc<AtomicUsize>,
+    pulse: Pulse,
 }
 
 impl ClientLoop {
@@ -105,6 +110,7 @@ impl ClientLoop {
             reading: Reading::new(config.settings().commit_interval, config.protocol.read_lead()),
             ack_delay: config.protocol.ack_delay(),
             untaken: Arc::default(),
+            pulse: Pulse::new(config.settings().failure_timeout),
         })
     }
 
@@ -119,7 +125,7 @@ impl ClientLoop {
     }
 
     pub(crate) fn spawn(mut self, translator: Translator, inbox: Inbox) -> io::Result<Clients> {
-        let commands = self.commands();
+        let (commands, pulse) = (self.commands(), self.pulse.clone());
         let thread = thread::Builder::new().name("clients".into()).spawn(move || {
             let run = AssertUnwindSafe(|| self.run(translator, &inbox));
             let panicked = |_| Err(io::Error::other("the thread of the clients panicked"));
@@ -127,14 +133,16 @@ impl ClientLoop {
                 inbox.post(Input::Failed(why));
             }
         })?;
-        Ok(Clients { pending: Vec::new(), commands, thread: Some(thread) })
+        Ok(Clients { pending: Vec::new(), commands, pulse, thread: Some(thread) })
     }
 
     fn run(&mut self, mut translator: Translator, inbox: &Inbox) -> io::Result<()> {
         let (mut commands, mut deadline) = (Vec::new(), Instant::now());
         let mut stopwatch = Stopwatch::new("the clients' thread");
         loop {
-            translator.acks_by = stopwatch.wake(deadline) + self.ack_delay;
+            let now = stopwatch.wake(deadline);
+            translator.acks_by = now + self.ack_delay;
+            translator.is_loop_stuck = self.pulse.has_stopped(now);
             self.sleeper.queue.collect(&mut commands);
             for command in commands.drain(..) {
                 match command {

@@ -54,6 +54,7 @@ const BEHIND: u8 = 0x92;
 const RESUMED: u8 = 0x93;
 const WINDOW: u8 = 0x94;
 const REWOUND: u8 = 0x95;
+const FLOWING: u8 = 0x96;
 
 /// Appends a client's frame.
 pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
@@ -157,6 +158,7 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
         DoorFrame::Expiring { seconds } => out.byte(EXPIRING).number(*seconds),
         DoorFrame::Gone => out.byte(GONE),
         DoorFrame::Alive => out.byte(ALIVE),
+        DoorFrame::Flowing => out.byte(FLOWING),
         DoorFrame::Behind { seconds } => out.byte(BEHIND).number(*seconds),
         DoorFrame::Resumed { channel } => out.byte(RESUMED).number(channel.0),
         DoorFrame::Window { channel, messages } => {
@@ -205,6 +207,7 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
         EXPIRING => DoorFrame::Expiring { seconds: input.small_number("seconds")? },
         GONE => DoorFrame::Gone,
         ALIVE => DoorFrame::Alive,
+        FLOWING => DoorFrame::Flowing,
         BEHIND => DoorFrame::Behind { seconds: input.small_number("seconds")? },
         RESUMED => DoorFrame::Resumed { channel: input.channel()? },
         WINDOW => DoorFrame::Window {

@@ -83,6 +83,7 @@ pub(super) enum Object {
     },
     Gone,
     Alive,
+    Flowing,
     Behind {
         seconds: u32,
     },
@@ -128,6 +129,7 @@ impl From<DoorFrame> for Object {
             DoorFrame::Expiring { seconds } => Self::Expiring { seconds },
             DoorFrame::Gone => Self::Gone,
             DoorFrame::Alive => Self::Alive,
+            DoorFrame::Flowing => Self::Flowing,
             DoorFrame::Behind { seconds } => Self::Behind { seconds },
             DoorFrame::Resumed { channel } => Self::Resumed { channel },
             DoorFrame::Window { channel, messages } => Self::Window { channel, messages },
@@ -175,6 +177,7 @@ impl TryFrom<Object> for DoorFrame {
             Object::Expiring { seconds } => Self::Expiring { seconds },
             Object::Gone => Self::Gone,
             Object::Alive => Self::Alive,
+            Object::Flowing => Self::Flowing,
             Object::Behind { seconds } => Self::Behind { seconds },
             Object::Resumed { channel } => Self::Resumed { channel },
             Object::Window { channel, messages } => Self::Window { channel, messages },

@@ -3,13 +3,14 @@
 use std::{
     net::SocketAddr,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use anyhow::Result;
 use decant_harness::cluster::{Cluster, NetworkKind, Plan};
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream, tcp},
+    net::{TcpListener, TcpSocket, TcpStream, tcp},
     sync::watch,
 };
 
@@ -23,7 +24,12 @@ pub(crate) struct Piece {
     pub(crate) number: usize,
 }
 
-type Rule = Arc<dyn Fn(Piece) -> bool + Send + Sync>;
+#[derive(Clone)]
+struct Rule {
+    holds: Arc<dyn Fn(Piece) -> bool + Send + Sync>,
+    /// How fast each client can download.
+    bytes_per_second: Option<u32>,
+}
 
 pub(crate) struct Balancer {
     pub(crate) url: String,
@@ -41,7 +47,7 @@ impl Balancer {
         let cluster =
             Cluster::start(Plan { network: NetworkKind::Loopback, ..plan }.with(&settings))?;
         let dealt = Arc::new(Mutex::new((cluster.door_addresses(), 0)));
-        let rule = watch::Sender::new(Arc::new(|_| false) as Rule);
+        let rule = watch::Sender::new(Rule { holds: Arc::new(|_| false), bytes_per_second: None });
         cluster.tasks().spawn(serve(listener, dealt.clone(), rule.subscribe()));
         Ok((cluster, Self { url, rule, dealt }))
     }
@@ -56,7 +62,12 @@ impl Balancer {
 
     /// Holds up the pieces for which this is true, and lets all others go.
     pub(crate) fn hold(&self, rule: impl Fn(Piece) -> bool + Send + Sync + 'static) {
-        self.rule.send_replace(Arc::new(rule));
+        self.rule.send_modify(|it| it.holds = Arc::new(rule));
+    }
+
+    /// Makes each new connection a slow link, which buffers little.
+    pub(crate) fn throttle(&self, bytes_per_second: u32) {
+        self.rule.send_modify(|it| it.bytes_per_second = Some(bytes_per_second));
     }
 }
 
@@ -80,7 +91,11 @@ async fn relay(
     connection: usize,
     rule: watch::Receiver<Rule>,
 ) -> io::Result<()> {
-    let mut node = TcpStream::connect(node).await?;
+    let socket = TcpSocket::new_v4()?;
+    if rule.borrow().bytes_per_second.is_some() {
+        socket.set_recv_buffer_size(64 << 10)?;
+    }
+    let mut node = socket.connect(node).await?;
     let ((from_client, to_client), (from_node, to_node)) = (client.split(), node.split());
     let first = |is_to_node| Piece { connection, is_to_node, number: 0 };
     let up = pass_on(from_client, to_node, first(true), rule.clone());
@@ -97,7 +112,10 @@ async fn pass_on(
     to.as_ref().set_nodelay(true)?;
     loop {
         let length = from.read(&mut buffer).await?;
-        rule.wait_for(|holds| !holds(piece)).await.map_err(io::Error::other)?;
+        let passed = rule.wait_for(|it| !(it.holds)(piece)).await.map(|it| it.bytes_per_second);
+        if let Some(rate) = passed.map_err(io::Error::other)?.filter(|_| !piece.is_to_node) {
+            tokio::time::sleep(Duration::from_secs(length as u64) / rate).await;
+        }
         if length == 0 {
             return to.shutdown().await;
         }

@@ -9,6 +9,7 @@ mod program;
 mod rewinds;
 mod rust_talker;
 mod silence;
+mod slow_links;
 mod talk;
 
 use std::process::Command;

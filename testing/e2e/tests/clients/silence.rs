@@ -1,7 +1,7 @@
 //! All three libraries, while their connections are silent for one reason or another.
 
 use std::{
-    thread,
+    fs, thread,
     time::{Duration, Instant},
 };
 
@@ -10,6 +10,13 @@ use decant_core::api::operator::Command;
 use decant_harness::{
     check,
     cluster::{Cluster, Disk, NetworkKind, Plan, retry},
+};
+use nix::{
+    sys::{
+        ptrace,
+        wait::{WaitPidFlag, waitpid},
+    },
+    unistd::Pid,
 };
 
 use crate::{
@@ -128,6 +135,53 @@ fn clients_that_only_listen_are_back_within_6_s_of_their_nodes_death() -> Result
     retry(Duration::from_secs(6), || each_resumed(&talk.order(Order::Report)?, 1))?;
     println!("all were back after {:?}", began.elapsed());
     cluster.kill("n1")
+}
+
+/// Keeps the threads of this name from running meanwhile, as a scheduler that is short of cores does.
+fn stall(cluster: &Cluster, name: &str, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+    let mut threads = Vec::new();
+    for task in fs::read_dir(format!("/proc/{}/task", cluster.pid("n1")?))? {
+        let task = task?;
+        if fs::read_to_string(task.path().join("comm")).is_ok_and(|it| it.trim() == name) {
+            threads.push(Pid::from_raw(task.file_name().to_string_lossy().parse()?));
+        }
+    }
+    ensure!(!threads.is_empty(), "no thread is called {name}");
+    for &thread in &threads {
+        if ptrace::seize(thread, ptrace::Options::empty()).is_err() {
+            decant_harness::say_skipped("stalling one thread needs the right to trace it");
+            return Ok(());
+        }
+        ptrace::interrupt(thread)?;
+        waitpid(thread, Some(WaitPidFlag::__WALL))?;
+    }
+    let outcome = meanwhile();
+    threads.into_iter().try_for_each(|thread| ptrace::detach(thread, None))?;
+    outcome
+}
+
+#[test]
+fn clients_stay_with_a_node_whose_thread_for_them_is_slow() -> Result<()> {
+    let cluster = Cluster::start(Plan { network: NetworkKind::Loopback, ..plan() })?;
+    let mut talk = Talk::start(libraries(&cluster, &cluster.client_url("n1"))?)?;
+    stall(&cluster, "clients", || {
+        thread::sleep(Duration::from_secs(8));
+        Ok(())
+    })?;
+    talk.wait_for_progress()?;
+    each_resumed(&talk.finish()?, 0)
+}
+
+#[test]
+fn clients_leave_a_node_whose_event_loop_is_stuck() -> Result<()> {
+    let cluster = Cluster::start(Plan { network: NetworkKind::Loopback, ..plan() })?;
+    let mut talk = Talk::start(libraries(&cluster, &cluster.client_url("n1"))?)?;
+    stall(&cluster, "loop", || {
+        retry(Duration::from_secs(15), || each_resumed(&talk.order(Order::Report)?, 1))
+    })?;
+    cluster.kill("n1")?;
+    talk.wait_for_progress()?;
+    talk.finish().map(drop)
 }
 
 #[test]

@@ -54,6 +54,7 @@ impl Plain {
             | DoorFrame::Behind { .. }
             | DoorFrame::Resumed { .. }
             | DoorFrame::Gone
+            | DoorFrame::Flowing
             | DoorFrame::Alive => panic!("a plain client was sent {frame:?}"),
             DoorFrame::Welcome { .. } | DoorFrame::Moved { .. } | DoorFrame::Pong => {}
             DoorFrame::Skip { .. } => {}

@@ -2,7 +2,7 @@
 
 use decant_wire::Code;
 
-use super::stage::{SAVED, tell_with};
+use super::stage::{SAVED, tell, tell_with};
 use crate::Plan;
 use crate::agenda::SECOND;
 use crate::check::ensure;
@@ -52,6 +52,24 @@ fn a_client_that_is_closed_as_too_slow_first_hears_that_its_tell_has_failed() {
         world.until("the close", |world| world.closing_code(seat) == Some(Code::TooSlow))?;
         let log = world.log_of(seat);
         ensure!(log.failed.len() == 1, NothingLost, "{log} takes its tell for a success");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_without_the_directory_asks_a_neighbour_whether_a_clients_node_is_gone() {
+    tell(|world| {
+        world.place(SAVED, 0)?;
+        let mut seats = Vec::new();
+        (0..20).try_for_each(|_| world.sit(SAVED).map(|seat| seats.push(seat)))?;
+        world.cut_directory(2, world.now() + 20 * SECOND);
+        world.run_for(3 * SECOND)?;
+        world.power_off(1)?;
+        seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
+
+        world.run_for(4 * SECOND)?;
+        let waiting = seats.iter().filter(|seat| !world.is_answered(**seat)).count();
+        ensure!(waiting == 0, Progress, "{waiting} players have yet to resume");
         Ok(())
     });
 }

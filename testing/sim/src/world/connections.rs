@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use decant_client::session::Link;
-use decant_core::api::client::{ClientAction, ClientEvent, Grant};
+use decant_core::api::client::{ClientAction, ClientEvent, Grant, Outflow};
 use decant_core::api::door::DoorId;
 use decant_core::driver::Event;
 use decant_core::ids::ConnectionId;
@@ -273,6 +273,12 @@ impl World {
             ClientAction::ReportWritten => {
                 self.flows[flow].owes_report = true;
                 self.report_written(id);
+            }
+            ClientAction::CheckOutflow => {
+                let Flow { congested, .. } = self.flows[flow];
+                let outflow = if congested { Outflow::Stuck } else { Outflow::Clear };
+                let (host, taken_bytes) = (self.socket(id).host, 0);
+                self.post(host, Event::Client(id, ClientEvent::Checked { outflow, taken_bytes }));
             }
             ClientAction::PauseReading => self.socket(id).paused = true,
             ClientAction::ResumeReading => self.socket(id).paused = false,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{secs, variable};
+use super::{ms, secs, variable};
 
 variable! {
     Credit:
@@ -32,10 +32,14 @@ variable! {
     paid_resend_bytes: u32 = 128 << 10;
     /// How many deliveries of broadcasts one player, or one sender of letters, may cause in a second, at one actor.
     fan_out_per_second: u64 = 100_000;
-    /// While the pool of output is empty, a client that has read nothing for this long is closed.
+    /// While the pool of output is empty, a client that is this far behind the least rate of reading is closed.
     longest_stall: Duration = secs(5);
 }
 
+/// That rate, in bytes a second. Without one, a few clients that read a trickle could hold the pool.
+pub(crate) const LEAST_READING_RATE: u64 = 32 << 10;
+/// How often the driver is asked about a connection whose output waits.
+pub(crate) const CHECK_READING_EVERY: Duration = ms(500);
 /// A connection isn't read while it has more messages unacknowledged than this.
 pub(crate) const WINDOW: usize = 4096;
 /// Nor while it has more bytes than this.

@@ -19,7 +19,7 @@ const WAIT_SECONDS: (u8, u8) = (2, 16);
 #[derive(Debug, Default)]
 pub(in crate::connection) struct Backlog {
     /// Whether its last turn left input over, which may be in our buffers and not the kernel's.
-    has_more: bool,
+    pub(super) has_more: bool,
     /// Whether it had unread input in the last round, and has been neither emptied nor written to since.
     is_waiting: bool,
     /// The last wait that it was told of, and when that ends.

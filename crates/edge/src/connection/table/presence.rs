@@ -83,6 +83,12 @@ impl Table {
 
     pub(super) fn look(&mut self, id: ConnectionId, now: Instant) {
         let Some(connection) = find(&mut self.slots, id) else { return };
+        // The ping waits behind a download, however well its client is.
+        let Presence { looks, is_silent, .. } = connection.presence;
+        if looks == STEPS_TO_SILENCE && !is_silent && connection.is_downloading() {
+            // It gets two more steps, and no second ping.
+            connection.presence.looks = STEPS_TO_SILENCE - 2;
+        }
         let presence = &mut connection.presence;
         presence.next_look = None;
         if !presence.is_watched {

@@ -1,0 +1,22 @@
+# A node closed clients whose large messages it had itself left unread
+
+**How it showed.** In two ways. Of 60 plain clients that sent messages of 70 KB to a slow room, 9 to 15 lost their connections. And a node that was short of CPU time
+reset clients in the middle of their uploads, with no other fault.
+
+**The cause.** A node gathers 16 large messages at a time, and closes a client that has had its permit for 5 s while others wait. That time ran on while the gateway
+had paused the connection, and while its bytes lay in the kernel and it stood in line for a turn to be read.
+
+**The fix.**
+
+- The holder of a permit is read to the end of its message in spite of a pause, and a paused connection gets no permit. Stopping the clock would have let sixteen paused
+  clients keep all permits, and taking the permit back would have put their halves outside the bound on memory.
+- When its time is up, the edge looks into the socket. If 4 KB wait there, the node is the slow one, and the time begins again. Less than that counts only once,
+  so a client that trickles gets 10 s at most on a starved node.
+- Both end after an eighth more than the largest message has been read, because control frames could go on for ever.
+
+**The tests.** `a_client_that_is_paused_in_a_large_message_is_not_closed_for_that` and `a_client_whose_large_message_the_edge_has_had_no_time_to_read_is_not_closed`,
+in `edge/tests/edge/connections.rs`.
+
+**What is left.** A client on a slow link whose node stalled earlier in those 5 s, and has caught up since, is still closed if it needs the rest.
+
+**The cost.** A pause takes effect up to one large message later, for 16 connections at a time.

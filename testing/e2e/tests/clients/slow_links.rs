@@ -1,0 +1,56 @@
+//! Clients whose links take many seconds for one delivery.
+
+use std::{thread, time::Duration};
+
+use anyhow::{Result, ensure};
+use decant_client::{Client, Config};
+use decant_e2e::puppet::{Noise, Order};
+use decant_harness::{cluster::Plan, raw::RawClient};
+
+use crate::{balancer::Balancer, config, plan};
+
+#[test]
+fn a_download_of_eight_seconds_costs_no_reconnect() -> Result<()> {
+    let (cluster, balancer) = Balancer::start(Plan { nodes: 1, ..plan() })?;
+    balancer.throttle(250_000);
+    cluster.tasks().block_on(async {
+        let config = config(&cluster, cluster.token("ann", &["*"], false));
+        let client =
+            Client::connect(Config { doors: vec![balancer.url.clone()], ..config }).await?;
+        let puppet = client.subscribe("puppet/loud".parse()?).await?;
+        puppet.tell(&Order::Shout(2_000_000)).await?;
+        let push = loop {
+            match tokio::time::timeout(Duration::from_millis(500), puppet.next_push()).await {
+                Ok(push) => break push?,
+                Err(_) => _ = puppet.tell(&Order::Count).await?,
+            }
+            ensure!(client.status().borrow().resumes == 0, "it has reconnected");
+        };
+        ensure!(push.read::<Noise>()?.is_some_and(|it| it.text.len() == 2_000_000));
+        Ok(())
+    })
+}
+
+/// Each asks for more than the kernel buffers, so together they empty their node's pool of output.
+#[test]
+fn clients_that_read_steadily_are_not_closed_while_their_node_has_no_room_for_more() -> Result<()> {
+    const BYTES: usize = 4_000_000;
+    let settings = ["limits.player.delivered_bytes_per_second=100000000"];
+    let (cluster, balancer) = Balancer::start(Plan { nodes: 1, ..plan() }.with(&settings))?;
+    balancer.throttle(400_000);
+    let fetch = |number: usize| -> Result<()> {
+        let mut client = RawClient::stranger_at(&cluster, &balancer.url);
+        client.hello(&cluster.token(&format!("reader-{number}"), &["*"], false), None)?;
+        client.subscribe(&format!("puppet/{number}").parse()?)?;
+        for _ in 0..2 {
+            client.call(&Order::Shout(BYTES))?;
+        }
+        Ok(())
+    };
+    thread::scope(|scope| {
+        let readers = Vec::from_iter((0..3).map(|number| scope.spawn(move || fetch(number))));
+        readers.into_iter().try_for_each(|it| it.join().unwrap())
+    })?;
+    ensure!(cluster.refusals("n1", "stalled")? == 0, "a reader was taken for stalled");
+    Ok(())
+}
