@@ -124,6 +124,9 @@ pub(crate) mod clients {
 
     /// The message with the hello has room for a few more frames.
     pub(crate) const MAX_HELLO_BYTES: usize = super::protocol::limits::MAX_TOKEN_BYTES + (2 << 10);
+    /// An actor keeps at least this much for a client, which is several times what a library may
+    /// leave unacknowledged.
+    pub(crate) const LEAST_SESSION_BACKLOG_BYTES: usize = 64 << 10;
     /// While more logins than this wait, clients are told to try again.
     pub(crate) const MOST_WAITING: usize = 256;
     /// In this time a subject may show a few tokens for each connection that it may have.

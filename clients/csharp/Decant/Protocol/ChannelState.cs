@@ -32,7 +32,7 @@ namespace Decant.Protocol
     internal sealed class ChannelState
     {
         /// <summary>Deliveries are acknowledged at once after this many, or this many bytes.</summary>
-        const int AckDeliveries = 64, AckBytes = 256 << 10;
+        const int AckDeliveries = 64, AckBytes = 8 << 10;
 
         enum Leaving { No, Wanted, Sent }
 

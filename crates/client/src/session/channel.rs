@@ -7,9 +7,10 @@ use std::{
 
 use decant_wire::{Address, Binding, Channel, ClientFrame, Delivery, Message};
 
-/// Deliveries are acknowledged at once after this many, or this many bytes.
+/// Deliveries are acknowledged at once after this many, or this many bytes. That keeps a channel
+/// within what its actor holds against nobody.
 const ACK_DELIVERIES: u64 = 64;
-const ACK_BYTES: usize = 256 << 10;
+const ACK_BYTES: usize = 8 << 10;
 
 /// An amount of messages.
 #[derive(Debug, Clone, Copy, Default)]

@@ -23,15 +23,16 @@ impl Hoard {
 }
 
 impl Actor {
-    /// Its hoards, by their subjects.
-    pub(crate) fn hoards(&self) -> BTreeMap<&str, Hoard> {
+    /// Its hoards, by their subjects. What waits for a slow node is left out if that is `excused`.
+    pub(crate) fn hoards(&self, excused: bool) -> BTreeMap<&str, Hoard> {
         let (sessions, mut hoards) = (&self.runtime.sessions, BTreeMap::<_, Hoard>::new());
         for (_, session) in sessions.hoarders() {
             let hoard = hoards.entry(session.client.subject.as_str()).or_default();
             let (own, broadcast) = session.kept_bytes(&sessions.feed);
             hoard.is_backend |= session.client.backend;
-            hoard.own_bytes += own;
-            hoard.broadcast_bytes = hoard.broadcast_bytes.max(broadcast);
+            let spared = if excused { session.excused_bytes(&sessions.feed) } else { 0 };
+            hoard.own_bytes += own.saturating_sub(spared.saturating_sub(broadcast));
+            hoard.broadcast_bytes = hoard.broadcast_bytes.max(broadcast.saturating_sub(spared));
         }
         hoards
     }

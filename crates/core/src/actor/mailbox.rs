@@ -13,7 +13,7 @@ use decant_wire::{Code, Failure};
 use super::interruption::{VOID, went_back};
 use super::rights::revoked;
 use super::session::{Attachment, Contact, Holder};
-use super::sessions::expired;
+use super::sessions::{expired, left_unread};
 use super::turn::{Entry, Input, TurnRecord};
 use super::waiting_line::WaitingLine;
 use super::{Actor, Report, Setup};
@@ -232,6 +232,11 @@ impl Actor {
                     }
                 });
                 self.attach(setup, id, (Attachment { by, delivered, wanted }, bearer), report);
+                // What has been delivered is no longer excused.
+                self.runtime.sessions.with(id, |session, feed| {
+                    let limit = (setup.session_backlog_bytes, false);
+                    session.check_backlog(feed, limit, &mut report.outputs);
+                });
             }
             SessionMail::Send { seq, received, ask, message, is_cramped, claims } => {
                 report.is_ack_awaited |= is_cramped;
@@ -260,6 +265,15 @@ impl Actor {
             }
             SessionMail::Received(received) => {
                 sessions.with(id, |session, feed| session.hear(feed, received));
+            }
+            SessionMail::Slow { culprit, written, received } => {
+                sessions.with(id, |session, feed| {
+                    session.hear(feed, received);
+                    let limit = setup.session_backlog_bytes;
+                    if via == session.holder.node && session.judge(feed, culprit, written) > limit {
+                        self.mailbox.from_within.push_front(left_unread(id, limit));
+                    }
+                })
             }
             SessionMail::Inquire => sessions.with(id, |session, feed| {
                 report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Reattach));

@@ -58,7 +58,7 @@ impl Actor {
                 self.run_group(run, input)
             }
             if self.runtime.sessions.is_due_a_look(run.runner.setup) {
-                self.shed_slow_clients(run.runner.setup);
+                self.shed_slow_clients(run.runner.setup, false, run.report);
             }
             let ended = run.runner.worker.now();
             run.report.longest_turn = run.report.longest_turn.max(ended.since(began));

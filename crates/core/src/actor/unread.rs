@@ -116,6 +116,14 @@ impl Unread {
         self.own_bytes + feed.bytes_between(self.read.cursor, self.feed_end(feed))
     }
 
+    /// The same for those after `seq`.
+    pub(super) fn lasting_bytes_after(&self, feed: &Feed, seq: u64) -> usize {
+        let (count, place) = self.place_after(feed, seq);
+        let before = self.own.range(..count).filter_map(|own| own.lasting.as_ref());
+        self.own_bytes - before.map(delivery_weight).sum::<usize>()
+            + feed.bytes_between(place.cursor, self.feed_end(feed))
+    }
+
     /// The weight of all that is unread.
     pub(super) fn bytes(&self, feed: &Feed) -> usize {
         let broadcast = feed.newest_bytes_between(self.read.cursor, self.feed_end(feed));

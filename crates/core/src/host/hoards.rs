@@ -39,7 +39,10 @@ impl Hoards {
             return;
         }
         self.pool.draw(self.drawn.entry(id).or_default(), actor.hoarded_bytes());
-        let hoards = actor.hoards().into_iter().map(|(subject, it)| (subject.to_owned(), it));
+        // A subject can't be blamed for its gateway, but the node's memory comes first.
+        let excused = !self.runs_low(cx);
+        let hoards =
+            actor.hoards(excused).into_iter().map(|(subject, it)| (subject.to_owned(), it));
         for (subject, hoard) in Vec::from_iter(hoards) {
             let sizes = self.by_subject.entry(subject.clone()).or_default();
             let is_first = sizes.total == 0 && self.pool.may_be_overdrawn(pool_bytes(cx));
@@ -49,7 +52,7 @@ impl Hoards {
                 most = most.min(self.pool.free(pool_bytes(cx)));
             }
             if sizes.total > most {
-                sizes.measure(actors, &subject);
+                sizes.measure(actors, &subject, excused);
             }
             if sizes.total > most
                 && let Some(actor) = actors.get_mut(id).and_then(|slot| slot.actor.as_mut())
@@ -66,9 +69,13 @@ impl Hoards {
 
     /// Nobody is to be closed for bytes that have been read, so a pool that runs low is counted often.
     pub(super) fn tick(&mut self, cx: &Context, actors: &Actors) {
-        if self.pool.free(pool_bytes(cx)) < pool_bytes(cx) / 2 {
+        if self.runs_low(cx) {
             self.measure_pool(actors);
         }
+    }
+
+    fn runs_low(&self, cx: &Context) -> bool {
+        self.pool.free(pool_bytes(cx)) < pool_bytes(cx) / 2
     }
 
     fn measure_pool(&mut self, actors: &Actors) {
@@ -102,11 +109,11 @@ impl Sizes {
     }
 
     /// Brings the sizes up to date, but for those of actors that are on a worker.
-    fn measure(&mut self, actors: &Actors, subject: &str) {
+    fn measure(&mut self, actors: &Actors, subject: &str, excused: bool) {
         self.each.retain(|&id, bytes| {
             let Some(slot) = actors.get(id) else { return false };
             if let Some(actor) = &slot.actor {
-                *bytes = actor.hoards().get(subject).map_or(0, |it| it.bytes()).min(*bytes);
+                *bytes = actor.hoards(excused).get(subject).map_or(0, |it| it.bytes()).min(*bytes);
             }
             *bytes > 0
         });

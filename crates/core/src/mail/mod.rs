@@ -101,6 +101,21 @@ pub(crate) enum SessionMail {
     /// The client of the holder with this epoch has dropped out, and may yet resume.
     Away(Epoch),
     Leave,
+    /// Answers [`News::WhoIsSlow`]. The deliveries after `written` have yet to reach the socket.
+    Slow {
+        culprit: Culprit,
+        written: u64,
+        received: u64,
+    },
+}
+
+/// Whom the deliveries wait for that a gateway has yet to write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Culprit {
+    Node,
+    /// It reads, but no faster, or has used up what it may be sent.
+    SlowClient,
+    StuckClient,
 }
 
 /// What may differ between the tokens that hold one session.
@@ -241,6 +256,8 @@ pub(crate) enum News {
     },
     /// The session is over, once the deliveries up to the receipt's are through.
     Closed(Failure),
+    /// Much is unconfirmed, and the actor wants to know why.
+    WhoIsSlow,
 }
 
 impl Envelope {

@@ -1,6 +1,7 @@
 //! Checks the rules of the configuration that the types of its keys can't express.
 
 use super::{Config, ConfigError, Oidc};
+use crate::tuning::clients::LEAST_SESSION_BACKLOG_BYTES;
 use crate::tuning::settings::MAX_NAME_BYTES;
 
 pub(super) fn require(holds: bool, key: &str, problem: &str) -> Result<(), ConfigError> {
@@ -73,13 +74,16 @@ impl Config {
             ("limits.hello_ms", self.limits.hello_ms > 0),
             ("limits.silence_ms", self.limits.silence_ms > 0),
             ("limits.stuck_turn_ms", self.limits.stuck_turn_ms > 0),
-            ("protocol.session_backlog_bytes", protocol.session_backlog_bytes > 0),
             ("protocol.bulk_bytes_per_second", protocol.bulk_bytes_per_second > 0),
             ("protocol.log_trim_bytes", protocol.log_trim_bytes > 0),
         ];
         for (key, holds) in positive {
             require(holds, key, "it must be above 0")?;
         }
+        let has_room = protocol.session_backlog_bytes >= LEAST_SESSION_BACKLOG_BYTES;
+        let problem =
+            "give at least 65536, or clients are closed before they are due to acknowledge";
+        require(has_room, "protocol.session_backlog_bytes", problem)?;
         let is_share = self.canary_share.is_none_or(|share| (0.0..=1.0).contains(&share));
         require(is_share, "canary_share", "give a part of all actors from 0 to 1, such as 0.05")?;
         let replicas = matches!(protocol.replicas, 1 | 3);

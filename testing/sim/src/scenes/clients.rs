@@ -2,14 +2,18 @@
 
 use decant_wire::Code;
 
-use super::stage::{SAVED, tell, tell_with};
+use super::stage::{SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::SECOND;
-use crate::check::ensure;
-use crate::game::Deed;
+use crate::check::{Verdict, Violation, ensure};
+use crate::game::{Deed, address};
+use crate::world::World;
+
+/// An actor none of whose deliveries replaces another.
+const ROOM: u32 = 3;
 
 /// A connection has credit for one delivery at a time.
-fn little_credit(plan: &mut Plan) {
+pub(super) fn little_credit(plan: &mut Plan) {
     let credit = &mut plan.config.tuning.credit;
     (credit.allowance_bytes, credit.unwritten_bytes.0, credit.free_resend_bytes) = (0, 1, 0);
 }
@@ -70,6 +74,92 @@ fn a_node_without_the_directory_asks_a_neighbour_whether_a_clients_node_is_gone(
         world.run_for(4 * SECOND)?;
         let waiting = seats.iter().filter(|seat| !world.is_answered(**seat)).count();
         ensure!(waiting == 0, Progress, "{waiting} players have yet to resume");
+        Ok(())
+    });
+}
+
+/// Has a speaker broadcast so many lines of about 80 bytes, without waiting.
+fn broadcast(world: &mut World, speaker: Seat, lines: usize) -> Verdict {
+    (0..lines).try_for_each(|_| world.send_from(speaker, Deed::Broadcast))?;
+    world.until("the last line", |world| world.is_answered(speaker))
+}
+
+/// A speaker at the room's own node, and a listener at the node 1.
+fn speaker_and_listener(world: &mut World) -> Result<(Seat, Seat), Violation> {
+    world.place(ROOM, 0)?;
+    let player = world.add_plain_player_at(1);
+    let (log, channel) = (world.players.logs.len(), world.join(player, address(ROOM), true));
+    let listener = Seat { player, channel, log };
+    world.ask(listener, Deed::Nothing)?;
+    Ok((world.sit_at(0, ROOM)?, listener))
+}
+
+fn small_backlogs(plan: &mut Plan) {
+    plan.config.session_backlog_bytes = 32 << 10;
+    plan.config.access.player.kept_bytes = 64 << 10;
+}
+
+#[test]
+fn a_client_is_not_closed_for_what_its_node_is_slow_to_deliver() {
+    tell_with(small_backlogs, |world| {
+        let (speaker, listener) = speaker_and_listener(world)?;
+        world.delay_packets(0, 1, SECOND);
+        (0..10).try_for_each(|_| broadcast(world, speaker, 100))?;
+        world.run_for(2 * SECOND)?;
+
+        let log = world.log_of(listener);
+        ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
+        ensure!(log.heard.len() == 1001, NothingLost, "{log} has {} lines", log.heard.len());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_client_that_does_not_read_is_closed_though_its_node_was_slow() {
+    let adjust = |plan: &mut Plan| {
+        small_backlogs(plan);
+        little_credit(plan);
+    };
+    tell_with(adjust, |world| {
+        let (speaker, listener) = speaker_and_listener(world)?;
+        world.delay_packets(0, 1, SECOND);
+        world.stop_reading(listener.player, true);
+        (0..10).try_for_each(|_| broadcast(world, speaker, 100))?;
+        world.run_for(2 * SECOND)?;
+        world.stop_reading(listener.player, false);
+        world.until("the close", |world| world.closing_code(listener) == Some(Code::TooSlow))
+    });
+}
+
+#[test]
+fn what_a_client_is_not_yet_due_to_confirm_does_not_fill_its_actor() {
+    let adjust = |plan: &mut Plan| plan.config.actor_backlog_bytes = 32 << 10;
+    tell_with(adjust, |world| {
+        let burst = (1..50).fold(Deed::Push, |all, _| Deed::Both(all.into(), Deed::Push.into()));
+        let mut seats = Vec::new();
+        for _ in 0..20 {
+            seats.push(world.sit(ROOM)?);
+            world.ask(seats[seats.len() - 1], burst.clone())?;
+        }
+        world.run_for(SECOND)?;
+        let closed = seats.iter().filter(|seat| world.closing_code(**seat).is_some()).count();
+        ensure!(closed == 0, Undisturbed, "{closed} players who read everything were closed");
+        Ok(())
+    });
+}
+
+/// An actor's own limit closes those that are furthest behind, whoever is to blame.
+#[test]
+#[should_panic(expected = "was closed as Some(TooSlow)")]
+fn known_issue_a_client_is_closed_if_its_slow_node_fills_the_whole_actor() {
+    let adjust = |plan: &mut Plan| plan.config.actor_backlog_bytes = 32 << 10;
+    tell_with(adjust, |world| {
+        let (speaker, listener) = speaker_and_listener(world)?;
+        world.delay_packets(0, 1, SECOND);
+        (0..10).try_for_each(|_| broadcast(world, speaker, 100))?;
+        world.run_for(2 * SECOND)?;
+        let log = world.log_of(listener);
+        ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
         Ok(())
     });
 }

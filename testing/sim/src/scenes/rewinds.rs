@@ -5,6 +5,7 @@ use std::time::Duration;
 use decant_core::api::tuning::credit::Credit;
 use decant_wire::Code;
 
+use super::clients::little_credit;
 use super::stage::{SAVED, Seat, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Heard, Input, Verdict, Violation, ensure};
@@ -343,19 +344,24 @@ fn an_operator_is_shown_the_unsaved_turns_too() {
     });
 }
 
-/// Its messages run again before it has asked for the rewind, and their answers are too many.
+/// Its messages run again while it reads nothing, not even the rewind, and their answers are too many.
 #[test]
 fn a_client_that_is_closed_as_too_slow_first_hears_of_the_rewind() {
     let adjust = |it: &mut Plan| {
         plan(it);
         it.config.session_backlog_bytes = 2 << 10;
-        it.config.tuning.credit.free_resend_bytes = 0;
+        little_credit(it);
     };
     tell_with(adjust, |world| {
         let seat = world.sit_at_home(MATCH)?;
         world.be_shown(seat, Deed::Nothing)?;
+        world.stop_reading(seat.player, true);
+        world.send_from(seat, Deed::Nothing)?;
+        world.run_for(SECOND / 100)?;
         world.power_off(HOME)?;
-        (0..40).try_for_each(|_| world.send_from(seat, Deed::Push))?;
+        (0..80).try_for_each(|_| world.send_from(seat, Deed::Push))?;
+        world.run_for(4 * SECOND)?;
+        world.stop_reading(seat.player, false);
 
         world.until("the close", |world| world.closing_code(seat) == Some(Code::TooSlow))?;
         ensure!(world.rewinds(seat) == 1, Rewinds, "it has only {:?}", world.log_of(seat).heard);

@@ -19,6 +19,11 @@ pub(crate) const FAR_SEARCHES: usize = 8;
 pub(crate) const LETTER_WINDOW_BYTES: usize = 256 << 10;
 /// What an ask that waits for its answer counts as, with what the game is likely to keep for it.
 pub(crate) const DEFERRED_ASK_BYTES: usize = 1 << 10;
+/// A gateway is asked who is to blame this often, while a backlog grows to its limit.
+pub(crate) const QUESTIONS_PER_BACKLOG: usize = 4;
+/// So much is kept for each session outside all shared limits. It covers what a library has read and
+/// isn't yet due to acknowledge.
+pub(crate) const SESSION_ALLOWANCE_BYTES: usize = 16 << 10;
 /// A client that is closed as too slow is still told of this many failures.
 pub(crate) const LAST_FAILURES: usize = 32;
 /// Every gateway attaches again after a move. It gets at least this many sweeps for that.

@@ -1,0 +1,100 @@
+//! Whose fault it is that a session's deliveries are unconfirmed.
+//!
+//! An actor can't tell a client that doesn't read from a node that doesn't deliver. So as a backlog
+//! grows it asks the gateway, and *excuses* what has waited for the node. Until it has an answer, the
+//! backlog counts as it did at the last one. A slow node is late with that answer too.
+
+use crate::api::tuning::actors::QUESTIONS_PER_BACKLOG;
+use crate::mail::Culprit;
+
+/// All sizes are parts of a session's backlog. A move loses them, and the next owner asks anew.
+#[derive(Debug, Default)]
+pub(super) struct Blame {
+    excused: usize,
+    /// What counted against the client at the last answer.
+    judged: usize,
+    /// What counted when the open question was asked.
+    asked_at: Option<usize>,
+}
+
+impl Blame {
+    /// What counts against a client that is away, since nobody answers for it.
+    pub(super) fn unexcused(&self, backlog: usize) -> usize {
+        backlog.saturating_sub(self.excused)
+    }
+
+    /// What counts against one that is connected.
+    pub(super) fn counted(&self, backlog: usize) -> usize {
+        let most = if self.asked_at.is_some() { self.judged } else { usize::MAX };
+        self.unexcused(backlog).min(most)
+    }
+
+    /// Whether to ask the gateway now. If it is time to `repeat`, a question may have been lost, and an
+    /// excuse may have ended.
+    pub(super) fn asks(&mut self, backlog: usize, limit: usize, repeat: bool) -> bool {
+        self.excused = self.excused.min(backlog);
+        let unexcused = self.unexcused(backlog);
+        self.judged = self.judged.min(unexcused);
+        let has_grown = unexcused > limit.min(self.judged + limit / QUESTIONS_PER_BACKLOG);
+        let asks = match self.asked_at {
+            Some(_) => repeat,
+            None => has_grown || (repeat && self.excused > 0),
+        };
+        if asks {
+            self.asked_at.get_or_insert(unexcused);
+        }
+        asks
+    }
+
+    /// What the node has delivered no longer waits for it.
+    pub(super) fn note_undelivered(&mut self, bytes: impl FnOnce() -> usize) {
+        if self.excused > 0 {
+            self.excused = self.excused.min(bytes());
+        }
+    }
+
+    /// Takes the gateway's answer, and returns what counts against the client now.
+    pub(super) fn judge(&mut self, culprit: Culprit, backlog: usize, undelivered: usize) -> usize {
+        let Some(asked_at) = self.asked_at.take() else { return 0 };
+        let excused = match culprit {
+            Culprit::Node => backlog,
+            // It is not to blame for the time that the question took.
+            Culprit::SlowClient => backlog.saturating_sub(asked_at),
+            Culprit::StuckClient => 0,
+        };
+        self.excused = excused.min(undelivered);
+        self.judged = self.unexcused(backlog);
+        self.judged
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: usize = 1000;
+
+    #[test]
+    fn a_client_that_reads_too_slowly_or_confirms_nothing_reaches_its_limit() {
+        for (culprit, has_it_all) in [(Culprit::SlowClient, false), (Culprit::Node, true)] {
+            let mut blame = Blame::default();
+            let is_over = |backlog: &usize| {
+                let undelivered = if has_it_all { 0 } else { *backlog };
+                blame.asks(*backlog, LIMIT, false)
+                    && blame.judge(culprit, *backlog, undelivered) > LIMIT
+            };
+            assert_eq!((0..10 * LIMIT).find(is_over), Some(LIMIT + 1));
+        }
+    }
+
+    #[test]
+    fn an_excuse_ends_once_the_node_has_delivered() {
+        let mut blame = Blame::default();
+        assert!(blame.asks(5000, LIMIT, false));
+        assert_eq!(blame.judge(Culprit::Node, 5000, 5000), 0);
+        assert!(!blame.asks(5000, LIMIT, false));
+        blame.note_undelivered(|| 100);
+        assert!(blame.asks(5000, LIMIT, false));
+        assert_eq!(blame.judge(Culprit::Node, 5000, 100), 4900);
+    }
+}
