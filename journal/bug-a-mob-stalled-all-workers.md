@@ -9,6 +9,7 @@ turned over five times a second, and three of them kept all workers waiting.
 **The fix.** All handlers under siege share one ration (`workers/rationing.rs`).
 
 **The test.** `handlers_under_siege_share_one_ration` fills the ration of one besieged handler, and expects a call of another to wait, and one of a third handler not to.
+It fails without the sharing. With 7,000 accounts on real processes, the bystander's longest wait is now 0.49 s.
 
 **What is left.** At 1,536 abandoned threads a node still stops the handlers that have hung, for honest players too. A thread that hangs never comes back, and nothing
 tells a new attacker from an honest player before its call has run. Sparing players whose calls have ended before would cost an attacker one harmless message.

@@ -11,14 +11,17 @@ each poll (`workers/effects.rs`). An effect is quarantined as `(effect NAME)`; t
 when that is lifted. `reset` and `delete` leave such a quarantine, since the effect outlives them.
 Each abort is also recorded under `abort/ADDRESS`. Three within ten minutes close that code for the whole kind (`api/aborts.rs`), or else
 a player could go on to the next actor.
+A thread that the game has started itself waits 3 s in its signal's handler, while the watchdog looks for the call that has stopped ending.
+That first failed for an overflow, since such a thread's stack for signals has no room for the abort that follows. So an overflow is told by its address.
 
 **The tests.** In `attacks/crashes.rs`: `a_message_or_timer_that_segfaults_or_exits_costs_one_restart`,
 `an_effect_that_overflows_its_stack_is_held_back_until_its_quarantine_is_lifted` and `an_effect_that_has_ended_three_nodes_is_held_back_at_every_actor`.
-All failed before the fix.
+All failed before the fix. `a_crash_on_a_thread_of_the_games_own_is_laid_to_the_turn_that_waits_for_it` covers the game's threads.
 
-**What is left.** A kill for memory, and a crash on a thread that the game has started itself, leave no trace of their cause.
+**What is left.** A kill for memory leaves no trace of its cause, nor does a thread of the game's own that calls `exit`, or that no turn waits for.
 For a task that an effect has spawned, the effect that ran last is blamed, which may be the wrong one.
 Aborts in loads, saves and replays close nothing, since that would halt every actor of the kind.
 
 **What it costs.** Two locks for each poll of an effect. A closed handler is lost to honest users until an operator acts.
 A lift starts the actor's other unfinished effects again too, with their keys. The directory has a new sort of key.
+A crash on one of the node's own threads, other than the loop and the workers, ends the process 3 s later than before.

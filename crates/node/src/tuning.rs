@@ -281,6 +281,11 @@ pub(crate) mod workers {
     /// it all.
     #[cfg(linux)]
     pub(crate) const GIVE_UP_SECONDS: u32 = 30;
+    /// A call that is still under way this long after a stray thread's abort is waiting for that thread.
+    pub(crate) const WAITS_FOR_STRAY: Duration = ms(500);
+    /// If none has been found after this long, the abort ends the process.
+    #[cfg(linux)]
+    pub(crate) const STRAY_WAITS_SECONDS: u32 = 3;
     /// A node restarts to be rid of this many abandoned threads.
     pub(crate) const MOST_ABANDONED: usize = 2048;
     /// From here on nobody can call a handler that has hung, so players can never restart a node.

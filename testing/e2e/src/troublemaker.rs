@@ -101,8 +101,13 @@ pub enum Peril {
     Overflow,
     Segfault,
     Exit,
+    /// The same, but only in the process with this id.
+    ExitIn(u32),
     /// An abort on a thread that the game has started itself.
     AbortOnOwnThread,
+    OverflowOnOwnThread,
+    /// As the kernel does to a process that takes too much memory.
+    Kill,
 }
 
 impl Peril {
@@ -120,6 +125,12 @@ impl Peril {
                 hint::black_box(ptr::dangling_mut::<u64>()).write_volatile(1)
             },
             Self::Exit => std::process::exit(1),
+            Self::OverflowOnOwnThread => _ = thread::spawn(|| descend(0)).join(),
+            Self::Kill => {
+                _ = std::process::Command::new("sh").args(["-c", "kill -KILL $PPID"]).status();
+            }
+            Self::ExitIn(pid) if pid == std::process::id() => Self::Exit.happen(),
+            Self::ExitIn(_) => {}
             Self::AbortOnOwnThread => _ = thread::spawn(|| std::process::abort()).join(),
         }
     }

@@ -12,6 +12,12 @@ pub(super) mod aborts {
         false
     }
 
+    pub(crate) fn has_a_stray_aborted() -> bool {
+        false
+    }
+
+    pub(crate) fn blame(_: super::thread_state::Thread) {}
+
     pub(crate) fn was_caught_on(_: super::thread_state::Thread) -> bool {
         false
     }

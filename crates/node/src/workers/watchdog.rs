@@ -29,7 +29,9 @@ use super::{
 };
 use crate::clock::Clock;
 use crate::inbox::{Inbox, Input};
-use crate::tuning::workers::{LONGEST_GAP, LOOKS_PER_LIMIT, MOST_ABANDONED, SIEGE_HASTE};
+use crate::tuning::workers::{
+    LONGEST_GAP, LOOKS_PER_LIMIT, MOST_ABANDONED, SIEGE_HASTE, WAITS_FOR_STRAY,
+};
 
 /// The watchdog's transactions. The protocol counts its own from zero.
 pub(crate) const TXN: TxnId = TxnId(u64::MAX);
@@ -91,10 +93,26 @@ impl Suspect {
     }
 }
 
+/// Of the calls that don't end, the youngest is the likeliest to wait for the thread that has aborted.
+async fn blame_for_a_stray(threads: &[Arc<Notes>], suspects: &HashMap<Thread, Suspect>) {
+    let under_way = |notes: &Notes| {
+        let call = notes.call();
+        (call.actor.is_some() && !call.is_abandoned).then_some(call.number)
+    };
+    let calls: Vec<_> = threads.iter().filter_map(|it| Some((it, under_way(it)?))).collect();
+    sleep(WAITS_FOR_STRAY).await;
+    let waiting = calls.into_iter().filter(|(notes, number)| under_way(notes) == Some(*number));
+    let age = |(notes, number): &(&Arc<Notes>, u64)| {
+        suspects.get(&notes.thread).filter(|it| it.call == *number).map(|it| it.watched)
+    };
+    waiting.min_by_key(age).into_iter().for_each(|(notes, _)| aborts::blame(notes.thread));
+}
+
 impl Watchdog {
     /// Returns only if the node must restart, with the reason.
     pub(crate) async fn run(mut self) -> String {
         let mut suspects = HashMap::<Thread, Suspect>::new();
+        let mut has_sought = false;
         loop {
             let before = Instant::now();
             let haste =
@@ -104,6 +122,9 @@ impl Watchdog {
             // A process that was stopped must not condemn whichever actor happened to be running.
             let passed = before.elapsed().min(gap * 2);
             let mut threads = self.roster.lock().clone();
+            if aborts::has_a_stray_aborted() && !std::mem::replace(&mut has_sought, true) {
+                blame_for_a_stray(&threads, &suspects).await;
+            }
             if let Some(notes) = threads.iter().find(|notes| aborts::was_caught_on(notes.thread)) {
                 return self.handle_abort(notes).await;
             }

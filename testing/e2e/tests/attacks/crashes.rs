@@ -10,7 +10,6 @@ use decant_harness::{
     stage::Stage,
 };
 use decant_wire::Code;
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::{
     command::{Exits, decant, has},
@@ -88,8 +87,8 @@ fn an_effect_that_has_ended_three_nodes_is_held_back_at_every_actor() -> Result<
     let cluster = start()?;
     let ways = [
         (Detour::Effect, Peril::Segfault),
-        (Detour::Effect, Peril::Exit),
         (Detour::TaskOfEffect, Peril::Overflow),
+        (Detour::Effect, Peril::ExitIn(cluster.pid(TARGET)?)),
     ];
     let mut last = String::new();
     for (number, way) in ways.into_iter().enumerate() {
@@ -104,6 +103,7 @@ fn an_effect_that_has_ended_three_nodes_is_held_back_at_every_actor() -> Result<
     settles_after(&cluster, 3)?;
     ensure!(ada.call(&Read(None))? == 0, "the effect ran");
 
+    // There the last effect is harmless, so it can't close the effect again before the honest one has run.
     eventually(|| cluster.move_actor(&last.parse()?, "n3", Default::default()))?;
     decant(&cluster, &format!("quarantine lift {last}")).exits_with(0)?;
     eventually(|| check!(ada.call(&Read(None))? == 1, "the effect was lost"))
@@ -133,17 +133,26 @@ fn a_player_whose_message_overflows_the_stack_is_barred_and_three_close_the_hand
     eventually(|| Ok(ada.call(&Risk(Peril::None)).map(drop)?))
 }
 
-/// Nothing says for which actor such a thread works. Nor does a kill for memory leave a trace.
+#[test]
+fn a_crash_on_a_thread_of_the_games_own_is_laid_to_the_turn_that_waits_for_it() -> Result<()> {
+    let cluster = start()?;
+    for (number, peril) in
+        [Peril::AbortOnOwnThread, Peril::OverflowOnOwnThread].into_iter().enumerate()
+    {
+        let (mut eve, _) = player(&cluster, &format!("eve-{number}"), number)?;
+        is_refused(eve.call(&Risk(peril)), Code::Halted, "quarantined")?;
+        settles_after(&cluster, number + 1)?;
+    }
+    Ok(())
+}
+
+/// A process that is killed can't say what it was running.
 #[test]
 #[should_panic(expected = "the process has ended, and nothing is in quarantine")]
-fn known_issue_a_crash_on_a_thread_of_the_games_own_is_quarantined() {
+fn known_issue_a_turn_that_is_killed_for_its_memory_is_quarantined() {
     let cluster = start().unwrap();
     let (mut eve, _) = player(&cluster, "eve", 0).unwrap();
-    for node in cluster.running() {
-        let pid = Pid::from_raw(cluster.pid(&node).unwrap() as i32);
-        prlimit(pid, Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
-    }
-    send_all(&mut eve, [frame(CHANNEL.0, false, &Risk(Peril::AbortOnOwnThread))]);
+    send_all(&mut eve, [frame(CHANNEL.0, false, &Risk(Peril::Kill))]);
     let has_ended = || cluster.check_processes().is_err();
     eventually(|| check!(has_ended() || restarts(&cluster) > 0, "nothing has happened")).unwrap();
     assert!(!has_ended(), "the process has ended, and nothing is in quarantine");
