@@ -116,6 +116,9 @@ pub(crate) struct StandingRecord {
     pub(crate) standing: Standing,
     #[serde(default)]
     pub(crate) health: Health,
+    /// Whether it is sick, and the object store takes none of its checkpoints.
+    #[serde(default)]
+    pub(crate) lacks_store: bool,
     /// Goes up with each change, so that the record never repeats an earlier value.
     pub(crate) serial: u64,
 }

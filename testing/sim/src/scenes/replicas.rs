@@ -172,12 +172,12 @@ fn a_recovery_reads_the_restarted_writers_disk_if_another_is_rotten() {
 
 /// The store has the turn that wrote the letter, and not the goodbye. No acknowledgement is logged,
 /// so the sender comes back with the letter unsent.
-#[test]
-fn a_late_salvage_repeats_no_letter_of_a_turn_that_was_not_lost() {
+fn salvage_a_sender(without_store_for: Micros, dead_for: Micros) {
     const RECEIVER: u32 = 3;
     tell_with(
         |plan| {
-            plan.config.session_timeout = Duration::from_secs(10);
+            plan.config.session_timeout = Duration::from_secs(30);
+            plan.config.self_emptying = false;
             plan.config.sleep_after = Duration::from_secs(1);
         },
         |world| {
@@ -191,14 +191,24 @@ fn a_late_salvage_repeats_no_letter_of_a_turn_that_was_not_lost() {
             world.stand_up(seat)?;
             world.run_for(SECOND / 2)?;
             world.machines[1].no_store_until = u64::MAX;
-            world.run_for(5 * SECOND / 2)?;
+            world.run_for(without_store_for)?;
             let dead = world.lose_disks(&[1, one, other])?;
-            world.run_for(25 * SECOND)?;
+            world.run_for(dead_for)?;
 
             dead.into_iter().for_each(|dead| world.order_salvage(dead));
             world.run_for(5 * SECOND)
         },
     );
+}
+
+#[test]
+fn a_late_salvage_repeats_no_letter_of_a_turn_that_was_not_lost() {
+    salvage_a_sender(5 * SECOND / 2, 50 * SECOND);
+}
+
+#[test]
+fn a_salvage_repeats_no_letter_though_only_the_senders_node_has_long_lacked_the_store() {
+    salvage_a_sender(50 * SECOND, 10 * SECOND);
 }
 
 /// The target of a move loses its log, and a salvage hands the shard back. The source can't know
