@@ -10,7 +10,8 @@ of its runs. If the new run finds that disk undamaged and with at least so many 
 coordinator then trusts it as it would have trusted them. It still takes no more batches for their segments.
 
 **The tests.** The story `one_lost_machine_and_a_stall_of_another_need_no_operator`, and
-`a_bookmark_vouches_for_earlier_runs_only_while_the_disk_has_all_their_syncs` in the store. The model of sealing has the step
+`a_bookmark_vouches_for_earlier_runs_only_while_the_disk_has_all_their_syncs` in the store. On real processes it is
+`one_lost_machine_and_one_stall_need_no_operator`. The model of sealing has the step
 `RestartItself`, and the flaw `TrustOwnRestart`. The mutant is `bug-own-restart-is-distrusted`.
 
 **What is left.** After a kill or a loss of power nothing can say how far the disk had got. If one machine doesn't return from that, an

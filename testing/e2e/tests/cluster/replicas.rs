@@ -112,3 +112,26 @@ fn a_node_that_only_its_clients_can_reach_hands_them_over() -> Result<()> {
     eventually(|| check!(stage.status(&node)?.connections == 0, "clients stay at {node}"))?;
     crowd.finish().map(drop)
 }
+
+/// The stalled node restarts itself, and its log has only its own disk and one more.
+#[test]
+fn one_lost_machine_and_one_stall_need_no_operator() -> Result<()> {
+    let stage = Stage::start(plan(6, &[]))?;
+    let puppet = Puppet::at("stalled");
+    let line = stage.player("ann", &puppet)?;
+    line.ask(Order::Count)?;
+    let owner = stage.location(&puppet)?.node;
+    let members = stage.overview()?.members;
+    let member = members.iter().find(|member| member.identity.name == owner).context("no owner")?;
+
+    stage.pause(&owner)?;
+    stage.switch_off(&member.replicas[1], Disk::Empty)?;
+    eventually(|| {
+        let words = format!("declaring {owner} dead");
+        let has_said = |node: &String| stage.log(node).contains(&words);
+        check!(stage.running().iter().any(has_said), "{owner} isn't given up")
+    })?;
+    std::thread::sleep(Duration::from_secs(1));
+    stage.resume(&owner)?;
+    line.ask_within(decant_harness::PATIENCE, Order::Show).map(drop)
+}
