@@ -154,6 +154,35 @@ fn no_node_is_given_up_for_being_slow() {
     });
 }
 
+#[test]
+fn logs_that_were_trimmed_without_the_directory_are_recovered_and_backed_up() {
+    use Fault::*;
+    let totals = keeps_every_promise(120, |seed| {
+        let others = [Crash, Blackout, LoseDisk, Backup, SlowDisk, StoreOutage, Pause, FailDisk];
+        let other = |shift: u64| others[(seed >> shift) as usize % others.len()];
+        let faults = [Move, Drain, DirectoryOutage, DirectoryCut, Crash, other(0), other(3)];
+        let mut plan = Plan { storm: 6_000_000, ..family(seed, &faults) };
+        plan.config.checkpoint_interval = std::time::Duration::from_millis(50);
+        plan
+    });
+    let trims = totals.covered.get("trims without the directory");
+    assert!(trims >= Some(&100), "only {trims:?} were trimmed");
+}
+
+/// Nearly every actor's tail is long enough to go through the store, and coordinators stand in.
+#[test]
+fn long_tails_are_recovered_though_nodes_lose_the_store_and_their_reads() {
+    use Fault::*;
+    keeps_every_promise(60, |seed| {
+        let faults = [Move, Crash, StoreCut, StoreCut, StoreFlaky, FailReads, OneWayCut];
+        let mut plan = Plan { storm: 10_000_000, fault_gap: 1_000_000, ..family(seed, &faults) };
+        plan.config.log_trim_bytes = 4 << 10;
+        plan.config.checkpoint_interval = std::time::Duration::from_secs(4);
+        plan.config.garbage_interval = std::time::Duration::from_millis(200);
+        plan
+    });
+}
+
 /// Too few of the first seeds undo a release with its states left behind.
 #[test]
 fn an_actor_that_only_a_newer_game_can_read_waits_for_it() {

@@ -377,6 +377,8 @@ impl World {
                 self.totals.count("actors without their object", u64::from(!is_deposed));
                 ensure!(may_lack_objects, Garbage, "n{host}: {warning}");
             }
+            // Their actors may hear of it before they do. No gentle drain is so short of time.
+            Warning::ClientsClosed { .. } => self.excuses_absences |= !self.plan.is_gentle(),
             Warning::TakenBack { actor, .. } => {
                 ensure!(!is_deterministic(actor), Rewinds, "n{host}: {warning}");
                 self.totals.count("replays that were given up", 1);
