@@ -13,7 +13,9 @@ overtaken before, so a target now ignores a batch that is older than one it has 
 **Tests.** In `sim/src/scenes/cuts.rs`: a cut of 150 s both ways and each way alone, a client that only listens, a door's move in which any reconnect fails the story,
 and the status. Each fails without the fix. The seeds' cuts of up to 6 s take detours too.
 
-**What failed on the way.** `a_damaged_index_holds_up_no_actor` failed in one seed, since the random numbers had shifted and its player dialled the dead machine three times
+**What failed on the way.** On real processes nobody reconnected, but the drain still hung: the source confirms a move by connecting to the door, which the cut prevents. The simulator's
+probes went through any cut, and now they don't. With a detour to the target, it is enough that the probe doesn't come back to the source. A firewall at that target then goes unnoticed.
+`a_damaged_index_holds_up_no_actor` failed in one seed, since the random numbers had shifted and its player dialled the dead machine three times
 in a row. The actors had been recovered in time. Its players now dial a live node.
 
 **Cost.** One look into a small table for each message between nodes. A knock and its answer about once a second to a peer that is sent mail and says nothing.

@@ -38,6 +38,11 @@ impl Paths {
         doubt.detour.map(|(via, _)| via)
     }
 
+    /// Whether the peer is reached through a third node, and not directly.
+    pub(crate) fn has_detour(&self, to: NodeId, now: Instant) -> bool {
+        self.doubts.get(&to).is_some_and(|it| it.working_detour(now).is_some())
+    }
+
     pub(crate) fn hear(&mut self, from: NodeId) {
         self.unanswered.remove(&from);
     }

@@ -335,7 +335,10 @@ impl Departure {
             }
             (DoorEvent::Frozen(images), Stage::Freezing) => self.frozen(cx, images),
             (DoorEvent::Probed(result), Stage::Confirming(confirmation)) => {
-                confirmation.probed(result, cx.now.instant);
+                // No connection reaches a target that this node is cut from. That the probe didn't
+                // come back here is then all that can be known.
+                let is_cut = cx.paths.has_detour(self.target, cx.now.instant);
+                confirmation.probed(if is_cut { Ok(()) } else { result }, cx.now.instant);
             }
             (DoorEvent::Packets(packets), stage) if *stage != Stage::Failed => {
                 if let Stage::Confirming(confirmation) = stage {

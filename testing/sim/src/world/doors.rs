@@ -109,6 +109,7 @@ impl World {
                 if reached == Some(node) {
                     self.post(host, Event::Door(ownership, DoorEvent::Packets(Vec::new())));
                 }
+                let reached = reached.filter(|other| !self.are_parted(host, self.hosts[other]));
                 Some(DoorEvent::Probed(reached.map(drop).ok_or("no answer".into())))
             }
             Close => {

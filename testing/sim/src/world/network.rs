@@ -149,6 +149,11 @@ impl World {
         self.cut(from, to, span);
     }
 
+    /// Whether the packets between two machines are lost, either way.
+    pub(super) fn are_parted(&self, one: Host, other: Host) -> bool {
+        self.network.cut_until(one, other).max(self.network.cut_until(other, one)) > self.now()
+    }
+
     pub(crate) fn cut(&mut self, from: Host, to: Host, span: Micros) {
         let until = self.network.cut_until(from, to).max(self.now() + span);
         self.network.cuts.insert((from, to), until);
