@@ -20,7 +20,8 @@ on the old code, two for each check. With the fix, 700 seeds pass.
 **Tests.** The nine stories of `sim/src/scenes/restored.rs`. Each was seen to fail without the fix.
 
 **What failed on the way.** Counting sweeps from the restore is not enough. It leaves the forwarded message, and it still closes a client that is away
-during the move for what it had read before. Each of the two has its story.
+during the move for what it had read before. Each of the two has its story. And with only the sweep looking for dead holders, a room on real processes still heard of a death
+after 9 s, since it left just before one node's sweep and arrived just after the other's. So both ends of a move now look at once.
 
 **Cost.** No format changes. One more message in each sweep for a session whose holder is late. After each move, an absent client or a halted receiver
 can be sent one more backlog. Once its holder has missed the attach, an absent client's bytes from the image still count towards its actor's and
