@@ -10,6 +10,9 @@ are postponed at all of that node's actors. They wait there in order, as far as 
 **Test.** `a_player_that_sends_through_every_gateway_gets_no_more_of_one_node_than_through_two` sends 800 messages through four gateways that each allow 50 a second.
 All must run, and take over 5.5 s. It failed on the old node.
 
-**Cost.** One hash of the subject for each message of a player, and one look into a table for each run of them in a visit. That was not measured.
+**On the way.** The first fix let a thief with an expired token, connected through several gateways, run up its owner's debt. So each message now says whether its token
+has expired, and those are counted apart. `connections_that_outlived_their_token_run_up_no_debt_for_its_owner` shows that.
 
-**Not covered.** Joins and bytes are still counted for each gateway. The owner doesn't know whose token has expired, so a thief who is still connected through three gateways slows its owner's messages.
+**Cost.** A message from a gateway is one byte longer. One hash of the subject for each message of a player, and one look into a table for each run of them in a visit. That was not measured.
+
+**Not covered.** Joins and bytes are still counted for each gateway.

@@ -14,4 +14,5 @@ read while that player's others have an eighth of the pool. They are all paused 
 
 **Cost.** A player with much waiting for a slow actor on one connection isn't read on its others at that node. Each message of a player costs a look into one more table.
 
-**Not covered.** Every 16 accounts that stall still cost the others 5 s, and about five accounts with slow actors can still empty the pool. Nothing is lost then, and small messages go on.
+**Not covered.** Every 16 accounts that stall still cost the others 5 s, and twenty accounts with a slow actor still empty the pool. Nothing is lost then, and small messages go on.
+Two `known_issue_` tests beside the others show that.

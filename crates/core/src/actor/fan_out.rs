@@ -10,7 +10,7 @@
 use super::sessions::Sessions;
 use super::turn::Input;
 use crate::api::access::{Buckets, Rate, SubjectId};
-use crate::api::game::{Call, Output};
+use crate::api::game::Output;
 use crate::api::tuning::Tuning;
 use crate::api::tuning::credit::FREE_FAN_OUT;
 use crate::time::Instant;
@@ -39,9 +39,17 @@ impl FanOut {
 }
 
 /// The address of a letter's sender stands in for a subject.
-pub(super) fn payer_of(input: &Input, call: Call, is_outflow_short: bool) -> Option<SubjectId> {
+pub(super) fn payer_of(
+    input: &Input,
+    sessions: &Sessions,
+    is_outflow_short: bool,
+) -> Option<SubjectId> {
     match input {
-        Input::Send { .. } => call.caller().player().map(SubjectId::of),
+        Input::Send { session, .. } => {
+            let session = sessions.get(*session).filter(|it| !it.client.backend)?;
+            let subject = SubjectId::of(&session.client.subject);
+            Some(if session.rights.has_expired_token { subject.past_expiry() } else { subject })
+        }
         Input::Letter(letter) if is_outflow_short => Some(SubjectId::of(letter.from.as_str())),
         _ => None,
     }

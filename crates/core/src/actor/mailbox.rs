@@ -238,7 +238,15 @@ impl Actor {
                     session.check_backlog(feed, limit, &mut report.outputs);
                 });
             }
-            SessionMail::Send { seq, received, ask, message, is_cramped, claims } => {
+            SessionMail::Send {
+                seq,
+                received,
+                ask,
+                message,
+                is_cramped,
+                claims,
+                has_expired_token,
+            } => {
                 report.is_ack_awaited |= is_cramped;
                 sessions.with(id, |session, feed| {
                     session.hear(feed, received);
@@ -258,7 +266,8 @@ impl Actor {
                         self.mailbox.line.turn_away(numbered, id);
                     } else {
                         self.mailbox.line.let_in(numbered);
-                        session.queued = seq;
+                        (session.queued, session.rights.has_expired_token) =
+                            (seq, has_expired_token);
                         queue.push_back(Input::Send { session: id, seq, ask, message });
                     }
                 });
@@ -431,8 +440,15 @@ impl Actor {
                 Input::Send { session: id, seq, ask, message } => {
                     let session = self.runtime.sessions.get(id)?;
                     let (is_cramped, claims) = (false, session.rights.mark);
-                    let send =
-                        SessionMail::Send { seq, received: 0, ask, message, is_cramped, claims };
+                    let send = SessionMail::Send {
+                        seq,
+                        received: 0,
+                        ask,
+                        message,
+                        is_cramped,
+                        claims,
+                        has_expired_token: session.rights.has_expired_token,
+                    };
                     (session.holder.node, Mail::Session(id, session.binding, send))
                 }
                 Input::Letter(letter) => {

@@ -23,11 +23,14 @@ pub(super) struct Rights {
     /// The key of the last token that had the claims which the actor admitted.
     vouched_by: KeyName,
     have_claims_changed: bool,
+    /// As its last message said. Such a session may be a thief's, and uses none of its subject's rates.
+    #[serde(skip)]
+    pub(super) has_expired_token: bool,
 }
 
 impl Rights {
     pub(super) fn new(mark: ClaimsMark, vouched_by: KeyName) -> Self {
-        Self { mark, vouched_by, have_claims_changed: false }
+        Self { mark, vouched_by, ..Self::default() }
     }
 }
 

@@ -165,7 +165,7 @@ impl Actor {
             let result = obstacle.map_or(Ok(TurnResult::default()), Err);
             return Some(TurnRecord { time, seed, input, result, replay: None });
         };
-        let payer = payer_of(&input, call, run.is_outflow_short);
+        let payer = payer_of(&input, &runtime.sessions, run.is_outflow_short);
         let player = payer.filter(|_| matches!(input, Input::Send { .. }));
         if payer.is_some_and(|it| fan_out.is_in_debt(&setup.tuning, it, run.now))
             || player.is_some_and(|it| run.slowed.contains(&it))

@@ -94,6 +94,7 @@ pub(crate) enum SessionMail {
         /// Whether its client can send no more until something is acknowledged.
         is_cramped: bool,
         claims: ClaimsMark,
+        has_expired_token: bool,
     },
     Received(u64),
     /// Asks whether the session exists, and wakes no sleeper for that. [`News::Reattach`] says yes.

@@ -146,9 +146,10 @@ fn large_messages_to_a_slow_actor_fill_no_node() -> Result<()> {
 fn large_message_gets_through(cluster: &Cluster) -> Result<()> {
     let mut ann = log_in(cluster, TARGET, &token_for(cluster, "ann", 600))?;
     ann.join("counter/ann")?;
-    let began = Instant::now();
+    let MaybeTlsStream::Rustls(stream) = ann.socket.get_mut() else { unreachable!() };
+    stream.sock.set_read_timeout(Some(Duration::from_secs(10)))?;
     let answer = attempt(|| ann.call(&Add(Some("x".repeat(50_000)))));
-    check!(answer.is_some() && began.elapsed().as_secs() < 10, "a large message was held up")
+    check!(answer.is_some(), "a large message was held up")
 }
 
 /// So many accounts begin a large message on so many connections each, and send no more.
@@ -170,20 +171,41 @@ fn ten_accounts_that_stall_on_all_their_connections_hold_up_no_large_message() -
 }
 
 #[test]
-fn one_account_with_a_slow_actor_holds_up_no_large_message() -> Result<()> {
+#[should_panic(expected = "a large message was held up")]
+fn known_issue_hundreds_of_accounts_that_stall_hold_up_no_large_message() {
+    stall_uploads(300, 1).unwrap();
+}
+
+/// So many accounts send large messages to an actor that is busy, on so many connections each.
+fn queue_uploads(accounts: usize, connections: usize) -> Result<()> {
     let cluster = start(&["limits.player.bytes_per_second=100000000"])?;
     let (actor, mut accomplice) = slow_actor(&cluster)?;
-    let member = |_| -> Result<_> {
-        let mut client = log_in(&cluster, TARGET, &token_for(&cluster, "mallory", 600))?;
+    let member = |number: usize| -> Result<_> {
+        let subject = format!("mallory-{}", number / connections);
+        let mut client = log_in(&cluster, TARGET, &token_for(&cluster, &subject, 600))?;
         client.join(&actor)?;
         Ok(client)
     };
-    let mut mob = (0..16).map(member).collect::<Result<Vec<_>>>()?;
+    let mut mob = (0..accounts * connections).map(member).collect::<Result<Vec<_>>>()?;
     keep_busy(&mut accomplice);
     for client in mob.chunks_mut(4) {
         push(client, &tells([(CHANNEL, LARGE)]).repeat(3))?;
     }
     large_message_gets_through(&cluster)
+}
+
+#[test]
+fn one_account_with_a_slow_actor_holds_up_no_large_message() -> Result<()> {
+    queue_uploads(1, 16)
+}
+
+/// On a slow machine the attack may give up before the pool is empty.
+#[test]
+fn known_issue_twenty_accounts_with_a_slow_actor_hold_up_no_large_message() {
+    match queue_uploads(20, 1) {
+        Ok(()) => println!("KNOWN ISSUE did not show: a large message got past twenty accounts"),
+        Err(why) => assert!(why.to_string().contains("a large message was held up"), "{why:?}"),
+    }
 }
 
 #[test]
