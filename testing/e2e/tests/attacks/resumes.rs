@@ -20,20 +20,24 @@ use crate::{
     support::{attempt, come_back, frame, is_refused, log_in, send_all, start, token_for},
 };
 
-/// Ten accounts each `prepare` a session and the numbers of its resume, and then send more on it than
-/// their node has room for. They read nothing.
+/// Ten accounts each `prepare` a session and the numbers of its resume, and go away. After what happens
+/// `meanwhile`, they send more on it than their node has room for. They read nothing.
 fn leave_messages_behind(
-    prepare: impl Fn(&Cluster, &mut RawClient, &str) -> Result<ClientFrame>,
+    prepare: impl Fn(&mut RawClient, &str) -> Result<ClientFrame>,
+    meanwhile: impl FnOnce(&Cluster) -> Result<()>,
 ) -> Result<()> {
     let cluster = start(&["limits.player.bytes_per_second=100000000"])?;
+    let mut sessions = Vec::new();
+    for name in (0..10).map(|number| format!("mallory-{number}")) {
+        let mut first = RawClient::stranger(&cluster, TARGET);
+        first.hello(&token_for(&cluster, &name, 600), Some(&name))?;
+        sessions.push((prepare(&mut first, &name)?, name));
+    }
+    meanwhile(&cluster)?;
     let siege = Siege::begin(&cluster)?;
     let (large, mut held) = (Read(Some("x".repeat(900_000))), Vec::new());
-    for name in (0..10).map(|number| format!("mallory-{number}")) {
-        let (token, mut first) =
-            (token_for(&cluster, &name, 600), RawClient::stranger(&cluster, TARGET));
-        first.hello(&token, Some(&name))?;
-        let resume = prepare(&cluster, &mut first, &name)?;
-        let mut client = come_back(&cluster, TARGET, &token, &name)?;
+    for (resume, name) in sessions {
+        let mut client = come_back(&cluster, TARGET, &token_for(&cluster, &name, 600), &name)?;
         let MaybeTlsStream::Rustls(stream) = client.socket.get_mut() else { unreachable!() };
         stream.sock.set_write_timeout(Some(Duration::from_secs(1)))?;
         send_all(&mut client, [resume]);
@@ -53,44 +57,53 @@ fn leave_messages_behind(
 /// The actor drops messages whose numbers it doesn't expect, so they are never acknowledged.
 #[test]
 fn a_resume_with_a_false_ack_keeps_nobody_from_sending_a_large_message() -> Result<()> {
-    leave_messages_behind(|_, client, name| {
-        let actor = format!("counter/{name}");
-        let (binding, actor) = (client.join(&actor)?, actor.parse()?);
-        Ok(ClientFrame::Resume { channel: CHANNEL, actor, binding, ack: 9, received: 0 })
-    })
+    leave_messages_behind(
+        |client, name| {
+            let actor = format!("counter/{name}");
+            let (binding, actor) = (client.join(&actor)?, actor.parse()?);
+            Ok(ClientFrame::Resume { channel: CHANNEL, actor, binding, ack: 9, received: 0 })
+        },
+        |_| Ok(()),
+    )
 }
 
 /// The close comes behind a delivery that the actor has forgotten.
 #[test]
 fn a_resume_that_denies_what_it_confirmed_keeps_nobody_from_sending_a_large_message() -> Result<()>
 {
-    leave_messages_behind(|_, client, name| {
-        let actor = format!("pitch/{name}");
-        let (binding, actor) = (client.join(&actor)?, actor.parse()?);
-        client.call(&Referee::Count)?;
-        let mut end = frame(1, false, &Referee::End);
-        let ClientFrame::Send { received, .. } = &mut end else { unreachable!() };
-        *received = 1;
-        client.send(&end);
-        client.failure();
-        Ok(ClientFrame::Resume { channel: CHANNEL, actor, binding, ack: 2, received: 0 })
-    })
+    leave_messages_behind(
+        |client, name| {
+            let actor = format!("pitch/{name}");
+            let (binding, actor) = (client.join(&actor)?, actor.parse()?);
+            client.call(&Referee::Count)?;
+            let mut end = frame(1, false, &Referee::End);
+            let ClientFrame::Send { received, .. } = &mut end else { unreachable!() };
+            *received = 1;
+            client.send(&end);
+            client.failure();
+            Ok(ClientFrame::Resume { channel: CHANNEL, actor, binding, ack: 2, received: 0 })
+        },
+        |_| Ok(()),
+    )
 }
 
 /// Every number is true, but the close comes behind more than the client may be sent.
 #[test]
 fn a_client_that_never_reads_up_to_its_close_keeps_nobody_from_sending_a_large_message()
 -> Result<()> {
-    leave_messages_behind(|cluster, client, name| {
-        let actor = format!("pitch/{name}").parse()?;
+    let subscribe = |client: &mut RawClient, _: &str| {
+        let actor = "pitch/1".parse()?;
         let binding = client.subscribe(&actor)?;
+        Ok(ClientFrame::Resume { channel: CHANNEL, actor, binding, ack: 0, received: 0 })
+    };
+    leave_messages_behind(subscribe, |cluster| {
         let mut referee = log_in(cluster, "n1", &cluster.token("referee", &["*"], true))?;
-        referee.join(actor.as_str())?;
+        referee.join("pitch/1")?;
         for key in 0..30 {
             referee.call(&Kick { key: key.to_string(), bytes: 200_000 })?;
         }
         referee.call(&Referee::End)?;
-        Ok(ClientFrame::Resume { channel: CHANNEL, actor, binding, ack: 0, received: 0 })
+        Ok(())
     })
 }
 
