@@ -14,5 +14,6 @@ and an order to drain timed out. Pipelined requests for `/healthz` did the same 
 - The queue of the listener is as long as the system allows, so that a health check's first packet isn't dropped.
 
 **The test.** `a_stranger_on_the_admin_port_gets_one_request_and_its_handshakes_take_turns` failed before the fix. It checks the second and third points, and no time limit.
+The flood of handshakes that first showed the bug was run again once, and the drain and the health checks got through.
 
 **What it costs.** One more thread, and 2 to 3 ms for each new TLS connection to the admin port. An operator behind the flood's own address waits with it.

@@ -281,6 +281,9 @@ pub(crate) mod workers {
     /// it all.
     #[cfg(linux)]
     pub(crate) const GIVE_UP_SECONDS: u32 = 30;
+    /// A fault this near to the end of a stack is its overflow.
+    #[cfg(linux)]
+    pub(crate) const GUARD_BYTES: usize = 64 << 10;
     /// A call that is still under way this long after a stray thread's abort is waiting for that thread.
     pub(crate) const WAITS_FOR_STRAY: Duration = ms(500);
     /// If none has been found after this long, the abort ends the process.
