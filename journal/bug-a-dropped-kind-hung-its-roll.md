@@ -17,4 +17,5 @@ It also brings the old build back, and finds every purse as it was.
 breaks the promise that a waiting actor goes on by itself once a node can run it, and stops actors at the first node of a mistaken release.
 
 **What it costs.** In such a roll the new nodes get actors only from drains, and the old ones keep the shards around the dropped kind's awake
-actors, so they grow fuller. A canary of such a release still refuses those shards, and may not reach its share.
+actors, so they grow fuller. A canary of such a release is given no share: at first it still was, and the test showed that it never settled.
+`decant roll` stops when the last old node has drained, and names the actors, unless it has `--despite halted`.

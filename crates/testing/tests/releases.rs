@@ -1,5 +1,6 @@
 //! No release drops or changes, unasked, what another build has acknowledged.
 
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use decant::{Actor, Context, Game, Handle, Inbox, message};
@@ -117,4 +118,37 @@ fn a_changed_handler_replays_no_turn_though_the_version_was_not_raised() {
     (0..5).for_each(|_| world.ask(&ann, Promise).unwrap());
     world.move_to(Game::new(1).actor::<Score<2>>()).unwrap();
     assert_eq!(world.state(&Score::<2>::at(1)).unwrap().0, 5);
+}
+
+/// It stands for a setting in a node's environment, which is no part of its build.
+static BONUS: AtomicU32 = AtomicU32::new(1);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Flagged(u32);
+
+impl Actor for Flagged {
+    const KIND: &str = "flagged";
+    const REPLAY: bool = true;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Promise>();
+    }
+}
+
+impl Handle<Promise> for Flagged {
+    fn handle(&mut self, _: Promise, _: &mut Context<Self>) {
+        self.0 += BONUS.load(Ordering::Relaxed);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the replay changed an acknowledged score")]
+fn known_issue_a_replayed_handler_that_reads_a_setting_changes_its_past_with_it() {
+    let mut world = World::new(Game::new(1).actor::<Flagged>());
+    let ann = world.join(&Flagged::at(1), "ann").unwrap();
+    world.ask(&ann, Promise).unwrap();
+    BONUS.store(2, Ordering::Relaxed);
+    world.move_to(Game::new(1).actor::<Flagged>()).unwrap();
+    let Flagged(score) = world.state(&Flagged::at(1)).unwrap();
+    assert_eq!(score, 1, "the replay changed an acknowledged score");
 }

@@ -225,8 +225,10 @@ fn check_bystanders(before: &Fleet, now: &Fleet, rolling: &[String]) -> Result<(
         if same_run.is_none_or(|member| member.standing == Standing::Dead) {
             return Err(Kind::Unhealthy.because(format!("{name} went down, and not by this roll")));
         }
-        if let Some(problem) = now.problems.iter().find(|problem| problem.nodes.contains(name)) {
-            return Err(Kind::Unhealthy.because(problem));
+        let mut problems = now.problems.iter().filter(|problem| problem.nodes.contains(name));
+        if let Some(first) = problems.next() {
+            // The first may only count the actors that the others don't name.
+            return Err(problems.take(2).fold(Kind::Unhealthy.because(first), Failure::and));
         }
     }
     Ok(())

@@ -36,7 +36,7 @@ fn giver<'a>(view: &'a View, shares: &Shares, canary: &Identity) -> Option<&'a I
     // Nodes round differently, and must agree on who gives.
     let spare = |node: &Identity| (shares.surplus(node) / NOTHING.sqrt() + 0.3).floor() as i64;
     shares::regular(view)
-        .filter(|it| lacks && canary.can_follow(it) && view.holding(it.id).share > NOTHING)
+        .filter(|it| lacks && canary.can_relieve(it) && view.holding(it.id).share > NOTHING)
         .max_by_key(|it| (spare(it), it.id))
 }
 

@@ -123,6 +123,9 @@ fn a_release_that_drops_a_kind_rolls_and_its_actors_run_until_the_last_old_node_
     let lines = lines.collect::<Result<Vec<_>>>()?;
     lines.iter().try_for_each(|line| line.ask(Use::Buy))?;
 
+    stage.set_own_settings("n1", &["canary_share=0.2"])?;
+    replace_all(&stage, &["n1"], "arcade-3")?;
+    stage.set_own_settings("n1", &[])?;
     replace_all(&stage, &["n1", "n2", "n3"], "arcade-3")?;
     lines.iter().try_for_each(|line| line.ask(Use::Buy))?;
     replace_all(&stage, &["n4"], "arcade-3")?;
