@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use crate::api::operator::{Health, Standing};
 use crate::api::tuning::health::{
-    BUSY_BYTES, BUSY_LATENESS, EMPTIES_AT, MOST_DOUBLINGS, NODES_PER_EMPTYING, PROBATION, SICK_AT,
-    STANDS_OUT,
+    BUSY_BYTES, BUSY_LATENESS, EMPTIES_AT, MOST_DOUBLINGS, NODES_PER_EMPTYING, PROBATION, REST,
+    SICK_AT, STANDS_OUT,
 };
 use crate::api::tuning::objects::STORE_AWAY_AFTER;
 use crate::api::warning::Warning;
@@ -25,6 +25,8 @@ pub(crate) struct Checkup {
     probation: Option<u32>,
     /// How often it has come back from that as well.
     emptyings: u32,
+    /// The rounds for which it doesn't begin again, after it has come back sick.
+    rest: u32,
     /// Whether an operator has cancelled its self-emptying since it was last well.
     is_kept: bool,
     /// What last stood out.
@@ -36,6 +38,7 @@ impl Checkup {
     /// Judges a round. `has_hot_actors` says whether its actors' turns take enough CPU time to hold
     /// it up.
     pub(crate) fn judge(&mut self, mine: &Vitals, peers: &[Vitals], has_hot_actors: bool) {
+        self.rest = self.rest.saturating_sub(1);
         let found = usual(peers).and_then(|usual| Some((symptom(mine, &usual)?, usual)));
         let Some((symptom, usual)) = found else {
             self.score = self.score.saturating_sub(1);
@@ -62,7 +65,8 @@ impl Checkup {
 
     /// What the node should tell the others.
     pub(crate) fn health(&self, may_empty: bool) -> Health {
-        let is_due = self.is_emptying() || (self.score >= EMPTIES_AT && !self.is_kept);
+        let may_begin = self.score >= EMPTIES_AT && !self.is_kept && self.rest == 0;
+        let is_due = self.is_emptying() || may_begin;
         match self.is_sick {
             true if may_empty && is_due => Health::Emptying,
             true => Health::Sick,
@@ -88,6 +92,8 @@ impl Checkup {
     pub(crate) fn end_emptying(&mut self) {
         // A node that returns only because it is needed has not fooled anybody.
         self.emptyings += u32::from(self.is_emptying() && !self.is_sick);
+        // What made it needed may change from tick to tick, and each change is a write to the directory.
+        self.rest = if self.is_emptying() && self.is_sick { REST } else { self.rest };
         (self.probation, self.score) = (None, self.score.min(EMPTIES_AT));
     }
 
@@ -208,6 +214,22 @@ mod tests {
         checkup.end_emptying();
         checkup.begin_emptying();
         assert_eq!(checkup.probation, Some(PROBATION));
+    }
+
+    #[test]
+    fn a_node_that_was_needed_rests_before_it_empties_itself_again() {
+        let (usual, mut checkup) = (Vitals::default(), Checkup::default());
+        let rounds_until_emptying = |checkup: &mut Checkup| {
+            (0..).find(|_| {
+                let is_due = checkup.health(true) == Health::Emptying;
+                checkup.judge(&Vitals { sync: SLOW, ..usual }, &[usual; 3], false);
+                is_due
+            })
+        };
+        assert_eq!(rounds_until_emptying(&mut checkup), Some(EMPTIES_AT));
+        checkup.begin_emptying();
+        checkup.end_emptying();
+        assert_eq!(rounds_until_emptying(&mut checkup), Some(REST));
     }
 
     #[test]

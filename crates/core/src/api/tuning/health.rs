@@ -21,6 +21,8 @@ pub(crate) const EMPTIES_AT: u32 = 12;
 pub(crate) const PROBATION: u32 = 30;
 /// How often they double at most.
 pub(crate) const MOST_DOUBLINGS: u32 = 7;
+/// The rounds for which a sick node stays in use, once it has returned because it was needed.
+pub(crate) const REST: u32 = 10;
 /// One of this many nodes may be emptying itself, or one in a smaller cluster.
 pub(crate) const NODES_PER_EMPTYING: usize = 10;
 /// Work explains a slow node if its loop is this late with a quarter more mail than the peers have,
