@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use decant_edge::EdgeEvent;
 use rustls::version::TLS13;
 use socket2::{Domain, Protocol, Socket, Type};
 
@@ -149,4 +150,23 @@ fn a_login_survives_a_move_though_it_must_repeat_its_syn() {
 #[test]
 fn a_login_survives_a_move_though_its_host_answered_with_a_syn_cookie() {
     log_in_through_a_move("output", ALL_BUT_SYN, "echo 2 > /proc/sys/net/ipv4/tcp_syncookies");
+}
+
+/// Its owner has paused it, and keeps its hello until it has the key to check that.
+#[test]
+fn a_client_whose_login_is_being_checked_moves_only_afterwards() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let mut player = clients::connect(DOOR);
+    assert_echoes(&mut player, "hello");
+    let EdgeEvent::Message { connection, .. } = a.0.next() else { panic!("no hello") };
+    a.0.with(move |edge| (edge.set_tag(connection, 0), edge.pause(connection)));
+    a.divert_to(&b);
+    for _ in 0..10 {
+        thread::sleep(Duration::from_millis(20));
+        assert_eq!(a.send_batch(&b), (0, 1));
+        a.release(&b);
+    }
+    a.0.with(move |edge| (edge.set_tag(connection, 1), edge.resume(connection)));
+    assert_eq!(a.finish_move(&b), 1);
+    assert_echoes(&mut player, "logged in");
 }

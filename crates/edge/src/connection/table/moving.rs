@@ -47,7 +47,7 @@ pub(crate) enum Movability {
     Ready {
         bytes: usize,
     },
-    /// It is in the middle of its TLS handshake, or is about to end.
+    /// It is in the middle of its TLS handshake or its login, or is about to end.
     Later,
     Ended,
 }
@@ -68,8 +68,11 @@ impl Table {
     pub(crate) fn movability(&mut self, id: ConnectionId, is_overdue: bool) -> Movability {
         let connection = find(&mut self.slots, id).filter(|c| c.stage != Stage::Closing);
         let Some(connection) = connection else { return Movability::Ended };
+        // Its owner keeps its hello until it can check that, and the hello wouldn't move along.
+        let awaits_login = connection.tag == 0 && connection.paused;
         let stream = &mut connection.stream;
-        if stream.tls.as_mut().is_none_or(|tls| tls.is_at_rest())
+        if !awaits_login
+            && stream.tls.as_mut().is_none_or(|tls| tls.is_at_rest())
             && repair::is_established(&connection.socket)
         {
             let bytes = stream.unsent_bytes()
@@ -77,7 +80,8 @@ impl Table {
                 + repair::held_bytes(&connection.socket);
             return Movability::Ready { bytes };
         }
-        // Only a client that stops halfway through a handshake message gets this far.
+        // Only a client that stops halfway through a handshake message gets this far, or one whose
+        // provider doesn't answer.
         if is_overdue {
             self.end(id, &End::Hangup);
             return Movability::Ended;
