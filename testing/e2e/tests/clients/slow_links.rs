@@ -9,16 +9,16 @@ use decant_harness::{cluster::Plan, raw::RawClient};
 
 use crate::{balancer::Balancer, config, plan};
 
-#[test]
-fn a_download_of_eight_seconds_costs_no_reconnect() -> Result<()> {
+/// Has a push of this size come, while the client sends a move twice a second.
+fn download(bytes: usize, bytes_per_second: u32) -> Result<()> {
     let (cluster, balancer) = Balancer::start(Plan { nodes: 1, ..plan() })?;
-    balancer.throttle(250_000);
+    balancer.throttle(bytes_per_second);
     cluster.tasks().block_on(async {
         let config = config(&cluster, cluster.token("ann", &["*"], false));
         let client =
             Client::connect(Config { doors: vec![balancer.url.clone()], ..config }).await?;
         let puppet = client.subscribe("puppet/loud".parse()?).await?;
-        puppet.tell(&Order::Shout(2_000_000)).await?;
+        puppet.tell(&Order::Shout(bytes)).await?;
         let push = loop {
             match tokio::time::timeout(Duration::from_millis(500), puppet.next_push()).await {
                 Ok(push) => break push?,
@@ -26,9 +26,21 @@ fn a_download_of_eight_seconds_costs_no_reconnect() -> Result<()> {
             }
             ensure!(client.status().borrow().resumes == 0, "it has reconnected");
         };
-        ensure!(push.read::<Noise>()?.is_some_and(|it| it.text.len() == 2_000_000));
+        ensure!(push.read::<Noise>()?.is_some_and(|it| it.text.len() == bytes));
         Ok(())
     })
+}
+
+#[test]
+fn a_download_of_eight_seconds_costs_no_reconnect() -> Result<()> {
+    download(2_000_000, 250_000)
+}
+
+/// The node has nothing left to send, so it takes the silence for a broken path.
+#[test]
+#[should_panic(expected = "it has reconnected")]
+fn known_issue_a_long_download_that_a_proxy_has_buffered_costs_a_reconnect() {
+    download(100_000, 3000).unwrap();
 }
 
 /// Each asks for more than the kernel buffers, so together they empty their node's pool of output.
