@@ -12,8 +12,10 @@ that it lacks the object store, while the receiver's own node has trouble with t
 **The test.** The story `a_late_salvage_repeats_no_letter_of_a_turn_that_was_not_lost`, and
 `a_salvage_repeats_no_letter_though_only_the_senders_node_has_long_lacked_the_store`, which the first version of the fix failed. The mutant is `bug-salvage-repeats-letters`.
 
-**What is left.** The receiver can't know how old the sender's checkpoint is. A letter can still run twice in a salvage if
-`checkpoint_interval_ms` is longer than `session_timeout`, or if a node lacks both the store and the directory for that long.
+**What is left.** The receiver can't know how old the sender's checkpoint is. By reading, a letter can still run twice in a salvage if
+`checkpoint_interval_ms` is longer than `session_timeout`, or if a node lacks the store for that long and isn't called sick. A node that
+lacks the directory too is covered, as a third story shows. A full cure would hold each goodbye back until a checkpoint covers it, which
+was not tried.
 
 **What it costs.** A few bytes for each stream that closes during an outage or an unfinished recovery, and the tombstones of ended actors
 that have such a stream stay for that long.

@@ -172,7 +172,7 @@ fn a_recovery_reads_the_restarted_writers_disk_if_another_is_rotten() {
 
 /// The store has the turn that wrote the letter, and not the goodbye. No acknowledgement is logged,
 /// so the sender comes back with the letter unsent.
-fn salvage_a_sender(without_store_for: Micros, dead_for: Micros) {
+fn salvage_a_sender(without_store_for: Micros, dead_for: Micros, has_directory: bool) {
     const RECEIVER: u32 = 3;
     tell_with(
         |plan| {
@@ -191,6 +191,9 @@ fn salvage_a_sender(without_store_for: Micros, dead_for: Micros) {
             world.stand_up(seat)?;
             world.run_for(SECOND / 2)?;
             world.machines[1].no_store_until = u64::MAX;
+            if !has_directory {
+                world.cut_directory(1, world.now() + without_store_for);
+            }
             world.run_for(without_store_for)?;
             let dead = world.lose_disks(&[1, one, other])?;
             world.run_for(dead_for)?;
@@ -203,12 +206,18 @@ fn salvage_a_sender(without_store_for: Micros, dead_for: Micros) {
 
 #[test]
 fn a_late_salvage_repeats_no_letter_of_a_turn_that_was_not_lost() {
-    salvage_a_sender(5 * SECOND / 2, 50 * SECOND);
+    salvage_a_sender(5 * SECOND / 2, 50 * SECOND, true);
 }
 
 #[test]
 fn a_salvage_repeats_no_letter_though_only_the_senders_node_has_long_lacked_the_store() {
-    salvage_a_sender(50 * SECOND, 10 * SECOND);
+    salvage_a_sender(50 * SECOND, 10 * SECOND, true);
+}
+
+/// A peer writes the node's standing for it.
+#[test]
+fn a_salvage_repeats_no_letter_though_that_node_has_lacked_the_directory_too() {
+    salvage_a_sender(50 * SECOND, 10 * SECOND, false);
 }
 
 /// The target of a move loses its log, and a salvage hands the shard back. The source can't know
