@@ -14,7 +14,7 @@ whose last visit delivered much gets no visit, whatever has caused its turns. It
 and its letters are postponed in order, so that other senders go first.
 
 **Tests.** In `attacks/buffers.rs` the old test now runs in both placements, with its old limit of 100 MB, and so does one with thirty accounts. With
-`chat_that_a_players_own_actor_passes_on_fills_no_node_and_all_of_it_runs` that is five, of which four failed on the old node. No node now grew by over 60 MB.
+`chat_that_a_players_own_actor_passes_on_fills_no_node_and_all_of_it_runs` that is five, of which four failed on the old node. In over twenty runs of them since, no node grew by over 69 MB.
 The simulator's rooms are too small to reach these bounds, so 150 seeds were run once with the bounds set to a few deliveries. No message was lost or out of order.
 
 **On the way.** The bound on broadcasts alone left 96 and 124 MB in two runs. Counting a node's outputs in each tick showed the resends, and that

@@ -11,4 +11,6 @@ token may get, and not what is in the answers.
 **Test.** `the_token_that_only_reads_does_not_learn_the_key_that_places_actors` looks for the key in the answers of all five paths that the token opens.
 It failed on the old node.
 
-**Cost.** None. A cluster whose token for reading has leaked keeps its key, which can't be changed.
+**Cost.** None.
+
+**Not covered.** A cluster whose token for reading has leaked keeps its key, which can't be changed.
