@@ -73,7 +73,7 @@ fn peaks(
         }
         backlogs.iter_mut().for_each(|(session, it)| it.add(*session, id, turn));
         let total = backlogs.values().map(|it| it.bytes).sum();
-        for it in backlogs.values_mut().filter(|it| it.bytes > 0) {
+        for it in backlogs.values_mut().filter(|it| it.is_open) {
             it.peaks = (it.peaks.0.max(it.bytes), it.peaks.1.max(total));
         }
     }
