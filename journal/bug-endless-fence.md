@@ -18,7 +18,8 @@ So each such try doubles the shard's next wait, up to 40 s, and has it stop at a
 `a_move_that_keeps_its_shard_fenced_for_long_is_called_off_and_the_drain_still_ends` (19 s), `a_shard_that_is_fenced_for_a_starved_target_goes_on_when_the_directory_fails`
 (19 s), and `an_ordered_move_soon_does_without_a_replay_that_takes_long`. The unsteady test is unchanged.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** At first the deadline also counted the source's own slowness. In the audit, a source with a twelfth of a core called off 8 of its 10 fenced moves.
+The time now runs only while the source has no visit or write left for the shard, and it stretches with the source's pressure, up to four times, as the other deadlines do.
 
 **Cost.** A try that is called off has copied its shard in vain, so a drain to starved targets can take longer. A shard whose target needs over 40 s even
 after an early stop doesn't move there, and the drain says so. No format changes.
