@@ -12,9 +12,9 @@ matter who had written the message, so release 3 dropped the fields of release 4
 builds did. A game that means to drop a field says so with `Game::retired::<Gift>("gems")`, and the failure names that call.
 A field is named by its whole path, so retiring `gems` doesn't drop `items[].gems`.
 
-**The tests.** `a_field_is_dropped_only_where_it_is_retired` in `crates/schema/tests/changes.rs` takes the place of a test that demanded the
-old guess. `crates/testing/tests/releases.rs` plays the timers. The test that showed the bug called `History::brief`. It failed before
-the fix, and went with that function; the test kit never made the guess, so its tests guard only the new rule.
+**The tests.** `a_later_version_does_not_run_a_timer_without_a_field_that_it_lacks` plays it on real processes, and fails before the fix.
+`a_field_is_dropped_only_where_it_is_retired` in `crates/schema/tests/changes.rs` takes the place of a test that demanded the old guess.
+`crates/testing/tests/releases.rs` has a timer that waits, and one whose field is retired.
 
 **What failed on the way.** A marker field in the type was the first idea. It can't be seen inside a tagged or flattened type, whose shape
 is unknown, so the name is kept beside the type.

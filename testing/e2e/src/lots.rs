@@ -16,6 +16,7 @@ pub fn game(name: &str) -> Option<Game> {
         "lots-2-pearls" => release::<Pearls, Close, 2>(2),
         "lots-2-reason" => release::<Gold, CloseWithReason, 1>(2),
         "lots-2-optional-reason" => release::<Gold, CloseWithOptionalReason, 1>(2),
+        "lots-3" => release::<Gold, Close, 1>(3),
         "lots-1-opaque" => release::<Flattened<Gold>, Close, 1>(1),
         "lots-2-opaque" => release::<Flattened<Gems>, Close, 1>(2),
         _ => return None,

@@ -1,6 +1,6 @@
 //! Releases that change the shape of a state or of a message.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use decant::Actor;
@@ -58,6 +58,31 @@ fn a_timer_that_gains_a_field_is_refused_unless_it_has_a_default_and_can_then_go
 
     replace(&stage, "n1", "lots-1")?;
     crowd.finish_undisturbed()
+}
+
+/// Version 3 undoes version 2 with the types of version 1.
+#[test]
+fn a_later_version_does_not_run_a_timer_without_a_field_that_it_lacks() -> Result<()> {
+    let stage = Stage::start(plan_of("lots-1", 4, &["protocol.rebalance=false"]))?;
+    replace(&stage, "n1", "lots-2-optional-reason")?;
+    stage.wait_settled()?;
+    replace(&stage, "n2", "lots-3")?;
+    stage.wait_settled()?;
+    let (address, lot) = eventually(|| {
+        let (address, delay) = (<Lot>::at(fastrand::u32(..)), Duration::from_secs(2));
+        let lot = stage.player("ann", &address)?;
+        stage.move_actor(address.address(), "n1", Duration::ZERO)?;
+        let began = Instant::now();
+        lot.ask(CloseIn(delay))?;
+        stage.move_actor(address.address(), "n2", Duration::ZERO)?;
+        ensure!(began.elapsed() < delay, "the timer may have fired before the move");
+        Ok((address, lot))
+    })?;
+
+    wait_for_problem(&stage, "parked")?;
+    ensure!(!lot.ask(IsClosed)?, "the lot was closed without its reason");
+    stage.move_actor(address.address(), "n1", Duration::ZERO)?;
+    eventually(|| check!(lot.ask(IsClosed)?, "the lot is still open"))
 }
 
 #[test]
