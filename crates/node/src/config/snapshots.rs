@@ -7,15 +7,22 @@ use serde::Deserialize;
 
 use super::ConfigError;
 
-#[derive(Debug, Clone, Default, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Debug, Clone, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub(crate) struct Snapshots {
     url: Option<String>,
     endpoint: Option<String>,
     region: Option<String>,
     access_key_id: Option<String>,
     pub(super) secret_access_key_file: Option<PathBuf>,
-    checksums: Option<bool>,
+    checksums: bool,
+}
+
+impl Default for Snapshots {
+    fn default() -> Self {
+        let (url, endpoint, region, access_key_id, secret_access_key_file) = Default::default();
+        Self { url, endpoint, region, access_key_id, secret_access_key_file, checksums: true }
+    }
 }
 
 impl Snapshots {
@@ -47,7 +54,7 @@ impl Snapshots {
             bucket.endpoint = self.endpoint()?;
             bucket.region = self.region.clone();
             bucket.access_key = self.access_key()?;
-            bucket.omits_checksums = self.checksums == Some(false);
+            bucket.omits_checksums = !self.checksums;
         }
         Ok(options)
     }
@@ -58,7 +65,7 @@ impl Snapshots {
             ("region", self.region.is_some()),
             ("access_key_id", self.access_key_id.is_some()),
             ("secret_access_key_file", self.secret_access_key_file.is_some()),
-            ("checksums", self.checksums.is_some()),
+            ("checksums", !self.checksums),
         ];
         match keys.into_iter().find(|&(_, is_set)| is_set) {
             Some((key, _)) => Err(bad(key, "leave it out, since snapshots.url names a folder")),
