@@ -12,13 +12,12 @@ that were still open, and Rust's only at the count of acknowledgements.
 - An actor's receipt names the last failure that the client isn't known to have, and a gateway passes no acknowledgement on before it has written that. This is
   how acknowledgements already waited for a rewind. It mends `flush` too, which holding back only the leave would not have done.
 - The libraries send `leave` only once all is acknowledged, so a connection that breaks in between loses no failure.
-- A session that is closed as too slow keeps its first 32 failures, without their reasons.
+- A session that is closed as too slow keeps its first 32 failures, without their reasons. An actor that halts delivers nothing more, so its `closed`
+  holds the acknowledgement back as well (`the_close_of_a_halted_actor_acknowledges_nothing_ahead_of_a_failure`).
 - Each library remembers a channel that has ended with a tell that failed or never ran, until a call or a listener has said so, and `close()` reports it.
   In TypeScript a failure that has no listener rejects the next `flush`, `leave` or `close`.
 
 **The tests.** `neither_an_acknowledgement_nor_a_leave_overtakes_the_failure_of_a_tell` and `a_client_that_is_closed_as_too_slow_first_hears_that_its_tell_has_failed`
 in the simulator; the conformance case "leaving waits for the acknowledgement"; and the tests of closing in each library's calls.
-
-**What is left.** The `closed` of an actor that halts carries its acknowledgement at once, and so can overtake a failure.
 
 **The cost.** A leave behind unacknowledged messages takes one more round trip. Each receipt has one more byte, and the layouts of sessions and of peers' messages have changed.

@@ -208,7 +208,10 @@ impl Actor {
             },
             None => return true,
         };
-        report.refusals.extend(envelope.refusal(known.map_or(0, |session| session.ran), why));
+        report.refusals.extend(match known {
+            Some(session) => Some(session.refusal(envelope.via, why)),
+            None => envelope.refusal(0, why),
+        });
         false
     }
 

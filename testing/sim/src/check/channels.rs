@@ -165,7 +165,11 @@ fn follow(present: &mut BTreeMap<SessionId, Stay>, id: TurnId, turn: &Record) {
 
 /// Whether the client was told all that there is to know.
 fn is_final(channel: &ChannelLog) -> bool {
-    channel.closed.is_some_and(|code| code != Code::Expired)
+    // An actor that halts can't deliver a failure any more, and so acknowledges nothing beyond it.
+    let may_lack_failure = channel.sent[channel.acknowledged as usize..].iter().any(Deed::fails);
+    channel
+        .closed
+        .is_some_and(|it| it != Code::Expired && !(it == Code::Halted && may_lack_failure))
 }
 
 fn check_messages(channel: &ChannelLog, run: &[u64], at_rest: bool) -> Verdict {
