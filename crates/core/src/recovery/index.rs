@@ -5,12 +5,15 @@ use bytes::Bytes;
 use crate::api::errors::DataError;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Notice;
+use crate::api::tuning::objects::{OUTAGE_RULED_OUT, STORE_AWAY_AFTER};
 use crate::context::Context;
 use crate::log::INDEX_SEAL;
 use crate::stored::{ObjectId, unseal};
+use crate::time::Instant;
 
 pub(super) struct IndexRead {
-    /// The copy that is read only if the first can't be.
+    began: Instant,
+    /// The copy that is read only if the first can't be, or is long in coming.
     unasked: Option<String>,
     asked: Vec<(String, RequestId)>,
     /// What was wrong with the first copy that could not be used.
@@ -21,7 +24,7 @@ impl IndexRead {
     pub(super) fn new(cx: &mut Context, index: ObjectId) -> Self {
         let mut keys = index.keys();
         let asked = keys.next().map(|key| get(cx, key)).into_iter().collect();
-        Self { unasked: keys.next(), asked, fault: None }
+        Self { began: cx.now.instant, unasked: keys.next(), asked, fault: None }
     }
 
     /// Returns the index's records once they have come, or an error if no copy is sound.
@@ -43,7 +46,7 @@ impl IndexRead {
             return Ok(records);
         }
         // Some stores answer with an error, again and again, for an object that they have damaged.
-        if self.asked.iter().all(|(_, get)| cx.store.is_failing(*get)) {
+        if self.is_failing(cx) || cx.is_past(self.began + STORE_AWAY_AFTER) {
             self.asked.extend(self.unasked.take().map(|key| get(cx, key)));
         }
         match self.fault.take_if(|_| self.asked.is_empty()) {
@@ -52,9 +55,15 @@ impl IndexRead {
         }
     }
 
-    /// Whether both copies were asked for in vain.
-    pub(super) fn is_failing(&self, cx: &Context) -> bool {
-        self.unasked.is_none() && self.asked.iter().all(|(_, get)| cx.store.is_failing(*get))
+    /// Whether both copies are long overdue, and were asked for in vain. The time counts from the
+    /// first request, since a store may take seconds over each failure.
+    pub(super) fn is_in_vain(&self, cx: &Context) -> bool {
+        let is_refused = self.unasked.is_none() && self.is_failing(cx);
+        (is_refused || !cx.store.is_proven) && cx.is_past(self.began + OUTAGE_RULED_OUT)
+    }
+
+    fn is_failing(&self, cx: &Context) -> bool {
+        self.asked.iter().all(|(_, get)| cx.store.is_failing(*get))
     }
 
     pub(super) fn stop(&self, cx: &mut Context) {
