@@ -5,9 +5,9 @@ No status said so. If the cut came during a door's move, the drain never ended, 
 
 **Cause.** Other nodes vouch for both, so neither is given up, which is right. But mail and a door's packets had no way but the one link.
 
-**Fix.** A node whose mail gets no answer knocks over the link, and 600 ms later also through a random third node. If that answers first, mail, redirects and the messages
+**Fix.** A node whose mail gets no answer knocks over the link, and 400 ms later also through a random third node. If that answers twice and the link doesn't, mail, redirects and the messages
 of doors take this detour, both ways, until a knock over the link is answered. Each change of the way has unacknowledged mail sent again, as a new link does.
-A peer that is only slow answers over the link first, so overload starts no detours. Mail may already be lost, repeated and overtaken. A door's messages could not be
+That a slow node took detours too is [another bug](bug-a-starved-node-took-detours.md). Mail may already be lost, repeated and overtaken. A door's messages could not be
 overtaken before, so a target now ignores a batch that is older than one it has had. Status warns of each detour, and has a problem if mail has found no way for 10 s.
 
 **Tests.** In `sim/src/scenes/cuts.rs`: a cut of 150 s both ways and each way alone, a client that only listens, a door's move in which any reconnect fails the story,

@@ -1,13 +1,14 @@
 //! Finds a way through a third node, between two that have lost only each other.
 //!
 //! Neither is declared dead, since the rest reach both. So a node whose mail gets no answer *knocks*
-//! over the link, and a moment later also through a random third node. If that brings an answer first,
-//! mail and the moves of doors take this *detour*, both ways, until a knock over the link is answered.
-//! Each change of the way is like a new link: what is unacknowledged is sent again.
+//! over the link, and a moment later also through a random third node. If that is answered twice and the
+//! link not at all, mail and the moves of doors take this *detour*, both ways, until a knock over the link
+//! is answered. Each change of the way is like a new link: what is unacknowledged is sent again. So a
+//! node that is only slow must start none.
 //!
 //! Logs and handoffs take no detour. They choose another node.
 
-use crate::api::tuning::detours::{HEAD_START, KNOCK_EVERY, NO_WAY_FOR};
+use crate::api::tuning::detours::{ANSWERS_APART, HEAD_START, KNOCK_EVERY, NO_WAY_FOR};
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -31,6 +32,7 @@ impl Detours {
         for node in Vec::from_iter(cx.paths.doubts.keys().copied()) {
             let doubt = &cx.paths.doubts[&node];
             let (since, detour) = (doubt.since, doubt.working_detour(now));
+            let has_detour = doubt.detour.is_some();
             if cx.view.is_dead(node)
                 || (detour.is_none() && cx.is_past(doubt.needed_at + NO_WAY_FOR))
             {
@@ -40,7 +42,8 @@ impl Detours {
             cx.send(node, Traffic::Detour(DetourMessage::Knock));
             if cx.is_past(since + HEAD_START) {
                 let via = detour.filter(|via| stays(cx, *via)).or_else(|| draw_a_third(cx, node));
-                via.into_iter().for_each(|via| cx.send(via, Freight::Knock.to(node)));
+                via.into_iter()
+                    .for_each(|via| cx.send(via, Freight::Knock { has_detour }.to(node)));
             }
         }
     }
@@ -76,15 +79,29 @@ fn unpack(cx: &mut Context, from: NodeId, via: NodeId, freight: Freight) -> Opti
         Freight::ToGateway(dispatch) => return Some(Traffic::ToGateway(dispatch)),
         Freight::Redirect(route, mail) => return Some(Traffic::Redirect(route, mail)),
         Freight::Door(ownership, message) => return Some(Traffic::Door(ownership, message)),
-        Freight::Knock => {
+        Freight::Knock { has_detour } => {
             cx.send(via, Freight::Answer.to(from));
-            take_detour(cx, from, via);
+            if has_detour {
+                take_detour(cx, from, via);
+            }
         }
-        // The link may have answered since.
-        Freight::Answer if !cx.paths.doubts.contains_key(&from) => {}
-        Freight::Answer => take_detour(cx, from, via),
+        Freight::Answer => take_answer(cx, from, via),
     }
     None
+}
+
+/// A slow node answers all knocks at once, and reads all answers at once, in any order.
+fn take_answer(cx: &mut Context, from: NodeId, via: NodeId) {
+    let now = cx.now.instant;
+    // The link may have answered since.
+    let Some(doubt) = cx.paths.doubts.get_mut(&from) else { return };
+    if doubt.detour.is_none() {
+        if now.since(*doubt.first_answer.get_or_insert(now)) < ANSWERS_APART {
+            return;
+        }
+        cx.send(via, Freight::Knock { has_detour: true }.to(from));
+    }
+    take_detour(cx, from, via);
 }
 
 /// Keeps to a detour that works, since each change has all mail sent again.

@@ -16,6 +16,8 @@ pub(crate) struct Doubt {
     pub(crate) since: Instant,
     /// When there was last mail for that peer.
     pub(crate) needed_at: Instant,
+    /// When the peer first answered through a third node.
+    pub(crate) first_answer: Option<Instant>,
     /// The node through which mail goes instead, and when that way last worked.
     pub(crate) detour: Option<(NodeId, Instant)>,
 }
@@ -48,7 +50,8 @@ impl Paths {
     }
 
     pub(crate) fn doubt(&mut self, node: NodeId, now: Instant) -> &mut Doubt {
-        self.doubts.entry(node).or_insert(Doubt { since: now, needed_at: now, detour: None })
+        let new = Doubt { since: now, needed_at: now, first_answer: None, detour: None };
+        self.doubts.entry(node).or_insert(new)
     }
 
     pub(crate) fn doubt_the_silent(&mut self, now: Instant) {

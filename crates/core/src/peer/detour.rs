@@ -27,8 +27,11 @@ pub(crate) enum Freight {
     ToGateway(Dispatch),
     Redirect(Route, Option<u64>),
     Door(Ownership, DoorMessage),
-    /// The sender gets no answer over its link, and asks for one this way.
-    Knock,
+    /// The sender gets no answer over its link, and asks for one this way. If it has taken a detour
+    /// already, the receiver does so too.
+    Knock {
+        has_detour: bool,
+    },
     Answer,
 }
 

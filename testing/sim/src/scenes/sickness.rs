@@ -465,3 +465,26 @@ fn a_starved_node_empties_itself_sooner_than_a_drain_is_planned() {
         Ok(())
     });
 }
+
+/// Each change of the way has all unacknowledged mail sent again, which a slow node can least afford.
+#[test]
+fn a_node_that_is_only_slow_takes_no_detour_and_is_reached_by_none() {
+    tell_with(without_self_emptying, |world| {
+        world.place(SAVED, 2)?;
+        let seat = world.sit_at(1, SAVED)?;
+        world.plan.faults.push(Fault::Crash);
+        for step in 1..=10 {
+            world.machines[2].slowness = Slowness { link: step * 100 * MILLISECOND, ..BAD_NETWORK };
+            world.run_for(SECOND)?;
+        }
+        for _ in 0..200 {
+            world.send_from(seat, Deed::Nothing)?;
+            world.run_for(50 * MILLISECOND)?;
+            let warnings = [world.status(1)?.warnings, world.status(2)?.warnings].concat();
+            let has_detour = warnings.iter().any(|it| it.contains("can't reach"));
+            ensure!(!has_detour, Progress, "their warnings are {warnings:?}");
+        }
+        world.mend(2);
+        world.run_for(10 * SECOND)
+    });
+}

@@ -7,8 +7,10 @@ use super::{ms, secs};
 /// A link is tried if its peer has said nothing for this long after it was sent mail.
 pub(crate) const SILENCE_TO_DOUBT: Duration = ms(800);
 /// The link has this long to answer before a detour is tried too. A peer that is only slow then
-/// answers over the link first. Both times together stay well below what makes a client leave.
-pub(crate) const HEAD_START: Duration = ms(600);
+/// answers over the link first. All these times together stay well below what makes a client leave.
+pub(crate) const HEAD_START: Duration = ms(400);
+/// A detour is taken once it has brought two answers this far apart, and the link none.
+pub(crate) const ANSWERS_APART: Duration = ms(150);
 /// How often each way is tried meanwhile.
 pub(crate) const KNOCK_EVERY: Duration = ms(200);
 /// Another detour is looked for if this one hasn't answered for so long.
