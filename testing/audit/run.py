@@ -23,7 +23,7 @@ FAMILIES = (episodes, phases, crowds, probes, writers, stores, attacks, releases
 CATALOGUE = {name: episode for family in FAMILIES for name, episode in family.CATALOGUE.items()}
 # Each of these aims at a bug that random faults had missed.
 # Starving several nodes comes last, since its backlog would count against the next episode's bound.
-AIMED = {**values.CATALOGUE, **forgeries.CATALOGUE, **mishaps.CATALOGUE, **pressure.TOGETHER}
+AIMED = {**values.CATALOGUE, **forgeries.CATALOGUE, **mishaps.CATALOGUE, **releases.TOGETHER, **pressure.TOGETHER}
 CATALOGUE.update(AIMED)
 # A standard run draws one episode from the catalogue for each of these patterns.
 STANDARD = [

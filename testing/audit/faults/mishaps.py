@@ -4,6 +4,7 @@ import asyncio
 
 from ..cluster.launcher import wait_for
 from ..cluster.network import DIRECTORY, STORE
+from .attacks import fresh
 from .probes import NOTE, Prober
 from .stage import DRAIN_S, LOST_FOR_S, NO_NODE_LOST_S, NODE_LOST_S, OUTAGE_S
 from .stores import lose_store, regain_store
@@ -99,6 +100,21 @@ def long_turn(stage):
     prober.judge("two_owners", "the runs of one turn", sum(runs.values()) == 1, runs)
 
 
+def handler_exits(stage):
+    """A player's message ends its node's process. That may cost one restart, though the player then tries another node."""
+    prober, (home, door, other) = Prober(stage), stage.nodes[:3]
+    chests, subject = [actors_on(stage, node, "chest", 1)[0] for node in (home, other)], fresh(stage, "wrecker")
+    stage.promise(NODE_LOST_S)
+    stage.harm("end the process of", home)
+    for chest in chests:
+        got = prober.run(fill(prober, chest, "exit", node=door, subject=subject))
+        prober.judge("bad_input", f"a turn that exits at {chest}", got.get("code") == "halted", got)
+        stage.sleep(NO_NODE_LOST_S)
+    got = prober.run(fill(prober, chests[1], "nothing", node=door))
+    prober.judge("bad_input", "another player's message to that handler", got["type"] == "answer", got)
+    stage.cluster.command("quarantine", "lift", chests[0], timeout_s=20)
+
+
 def clone(stage):
     """A copy of a running machine boots at another address. The original must not notice."""
     node = stage.nodes[0]
@@ -156,6 +172,6 @@ def death_in_drain_with_cut(stage):
     stage.sleep(LOST_FOR_S + NO_NODE_LOST_S)
 
 
-EPISODES = (stall_after_safe, busy_readers, long_turn, clone, torn_key_file)
+EPISODES = (stall_after_safe, busy_readers, long_turn, handler_exits, clone, torn_key_file)
 EPISODES += (backup_without_store, coordinator_cut_from_store, death_in_drain_with_cut)
 CATALOGUE = {f"mishap:{episode.__name__}": episode for episode in EPISODES}

@@ -48,25 +48,45 @@ def death_midway(stage):
         replace(stage, node, new)
 
 
-def canary_dies(stage):
-    """The only node of the new version dies with a busy replayed ledger. That waits, is named, and goes on when the version is back."""
-    cluster, canary, old = stage.cluster, stage.nodes[0], current(stage)
+def give_a_busy_ledger(stage, canary):
     actor = stage.random.choice([ledger for ledger in stage.ledgers[1:] if ledger.startswith("replayed/")])
-    replace(stage, canary, old + 1)
-    if not wait_for(lambda: cluster.move(canary, actor, canary)[0] == 200 or stage.owner(actor) == canary, 20):
+    if not wait_for(lambda: stage.cluster.move(canary, actor, canary)[0] == 200 or stage.owner(actor) == canary, 20):
         raise Missed(f"{actor} did not move to {canary}")
     stage.sleep(1, 2)
-    stage.promise(None)
+
+
+def canary_dies(stage):
+    """The only node of the new version dies with a busy replayed ledger. That is one lost node, so nothing may wait for it."""
+    canary, old = stage.nodes[0], current(stage)
+    replace(stage, canary, old + 1)
+    give_a_busy_ledger(stage, canary)
+    stage.promise(NODE_LOST_S)
     stage.kill(canary)
+    stage.sleep(LOST_FOR_S)
+    expect_none_waiting(stage)
+    start(stage, canary, old)
+
+
+def canaries_die(stage):
+    """Both nodes of the new version die at once, and return with the old. A ledger waits, is named, and goes on when the version is back."""
+    cluster, canaries, old = stage.cluster, stage.nodes[:2], current(stage)
+    for canary in canaries:
+        replace(stage, canary, old + 1)
+    give_a_busy_ledger(stage, canaries[0])
+    stage.promise(None)
+    stage.kill(*canaries)
+    cluster.versions.update(dict.fromkeys(canaries, old))
+    stage.start(*canaries)
     stage.sleep(LOST_FOR_S)
     code, text = cluster.command("status", timeout_s=20)
     stage.say(f"status: {code} {text}")
     if code != 6 or f"version {old + 1}" not in text:
         stage.flag("release", f"`decant status` did not name the version that actors wait for: {code} {text}")
-    start(stage, canary, old + 1)
+    stage.kill(canaries[0])
+    start(stage, canaries[0], old + 1)
     expect_none_waiting(stage)
     stage.promise(NODE_LOST_S)
-    replace(stage, canary, old)
+    replace(stage, canaries[0], old)
 
 
 def clean_stop(stage):
@@ -99,3 +119,5 @@ def expect_none_waiting(stage):
 
 
 CATALOGUE = {f"release:{episode.__name__}": episode for episode in (and_back, death_midway, canary_dies, clean_stop)}
+# A standard run plays this with the later additions, so that old seeds keep their first episodes.
+TOGETHER = {"release:canaries_die": canaries_die}

@@ -23,10 +23,10 @@ def actors_on(stage, node, kind, count):
     return found[:count]
 
 
-async def fill(prober, chest, filling, data=None, node=None):
+async def fill(prober, chest, filling, data=None, node=None, subject=None):
     """Asks on a connection of its own, since a body may be refused by closing that."""
     ask = {"type": "ask", "name": "fill", "body": {"with": filling, "data": data}}
-    until = await prober.open(prober.hello(), {"type": "join", "actor": chest, "subscribe": False}, ask, node=node)
+    until = await prober.open(prober.hello(subject), {"type": "join", "actor": chest, "subscribe": False}, ask, node=node)
     socket = prober.sockets[-1]
     got = await until("answer", "failed", "closed", "error", patience_s=LOST_FOR_S)
     socket.abort()

@@ -48,6 +48,8 @@ enum Filling {
     SeededTimer,
     /// A turn that is long, but within the limit.
     LongTurn,
+    /// A turn that ends its process.
+    Exit,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,6 +132,7 @@ impl Handle<Fill> for Chest {
                 _ = std::io::stderr().write_all(line.as_bytes());
                 std::thread::sleep(LONG_TURN);
             }
+            Filling::Exit => std::process::exit(3),
         }
         self.contents()
     }
