@@ -52,7 +52,12 @@ impl<'a> Comparison<'a> {
             (Struct(old), Struct(new)) => self.fields(old, new),
             (Enum(old), Enum(new)) => self.variants(old, new),
             (Option(old), Option(new)) => self.compare(old, new),
-            (List(old), List(new)) => self.within(Segment::Element(0), old, new),
+            (List(old), List(new)) | (Set(old), Set(new)) => {
+                self.within(Segment::Element(0), old, new)
+            }
+            (List(old), Set(new)) | (Set(old), List(new)) if is_lenient => {
+                self.within(Segment::Element(0), old, new)
+            }
             (Map(old_key, old), Map(new_key, new)) => {
                 self.within(Segment::Key(0), old_key, new_key)?;
                 self.within(Segment::Value(0), old, new)
@@ -61,7 +66,7 @@ impl<'a> Comparison<'a> {
                 let mut pairs = old.iter().zip(new);
                 pairs.try_for_each(|(old, new)| self.within(Segment::Element(0), old, new))
             }
-            (Tuple(old), List(new)) if is_lenient => {
+            (Tuple(old), List(new) | Set(new)) if is_lenient => {
                 old.iter().try_for_each(|old| self.within(Segment::Element(0), old, new))
             }
             _ if old == new || (is_lenient && fits(old, new)) => Ok(()),

@@ -1,5 +1,6 @@
 //! No release drops or changes, unasked, what another build has acknowledged.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
@@ -151,4 +152,55 @@ fn known_issue_a_replayed_handler_that_reads_a_setting_changes_its_past_with_it(
     world.move_to(Game::new(1).actor::<Flagged>()).unwrap();
     let Flagged(score) = world.state(&Flagged::at(1)).unwrap();
     assert_eq!(score, 1, "the replay changed an acknowledged score");
+}
+
+/// A name that is the same in capitals, if `FOLDS`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "String")]
+struct Name<const FOLDS: bool>(String);
+
+impl<const FOLDS: bool> From<String> for Name<FOLDS> {
+    fn from(name: String) -> Self {
+        Self(if FOLDS { name.to_lowercase() } else { name })
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Guild<const FOLDS: bool, const VERSION: u32>(BTreeMap<Name<FOLDS>, u32>);
+
+impl<const FOLDS: bool, const VERSION: u32> Actor for Guild<FOLDS, VERSION> {
+    const KIND: &str = "guild";
+    const VERSION: u32 = VERSION;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Promise>();
+    }
+}
+
+impl<const FOLDS: bool, const VERSION: u32> Handle<Promise> for Guild<FOLDS, VERSION> {
+    fn handle(&mut self, _: Promise, _: &mut Context<Self>) {
+        self.0.extend(["Ann", "ann"].map(|name| (name.to_string().into(), 100)));
+    }
+}
+
+/// Demands that a release which takes two names for one either keeps both members or is refused.
+fn fold_the_names_of_a_guild<const VERSION: u32>() {
+    let mut world = World::new(Game::new(1).actor::<Guild<false, 1>>());
+    world.allow_warnings();
+    world.ask_as_actor(&Guild::<false, 1>::at(1), Promise).unwrap();
+    match world.move_to(Game::new(2).actor::<Guild<true, VERSION>>()) {
+        Ok(()) => panic!("the release was let through, and has merged two members"),
+        Err(why) => assert!(why.to_string().contains("drop or merge"), "{why}"),
+    }
+}
+
+#[test]
+fn a_higher_version_alone_merges_no_entries_of_a_state() {
+    fold_the_names_of_a_guild::<2>();
+}
+
+#[test]
+#[should_panic(expected = "has merged two members")]
+fn known_issue_keys_that_have_become_equal_are_merged_under_one_version() {
+    fold_the_names_of_a_guild::<1>();
 }

@@ -105,6 +105,7 @@ impl Tracer {
             Asked::Newtype => self.part(Step::Inner, depth),
             Asked::Option => Format::Option(self.part(Step::Inner, depth).into()),
             Asked::List => Format::List(self.part(Step::Element(0), depth).into()),
+            Asked::Set => Format::Set(self.part(Step::Element(0), depth).into()),
             Asked::Tuple(length) => Format::Tuple(self.elements(length, depth)),
             Asked::Map => match self.part(Step::Key, depth) {
                 // This is how a struct with a flattened field looks.

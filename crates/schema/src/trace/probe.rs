@@ -39,6 +39,7 @@ pub(super) enum Asked {
     Newtype,
     Option,
     List,
+    Set,
     Tuple(usize),
     Map,
     Struct(Names),
@@ -128,8 +129,14 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         deserialize_bytes => Asked::Leaf(Format::Bytes),
         deserialize_byte_buf => Asked::Leaf(Format::Bytes),
         deserialize_option => Asked::Option,
-        deserialize_seq => Asked::List,
         deserialize_map => Asked::Map,
+    }
+
+    /// Serde asks for a set as it does for a list, so only the type's name tells.
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Stop> {
+        let is_set =
+            type_name::<V::Value>().split('<').next().is_some_and(|it| it.ends_with("Set"));
+        self.meet(None, if is_set { Asked::Set } else { Asked::List }, visitor)
     }
 
     fn deserialize_unit_struct<V: Visitor<'de>>(
