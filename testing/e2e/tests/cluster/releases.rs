@@ -188,13 +188,19 @@ fn lines_on<A: Actor>(stage: &Stage, node: &str) -> Result<Vec<(String, Line)>> 
     actors.map(|it| Ok((it.address().to_string(), stage.player("ann", &it)?))).collect()
 }
 
-/// Upgrades one node of four to a new state, and undoes that as `stop` does.
-fn go_back_from_a_changed_state(stop: fn(&Stage) -> Result<()>) -> Result<()> {
-    let stage = Stage::start(plan_of("lots-1", 4, &[]))?;
+/// Upgrades these nodes of four to a new state, and undoes that as `stop` does. The replayed actors
+/// of `n4` must then wait `for_what`.
+fn go_back_from_a_changed_state(
+    nodes: &[&str],
+    stop: fn(&Stage) -> Result<()>,
+    for_what: &str,
+) -> Result<()> {
+    let zones = if nodes.len() > 1 { 3 } else { 0 };
+    let stage = Stage::start(Plan { zones, ..plan_of("lots-1", 4, &[]) })?;
     let crowd = Crowd::start(&stage)?;
     let untouched = stage.player("ann", &<Lot>::at("untouched"))?;
     untouched.ask(Bid(1))?;
-    replace_all(&stage, &["n4"], "lots-2-gems")?;
+    replace_all(&stage, nodes, "lots-2-gems")?;
     stage.move_actor(<Lot>::at("untouched").address(), "n4", Duration::ZERO)?;
     let other_kind = stage.player("ann", &actor_on::<Ledger>(&stage, "n4")?)?;
     let entry = |number| Enter { writer: "ann".into(), number, copy_to: None };
@@ -204,8 +210,10 @@ fn go_back_from_a_changed_state(stop: fn(&Stage) -> Result<()>) -> Result<()> {
     changed.iter().try_for_each(|(_, line)| line.ask(Bid(1)).map(drop))?;
 
     stop(&stage)?;
-    stage.restart_with("n4", NODE, &["lots-1"])?;
-    eventually(|| check!(stage.status("n4")?.ready, "the old build doesn't join"))?;
+    for node in nodes {
+        stage.restart_with(node, NODE, &["lots-1"])?;
+        eventually(|| check!(stage.status(node)?.ready, "the old build doesn't join"))?;
+    }
     stage.wait_settled()?;
     assert_eq!(untouched.ask(Bid(1))?, (2, None));
     assert_eq!(other_kind.ask(entry(2))?.0, Account::clean(2));
@@ -213,7 +221,10 @@ fn go_back_from_a_changed_state(stop: fn(&Stage) -> Result<()>) -> Result<()> {
         let problems = stage.problems()?;
         let is_named = |actor| problems.iter().any(|it| it.contains(&format!("{actor}: it waits")));
         let are_named = changed.iter().all(|(actor, _)| is_named(actor));
-        check!(are_named && problems.len() == changed.len(), "{problems:?}")
+        let reason = format!("it waits for {for_what}");
+        let has_reason =
+            problems.iter().any(|it| it.contains("replayed-lot/") && it.contains(&reason));
+        check!(are_named && has_reason && problems.len() == changed.len(), "{problems:?}")
     })?;
 
     thread::scope(|scope| {
@@ -234,18 +245,30 @@ fn go_back_from_a_changed_state(stop: fn(&Stage) -> Result<()>) -> Result<()> {
 #[test]
 fn undoing_a_changed_state_as_kubernetes_does_stops_only_what_the_old_build_cannot_read()
 -> Result<()> {
-    go_back_from_a_changed_state(|stage| {
+    let stop = |stage: &Stage| {
         let pid = Pid::from_raw(stage.pid("n4")?.try_into()?).context("no process")?;
         kill_process(pid, Signal::TERM)?;
         wait_for_problem(stage, "told to stop, and its drain is blocked")?;
         eventually(|| check!(stage.status("n4")?.all_saved, "n4 is still saving"))?;
         stage.kill("n4")
-    })
+    };
+    go_back_from_a_changed_state(&["n4"], stop, "a build that reads")
 }
 
 #[test]
 fn replayed_actors_of_a_changed_kind_wait_for_the_release_that_crashed() -> Result<()> {
-    go_back_from_a_changed_state(|stage| stage.kill("n4"))
+    go_back_from_a_changed_state(&["n4"], |stage| stage.kill("n4"), "a build that reads")
+}
+
+#[test]
+fn replayed_actors_of_a_changed_kind_wait_for_the_release_that_crashed_with_their_turns()
+-> Result<()> {
+    let stop = |stage: &Stage| {
+        stage.kill_pair(["n1", "n4"])?;
+        // The old build is refused for as long as the other one of the two is taken for alive.
+        wait_for_problem(stage, "replayed-lot/")
+    };
+    go_back_from_a_changed_state(&["n1", "n4"], stop, "version 2")
 }
 
 #[test]

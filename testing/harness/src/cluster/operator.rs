@@ -90,10 +90,13 @@ impl Cluster {
     /// a build saves its replayed actors, so it takes the last two to leave turns behind.
     pub fn kill_pair(&self, pair: [&str; 2]) -> Result<()> {
         let pair = pair.map(String::from);
-        crate::eventually(|| {
-            let members = self.overview()?.members;
-            let shared =
-                members.iter().find(|it| pair.iter().all(|node| it.replicas.contains(node)));
+        // A replica that was slow is passed over for 30 s, whatever the zones.
+        retry(Duration::from_secs(90), || {
+            let overview = self.overview()?;
+            // Only then is the newest segment of each log, which is the one that it lists, the only one.
+            ensure!(overview.settled, "it says: {overview:?}");
+            let mut members = overview.members.iter();
+            let shared = members.find(|it| pair.iter().all(|node| it.replicas.contains(node)));
             ensure!(shared.is_none(), "a log has replicas on both: {shared:?}");
             Ok(())
         })?;

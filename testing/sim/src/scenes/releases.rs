@@ -1,4 +1,4 @@
-//! Going back from a release that changed the state of a room. In each story, n1 alone has run it.
+//! Going back from a release that changed the state of a room. In most stories, n1 alone has run it.
 
 use std::time::Duration;
 
@@ -94,5 +94,29 @@ fn a_sleeper_that_wakes_on_the_old_game_goes_to_a_node_that_reads_it() {
         world.machines[canary].canary_millionths = None;
         world.stop_cleanly(canary);
         world.run_for(A_ROUND)
+    });
+}
+
+/// Each of the two counts on the other to replay its turns.
+#[test]
+#[should_panic(expected = "waits for a build of which no node is left")]
+fn known_issue_a_replayed_actor_waits_if_the_last_two_nodes_of_its_build_die_together() {
+    tell(|world| {
+        [0, 3, 4].into_iter().try_for_each(|host| upgrade(world, host))?;
+        world.place(REPLAYED, 2)?;
+        let seat = world.sit_at(0, REPLAYED)?;
+        world.ask(seat, Deed::Nothing)?;
+        world.power_off(1)?;
+        world.power_off(2)?;
+        world.start(1);
+        world.start(2);
+
+        world.send_from(seat, Deed::Nothing)?;
+        world.run_for(30 * SECOND)?;
+        if !world.is_answered(seat) {
+            expect_waiting(world, &[REPLAYED])?;
+        }
+        ensure!(world.is_answered(seat), Progress, "it waits for a build of which no node is left");
+        Ok(())
     });
 }

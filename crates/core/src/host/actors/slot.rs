@@ -141,11 +141,12 @@ impl Slot {
         self.actor.as_deref().filter(|_| self.state == State::Idle)
     }
 
-    /// Whether the actor was made here, and has had no visit yet.
+    /// Of an actor that is not at hand, nobody knows.
     pub(in crate::host) fn may_have_turns_to_replay(&self) -> bool {
         self.actor.as_ref().is_none_or(|actor| actor.has_turns_to_replay())
     }
 
+    /// Whether the actor was made here, and has had no visit yet.
     pub(in crate::host) fn is_new(&self) -> bool {
         self.address.is_none() && self.actor.is_some()
     }
