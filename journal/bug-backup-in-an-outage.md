@@ -8,7 +8,9 @@ copied it to a new replica.
 
 **The fix.** A node fails its part of a backup if it needs the store while requests fail and none has been answered for 5 s. In an outage that has
 lasted, each further attempt fails at its first tick, so drains go on between them, and the command ends with its attempts. A part also fails if it has
-waited 10 s for an index, and both copies fail while the store works otherwise.
+waited 10 s for an index, and both copies have failed, while the store works otherwise. At first that time counted only from the second failure. A store
+may take 6 s over each, so the log could be kept for 22 s, and the story passed by the luck of its draws. Now the time counts from the first request,
+and the other copy is also asked for once the first is 5 s overdue. The story then passed with 100 seeds.
 
 **What was dropped.** Failing whenever the store is in trouble is simpler. But that is also true of one slow read, or of one object that can't be
 deleted, and no backup would succeed for as long as those last.
