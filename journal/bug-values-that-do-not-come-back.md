@@ -26,3 +26,10 @@ Ids in a game's values are hexadecimal strings, for clients too, so their shape 
 
 **What is left.** A replayed kind is checked only at its snapshots, so it halts there, with its turns kept. Two variants of an untagged enum with the
 same fields of the same types tell serde the same, and the first comes back. Each has a `known_issue_` test.
+
+**Second reading.** I gave the new reader and rmp-serde 200,000 drawn bodies for each of 29 types. The new one is stricter about a few senseless bodies, such as
+a negative `u128` or too many bytes for an array, and no body was read as two different values. Three things were wrong, and each has a test that failed before.
+[A chain of large links overflowed the stack](bug-large-links.md). `Host(IpAddr)` behind `Name(String)` in an untagged enum silently came back as `Name`, and so did a
+`Uuid` and an address; the fingerprint now has the place in the source that writes each text, so the turn fails. And a game that writes a `HashSet` as one text had its
+turns refused, though the value came back equal; on a mismatch, texts and bytes are now compared in any order, as lists are, and so they are in a load's own check.
+I tried the place in the source for fields too, to tell `Offered { price }` from `Sold { price }`. It failed: serde's derive gives all fields of a type one place.

@@ -258,8 +258,8 @@ pub(crate) mod workers {
 
     use super::{ms, secs, us};
 
-    /// The game's code has as much stack as a main thread on Linux.
-    pub(crate) const STACK_BYTES: usize = 8 << 20;
+    /// The game's code has the stack to read its deepest values. It takes no memory until it is used.
+    pub(crate) const STACK_BYTES: usize = decant_wire::typed::STACK_BYTES;
     /// The loop may itself run a job that is expected to take less than this.
     pub(crate) const CHEAP: Duration = us(100);
     /// While jobs wait, the loop looks this often whether they need another thread.

@@ -178,7 +178,8 @@ fn fails_its_turn(sort: impl Fn() -> Sort, words: &str) {
 
 /// Runs a test with as much stack as a node gives its turns.
 fn on_a_deep_stack(test: impl FnOnce() + Send + 'static) {
-    std::thread::Builder::new().stack_size(8 << 20).spawn(test).unwrap().join().unwrap();
+    let thread = std::thread::Builder::new().stack_size(decant_wire::typed::STACK_BYTES);
+    thread.spawn(test).unwrap().join().unwrap();
 }
 
 #[test]

@@ -291,6 +291,60 @@ fn known_issue_an_untagged_variant_that_looks_like_an_earlier_one_comes_back_as_
 }
 
 #[test]
+fn an_untagged_variant_that_would_come_back_as_a_string_is_refused() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Who {
+        Name(String),
+        Host(IpAddr),
+        Account(Uuid),
+        Actor(Address),
+    }
+    assert_eq!(refusal(&Who::Name("10.0.0.1".into())), None);
+    assert!(refusal(&Who::Host([10, 0, 0, 1].into())).is_some());
+    assert!(refusal(&Who::Account(Uuid::max())).is_some());
+    assert!(refusal(&Who::Actor("room/1".parse().unwrap())).is_some());
+}
+
+#[test]
+fn a_hashed_collection_that_is_written_as_text_or_bytes_comes_back() {
+    #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+    #[serde(into = "(String, Bytes)", from = "(String, Bytes)")]
+    struct Sets(HashSet<char>, HashSet<u8>);
+
+    impl From<Sets> for (String, Bytes) {
+        fn from(Sets(letters, numbers): Sets) -> Self {
+            (String::from_iter(letters), Bytes::from_iter(numbers))
+        }
+    }
+
+    impl From<(String, Bytes)> for Sets {
+        fn from((letters, numbers): (String, Bytes)) -> Self {
+            Self(letters.chars().filter(|it| *it != '!').collect(), HashSet::from_iter(numbers))
+        }
+    }
+
+    assert_eq!(refusal(&Sets(('a'..='z').collect(), (0..99).collect())), None);
+    assert!(refusal(&Sets(('!'..='z').collect(), (0..99).collect())).is_some());
+}
+
+#[test]
+fn a_chain_of_large_links_is_refused_before_it_overflows_the_stack() {
+    #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+    struct Board {
+        cells: [[u64; 32]; 32],
+        before: Option<Box<Board>>,
+    }
+    let test = || {
+        let link = |rest, _| Some(Box::new(Board { before: rest, ..Board::default() }));
+        let keep = |links| typed::keep(&mut Vec::new(), &(0..links).fold(None, link), usize::MAX);
+        assert_eq!(keep(20), Ok(()));
+        assert!(keep(2000).unwrap_err().to_string().contains("bytes of stack"));
+    };
+    std::thread::Builder::new().stack_size(typed::STACK_BYTES).spawn(test).unwrap().join().unwrap();
+}
+
+#[test]
 fn a_value_may_nest_as_deeply_as_it_can_be_read() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     enum Chain {

@@ -14,11 +14,16 @@ use serde::de::{self, DeserializeOwned, DeserializeSeed};
 use serde::{Serialize, ser};
 
 use self::reader::Reader;
+pub use self::writer::hash_in_any_order;
 use self::writer::{For, Writer};
 
 /// How many levels of lists, maps, structs and variants a state or a message may have. Each takes
 /// stack to read. A client's body has far fewer, so a game has room to keep one or pass it on.
 pub const MAX_LEVELS: usize = 2048;
+
+/// The stack that a thread needs to read whatever [`keep`] lets through. Half of it is to spare, since
+/// another build may take more for each level.
+pub const STACK_BYTES: usize = 32 << 20;
 
 /// To `serde_json::Value`, a map whose first key begins with this is no map.
 pub(crate) const RESERVED_KEY: &str = "$serde_json::private::";
@@ -123,9 +128,12 @@ where
     if out.len() > most_bytes {
         return Ok(());
     }
-    let copy: T = read(&out[start..])
+    let copy = T::deserialize(&mut Reader::sparing(&out[start..]))
         .map_err(|why| BodyError(format!("it couldn't be read again: {why}").into()))?;
-    if copy.serialize(&mut Writer::new(None, For::Game))? != written {
+    // A type may make a text or bytes of a hashed collection. That is rare, and slower to compare.
+    if copy.serialize(&mut Writer::new(None, For::Game))? != written
+        && copy.serialize(&mut Writer::loose())? != value.serialize(&mut Writer::loose())?
+    {
         let why = "it would be read again as another value; look for `skip_deserializing`, or for \
                    an earlier variant of an `untagged` enum that fits it too";
         return Err(BodyError(why.into()));

@@ -5,7 +5,7 @@ use serde::de::value::SeqDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, Error, Unexpected, Visitor};
 use serde::forward_to_deserialize_any;
 
-use super::{BodyError, MAX_LEVELS, too_deep};
+use super::{BodyError, MAX_LEVELS, STACK_BYTES, too_deep};
 use crate::item::{self, Item};
 
 type Names = &'static [&'static str];
@@ -18,11 +18,19 @@ pub(super) struct Reader<'de> {
     /// The options and newtypes that were entered since the last item. A type that contains itself
     /// through nothing else would take one item for ever.
     wrappers: u8,
+    /// Where the stack was at the start, if its use is limited.
+    stack_base: Option<usize>,
 }
 
 impl<'de> Reader<'de> {
     pub(super) fn new(bytes: &'de [u8]) -> Self {
-        Self { rest: bytes, held: None, levels: 0, wrappers: 0 }
+        Self { rest: bytes, held: None, levels: 0, wrappers: 0, stack_base: None }
+    }
+
+    /// One that fails before it has used half of the stack. A level takes several times the size of
+    /// its type, so the number of levels doesn't bound that.
+    pub(super) fn sparing(bytes: &'de [u8]) -> Self {
+        Self { stack_base: Some(stack_position()), ..Self::new(bytes) }
     }
 
     #[inline]
@@ -50,6 +58,9 @@ impl<'de> Reader<'de> {
         if self.levels == MAX_LEVELS {
             return Err(too_deep());
         }
+        if self.stack_base.is_some_and(|base| base.abs_diff(stack_position()) > STACK_BYTES / 2) {
+            return Err(too_much_stack());
+        }
         self.levels += 1;
         let mut entries = Entries { reader: self, left: count };
         let (value, left) = (visit(&mut entries), entries.left);
@@ -69,6 +80,18 @@ impl<'de> Reader<'de> {
             scalar => visit_scalar(scalar, to),
         }
     }
+}
+
+#[inline]
+fn stack_position() -> usize {
+    let local = 0_u8;
+    (&raw const local).addr()
+}
+
+#[cold]
+fn too_much_stack() -> BodyError {
+    let most = STACK_BYTES / 2;
+    Error::custom(format!("it takes over {most} bytes of stack; keep a long chain in a `Vec`"))
 }
 
 /// This is apart so that its frame isn't on the stack at each level.

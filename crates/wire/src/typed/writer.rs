@@ -3,8 +3,11 @@
 //! The fingerprint has all that a value tells serde, also what the bytes leave out: the names of its
 //! types, the widths of its numbers and each `Some`. It lacks the order of lists and maps, since a
 //! hashed set or map comes back in another.
+//!
+//! It also has the place in the source from which each text is written, since only that tells an
+//! `IpAddr` from a `String` in an untagged enum. So fingerprints compare only within one build.
 
-use std::io;
+use std::{fmt::Display, io, panic::Location};
 
 use rmp::encode::{self, write_bool, write_f32, write_f64, write_sint};
 use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
@@ -45,6 +48,13 @@ impl Fingerprint {
     }
 
     #[inline]
+    #[track_caller]
+    fn of_caller() -> Self {
+        let place = Location::caller();
+        Self(MIXER.wrapping_mul(u64::from(place.line()) << 32 | u64::from(place.column())))
+    }
+
+    #[inline]
     fn and(self, word: u64) -> Self {
         // For any one word this maps fingerprints one to one, and for any one fingerprint words.
         let mixed = (self.0.rotate_left(23) ^ word).wrapping_add(1).wrapping_mul(MIXER);
@@ -71,11 +81,36 @@ pub(super) struct Writer<'a> {
     levels: usize,
     /// How many `Some` are around the next item.
     somes: u8,
+    /// Whether the order within a text or bytes counts for nothing.
+    is_loose: bool,
 }
 
 impl<'a> Writer<'a> {
     pub(super) fn new(out: Option<&'a mut Vec<u8>>, reader: For) -> Self {
-        Self { out, reader, levels: 0, somes: 0 }
+        Self { out, reader, levels: 0, somes: 0, is_loose: false }
+    }
+
+    /// One that only takes a fingerprint, which is the same however a text or bytes are ordered.
+    pub(super) fn loose() -> Self {
+        Self { is_loose: true, ..Self::new(None, For::Game) }
+    }
+
+    #[inline]
+    fn hash(&self, bytes: &[u8]) -> u64 {
+        if self.is_loose { hash_in_any_order(bytes) } else { xxh3_64(bytes) }
+    }
+
+    #[inline]
+    fn text(&mut self, text: &str) -> Written {
+        length(text.len())?;
+        self.put(|out| encode::write_str(out, text));
+        Ok(Fingerprint::of_scalar(Term::Text, self.hash(text.as_bytes())))
+    }
+
+    #[inline]
+    fn name(&mut self, name: Name) -> Written {
+        self.put(|out| encode::write_str(out, name));
+        Ok(Fingerprint::of_name(name))
     }
 
     /// Writes one item.
@@ -112,7 +147,7 @@ impl<'a> Writer<'a> {
     fn variant(&mut self, name: Name, variant: Name) -> Written {
         self.descend()?;
         self.put(|out| encode::write_map_len(out, 1));
-        Ok(Fingerprint::of_name(name).and(self.serialize_str(variant)?.0))
+        Ok(Fingerprint::of_name(name).and(self.name(variant)?.0))
     }
 
     #[inline]
@@ -128,6 +163,12 @@ impl<'a> Writer<'a> {
         let place = start..self.position();
         Ok(Container { writer: self, head, place, announced, count: 0, fingerprint, sum: 0 })
     }
+}
+
+/// A hash that is the same for all orders of the same bytes.
+pub fn hash_in_any_order(bytes: &[u8]) -> u64 {
+    let each = bytes.iter().map(|&byte| Fingerprint::of(Term::U8).and(byte.into()).0);
+    each.fold(0, u64::wrapping_add)
 }
 
 #[inline]
@@ -195,20 +236,24 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     }
 
     fn serialize_char(self, letter: char) -> Written {
-        Ok(Fingerprint::of(Term::Char).and(self.serialize_str(letter.encode_utf8(&mut [0; 4]))?.0))
+        Ok(Fingerprint::of(Term::Char).and(self.text(letter.encode_utf8(&mut [0; 4]))?.0))
     }
 
     #[inline]
+    #[track_caller]
     fn serialize_str(self, text: &str) -> Written {
-        length(text.len())?;
-        self.put(|out| encode::write_str(out, text));
-        Ok(Fingerprint::of_scalar(Term::Text, xxh3_64(text.as_bytes())))
+        Ok(Fingerprint(self.text(text)?.0 ^ Fingerprint::of_caller().0))
+    }
+
+    #[track_caller]
+    fn collect_str<T: Display + ?Sized>(self, value: &T) -> Written {
+        self.serialize_str(&value.to_string())
     }
 
     fn serialize_bytes(self, bytes: &[u8]) -> Written {
         length(bytes.len())?;
         self.put(|out| encode::write_bin(out, bytes));
-        Ok(Fingerprint::of(Term::Bytes).and(xxh3_64(bytes)))
+        Ok(Fingerprint::of(Term::Bytes).and(self.hash(bytes)))
     }
 
     fn serialize_none(self) -> Written {
@@ -229,7 +274,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     }
 
     fn serialize_unit_variant(self, name: Name, _: u32, variant: Name) -> Written {
-        Ok(Fingerprint::of_name(name).and(self.serialize_str(variant)?.0))
+        Ok(Fingerprint::of_name(name).and(self.name(variant)?.0))
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Written {
@@ -328,7 +373,7 @@ impl Container<'_, '_> {
 
     #[inline]
     fn push_named<T: Serialize + ?Sized>(&mut self, name: Name, it: &T) -> Result<(), BodyError> {
-        self.fingerprint = self.fingerprint.and(self.writer.serialize_str(name)?.0);
+        self.fingerprint = self.fingerprint.and(self.writer.name(name)?.0);
         self.push(it)
     }
 

@@ -1,0 +1,18 @@
+# A chain of large links overflowed the stack
+
+**How it showed.** It was found in the second reading of [the read-back of saves](bug-values-that-do-not-come-back.md). A value may nest 2,048 levels
+deep, and a turn had 8 MiB of stack. A chain of 2,040 posts of under 1 KB each took about 12 MB to read, in a development build. So a player who could add
+links could make a node restart, and a state that only just fitted at its save might not fit at its load.
+
+**The cause.** The limit counted levels, and a level takes several times the size of its type.
+
+**The fix.** The threads that run the game's code have 32 MiB of stack. The read-back measures how much it has used, and fails the turn at half of that. A
+load has no such limit, so a build whose levels take more stack still has the other half.
+
+**The test** is `a_chain_of_large_links_is_refused_before_it_overflows_the_stack` in `crates/wire/tests/values.rs`. Without the measure it aborts, even with 32 MiB.
+
+**What it costs.** One comparison for each list or map that is read back. The stack takes no memory until it is used, but a turn that recurses for ever
+now touches 32 MiB before it is caught.
+
+**What is left.** Inside a type with `tag`, `untagged` or `flatten`, serde reads from a buffer of its own, where nothing can measure. There a chain overflows
+if its levels take over 16 KiB each, which needs links of some kilobytes. That costs a restart and a quarantine, like any overflow, and a saved kind has not acknowledged the turn.
