@@ -17,5 +17,10 @@ manifest that was stored but answered with an error made the command fail. Now t
 **Tests.** `a_manifest_that_is_stored_late_does_not_replace_that_of_a_later_attempt` and `a_backup_can_be_closed_again_and_not_replaced`, in
 `testing/e2e/tests/objects/backups.rs`.
 
-**What it costs.** What a failed attempt has written stays until the backup is dropped. If every answer to the last upload is lost, the command still
-fails though the backup is complete; nobody can know that, and promise 14 now says so.
+**What it costs.** What a failed attempt has written stays until the backup is dropped. If every answer to the last upload is lost, the command
+can't know whether the backup is complete, and says so.
+
+**Second reading.** Nobody can learn whether an upload was stored once the store stops answering, so no command can always be right about it. But it needn't call
+that a failure, and the promise had been weakened for nothing. `decant backup` now exits 3, as for any order without an answer, and says that the backup may be complete. A refusal
+that follows an unanswered closing counts as that too. So "one that fails has no manifest" is true, and is back in promise 14. The test is
+`a_backup_does_not_say_that_it_failed_if_its_manifest_may_be_stored`, which failed before. The order of the attempts' manifests I only read, and found no fault.

@@ -111,7 +111,9 @@ impl Objects {
             let (own, text) =
                 (begun.cloned().unwrap_or_else(new), Stored { home, manifest }.seal());
             put(&backup, own, vec![text.clone()]).await?;
-            put(&backup, MANIFEST.into(), vec![text]).await
+            // Whatever the last try was told, an earlier one may have been stored.
+            let stored = put(&backup, MANIFEST.into(), vec![text]).await;
+            stored.map_err(|why| Error::Unreachable(why.to_string()))
         })
         .await
     }

@@ -12,7 +12,7 @@ use decant_core::{
         backup::{BackupOrder, BackupStatus, BackupStep, Cut, CutNumber, Manifest, Part, divide},
         config::Identity,
         disk::LOG_FORMAT,
-        operator::{Command, Reply, Standing},
+        operator::{Command, Refusal, Reply, Standing},
     },
     ids::{NodeId, Range},
 };
@@ -40,6 +40,16 @@ pub(crate) struct Backup {
     attempts: u32,
 }
 
+/// What the attempts have done.
+#[derive(Default)]
+struct SoFar {
+    /// The last cut that this command has ordered.
+    ours: Option<CutNumber>,
+    written: Option<Manifest>,
+    /// Whether a closing has gone without a clear answer.
+    may_be_closed: bool,
+}
+
 impl Backup {
     pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
         cluster.entry.close_backup(&self.url, None).await?;
@@ -49,11 +59,13 @@ impl Backup {
     }
 
     async fn keep_trying(&self, cluster: &Cluster) -> Result<Manifest, Failure> {
-        let (mut ours, mut written) = (None, None);
+        let mut so_far = SoFar::default();
         for attempt in 1..=self.attempts {
-            match self.attempt(cluster, &mut ours, &mut written).await {
+            match self.attempt(cluster, &mut so_far).await {
                 Ok(manifest) => return Ok(manifest),
-                Err(failure) if failure.kind == Kind::Refused => return Err(failure),
+                Err(failure) if failure.kind == Kind::Refused && !so_far.may_be_closed => {
+                    return Err(failure);
+                }
                 Err(failure) => {
                     let why = printable(&failure.error.unwrap_or_default());
                     eprintln!("Attempt {attempt} of {} failed: {why}", self.attempts);
@@ -61,26 +73,29 @@ impl Backup {
             }
             sleep(PAUSE).await;
         }
-        Err(Kind::Failed.because(format!("every attempt failed, so don't count on {}", self.url)))
+        let url = &self.url;
+        Err(if so_far.may_be_closed {
+            let why =
+                format!("{url} may be complete, but nothing confirms it; take another backup");
+            Kind::Unreachable.because(why)
+        } else {
+            Kind::Failed.because(format!("every attempt failed, so {url} is no backup"))
+        })
     }
 
-    /// Once all parts are `written`, only the closing is tried again. It may have taken effect
+    /// Once all parts are written, only the closing is tried again. It may have taken effect
     /// though it failed, and then no other manifest would be taken.
-    async fn attempt(
-        &self,
-        cluster: &Cluster,
-        ours: &mut Option<CutNumber>,
-        written: &mut Option<Manifest>,
-    ) -> Result<Manifest, Failure> {
+    async fn attempt(&self, cluster: &Cluster, so_far: &mut SoFar) -> Result<Manifest, Failure> {
+        let SoFar { ours, written, may_be_closed } = so_far;
         let manifest = match written {
             Some(manifest) => manifest,
             None => written.insert(self.cut_and_write(cluster, ours).await?),
         };
-        cluster.ready_node().await?.close_backup(&self.url, Some(manifest)).await?;
-        Ok(manifest.clone())
+        let closed = cluster.ready_node().await?.close_backup(&self.url, Some(manifest)).await;
+        *may_be_closed |= !matches!(closed, Err(ClientError::Refused(Refusal::BadBackup(_))));
+        Ok(closed.map(|()| manifest.clone())?)
     }
 
-    /// `ours` is the last cut that this command has ordered.
     async fn cut_and_write(
         &self,
         cluster: &Cluster,

@@ -257,6 +257,16 @@ fn a_backup_that_lacks_an_object_is_refused() -> Result<()> {
     eventually(|| has(&cluster.log("n1"), "is missing or has the wrong size"))
 }
 
+/// A folder in the manifest's place makes its upload fail, with an error that says nothing for sure.
+#[test]
+fn a_backup_does_not_say_that_it_failed_if_its_manifest_may_be_stored() -> Result<()> {
+    let cluster = Cluster::start(plan(3))?;
+    ask_each(&cluster, AWAKE, |_| Mint(1))?;
+    fs::create_dir_all(folder(&cluster, "backup").join("manifest.json"))?;
+    let line = format!("backup {} --attempts 3", url(&cluster, "backup"));
+    has(&decant(&cluster, &line).exits_with(3)?, "may be complete")
+}
+
 #[test]
 fn a_restore_is_not_begun_anew_from_another_backup_and_needs_its_own_only_once() -> Result<()> {
     let mut cluster = Cluster::start(plan(3))?;
