@@ -227,6 +227,7 @@ messages! {
     BlockingEffect "blocking_effect" (()) |_, (), cx| _ = cx.effect(Work::Block);
     UnknownEffect "unknown_effect" (()) |_, (), cx| _ = cx.effect(Novelty);
     BloatedEffect "bloated_effect" (()) |_, (), cx| _ = cx.effect(Work::BloatOnce);
+    HugeEffect "huge_effect" (()) |_, (), cx| _ = cx.effect(Work::Bloat);
     FlakyEffect "flaky_effect" (()) |_, (), cx| _ = cx.effect(Work::FailOnce);
 }
 
@@ -238,6 +239,8 @@ enum Work {
     FailOnce,
     /// Gives a result that is too large if it is that.
     BloatOnce,
+    /// Always does.
+    Bloat,
 }
 message!(Work, "work" => Add);
 
@@ -269,6 +272,9 @@ pub(crate) fn add_to(game: Game) -> Game {
         static FAILED_BEFORE: AtomicBool = AtomicBool::new(false);
         if work == Work::Block {
             thread::sleep(HOUR);
+        }
+        if work == Work::Bloat {
+            return padded_add(5 << 20);
         }
         if !FAILED_BEFORE.swap(true, Ordering::Relaxed) {
             assert!(work == Work::BloatOnce, "the first attempt fails");

@@ -259,6 +259,19 @@ fn an_effect_whose_result_is_too_large_runs_again() {
     eventually("the result comes", || (player.ask("read") == Ok(1)).then_some(()));
 }
 
+#[test]
+#[should_panic(expected = "its actor has heard nothing")]
+fn known_issue_an_effect_whose_result_is_always_too_large_is_named_and_never_ends() {
+    let cluster = start(1, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", "counter/1");
+    player.ask("huge_effect").unwrap();
+    eventually("the status names it", || {
+        let problems = cluster.status("n1").ok()?.problems;
+        problems.into_iter().find(|it| it.contains("return 4194304 at most"))
+    });
+    assert!(player.ask("read").unwrap() > 0, "its actor has heard nothing");
+}
+
 /// Enough to make a replayed actor due a snapshot.
 fn fill_the_log(player: &mut RawClient) -> Result<u64, Failure> {
     player.post(None, "read", "x".repeat(64 << 10));
