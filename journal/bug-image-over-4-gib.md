@@ -15,4 +15,6 @@ state is measured only when turns have added as much as there was room for the l
 
 **What it costs.** Each turn's outputs are measured, and an actor's runtime state once after each load.
 
-**What is left.** Parking an input can't be refused. So some 600 parked results of 4 MiB each, at one actor, could still pass 4 GiB with all else at its limit.
+**Second reading.** Parking an input can't be refused, so some 600 parked results or answers of 4 MiB each could still pass 4 GiB. Now an actor that has 512 MiB of
+such inputs halts before it takes another result or answer. Its effects stay unfinished and its answers unacknowledged, so all come again when it goes on. The story
+`an_actor_halts_before_it_parks_more_than_an_image_holds_and_loses_nothing` lowers that limit to 2,000 bytes; without the halt all 16 of its inputs were parked. Nothing was tried at the real size.

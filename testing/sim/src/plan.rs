@@ -219,6 +219,11 @@ impl Plan {
     pub(crate) fn is_ruinous(&self) -> bool {
         self.faults.contains(&Fault::LoseManyDisks)
     }
+
+    /// Whether an actor may halt for this reason. Only a story lowers that limit.
+    pub(crate) fn may_fill_parking(&self, reason: &str) -> bool {
+        self.config.tuning.credit.stranded_bytes < 1 << 20 && reason.contains("many parked inputs")
+    }
 }
 
 /// Where a backlog of messages waits.

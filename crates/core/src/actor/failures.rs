@@ -48,6 +48,15 @@ impl RuntimeState {
         }
     }
 
+    /// Whether the input would have to stay here if it failed, and too much has stayed already.
+    pub(super) fn has_no_room_for(&self, setup: &Setup, input: &Input) -> bool {
+        let would_stay = match input {
+            Input::Letter(letter) => !letter.content.can_go_back(),
+            _ => matches!(input, Input::EffectDone { .. }),
+        };
+        would_stay && self.parking.stranded_bytes() >= setup.tuning.credit.stranded_bytes
+    }
+
     /// The receivers that no more may be sent to: those that are behind, and those whose letters keep
     /// coming back to be parked.
     pub(super) fn backlogged(&self, for_letters: usize, for_parked: usize) -> Vec<Address> {

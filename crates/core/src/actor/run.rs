@@ -17,6 +17,7 @@ use super::turn::{Entry, Input, Setting, TurnRecord, TurnResult};
 use super::{Actor, Report, delta};
 use crate::api::access::SubjectId;
 use crate::api::actors::{ParkedAction, ParkedOrder};
+use crate::api::errors::Halt;
 use crate::api::game::{Call, Output};
 use crate::api::tuning::credit::DELIVERIES_PER_VISIT;
 use crate::api::work::Caller;
@@ -155,11 +156,18 @@ impl Actor {
         change
     }
 
-    /// Runs the handler of an input, if it has one. Returns nothing if the state can't be loaded,
-    /// or if the input has to wait.
+    /// Runs the handler of an input, if it has one. Returns nothing if the actor halts, or if the
+    /// input has to wait.
     fn run_handler(&mut self, run: &mut Run, input: Input) -> Option<TurnRecord> {
         let (Self { runtime, state, mailbox, fan_out, room, .. }, setup) = (self, run.runner.setup);
         let (time, seed) = (run.time.max(runtime.time), run.random.u64(..));
+        if runtime.has_no_room_for(setup, &input) {
+            // The input comes again when the actor goes on, and the parked ones are tried before it.
+            runtime.parking.try_all_again();
+            let why = "it has too many parked inputs; mend or discard them, and then resume it";
+            state.stop(Halt::Broken(why.into()));
+            return None;
+        }
         let obstacle = runtime.obstacle(&input);
         let Some(call) = runtime.call_for(&input).filter(|_| obstacle.is_none()) else {
             let result = obstacle.map_or(Ok(TurnResult::default()), Err);

@@ -292,6 +292,7 @@ impl World {
             Code::Ended => true,
             // The judge checks in the end that so much really was unconfirmed.
             Code::TooSlow => config.session_backlog_bytes.min(config.actor_backlog_bytes) < 1 << 20,
+            Code::Halted if self.plan.may_fill_parking(&why.reason) => true,
             Code::Halted => self.objects.was_damaged || self.plan.is_ruinous(),
             Code::Expired if tells_of_a_rewind(why) => self.players.all[number].session.is_none(),
             Code::Expired if why.reason.contains("an earlier state") => self.operator.has_salvaged,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use decant_core::api::actors::{ActorName, Condition, ParkedAction};
+use decant_core::api::actors::{ActorName, Condition, ParkedAction, Remedy};
 use decant_core::api::operator::{Command, Phase};
 
 use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
@@ -207,6 +207,33 @@ fn a_parked_letter_goes_back_when_an_operator_says_so() {
         world.treat_parked(ActorName::Address(address(REPLAYED)), ParkedAction::Return)?;
         world.until("the returned letter", |world| world.has_run(has_come_back))
     });
+}
+
+/// The effects are all under way before the first result is parked, so no turn can be refused.
+#[test]
+fn an_actor_halts_before_it_parks_more_than_an_image_holds_and_loses_nothing() {
+    let little_room = |plan: &mut Plan| plan.config.tuning.credit.stranded_bytes = 2000;
+    for actor in [SAVED, REPLAYED] {
+        for occasion in [Occasion::Result, Occasion::AnswerOf(1 - actor)] {
+            tell_with(little_room, |world| {
+                let (seat, one) = (world.sit(actor)?, Deed::Later(occasion, Deed::Bug.into()));
+                let many = (0..4).fold(one, |it, _| Deed::Both(it.clone().into(), it.into()));
+                world.ask(seat, many)?;
+                world.run_for(5 * SECOND)?;
+                let parked = world.parked_at(actor)?;
+                ensure!((1..=4).contains(&parked), Progress, "{parked} inputs are parked");
+                let owner = world.owner(actor)?;
+                world.await_problem(owner, "too many parked inputs")?;
+
+                world.history().is_mended = true;
+                let name = ActorName::Address(address(actor));
+                world.order(owner, Command::Treat(name, Remedy::Resume));
+                world.run_for(SECOND)?;
+                let seat = world.sit(actor)?;
+                world.ask(seat, Deed::Nothing)
+            });
+        }
+    }
 }
 
 #[test]

@@ -367,6 +367,7 @@ impl World {
         let is_deposed = self.node_on(host).is_some_and(|id| self.directory.has_given_up(id));
         let may_lack_objects = is_deposed || self.objects.was_damaged;
         match warning {
+            Warning::Halted { why: Halt::Broken(why), .. } if self.plan.may_fill_parking(why) => {}
             Warning::Halted { actor, why } if why.is_wait() => {
                 self.hear_of_waiting_actor(host, actor, why)?;
             }

@@ -32,6 +32,9 @@ variable! {
     paid_resend_bytes: u32 = 128 << 10;
     /// How many deliveries of broadcasts one player, or one sender of letters, may cause in a second, at one actor.
     fan_out_per_second: u64 = 100_000;
+    /// An actor halts before it takes a result or an answer while it has this much parked that has
+    /// nowhere to go back to. Nothing else bounds those that were under way, and an image has 4 GiB.
+    stranded_bytes: usize = 512 << 20;
     /// While the pool of output is empty, a client that is this far behind the least rate of reading is closed.
     longest_stall: Duration = secs(5);
 }
