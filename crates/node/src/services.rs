@@ -39,7 +39,7 @@ use crate::{
     logging, process,
     shutdown::{self, Signals},
     workers::{
-        self, Roster,
+        Roster,
         watchdog::{self, Report, Watchdog},
     },
 };
@@ -133,14 +133,7 @@ impl Services {
                 outcomes,
             };
             let after_watchdog = leave.clone();
-            tokio::spawn(async move {
-                let reason = watchdog.run().await;
-                // After the game's own `exit` a second one never returns, so the alarm must end it.
-                if !after_watchdog.0.load(Ordering::Relaxed) {
-                    workers::cancel_alarm();
-                }
-                after_watchdog.or_restart(&reason)
-            });
+            tokio::spawn(async move { after_watchdog.or_restart(&watchdog.run().await) });
             let (signals, health) = (Signals::new()?, health.clone());
             let stop_within = Duration::from_millis(config.stop_within_ms.get());
             tokio::spawn(obey_signals(
