@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::access::Ban;
 use super::directory::{ABORT, BAN, Entry, LAST_LIFT, QUARANTINE, Txn};
-use super::tuning::operator::{ABORTS_TO_CLOSE, ABORTS_WITHIN};
+use super::tuning::operator::ABORTS_TO_CLOSE;
 use super::work::{Caller, LOAD, Quarantine, REPLAY, SAVE};
 use crate::time::WallTime;
 
@@ -91,8 +91,10 @@ impl Closure {
             all.sort();
             let begins_a_series = |first: &usize| {
                 let (at, _, _): (WallTime, &str, &Address) = all[*first];
-                let series = all[*first..].iter().take_while(|it| it.0 <= at + ABORTS_WITHIN);
-                series.map(|it| it.1).collect::<BTreeSet<_>>().len() >= ABORTS_TO_CLOSE
+                ABORTS_TO_CLOSE.into_iter().any(|(count, within)| {
+                    let series = all[*first..].iter().take_while(|it| it.0 <= at + within);
+                    series.map(|it| it.1).collect::<BTreeSet<_>>().len() >= count
+                })
             };
             let actor = all[(0..all.len()).find(begins_a_series)?].2.clone();
             Some(Self { actor, task: task.clone(), is_for_players })
@@ -116,7 +118,7 @@ mod tests {
         Abort { task: task.into(), player: player.map(Into::into), at }
     }
 
-    fn closes(aborts: [Abort; 3]) -> bool {
+    fn closes<const N: usize>(aborts: [Abort; N]) -> bool {
         let at_a_room = |(key, abort)| (format!("room/{key}").parse().unwrap(), vec![abort]);
         !Closure::all(&aborts.into_iter().enumerate().map(at_a_room).collect()).is_empty()
     }
@@ -129,6 +131,21 @@ mod tests {
         assert!(!closes(["a", "a", "b"].map(|player| abort("say", Some(player), 0))));
         assert!(!closes([Some("a"), Some("b"), None].map(|player| abort("say", player, 0))));
         assert!(!closes([LOAD; 3].map(|task| abort(task, None, 0))));
+    }
+
+    #[test]
+    fn a_patient_player_closes_a_task_too_and_a_rare_bug_does_not() {
+        let every =
+            |minutes: u64| [0, 1, 2, 3, 4, 5, 6, 7].map(|it| abort("say", None, it * minutes));
+        assert!(closes(every(6)) && !closes(every(6 * 60)));
+    }
+
+    /// Nothing says who has left the state that can't be loaded or saved.
+    #[test]
+    #[should_panic(expected = "each further actor ends a node")]
+    fn known_issue_aborts_in_loads_and_shared_saves_come_to_an_end() {
+        let at_many = |task| closes([0; 100].map(|minutes| abort(task, None, minutes)));
+        assert!(at_many(LOAD) || at_many(SAVE), "each further actor ends a node");
     }
 
     #[test]

@@ -31,10 +31,10 @@ pub(crate) const MOST_LISTED: usize = 10_000;
 pub const HANGS_TO_BAR: u32 = 3;
 /// How many writes of quarantines and bars a node has under way, so that they can't swamp the directory.
 pub(crate) const QUARANTINES_WRITTEN_AT_ONCE: usize = 16;
-/// Code that has ended this many processes, each for another player or actor, is closed for its kind.
-pub(crate) const ABORTS_TO_CLOSE: usize = 3;
-/// They must lie within this time, or else a rare bug would in the end take a handler from everybody.
-pub(crate) const ABORTS_WITHIN: Duration = secs(600);
+/// Code is closed for its kind once it has ended so many processes within so long, each for another
+/// player or actor. Without a time, a rare bug would in the end take a handler from everybody. The
+/// second pair is for a player who is patient.
+pub(crate) const ABORTS_TO_CLOSE: [(usize, Duration); 2] = [(3, secs(600)), (8, secs(86_400))];
 /// A player's bar from a handler ends by itself, since the bug may be no fault of the player's.
 pub(crate) const BAR_LASTS: Duration = secs(3600);
 /// How long an ordered move may wait for its shard, or its target, to be free.
