@@ -20,7 +20,7 @@ All failed before the fix. `a_crash_on_a_thread_of_the_games_own_is_laid_to_the_
 
 **What is left.** A kill for memory leaves no trace of its cause, nor does a thread of the game's own that calls `exit`, or that no turn waits for.
 For a task that an effect has spawned, the effect that ran last is blamed, which may be the wrong one.
-Aborts in loads, saves and replays close nothing, since that would halt every actor of the kind.
+Aborts in loads, replays and saves that several callers share close nothing, since that would halt every actor of the kind.
 
 **What it costs.** Two locks for each poll of an effect. A closed handler is lost to honest users until an operator acts.
 A lift starts the actor's other unfinished effects again too, with their keys. The directory has a new sort of key.

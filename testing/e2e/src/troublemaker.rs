@@ -97,6 +97,8 @@ type Padding = Option<String>;
 pub enum Peril {
     None,
     Hang,
+    /// Only the first time in its process, as when another service is down for a while.
+    HangOnce,
     Spin,
     Overflow,
     Segfault,
@@ -113,9 +115,12 @@ pub enum Peril {
 impl Peril {
     #[allow(unsafe_code, reason = "it stands for a bug in a C library")]
     fn happen(self) {
+        static HAS_HUNG: AtomicBool = AtomicBool::new(false);
         match self {
             Self::None => {}
             Self::Hang => hang(),
+            Self::HangOnce if !HAS_HUNG.swap(true, Ordering::Relaxed) => hang(),
+            Self::HangOnce => {}
             Self::Spin => loop {
                 hint::spin_loop();
             },

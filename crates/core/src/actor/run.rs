@@ -20,7 +20,7 @@ use crate::api::actors::{ParkedAction, ParkedOrder};
 use crate::api::errors::Halt;
 use crate::api::game::{Call, Output};
 use crate::api::tuning::credit::DELIVERIES_PER_VISIT;
-use crate::api::work::Caller;
+use crate::api::work::{Admission, Caller, SAVE};
 use crate::encoding::encode_into;
 use crate::ids::{Generation, ParkedId};
 use crate::mail::Outgoing;
@@ -94,6 +94,7 @@ impl Actor {
             && self.mailbox.len() > 0
             && run.report.deliveries < DELIVERIES_PER_VISIT
             && run.runner.worker.now() < until
+            && (group.len() > 1 || self.may_share_a_save(run, &group[0]))
             && let Some(input) = self.next_in_group(&group)
         {
             group.extend(self.run_handler(run, input));
@@ -124,6 +125,14 @@ impl Actor {
         change.iter().for_each(|it| encode_into(&mut run.report.entries, &Entry::State(it)));
     }
 
+    /// A save that several callers share is nobody's, so players' rations don't bound how many hang.
+    fn may_share_a_save(&self, run: &mut Run, first: &TurnRecord) -> bool {
+        let handler = self.runtime.call_for(&first.input).map(Call::name);
+        let (worker, actor) = (&mut run.runner.worker, &self.runtime.address);
+        let mut culprits = handler.into_iter().chain([SAVE]);
+        culprits.all(|task| worker.admit(actor, task, Caller::Other) == Admission::Now)
+    }
+
     /// Saves the state, and returns how it changed.
     fn save_group(
         &mut self,
@@ -134,11 +143,13 @@ impl Actor {
             return Ok(None);
         }
         // With the save itself in quarantine, no message of the actor could run any more.
-        let calls = group.iter().filter_map(|it| self.runtime.call_for(&it.input));
-        if let Some(name) = the_same(calls.clone().map(Call::name)) {
-            run.runner
-                .worker
-                .blame(name, the_same(calls.map(Call::caller)).unwrap_or(Caller::Other));
+        let ran = group.iter().filter(|it| it.ran_handler());
+        let calls = ran.filter_map(|it| self.runtime.call_for(&it.input));
+        let caller = the_same(calls.clone().map(Call::caller)).unwrap_or(Caller::Other);
+        let mut names = calls.map(Call::name);
+        let name = if caller == Caller::Other { the_same(names) } else { names.next_back() };
+        if let Some(name) = name {
+            run.runner.worker.blame(name, caller);
         }
         let saved = self.state.bytes(run.runner, &self.runtime.address)?;
         if saved == self.state.saved && !self.runtime.has_turns_to_replay {

@@ -207,6 +207,13 @@ impl Host {
         self.give_up(job);
     }
 
+    /// Has the actor's effects started anew once their quarantine is lifted.
+    pub(crate) fn handle_hung_effect(&mut self, actor: &Address) {
+        if let Some(slot) = self.actors.get_mut(self.setup.key.id_of(actor)) {
+            slot.holds_back_effects = true;
+        }
+    }
+
     /// Discards the result of a visit, if it ever has one.
     fn give_up(&mut self, job: JobId) {
         let Some(Running { actor: id, .. }) = self.scheduler.end(job) else { return };

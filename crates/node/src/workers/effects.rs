@@ -4,7 +4,7 @@ use std::{
     cell::RefCell,
     collections::HashMap,
     future::poll_fn,
-    mem::ManuallyDrop,
+    mem::{self, ManuallyDrop},
     pin::pin,
     sync::{Arc, Mutex, PoisonError, Weak},
     task::Poll,
@@ -12,14 +12,11 @@ use std::{
 
 use decant_core::api::work::effect_task;
 use decant_wire::Address;
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    task::block_in_place,
-};
+use tokio::{sync::Semaphore, task::block_in_place};
 
 use super::{
     Roster, aborts,
-    thread::{Call, Notes, Watched},
+    thread::{Call, Notes, Permits, Watched},
 };
 use crate::tuning::effects::STEPS_AT_ONCE;
 
@@ -89,13 +86,18 @@ impl EffectWatch {
         let [of_actor, of_name] =
             self.rations.lock().unwrap_or_else(PoisonError::into_inner).of(actor, name);
         let (task, mut effect) = (effect_task(name), pin!(effect));
+        // No effect is started while its quarantine holds, so any that hangs has had its own lifted.
+        self.roster.hung_effects().remove(&(actor.clone(), task.clone()));
         loop {
-            let turn = of_actor.acquire().await.ok();
-            let mut permits = Some((turn, of_name.clone().acquire_owned().await.ok()));
+            let take = async |ration: &Arc<Semaphore>| {
+                ration.clone().acquire_owned().await.expect("it is never closed")
+            };
+            let mut permits =
+                Some(Permits { of_actor: take(&of_actor).await, of_name: take(&of_name).await });
             let step = poll_fn(|cx| {
                 // The second poll only says that the effect was woken.
-                let Some((_turn, permit)) = permits.take() else { return Poll::Ready(None) };
-                block_in_place(|| self.step(actor, &task, permit, || effect.as_mut().poll(cx)))
+                let Some(permits) = permits.take() else { return Poll::Ready(None) };
+                block_in_place(|| self.step(actor, &task, permits, || effect.as_mut().poll(cx)))
                     .map(Some)
             });
             if let Some(result) = step.await {
@@ -108,18 +110,22 @@ impl EffectWatch {
         &self,
         actor: &Address,
         task: &str,
-        permit: Option<OwnedSemaphorePermit>,
+        permits: Permits,
         step: impl FnOnce() -> T,
     ) -> T {
         /// A step may panic.
-        struct Leave;
+        struct Leave<'a>(&'a Roster);
 
-        impl Drop for Leave {
+        impl Drop for Leave<'_> {
             fn drop(&mut self) {
                 note(|notes| {
-                    notes.swap_permit(None);
                     let mut call = notes.call();
-                    (call.actor, call.is_abandoned) = (None, false);
+                    notes.swap_permits(None);
+                    let (actor, was_abandoned) =
+                        (call.actor.take(), mem::take(&mut call.is_abandoned));
+                    if let Some(actor) = actor.filter(|_| was_abandoned) {
+                        self.0.hung_effects().remove(&(actor, call.task.clone()));
+                    }
                 });
             }
         }
@@ -130,14 +136,14 @@ impl EffectWatch {
             task.clone_into(&mut call.task);
         };
         note(|notes| {
-            notes.swap_permit(permit);
+            notes.swap_permits(Some(permits));
             enter(&mut notes.call());
         });
         // Nothing says who has spawned a task. If one aborts, it was most likely the effect before.
         if !aborts::was_caught() {
             enter(&mut self.roster.last_effect());
         }
-        let _leave = Leave;
+        let _leave = Leave(&self.roster);
         step()
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     cell::Cell,
+    collections::HashMap,
     io,
     panic::{self, AssertUnwindSafe},
     sync::{
@@ -74,12 +75,20 @@ impl Call {
     }
 }
 
+/// What a step of an effect has of its rations.
+pub(super) struct Permits {
+    pub(super) of_actor: OwnedSemaphorePermit,
+    pub(super) of_name: OwnedSemaphorePermit,
+}
+
+/// The permit of each actor and task whose effect hangs.
+type HungEffects = HashMap<(Address, String), OwnedSemaphorePermit>;
+
 /// What the watchdog knows of a thread.
 pub(super) struct Notes {
     pub(super) thread: Thread,
     call: Mutex<Call>,
-    /// What the effect that it runs has of its ration.
-    permit: Mutex<Option<OwnedSemaphorePermit>>,
+    permits: Mutex<Option<Permits>>,
 }
 
 impl Notes {
@@ -87,14 +96,11 @@ impl Notes {
     pub(super) fn in_a_call(actor: &str, task: &str, player: &str) -> Arc<Self> {
         let (actor, task, player) = (actor.parse().ok(), task.into(), player.into());
         let call = Mutex::new(Call { actor, task, player, ..Call::default() });
-        Arc::new(Self { thread: Thread::current(), call, permit: Mutex::default() })
+        Arc::new(Self { thread: Thread::current(), call, permits: Mutex::default() })
     }
 
-    pub(super) fn swap_permit(
-        &self,
-        new: Option<OwnedSemaphorePermit>,
-    ) -> Option<OwnedSemaphorePermit> {
-        std::mem::replace(&mut self.permit.lock().unwrap_or_else(PoisonError::into_inner), new)
+    pub(super) fn swap_permits(&self, new: Option<Permits>) -> Option<Permits> {
+        std::mem::replace(&mut self.permits.lock().unwrap_or_else(PoisonError::into_inner), new)
     }
 
     pub(super) fn call(&self) -> MutexGuard<'_, Call> {
@@ -106,7 +112,7 @@ impl Notes {
 #[derive(Default, Clone)]
 pub(crate) struct Roster(Arc<Lists>);
 
-/// Whoever locks one of these and a [`Call`] too, locks the call last.
+/// Whoever locks one of these and a [`Call`] too, locks the call last, or else just before `hung_effects`.
 #[derive(Default)]
 struct Lists {
     threads: Mutex<Vec<Arc<Notes>>>,
@@ -117,6 +123,7 @@ struct Lists {
     rations_others: AtomicBool,
     /// The effect that ran last.
     last_effect: Mutex<Call>,
+    hung_effects: Mutex<HungEffects>,
 }
 
 impl Roster {
@@ -134,6 +141,10 @@ impl Roster {
 
     pub(super) fn last_effect(&self) -> MutexGuard<'_, Call> {
         self.0.last_effect.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn hung_effects(&self) -> MutexGuard<'_, HungEffects> {
+        self.0.hung_effects.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Counts this job against its player and its handler, until it ends.
@@ -162,7 +173,7 @@ impl Watched {
         let notes = Arc::new(Notes {
             thread: Thread::current(),
             call: Mutex::default(),
-            permit: Mutex::default(),
+            permits: Mutex::default(),
         });
         let _stack = aborts::catch_aborts(is_the_games)?;
         roster.lock().push(notes.clone());

@@ -24,7 +24,7 @@ use tokio::{sync::mpsc, time::sleep};
 use super::{
     Roster, aborts,
     rationing::Handler,
-    thread::{Call, Notes},
+    thread::{Call, Notes, Permits},
     thread_state::Thread,
 };
 use crate::clock::Clock;
@@ -175,11 +175,12 @@ impl Watchdog {
             now.is_abandoned = true;
             rationing.overdue.retain(|other| !Arc::ptr_eq(other, notes));
             let bars_player = rationing.note_hang(handler.clone(), call.caller(), Instant::now());
-            // Another effect of that name gets this one's place, until too many have hung.
-            if let Some(permit) = notes.swap_permit(None)
-                && rationing.is_stopped(&handler, Caller::Other)
-            {
-                permit.forget();
+            if let Some(Permits { of_actor, of_name }) = notes.swap_permits(None) {
+                self.roster.hung_effects().insert((actor.clone(), call.task.clone()), of_actor);
+                // Another effect of that name gets this one's place, until too many have hung.
+                if rationing.is_stopped(&handler, Caller::Other) {
+                    of_name.forget();
+                }
             }
             let (task, player) = (call.culprit().into(), call.player().map(Into::into));
             let sender = call.caller().sender().cloned();
