@@ -183,7 +183,12 @@ pub(crate) mod peers {
     /// Beyond this a link takes no letters. Nothing else bounds what all streams together have on
     /// their way to one node, and a new link has them send all of it at once.
     pub(crate) const ROOM_FOR_LETTERS: usize = MAX_OUTPUT_BYTES / 4;
-    /// While this much mail waits for a link, the actors that deliver much over it wait too.
+    /// What all links share for clients' messages. A link may take as much as is still free, so one
+    /// alone gets half, which is more than a gateway's open connections have on their way.
+    pub(crate) const ROOM_FOR_CLIENTS: usize = 48 << 20;
+    /// A message needs this many times its weight there, so that large ones leave room for small ones.
+    pub(crate) const ROOM_PER_WEIGHT: usize = 8;
+    /// While this much of deliveries waits for a link, the actors that deliver much over it wait too.
     pub(crate) const SLOW_LINK_BYTES: usize = 4 << 20;
     /// Unless the link has taken nothing for this long. Its peer may be gone, and must hold up nobody.
     pub(crate) const STALLED_LINK: Duration = Duration::from_secs(3);

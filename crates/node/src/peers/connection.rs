@@ -13,6 +13,7 @@ use serde::Serialize;
 use super::{
     Lane, Patience,
     frames::{Frames, invalid},
+    slow_lane::SlowLane,
 };
 use crate::tuning::peers::{
     SHORT_QUEUE_BYTES, SLOW_LINK_BYTES, STALLED_LINK, WRITE_BYTES_PER_PASS,
@@ -46,7 +47,7 @@ pub(super) struct Connection {
     pub(super) input: Frames,
     pub(super) output: Frames,
     /// Mail that joins `output` when that is short again.
-    slow_lane: Frames,
+    pub(super) slow_lane: SlowLane,
     /// What is left of the mail that was there at the last look, and when that was.
     old_mail: (usize, Instant),
     between_looks: Duration,
@@ -77,7 +78,7 @@ impl Connection {
             since: now,
             input: Frames::default(),
             output: Frames::default(),
-            slow_lane: Frames::default(),
+            slow_lane: SlowLane::default(),
             old_mail: (0, now),
             between_looks: patience.between_looks,
             wrote_at: now,
@@ -113,21 +114,19 @@ impl Connection {
 
     pub(super) fn queue(&mut self, lane: Lane, message: &impl Serialize) -> io::Result<()> {
         let is_short =
-            self.slow_lane.bytes().is_empty() && self.output.bytes().len() < SHORT_QUEUE_BYTES;
-        match lane {
-            Lane::Slow | Lane::IfThereIsRoom | Lane::Lazy(_) if !is_short => {
-                self.slow_lane.push(message)
-            }
-            _ => self.output.push(message),
+            self.slow_lane.bytes.all == 0 && self.output.bytes().len() < SHORT_QUEUE_BYTES;
+        match is_short || matches!(lane, Lane::Fast) {
+            true => self.output.push(message),
+            false => self.slow_lane.push(lane, message),
         }
     }
 
     pub(super) fn queued_bytes(&self) -> usize {
-        self.output.bytes().len() + self.slow_lane.bytes().len()
+        self.output.bytes().len() + self.slow_lane.bytes.all
     }
 
     pub(super) fn has_much_mail(&self) -> bool {
-        self.slow_lane.bytes().len() > SLOW_LINK_BYTES
+        self.slow_lane.bytes.all > SLOW_LINK_BYTES
     }
 
     pub(super) fn is_stalled(&self, now: Instant) -> bool {
@@ -190,7 +189,7 @@ impl Connection {
     pub(super) fn write(&mut self, now: Instant) -> io::Result<()> {
         match self.old_mail {
             (_, looked) if now < looked + self.between_looks => {}
-            (0, _) => self.old_mail = (self.slow_lane.bytes().len(), now),
+            (0, _) => self.old_mail = (self.slow_lane.bytes.all, now),
             _ => return Err(invalid("its mail has waited for too long")),
         }
         let mut written = 0;
@@ -205,9 +204,8 @@ impl Connection {
     }
 
     fn write_once(&mut self) -> io::Result<usize> {
-        let before = self.slow_lane.bytes().len();
-        self.output.fill_from(&mut self.slow_lane, SHORT_QUEUE_BYTES);
-        self.old_mail.0 = self.old_mail.0.saturating_sub(before - self.slow_lane.bytes().len());
+        let passed = self.slow_lane.fill(&mut self.output, SHORT_QUEUE_BYTES);
+        self.old_mail.0 = self.old_mail.0.saturating_sub(passed);
         let bytes = self.output.bytes();
         let bytes = &bytes[..bytes.len().min(WRITE_BYTES_PER_PASS)];
         match &mut self.tls {

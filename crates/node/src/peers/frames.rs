@@ -54,17 +54,6 @@ impl Frames {
         result
     }
 
-    /// Moves whole frames over from `other`, until there are `enough` bytes here.
-    pub(super) fn fill_from(&mut self, other: &mut Self, enough: usize) {
-        while self.bytes().len() < enough
-            && let Some(header) = other.bytes().first_chunk::<HEADER_BYTES>()
-        {
-            let length = HEADER_BYTES + u32::from_le_bytes(*header) as usize;
-            self.extend(&other.bytes()[..length]);
-            other.consume(length);
-        }
-    }
-
     /// Takes the first frame, if it is whole. One over `limit` fails as soon as its length is
     /// known.
     pub(super) fn pop<T: DeserializeOwned>(&mut self, limit: usize) -> io::Result<Option<T>> {

@@ -179,6 +179,26 @@ fn more_letters_than_a_link_may_hold_do_not_break_it() {
 }
 
 #[test]
+fn a_link_that_is_behind_takes_only_so_much_from_clients_and_small_messages_last() {
+    let [mut a, mut b] = pair(false);
+    a.link(&b);
+    run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
+    let (large, small) = ("x".repeat(1 << 20), "small".to_owned());
+    // The second round shows that the room comes back.
+    for _ in 0..2 {
+        a.heard.clear();
+        // Other mail takes none of it.
+        (0..30).for_each(|_| b.peers.send(a.id, Lane::Slow, &large, Instant::now()));
+        for text in [&large; 100].into_iter().chain([&small]) {
+            b.peers.send(a.id, Lane::FromClient(text.len()), text, Instant::now());
+        }
+        let last = Message(b.id, small.clone());
+        run(&mut a, &mut b, |a, _| a.heard.last() == Some(&last));
+        assert_eq!(a.heard.len(), 30 + 20 + 1);
+    }
+}
+
+#[test]
 fn a_lazy_message_waits_for_another_or_for_its_time() {
     let [mut a, mut b] = pair(false);
     a.link(&b);

@@ -15,7 +15,7 @@ use decant_e2e::{
 };
 use decant_harness::{
     check,
-    cluster::{Cluster, NetworkKind, Plan},
+    cluster::{Cluster, NetworkKind, Plan, Usage},
     eventually,
     raw::{CHANNEL, RawClient},
     stage::Stage,
@@ -26,7 +26,7 @@ use tungstenite::stream::MaybeTlsStream;
 
 use crate::{
     credit::line,
-    siege::{Siege, TARGET},
+    siege::{MOST_GROWTH, Siege, TARGET},
     support::{
         actors_on, allow_many_files, attempt, counters_on, frame, join, log_in, plan, send_all,
         start, token_for,
@@ -369,6 +369,36 @@ fn what_closed_connections_leave_in_a_mailbox_fills_no_node() -> Result<()> {
         thread::sleep(Duration::from_millis(10));
     }
     siege.end()
+}
+
+/// The owner stands still, so that the link to it is as far behind as it can be on a busy machine.
+#[test]
+fn what_closed_connections_leave_on_a_link_fills_no_node_and_an_open_one_loses_nothing()
+-> Result<()> {
+    let cluster = start(&["protocol.failure_timeout_ms=120000"])?;
+    let actors = counters_on(&cluster, TARGET, 2)?;
+    let member = |number: usize| -> Result<_> {
+        let token = token_for(&cluster, &format!("mallory-{number}"), 600);
+        let mut client = log_in(&cluster, "n1", &token)?;
+        client.join(&actors[0])?;
+        Ok(client)
+    };
+    let mob = (0..150).map(member).collect::<Result<Vec<_>>>()?;
+    let mut ann = RawClient::joined(&cluster, "n1", &actors[1]);
+    let (before, large) = (Usage::of(cluster.pid("n1")?), tells([(CHANNEL, LARGE)]));
+    cluster.pause(TARGET)?;
+    for mut client in mob {
+        let _ = client.socket.get_mut().write_all(&large);
+        thread::sleep(Duration::from_millis(10));
+    }
+    send_all(&mut ann, [frame(1, false, &Add(Some("x".repeat(LARGE))))]);
+    thread::sleep(Duration::from_millis(200));
+    cluster.resume(TARGET)?;
+
+    assert_eq!(ann.call(&Add(None))?, 2);
+    let growth = Usage::of(cluster.pid("n1")?).peak_rss_bytes.saturating_sub(before.rss_bytes);
+    println!("n1 grew by {} MB", growth / 1_000_000);
+    check!(growth < MOST_GROWTH, "n1 grew by {} MB", growth / 1_000_000)
 }
 
 #[test]

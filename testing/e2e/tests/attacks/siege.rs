@@ -15,7 +15,7 @@ use decant_harness::{
 
 /// The node to attack. The `decant` command talks to another.
 pub(crate) const TARGET: &str = "n2";
-const MOST_GROWTH: u64 = 100_000_000;
+pub(crate) const MOST_GROWTH: u64 = 100_000_000;
 
 /// Bystanders at play, and what each node was like before the attack.
 pub(crate) struct Siege<'a> {
