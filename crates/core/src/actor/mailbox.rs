@@ -11,7 +11,7 @@ use std::sync::Arc;
 use decant_wire::{Code, Failure};
 
 use super::interruption::{VOID, went_back};
-use super::rights::revoked;
+use super::rights::{outdated_claims, revoked};
 use super::session::{Attachment, Contact, Holder};
 use super::sessions::{expired, left_unread};
 use super::turn::{Entry, Input, TurnRecord};
@@ -21,7 +21,7 @@ use crate::api::tuning::credit::RESENDS_PER_VISIT;
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, Generation, NodeId, SessionId};
 use crate::mail::{
-    Bearer, Envelope, Letter, Mail, News, Numbered, Origin, Outgoing, SessionMail, Wanted,
+    Bearer, Envelope, Expiry, Letter, Mail, News, Numbered, Origin, Outgoing, SessionMail, Wanted,
     message_weight,
 };
 use crate::time::WallTime;
@@ -206,7 +206,11 @@ impl Actor {
                 Some(session) if session.binding == VOID => went_back(),
                 _ => expired(),
             },
-            None => return true,
+            None => match known.and_then(|it| it.expiry_of_change(&envelope.mail)) {
+                None | Some(Expiry::Valid) => return true,
+                Some(Expiry::Renewable) => return false,
+                Some(Expiry::Final) => outdated_claims(),
+            },
         };
         report.refusals.extend(match known {
             Some(session) => Some(session.refusal(envelope.via, why)),
@@ -226,7 +230,7 @@ impl Actor {
         let (tuning, queue) = (&setup.tuning, &mut self.mailbox.from_clients);
         let sessions = &mut self.runtime.sessions;
         match mail {
-            SessionMail::Attach { epoch, delivered, received, wanted, bearer } => {
+            SessionMail::Attach { epoch, delivered, received, wanted, bearer, .. } => {
                 sessions.with(id, |session, feed| session.hear(feed, received));
                 let by = Holder { node: via, epoch };
                 sessions.with(id, |session, _| {

@@ -6,6 +6,9 @@
 //! The actor admitted the session on the claims of its first token. A later token with the same claims
 //! vouches for that too. One with other claims doesn't, so the session then ends if the key that did is
 //! revoked. The gateway sees to the present token's key.
+//!
+//! An expired token only continues what it had. It can't give a session other claims, or a player who
+//! has lost a right could join with its new token, and then bring the right back with the old one.
 
 use decant_wire::{Code, Failure};
 use serde::{Deserialize, Serialize};
@@ -14,7 +17,7 @@ use super::Setup;
 use super::session::Session;
 use crate::api::trust::KeyName;
 use crate::ids::ClaimsMark;
-use crate::mail::Bearer;
+use crate::mail::{Bearer, Expiry, Mail, SessionMail};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Rights {
@@ -49,6 +52,15 @@ impl Session {
         true
     }
 
+    /// The expiry of the token with which this mail would change its claims, if it would.
+    pub(super) fn expiry_of_change(&self, mail: &Mail) -> Option<Expiry> {
+        let Mail::Session(.., SessionMail::Attach { epoch, bearer, expiry, .. }) = mail else {
+            return None;
+        };
+        let takes_over = self.is_open() && *epoch >= self.holder.epoch;
+        (takes_over && bearer.mark != self.rights.mark).then_some(*expiry)
+    }
+
     /// Whether it is open on the word of a key that is no longer trusted.
     pub(super) fn is_revoked(&self, setup: &Setup) -> bool {
         self.rights.have_claims_changed
@@ -60,4 +72,10 @@ impl Session {
 pub(super) fn revoked() -> Failure {
     let reason = "the key of the token that opened this channel was revoked; join again";
     Failure::new(Code::Denied, reason)
+}
+
+pub(super) fn outdated_claims() -> Failure {
+    let reason =
+        "the token has expired, and its claims aren't this channel's; renew it and join again";
+    Failure::new(Code::Expired, reason)
 }

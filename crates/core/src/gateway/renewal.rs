@@ -80,8 +80,11 @@ impl Connection {
         self.epoch.hops += 1;
         for channel in Vec::from_iter(self.channels.keys().copied()) {
             let state = self.channels.get_mut(&channel).expect("it was just listed");
-            state.attach(cx, self.epoch);
-            state.probing = true;
+            state.has_new_bearer = true;
+            // Nobody pays for these, so a channel has only one on its way.
+            if !state.attaching {
+                state.attach(cx, self.epoch);
+            }
             self.watch(id, channel, watched);
         }
     }

@@ -85,6 +85,7 @@ pub(crate) enum SessionMail {
         received: u64,
         wanted: Wanted,
         bearer: Arc<Bearer>,
+        expiry: Expiry,
     },
     Send {
         seq: u64,
@@ -125,6 +126,15 @@ pub(crate) struct Bearer {
     pub(crate) claims: String,
     pub(crate) mark: ClaimsMark,
     pub(crate) key: KeyName,
+}
+
+/// Whether the token behind an attach has expired.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Expiry {
+    Valid,
+    /// It has, but a new one may be on its way, as after a handover with a pass.
+    Renewable,
+    Final,
 }
 
 /// How much of what a client lacks its gateway has room for.

@@ -2,11 +2,17 @@
 
 use anyhow::{Result, bail, ensure};
 use decant::Actor;
-use decant_e2e::gossip::{Gossip, Rumour};
+use decant_e2e::{
+    gossip::{Gossip, Rumour},
+    puppet::{Order, Puppet},
+};
 use decant_harness::{check, eventually, raw::RawClient};
 use decant_wire::Code;
 
-use crate::{siege::Siege, support::start};
+use crate::{
+    siege::Siege,
+    support::{log_in, start, token_for},
+};
 
 /// Sends rumours of 100 KB until one is refused, and returns how many were taken, and why that one wasn't.
 fn spread(rumour: impl Fn(usize, String) -> Rumour) -> Result<(usize, Option<Code>)> {
@@ -46,4 +52,31 @@ fn letters_that_come_back_from_ever_new_receivers_fill_no_node() -> Result<()> {
 fn timers_that_fail_fill_no_node() -> Result<()> {
     let (taken, why) = spread(|_, text| Rumour::Later(text))?;
     check!(taken >= 80 && why == Some(Code::Limited), "{taken} were taken, and then came {why:?}")
+}
+
+#[test]
+#[should_panic(expected = "has too many parked inputs")]
+fn known_issue_what_one_player_has_parked_stops_no_timer_of_another() {
+    let cluster = start(&["limits.player.bytes_per_second=100000000"]).unwrap();
+    let [mut mallory, mut ann] = ["mallory", "ann"].map(|subject| {
+        let mut client = log_in(&cluster, "n1", &token_for(&cluster, subject, 600)).unwrap();
+        client.join("gossip/all").unwrap();
+        client
+    });
+    let _ = (0..300).all(|_| mallory.call(&Rumour::Later("x".repeat(100_000))).is_ok());
+    ann.call(&Rumour::Later(String::new())).expect("another player's timer was refused");
+}
+
+/// Nothing is parked here. The timers are only not yet due.
+#[test]
+#[should_panic(expected = "nobody was told to stop")]
+fn known_issue_timers_that_a_player_has_set_fill_no_node() {
+    let cluster = start(&["limits.player.bytes_per_second=100000000"]).unwrap();
+    let mut mallory = RawClient::joined(&cluster, "n1", "puppet/mallory");
+    let text = Order::Echo { other: Puppet::at(1), echoes: 0, ballast: "x".repeat(900_000) };
+    let timer = Order::After(3_600_000, text.into());
+    assert!(
+        (0..40).any(|_| mallory.call(&timer).is_err()),
+        "36 MB were taken, and nobody was told to stop"
+    );
 }
