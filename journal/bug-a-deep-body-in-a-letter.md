@@ -15,3 +15,6 @@ The same limit kept a Rust client from reading a push with such a body in it. It
 `a_long_chain_comes_back_and_one_that_is_too_long_fails_its_turn` passes the new limit. Both are in `crates/testing/tests/values.rs`.
 
 **What it costs.** Each letter, timer and effect is read once more, by its sender.
+
+**Second reading.** The door's measure and the reader take items apart by the same code, and I found no body that they count differently, by reading. But 2,048 levels did not fit
+in a turn's stack if the levels were large; [that is mended](bug-large-links.md).

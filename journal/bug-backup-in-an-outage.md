@@ -18,3 +18,5 @@ deleted, and no backup would succeed for as long as those last.
 **Tests.** The stories `backups_in_an_outage_of_the_store_fail_and_hold_up_no_drain` and `a_backup_fails_if_only_its_indexes_cannot_be_read`.
 
 **What it costs.** A backup no longer outlasts an outage of more than its attempts take, which is about half a minute by default. It must be run again.
+
+**Second reading.** The story of unreadable indexes failed once other changes had shifted its draws. I traced that to the slow failures that are described above, and the story passes with their fix. The rest I only read.

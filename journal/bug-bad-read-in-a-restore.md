@@ -14,3 +14,5 @@ tests that restore whole clusters show that the nodes' checksums are right.
 
 **What it costs.** One pass of XXH3 over a backup when it is written, and one when it is restored. A backup with one rotten object is now refused as a
 whole, where before only that object's actors halted. That was already so for an object that is missing.
+
+**Second reading.** Read only. Each object is checked before it is stored, so one that is there already needs no second look. I found no fault.

@@ -15,3 +15,5 @@ before SeaweedFS. No other server was tried.
 **What it costs.** Nothing was measured. The library already computed that hash for the signature.
 
 **What is left.** A server that ignores both headers still takes a damaged body. The guarantees name that among their assumptions.
+
+**Second reading.** Read only. Every upload goes through the one client that sets the checksum. I found no fault, and tried no other server either.

@@ -13,3 +13,5 @@ decoder, and compares each with what the actor would read.
 
 **What it costs.** serde_json's documents say that parsing a float takes about twice as long. That wasn't measured here. The binary encoding is untouched.
 A game that links Decant gets the feature for its own use of serde_json too.
+
+**Second reading.** Read only. The feature is set for the whole workspace, and the test would notice if the door lost it. I found no fault.

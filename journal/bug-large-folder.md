@@ -13,3 +13,5 @@ folder is still listed in one call. It has a few entries, and `lost+found` must 
 a paused clock, with four sorts of prefix.
 
 **What it costs.** Nothing that was noticed. A file system that takes over 3 ms for each entry still can't be listed.
+
+**Second reading.** Read only. Only the root is still listed within one deadline, and it has few entries. I found no fault.

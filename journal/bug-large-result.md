@@ -14,3 +14,8 @@ same code, so a game's test fails at once. A result that [wouldn't be read again
 **The test** is `an_effect_whose_result_is_too_large_runs_again` in `testing/e2e/tests/node/stuck_turns.rs`. Its effect returns 5 MiB the first time.
 
 **What it costs.** An effect that always returns too much is run again and again until a release mends it, and its actor hears nothing meanwhile.
+
+**Second reading.** The first case demanded that 5 MiB be delivered. That would only move the limit, since a result travels and is logged as any message is, and a
+handler has no type for a failure in a result's place. So I adapted a copy of the case, and ran it on real processes of a development build: status named the effect with its size,
+nothing was parked, and after a crash a node that returns less delivered the result once. That the actor hears nothing meanwhile is
+`known_issue_an_effect_whose_result_is_always_too_large_is_named_and_never_ends`.

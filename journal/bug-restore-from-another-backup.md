@@ -14,3 +14,5 @@ another backup has been put at the same URL. After that it never reads the backu
 cover two nodes at once, or a backup that is replaced in its place.
 
 **What it costs.** One more key in the directory. If a backup is moved after its restore, `restore_from` must be left as it was, or taken out.
+
+**Second reading.** Read only. Of two nodes that restore different backups at once, both copy objects, under different keys, and only one wins `restored-from` before it writes anything else. I found no fault.

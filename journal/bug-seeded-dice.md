@@ -13,3 +13,5 @@ twice, and set a timer and start an effect each time. All twelve must ring, and 
 
 **What it costs.** One more random number for each turn. A turn that an earlier commit logged would draw other numbers in a replay, but such logs
 can't be read any more, since `LOG_FORMAT` has risen.
+
+**Second reading.** Read only. The ids' generator is forked before the game's code runs, and timers, effects and asks all draw from it. I found no fault.

@@ -13,3 +13,5 @@ nearby places are searched. The reach of those grows with the length of the diff
 of a few runs, and also checks that the delta stays small.
 
 **What it costs.** Such a delta may have more of the state in it than it need have. It is never wrong.
+
+**Second reading.** Read only. The budget bounds only where a match is looked for, so a delta can grow but can't be wrong, and a search that succeeds pays with the bytes that it skips. I found no fault.

@@ -17,3 +17,5 @@ up no longer goes on in the background.
 
 **What it costs.** A connection that is slow and not dead is kept for longer, where a new one might have been quicker. Reads that wait for one of the
 sixteen connections still fail and are tried again, so status may name their objects until their turn comes.
+
+**Second reading.** Read only. A read that trickles ends at 64 times its usual time, so none holds a connection for good. I found no fault.

@@ -14,3 +14,5 @@ says that the file is damaged.
 `testing/e2e/tests/objects`.
 
 **What it costs.** Backups of an earlier commit can't be restored, which the new `LOG_FORMAT` had already ruled out. A manifest can't be edited by hand.
+
+**Second reading.** Read only. The checksum is of the very text, and both `manifest.json` and the attempt's own copy are checked. If either has rotted the backup is refused, though the other may be sound. Nothing wrong is restored, so I left that.

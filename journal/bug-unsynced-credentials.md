@@ -13,3 +13,5 @@ and looks for an `fsync` of each of those twelve paths. Without `strace` it says
 
 **What it costs.** About a dozen syncs, whenever credentials are made. A cut of power during the command can still leave a part of the files, which the
 next run refuses to replace.
+
+**Second reading.** Read only. Each file is synced, and so is each folder that gets a new entry, also for a relative path. I found no fault.

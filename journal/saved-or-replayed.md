@@ -66,3 +66,5 @@ always if the handler keeps only seconds or days. Waiting between the runs mends
 with a far deadline. So the kit notices the reading itself: it points the test program's link to `clock_gettime` at a function that takes note
 (`crates/testing/src/clock.rs`). A symbol of our own would have done that in every real node too. This needs Linux and a program that is linked
 dynamically; elsewhere the kit waits a millisecond. [The example's `clippy.toml`](../examples/arcade/clippy.toml) also covers handlers that no test reaches.
+
+These times are from before [each save was read back](bug-values-that-do-not-come-back.md). A save now also costs a load.
