@@ -22,3 +22,8 @@ loads aren't hashed either.
 **What it costs.** Eight more bytes for each replayed turn, a new format of the log, and one read of the program at each start. A crash of
 all nodes of a build, followed by a rebuilt program, now leaves replayed actors waiting until that build returns or an operator runs
 `decant actor accept-replay`. So does a restore by another build.
+
+**Second reading.** The first case was played with the changed handler in a program that has one more byte, and all 400 scores kept their 5 points.
+With the very same program for both releases all 400 had 10, so the case still sees the fault, and only the hash keeps it away. Its load and its
+demand are unchanged. Every use of the game's version was read, and none decides on a replay. A handler that reads its environment remains a known
+issue.

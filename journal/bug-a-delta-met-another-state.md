@@ -20,3 +20,5 @@ ahead. The first two versions of the story passed without the fix: they never br
 
 **What it costs.** Four bytes for each delta, one byte for each snapshot, and a hash of the state at each save and each applied delta.
 The log has a new format.
+
+**Second reading.** Read only: the places that set and clear the note, a real-time kind's save, and a restore by another build. Nothing was found.

@@ -19,3 +19,7 @@ breaks the promise that a waiting actor goes on by itself once a node can run it
 **What it costs.** In such a roll the new nodes get actors only from drains, and the old ones keep the shards around the dropped kind's awake
 actors, so they grow fuller. A canary of such a release is given no share: at first it still was, and the test showed that it never settled.
 `decant roll` stops when the last old node has drained, and names the actors, unless it has `--despite halted`.
+
+**Second reading.** The fix had brought a new fault. If a release added a kind and kept the game's version, the old nodes took its actors from a drain
+as if they had dropped the kind, and stopped them. Only a higher version now does that, and otherwise the drain is blocked and names the actor.
+`a_drain_stops_no_actor_of_a_kind_that_was_added_under_the_same_version` failed before.

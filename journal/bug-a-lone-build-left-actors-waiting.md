@@ -21,3 +21,8 @@ share a zone, so that no log loses two replicas. Killing any two and starting on
 
 **What it costs.** On such a node a replayed kind is as slow as a saved one, so a large and busy room answers later, and the log gets
 each replayed actor's whole state once. This was not measured.
+
+**Second reading.** The five changed tests demand what they did. But they killed their pair once the newest segment of each log was apart, and a
+recovery needs the older ones too; they also waited no longer than a slow replica is passed over. Both were found by reading, and are mended. A sixth
+test had stopped meeting turns that wait, and `replayed_actors_of_a_changed_kind_wait_for_the_release_that_crashed_with_their_turns` does that again.
+`known_issue_a_replayed_actor_waits_if_the_last_two_nodes_of_its_build_die_together` shows what is left.

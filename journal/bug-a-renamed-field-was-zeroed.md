@@ -17,3 +17,7 @@ an alias and a `migrate` of one line are let through.
 
 **What it costs.** With such a build, awake actors stay on their old nodes and block the drain, and sleepers halt when they wake,
 until a corrected build runs. A state that the default migrates is written once more. No format changed.
+
+**Second reading.** The default `migrate` still lost data in two ways, both shown by tests and mended: a list that moved from one variant to another,
+and elements that a set or a map merged. `a_higher_version_alone_merges_no_entries_of_a_state` plays the second in the test kit. By reading, a
+`migrate` that the game wrote is not checked at all, also when it was written for an earlier version.

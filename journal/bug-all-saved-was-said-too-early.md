@@ -14,3 +14,5 @@ and the claim had won. The node stopped in between.
 now takes the directory from the target, and delays its log.
 
 **What it costs.** A clean stop may take one commit longer. Nothing was ever lost by this.
+
+**Second reading.** Read only. Nothing was found.

@@ -12,8 +12,11 @@ rounding to an `f32` or an `f64` is. So it needs no shape, and sees into tagged 
 
 **The test.** `a_number_that_was_rounded_is_noticed` in `crates/schema/tests/changes.rs` failed before.
 
-**What is left.** A rounded number hides if the same number is kept elsewhere in the value.
+**What was left.** A rounded number hid if the same number was kept elsewhere in the value.
 
 **What failed on the way.** Nothing.
 
 **What it costs.** Two more walks of a value that is written again with other bytes, as one with a `HashMap` is. No format changed.
+
+**Second reading.** What was left is easily met, as when a price equals its total. The check now counts each number before and after, and fails if one
+has become rarer and its rounding more frequent. `a_number_that_was_rounded_is_noticed_though_another_field_has_kept_it` failed before.

@@ -16,3 +16,5 @@ store before each of the three writes, twice. It failed before.
 **What failed on the way.** Nothing.
 
 **What it costs.** A closed lineage may have one more field. An open one is as it was.
+
+**Second reading.** Read only, also for a backup that is restored under its old token. Nothing was found.

@@ -20,3 +20,5 @@ and nothing on its disk says that they are old.
 **What it costs.** If one node dies with etcd, and it alone had seen the last transaction, `--accept-incomplete` no longer goes on; the
 node has to be switched off and named in `--without`. If all nodes and etcd die together and no backup of etcd is new enough, there is still
 no directory to be had, and the way on is a backup of the actors. The nodes' memory file has one more field.
+
+**Second reading.** Read only: a node that restarts twice, one that goes on after a restart, and a change of the era. Nothing was found.

@@ -18,3 +18,5 @@ they made the tracer's own shortcut for arrays needless.
 
 **What it costs.** A type with nested arrays or tuples has its shape recorded once more, in the new spelling, which compares as the same. An
 etcd that is set to take smaller requests than its default can still keep a node trying.
+
+**Second reading.** Read only. Nothing was found.

@@ -24,8 +24,8 @@ pub struct Game {
 impl Game {
     /// A game with no actors yet.
     ///
-    /// Raise `version` with each release that changes a state or drops a kind. Builds are told apart
-    /// without it, so no changed handler ever replays an older turn. If a release
+    /// Raise `version` with each release that changes a state, or adds or drops a kind. Builds are told
+    /// apart without it, so no changed handler ever replays an older turn. If a release
     /// raises a kind's [`VERSION`](Actor::VERSION) or adds a kind, then going back from it stops the
     /// actors of that kind that it has saved, until it returns.
     pub fn new(version: u32) -> Self {

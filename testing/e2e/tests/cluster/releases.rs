@@ -139,6 +139,24 @@ fn a_release_that_drops_a_kind_rolls_and_its_actors_run_until_the_last_old_node_
     Ok(())
 }
 
+/// The old nodes lack the kind, but not on purpose.
+#[test]
+fn a_drain_stops_no_actor_of_a_kind_that_was_added_under_the_same_version() -> Result<()> {
+    let stage = Stage::start(plan(4, &[]))?;
+    replace_all(&stage, &["n4"], "arcade-1-with-purses")?;
+    let purse = actor_on::<Purse<false>>(&stage, "n4")?;
+    let line = stage.player("ann", &purse)?;
+    line.ask(Use::Buy)?;
+
+    stage.command("n4", Command::Drain)??;
+    eventually(|| {
+        let blocked = stage.status("n4")?.drain.and_then(|it| it.blocked).unwrap_or_default();
+        check!(blocked.contains(&purse.address().to_string()), "it says {blocked:?}")
+    })?;
+    assert_eq!(line.ask(Spent)?, OLD_PRICE);
+    Ok(())
+}
+
 #[test]
 fn in_the_middle_of_a_roll_an_old_machine_may_join_but_a_new_node_may_not_go_back() -> Result<()> {
     let stage = Stage::start(plan(4, &[]))?;
