@@ -6,16 +6,22 @@ its turns, and yet 66 payments ran twice. After 10 s none did.
 **The cause.** Acknowledgements of letters aren't logged. The checkpoint had those letters as unsent, and only the turn that closed their
 stream was lost. The bank had forgotten the stream after `session_timeout`, so it took the repeated letter for the first of a new one.
 
-**The fix.** A receiver's closed streams don't age while a salvage could go far back: while any member is dead or says in its standing
-that it lacks the object store, while the receiver's own node has trouble with the object store, and while it can't reach the directory and so wouldn't know of a death.
+**The fix.** A receiver's closed streams don't age while a salvage could go far back: while any member is dead, while any standing says that a
+checkpoint is old, and while the receiver can't reach the directory and so would know of neither. A node whose actors write letters says so once a
+change has gone without a checkpoint for half of `session_timeout`, whatever the reason. If it can't reach the directory, its pongs tell its
+neighbours, and their standings say it. Such a node also cuts a checkpoint after a quarter of `session_timeout` at the latest.
 
-**The test.** The story `a_late_salvage_repeats_no_letter_of_a_turn_that_was_not_lost`, and
-`a_salvage_repeats_no_letter_though_only_the_senders_node_has_long_lacked_the_store`, which the first version of the fix failed. The mutant is `bug-salvage-repeats-letters`.
+**The tests.** The four stories `…repeats_no_letter…`. The mutant is `bug-salvage-repeats-letters`.
 
-**What is left.** The receiver can't know how old the sender's checkpoint is. By reading, a letter can still run twice in a salvage if
-`checkpoint_interval_ms` is longer than `session_timeout`, or if a node lacks the store for that long and isn't called sick. A node that
-lacks the directory too is covered, as a third story shows. A full cure would hold each goodbye back until a checkpoint covers it, which
-was not tried.
+**What failed on the way.** The first version missed a node that alone lacks the store. The second counted only a node that was called sick for it.
+
+**What is left.** By reading, the news doesn't arrive if a node and every node that pings it lack the directory, and the receiver's node has it. Nor does
+it help if the newest checkpoint can't be read, and a salvage takes one that is minutes older. Holding each goodbye back until a checkpoint covers it would
+cure the first. That wasn't built, since every writer of letters would need a second upload before it could sleep.
 
 **What it costs.** A few bytes for each stream that closes during an outage or an unfinished recovery, and the tombstones of ended actors
-that have such a stream stay for that long.
+that have such a stream stay for that long. Two writes to the directory for each node in a long outage of the store, and a flag in each pong.
+
+**Second reading.** The story of a node without the directory passed by accident: the simulator's cut lets some writes through, and the node's own
+standing was one. With a cut that lets none through, the letter ran twice. So it did in a new story, whose checkpoints are a minute apart. Both
+pass now that the standing goes by the checkpoint's age, and not by sickness.

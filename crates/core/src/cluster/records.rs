@@ -116,9 +116,10 @@ pub(crate) struct StandingRecord {
     pub(crate) standing: Standing,
     #[serde(default)]
     pub(crate) health: Health,
-    /// Whether it is sick, and the object store takes none of its checkpoints.
+    /// Whether its last checkpoint is so old that a salvage could repeat letters, or that of a
+    /// neighbour without the directory is.
     #[serde(default)]
-    pub(crate) lacks_store: bool,
+    pub(crate) knows_old_checkpoint: bool,
     /// Goes up with each change, so that the record never repeats an earlier value.
     pub(crate) serial: u64,
 }

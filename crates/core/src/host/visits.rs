@@ -152,6 +152,9 @@ impl Host {
         if actor.has_postponed() {
             self.scheduler.note_postponed(id);
         }
+        if actor.has_unacked_letters() {
+            self.storage.note_letters();
+        }
         self.actors.take_back(cx, id, actor, self.shards.get(id).is_some());
         if report.was_treated {
             let slot = self.actors.get_mut(id).expect("it was visited");

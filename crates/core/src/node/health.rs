@@ -6,7 +6,7 @@
 use super::{Node, Unordered};
 use crate::api::operator::{Health, HealthStatus, Notice, Refusal};
 use crate::api::tuning::liveness::TICK;
-use crate::api::tuning::objects::{PROVE_AGAIN_AFTER, STORE_AWAY_AFTER};
+use crate::api::tuning::objects::PROVE_AGAIN_AFTER;
 use crate::api::tuning::placement::CROWDED;
 use crate::api::tuning::usage::MOVES_ALONE;
 use crate::api::warning::Warning;
@@ -35,8 +35,6 @@ impl Node {
         }
         let health = self.checkup.health(self.checkup.is_sick() && self.may_empty_itself());
         self.placement.drain.health = health;
-        self.placement.drain.lacks_store =
-            self.checkup.is_sick() && self.cx.store.refuses_for(now) > STORE_AWAY_AFTER;
         let is_granted = health == Health::Emptying && self.placement.drain.is_granted();
         if is_granted && !self.cx.is_cordoned() {
             self.cx.warn(Warning::EmptiesItself);

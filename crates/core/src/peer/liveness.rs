@@ -28,6 +28,8 @@ pub(crate) struct Bulletin {
     pub(crate) wall: WallTime,
     /// Whether a recovery that it coordinates is held up by something that others may not lack.
     pub(crate) is_hindered: bool,
+    /// What its standing should say of that.
+    pub(crate) knows_old_checkpoint: bool,
 }
 
 /// Between the node that a client asked, over the connection `spare`, and the one that it asked about.

@@ -71,7 +71,7 @@ pub(crate) struct Drain {
     entrance: Entrance,
     /// What the directory should say of this node's health.
     pub(crate) health: Health,
-    pub(crate) lacks_store: bool,
+    pub(crate) knows_old_checkpoint: bool,
     /// This node's standing as the directory records it.
     record: Option<StandingRecord>,
     writing: Option<(Write, StandingRecord)>,
@@ -114,8 +114,12 @@ impl Drain {
         let run = self.run.as_mut().filter(|run| run.is_inherited)?;
         run.empty = replicas_kept(cx) == 0;
         let standing = if run.empty { Standing::Drained } else { Standing::Draining };
-        self.record =
-            Some(StandingRecord { standing, health: Health::Well, lacks_store: false, serial: 1 });
+        self.record = Some(StandingRecord {
+            standing,
+            health: Health::Well,
+            knows_old_checkpoint: false,
+            serial: 1,
+        });
         Some(records::standing(cx.me.id, self.record))
     }
 
@@ -238,18 +242,21 @@ impl Drain {
         let first = StandingRecord {
             standing: Standing::Active,
             health: Health::Well,
-            lacks_store: false,
+            knows_old_checkpoint: false,
             serial: 0,
         };
         let last = self.record.unwrap_or(first);
         let asks = self.health == Health::Emptying && last.health != Health::Emptying;
         let is_denied = asks && !health::is_under_the_cap(&cx.view);
         let health = if is_denied { Health::Sick } else { self.health };
-        let lacks_store = self.lacks_store;
-        if (standing, health, lacks_store) == (last.standing, last.health, last.lacks_store) {
+        let knows_old_checkpoint = self.knows_old_checkpoint;
+        if (standing, health, knows_old_checkpoint)
+            == (last.standing, last.health, last.knows_old_checkpoint)
+        {
             return;
         }
-        let record = StandingRecord { standing, health, lacks_store, serial: last.serial + 1 };
+        let record =
+            StandingRecord { standing, health, knows_old_checkpoint, serial: last.serial + 1 };
         let [mut expect, mut write] =
             [self.record, Some(record)].map(|it| vec![records::standing(cx.me.id, it)]);
         if asks && !is_denied {

@@ -1,5 +1,6 @@
 //! Replicas that are slow, fail or lag, and have lost nothing. In each, n1 is the node that dies.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use decant_core::api::operator::{Command, Phase};
@@ -45,6 +46,10 @@ impl World {
             self.start(host);
         }
         Ok(dead)
+    }
+
+    fn objects_of(&self, node: NodeId) -> BTreeSet<String> {
+        self.objects.stored.keys().filter(|key| key.contains(&node.to_string())).cloned().collect()
     }
 
     pub(super) fn all_problems(&mut self) -> Result<String, Violation> {
@@ -170,31 +175,55 @@ fn a_recovery_reads_the_restarted_writers_disk_if_another_is_rotten() {
     });
 }
 
+/// Why the sender's node has no later checkpoint.
+#[derive(Clone, Copy, PartialEq)]
+enum Lack {
+    Store,
+    StoreAndDirectory,
+    /// Its checkpoints are set to be a minute apart.
+    Occasion,
+}
+
 /// The store has the turn that wrote the letter, and not the goodbye. No acknowledgement is logged,
 /// so the sender comes back with the letter unsent.
-fn salvage_a_sender(without_store_for: Micros, dead_for: Micros, has_directory: bool) {
+fn salvage_a_sender(lives_for: Micros, dead_for: Micros, lack: Lack) {
     const RECEIVER: u32 = 3;
     tell_with(
         |plan| {
             plan.config.session_timeout = Duration::from_secs(30);
             plan.config.self_emptying = false;
             plan.config.sleep_after = Duration::from_secs(1);
+            if lack == Lack::Occasion {
+                plan.config.checkpoint_interval = Duration::from_secs(60);
+            }
         },
         |world| {
-            let Writer { seat, replicas: [one, other], .. } = world.writer()?;
+            let Writer { id, seat, replicas: [one, other] } = world.writer()?;
             let safe = (0..).find(|host| ![1, one, other].contains(host)).expect("five run");
             world.place(RECEIVER, safe)?;
             world.sit_at(safe, RECEIVER)?;
             world.ask(seat, Deed::Resize(50_000))?;
             world.run_for(SECOND / 2)?;
             world.ask(seat, Deed::Tell(RECEIVER, Deed::Nothing.into()))?;
+            if lack == Lack::Occasion {
+                let before = world.objects_of(id);
+                while world.objects_of(id).is_subset(&before) {
+                    world.ask(seat, Deed::Tell(RECEIVER, Deed::Nothing.into()))?;
+                    world.run_for(2 * SECOND)?;
+                }
+            }
             world.stand_up(seat)?;
             world.run_for(SECOND / 2)?;
-            world.machines[1].no_store_until = u64::MAX;
-            if !has_directory {
-                world.cut_directory(1, world.now() + without_store_for);
+            if lack != Lack::Occasion {
+                world.machines[1].no_store_until = u64::MAX;
             }
-            world.run_for(without_store_for)?;
+            if lack == Lack::StoreAndDirectory {
+                world.cut_directory(1, world.now() + lives_for);
+                // A cut alone lets some writes through.
+                world.directory.delays_writes_of = Some(1);
+            }
+            world.run_for(lives_for)?;
+            world.directory.delays_writes_of = None;
             let dead = world.lose_disks(&[1, one, other])?;
             world.run_for(dead_for)?;
 
@@ -206,18 +235,23 @@ fn salvage_a_sender(without_store_for: Micros, dead_for: Micros, has_directory: 
 
 #[test]
 fn a_late_salvage_repeats_no_letter_of_a_turn_that_was_not_lost() {
-    salvage_a_sender(5 * SECOND / 2, 50 * SECOND, true);
+    salvage_a_sender(5 * SECOND / 2, 50 * SECOND, Lack::Store);
 }
 
 #[test]
 fn a_salvage_repeats_no_letter_though_only_the_senders_node_has_long_lacked_the_store() {
-    salvage_a_sender(50 * SECOND, 10 * SECOND, true);
+    salvage_a_sender(50 * SECOND, 10 * SECOND, Lack::Store);
 }
 
-/// A peer writes the node's standing for it.
+/// Its neighbours say in their own standings what it can't.
 #[test]
 fn a_salvage_repeats_no_letter_though_that_node_has_lacked_the_directory_too() {
-    salvage_a_sender(50 * SECOND, 10 * SECOND, false);
+    salvage_a_sender(50 * SECOND, 10 * SECOND, Lack::StoreAndDirectory);
+}
+
+#[test]
+fn a_salvage_repeats_no_letter_though_checkpoints_are_rarer_than_the_session_timeout() {
+    salvage_a_sender(50 * SECOND, 10 * SECOND, Lack::Occasion);
 }
 
 /// The target of a move loses its log, and a salvage hands the shard back. The source can't know

@@ -37,6 +37,10 @@ pub(super) struct Checkpoints {
     /// The records that have changed the catalog since then.
     changes: Vec<u8>,
     last_cut: Instant,
+    /// The store has a checkpoint with every change before this moment.
+    covered_until: Instant,
+    /// Whether any actor here has written letters.
+    has_seen_letters: bool,
     is_urgent: bool,
     /// The size of the actors that wait for the next checkpoint so that they can sleep.
     awaited_bytes: u64,
@@ -140,9 +144,27 @@ impl Storage {
             || it.awaited_bytes > cx.config.max_idle_bytes
             || log.nears_its_limit(cx)
             || wanted_from.is_some_and(|first| log.checkpoint() < first)
+            || (it.has_seen_letters
+                && it.has_changes()
+                && cx.is_past(it.last_cut + cx.config.session_timeout / 4))
             || (cx.is_past(it.last_cut + cx.config.checkpoint_interval)
                 && (it.has_changes() || self.references.any_needed_from(log.checkpoint())));
         is_due && it.under_way.is_none() && log.can_cut()
+    }
+
+    pub(in crate::host) fn note_letters(&mut self) {
+        self.checkpoints.has_seen_letters = true;
+    }
+
+    /// Whether a salvage would now bring back letters that their receivers may soon forget. They
+    /// remember a stream for a session timeout after its goodbye, which half of is left for this
+    /// news to reach them.
+    pub(crate) fn has_old_checkpoint(&mut self, cx: &Context, log: &Log) -> bool {
+        let it = &mut self.checkpoints;
+        if !log.is_open() || (!it.has_changes() && it.under_way.is_none()) {
+            it.covered_until = cx.now.instant;
+        }
+        it.has_seen_letters && cx.is_past(it.covered_until + cx.config.session_timeout / 2)
     }
 
     /// Step 1.
@@ -238,6 +260,7 @@ impl Storage {
     fn finish_checkpoint(&mut self, log: &Log) {
         let it = &mut self.checkpoints;
         let Some(UnderWay { index, is_whole, objects, .. }) = it.under_way.take() else { return };
+        it.covered_until = it.covered_until.max(it.last_cut);
         let (new_index, packs): (Vec<_>, Vec<_>) =
             objects.into_iter().partition(|it| it.0 == index);
         let old_index = if is_whole { std::mem::take(&mut it.index) } else { Vec::new() };
