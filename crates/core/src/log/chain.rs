@@ -17,7 +17,9 @@ use super::replication::Leader;
 use super::{Log, Source};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
-use crate::api::tuning::log::{RETAINED_BYTES, ROUND_TRIPS_PER_BATCH, SLOW_REPLICA};
+use crate::api::tuning::log::{
+    RETAINED_BYTES, ROUND_TRIPS_PER_BATCH, SLOW_REPLICA, WAIT_FOR_NEW_REPLICAS,
+};
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
@@ -38,6 +40,8 @@ pub(crate) struct Chain {
     linked: BTreeSet<NodeId>,
     /// Since when the node has needed a log and had none.
     opening: TrueSince,
+    /// Since when a draining node has kept one of the older segments.
+    holds_up_a_drain: TrueSince,
     active_at: Instant,
     urgency: Urgency,
     /// When the newest segment was opened, and when the record last changed.
@@ -54,6 +58,7 @@ impl Chain {
             mark: (cx.now.instant, Index(0)),
             linked: BTreeSet::new(),
             opening: TrueSince::default(),
+            holds_up_a_drain: TrueSince::default(),
             active_at: cx.now.instant,
             urgency: Urgency::Routine,
             opened_at: cx.now.instant,
@@ -101,9 +106,7 @@ impl Chain {
             if !is_due || log_start == self.record.log_start || !frees_objects(log_start.batch) {
                 return;
             }
-        } else if !cx.view.reachable && !log.has_reached_all_replicas() {
-            // Only a draining replica can make this write, and then nobody would be left to replace
-            // a new one that this node doesn't reach.
+        } else if self.awaits_new_replicas(cx) && !log.has_reached_all_replicas() {
             return;
         } else if log_start.batch < first {
             let is_backfilled = old[0].number + 1 == newest.number;
@@ -125,6 +128,22 @@ impl Chain {
         }
         self.backfill = None;
         self.submit(cx, MemberRecord { log_start, segments, ..self.record.clone() }, Vec::new());
+    }
+
+    /// Whether the old segments must stay until each new replica has stored something. Otherwise a
+    /// drain could end while the log has a replica too few.
+    fn awaits_new_replicas(&self, cx: &Context) -> bool {
+        // Without the directory only a draining replica can make this node's writes, so afterwards
+        // nobody would be left to replace a new one that it doesn't reach.
+        !cx.view.reachable
+            || (self.is_kept_by_a_drain(cx)
+                && !self.holds_up_a_drain.has_lasted(WAIT_FOR_NEW_REPLICAS, cx.now.instant))
+    }
+
+    fn is_kept_by_a_drain(&self, cx: &Context) -> bool {
+        let old = self.record.segments.iter().rev().skip(1).flat_map(|it| &it.replicas);
+        let mut others = old.filter(|it| it.id != cx.me.id).filter_map(|it| cx.view.member(it.id));
+        others.any(|it| it.standing == Standing::Draining)
     }
 
     /// Steps the leader of the backfill, if that is the segment `id` or no segment is named.
@@ -251,6 +270,7 @@ impl Chain {
         self.urgency =
             replicas.map(|it| self.urgency_of(cx, it.id)).min().unwrap_or(Urgency::Routine);
         self.opening.note(cx.now.instant, needed && self.is_closed());
+        self.holds_up_a_drain.note(cx.now.instant, self.is_kept_by_a_drain(cx));
         if self.pending.is_some() || !cx.view.reachable {
             return;
         }

@@ -11,7 +11,7 @@ use super::stage::{A_ROUND, SAVED, Seat, tell, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::Deed;
-use crate::world::{Disk, Host, Slowness, World};
+use crate::world::{Death, Disk, Host, Slowness, World};
 
 /// n1, with a player's actor on it, and the other two machines that keep its log.
 struct Writer {
@@ -302,6 +302,15 @@ fn a_shard_that_a_salvage_hands_back_is_interrupted_though_its_source_dies() {
 /// Each other machine in turn is the one that n1 doesn't reach, so in one run it is the first choice.
 #[test]
 fn a_writer_without_the_directory_has_three_replicas_once_a_drain_is_safe() {
+    drain_a_replica_whose_successor_is_not_reached(false);
+}
+
+#[test]
+fn so_has_a_writer_with_the_directory() {
+    drain_a_replica_whose_successor_is_not_reached(true);
+}
+
+fn drain_a_replica_whose_successor_is_not_reached(has_directory: bool) {
     for which in 0..2 {
         tell_with(
             |_| {},
@@ -309,7 +318,9 @@ fn a_writer_without_the_directory_has_three_replicas_once_a_drain_is_safe() {
                 let Writer { id, replicas: [draining, staying], .. } = world.writer()?;
                 let mut others = (0..5).filter(|host| ![1, draining, staying].contains(host));
                 let unreached = others.nth(which).expect("five run");
-                world.cut_directory(1, u64::MAX);
+                if !has_directory {
+                    world.cut_directory(1, u64::MAX);
+                }
                 world.cut(1, unreached, 3600 * SECOND);
                 world.run_for(2 * SECOND)?;
                 world.order_drain(draining, Command::Drain);
@@ -357,5 +368,21 @@ fn one_lost_machine_and_a_stall_of_another_need_no_operator() {
         world.retire(lost)?;
         world.until("the restart", |world| world.node_on(1).is_some_and(|run| run != id))?;
         world.ask(seat, Deed::Nothing)
+    });
+}
+
+/// Nothing can tell the new run that its disk is no older one, so the seal waits for the third.
+#[test]
+#[should_panic(expected = "too few replicas of its log answer")]
+fn known_issue_one_lost_machine_and_a_kill_of_another_need_an_operator() {
+    tell(|world| {
+        let Writer { replicas: [lost, _], .. } = world.writer()?;
+        world.retire(lost)?;
+        world.stop(1, Death::Killed)?;
+        world.start(1);
+        world.run_for(20 * SECOND)?;
+        let problems = world.all_problems()?;
+        ensure!(world.unrecovered()?.is_none(), Progress, "{problems}");
+        Ok(())
     });
 }
