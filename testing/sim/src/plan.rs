@@ -210,6 +210,11 @@ impl Plan {
         of_connection.or(is_narrow.then_some(Bottleneck::Channel))
     }
 
+    /// Whether a client gets only a delivery or two in each round trip, which is less than actors make.
+    pub(crate) fn delivers_one_at_a_time(&self) -> bool {
+        self.config.tuning.credit.unwritten_bytes.1 <= 200
+    }
+
     /// Whether every connection must outlast the run, even that of a client with no library.
     pub(crate) fn keeps_sockets(&self) -> bool {
         self.is_gentle() && !self.config.doors.doors.is_empty()

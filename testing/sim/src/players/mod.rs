@@ -41,6 +41,8 @@ struct Player {
     channels: BTreeMap<Channel, Open>,
     timeout_at: Micros,
     away: bool,
+    /// Whether a node has cut one of its connections.
+    was_cut: bool,
     /// When a message of any of its channels was last acknowledged.
     advanced_at: Micros,
     /// The last such time at which its node didn't read its socket, so that all channels waited.
@@ -56,8 +58,9 @@ struct Open {
     waiting: VecDeque<(Micros, bool)>,
     /// When one was last acknowledged.
     advanced_at: Micros,
-    /// When it last heard of a rewind. No acknowledgement may overtake that, however slow it is to come.
-    rewound_at: Micros,
+    /// When it last heard of a rewind, or of a failure through a narrow window. No acknowledgement
+    /// may overtake either, however many deliveries are before it.
+    unblocked_at: Micros,
     delivered_at: Micros,
     /// The answers that a real-time actor may still take back, each with the number of its ask.
     unsettled: Vec<(u64, Stamp)>,
@@ -66,6 +69,17 @@ struct Open {
 impl Players {
     pub(crate) fn new() -> Self {
         Self { all: Vec::new(), logs: Vec::new(), origin: Instant::now(), next_hangs: false }
+    }
+
+    pub(crate) fn note_cut(&mut self, player: usize) {
+        self.all[player].was_cut = true;
+    }
+
+    /// A plain client doesn't know its session, so any that no library has may be its.
+    pub(crate) fn was_cut(&self, session: SessionId) -> bool {
+        let named = Some(session.with_channel(Channel(0)));
+        let holder = named.filter(|_| self.all.iter().any(|it| it.session == named));
+        self.all.iter().any(|it| it.was_cut && it.session == holder)
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -118,6 +132,7 @@ impl World {
             channels,
             timeout_at,
             away: false,
+            was_cut: false,
             advanced_at: 0,
             held_at: 0,
         }
@@ -243,7 +258,7 @@ impl World {
         for (sent_at, was_awake) in
             open.waiting.drain(..ack.saturating_sub(log.acknowledged) as usize)
         {
-            let waited = now - sent_at.max(queued_until).max(open.rewound_at);
+            let waited = now - sent_at.max(queued_until).max(open.unblocked_at);
             (open.advanced_at, player.advanced_at) = (now, now);
             player.held_at = if is_held { now } else { player.held_at };
             let is_in_time = waited < GENTLE_WAIT || !self.plan.is_prompt(was_awake);
@@ -264,6 +279,11 @@ impl World {
             Delivery::Push(message) => (Note::read(&message.body).stamp, None),
             Delivery::Failed { to, .. } => {
                 log.failed.push(log.base + to);
+                if self.plan.delivers_one_at_a_time() {
+                    let now = self.now();
+                    let open = self.players.all[number].channels.get_mut(&channel);
+                    open.expect("just checked").unblocked_at = now;
+                }
                 return Ok(());
             }
             Delivery::Rewound { ran } => {

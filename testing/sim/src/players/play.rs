@@ -168,7 +168,7 @@ impl World {
             leaving: false,
             waiting: VecDeque::new(),
             advanced_at: 0,
-            rewound_at: 0,
+            unblocked_at: 0,
             delivered_at: 0,
             unsettled: Vec::new(),
         };

@@ -42,7 +42,7 @@ impl World {
         self.settle_answers(number, channel, ran)?;
         let now = self.now();
         let open = self.players.all[number].channels.get_mut(&channel).expect("it is open");
-        open.rewound_at = now;
+        open.unblocked_at = now;
         self.totals.count("answers taken back", open.unsettled.drain(..).count() as u64);
         let log = &mut self.players.logs[index];
         let ran = log.base + ran;

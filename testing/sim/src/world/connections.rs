@@ -291,6 +291,9 @@ impl World {
             }
             ClientAction::Unwatch => self.socket(id).watched = false,
             ClientAction::Close | ClientAction::Cut => {
+                if matches!(action, ClientAction::Cut) {
+                    self.players.note_cut(self.flows[flow].player);
+                }
                 self.socket(id).stage = Stage::Gone;
                 self.send_down(flow, None);
             }

@@ -45,6 +45,8 @@ pub(crate) struct Machine {
     pub(crate) doors_fail_until: Micros,
     pub(crate) slow_workers_until: Micros,
     pub(crate) no_store_until: Micros,
+    /// In a story, until when it can write to the object store and not read it.
+    pub(crate) no_gets_until: Micros,
     pub(crate) slowness: Slowness,
     /// The share that its node is given, if that is a canary.
     pub(crate) canary_millionths: Option<u32>,
@@ -96,6 +98,7 @@ impl World {
             doors_fail_until: 0,
             slow_workers_until: 0,
             no_store_until: 0,
+            no_gets_until: 0,
             slowness: Slowness::default(),
             canary_millionths: None,
             next_turn_takes: None,
@@ -270,7 +273,12 @@ impl World {
                 self.note(|| format!("n{host} runs {id:?} {:?}", history.get(id)));
             }
             if let Record { actor, input: Input::Away(session), .. } = history.get(id) {
-                ensure!(self.excuses_absences, Undisturbed, "{actor} took {session} for away");
+                let was_closed = self.has_closed_clients && self.players.was_cut(*session);
+                ensure!(
+                    self.excuses_absences || was_closed,
+                    Undisturbed,
+                    "{actor} took {session} for away"
+                );
             }
         }
         history.violation.take().map_or(Ok(()), Err)
@@ -379,7 +387,9 @@ impl World {
                 ensure!(may_lack_objects, Garbage, "n{host}: {warning}");
             }
             // Their actors may hear of it before they do. No gentle drain is so short of time.
-            Warning::ClientsClosed { .. } => self.excuses_absences |= !self.plan.is_gentle(),
+            Warning::ClientsClosed { why, .. } if why.contains("deadline") => {
+                self.has_closed_clients |= !self.plan.is_gentle();
+            }
             Warning::TakenBack { actor, .. } => {
                 ensure!(!is_deterministic(actor), Rewinds, "n{host}: {warning}");
                 self.totals.count("replays that were given up", 1);

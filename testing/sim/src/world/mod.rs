@@ -25,7 +25,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::connections::{BALANCER, FlowId};
 use self::connections::{Flow, Socket};
 pub(crate) use self::disk::Disk;
-use self::machine::Machine;
+pub(crate) use self::machine::Machine;
 pub(crate) use self::machine::{Death, Process, name};
 pub(crate) use self::objects::is_index;
 pub(crate) use self::slowness::Slowness;
@@ -95,6 +95,8 @@ pub(crate) struct World {
     pub(crate) storming: bool,
     /// Whether anything has happened that may make a client look as if it had dropped out.
     pub(crate) excuses_absences: bool,
+    /// Whether a drain's deadline has, which excuses the absence of those that were cut.
+    pub(crate) has_closed_clients: bool,
     /// When the last slow job or request to the store ends, which may be after the storm.
     pub(crate) lingers_until: Micros,
     /// The machine on which a move or a recovery last took a step.
@@ -131,6 +133,7 @@ impl World {
             backups: Backups::default(),
             storming: false,
             excuses_absences: false,
+            has_closed_clients: false,
             lingers_until: 0,
             last_mover: 0,
             slow_actor: None,
