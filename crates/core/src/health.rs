@@ -131,7 +131,7 @@ fn usual(peers: &[Vitals]) -> Option<Vitals> {
         turn_cpu: median(peers, |it| it.turn_cpu),
         loop_cpu: median(peers, |it| it.loop_cpu),
         store_refuses_for: median(peers, |it| it.store_refuses_for),
-        since_stored: median(peers, |it| it.since_stored),
+        since_served: median(peers, |it| it.since_served),
     })
 }
 
@@ -151,15 +151,15 @@ fn symptom(mine: &Vitals, usual: &Vitals) -> Option<String> {
             let seconds = mine.store_refuses_for.as_secs();
             lacks_the_store(mine, usual).then(|| {
                 format!(
-                    "the object store has taken no upload of it for {seconds} s, and takes theirs"
+                    "the object store has failed its uploads or reads for {seconds} s, and serves theirs"
                 )
             })
         })
 }
 
-/// Whether the peers have stored something since its trouble began. Their figures are a little old.
+/// Whether the store has served the peers since its trouble began. Their figures are a little old.
 fn lacks_the_store(mine: &Vitals, usual: &Vitals) -> bool {
-    mine.store_refuses_for > STORE_AWAY_AFTER && usual.since_stored < mine.store_refuses_for / 2
+    mine.store_refuses_for > STORE_AWAY_AFTER && usual.since_served < mine.store_refuses_for / 2
 }
 
 /// Whether one more node may empty itself.

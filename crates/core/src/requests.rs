@@ -32,6 +32,10 @@ pub(crate) struct Requests {
     pub(crate) was_replaced: bool,
     answered_at: Instant,
     stored_at: Instant,
+    read_at: Instant,
+    /// When a read of a proof first failed, if no read has been answered since. Any other read may
+    /// fail for its object's sake.
+    unreadable_since: Option<Instant>,
 }
 
 impl Requests {
@@ -71,12 +75,17 @@ impl Requests {
                 self.answered_at = now;
                 if reply == Ok(ObjectReply::Stored) {
                     self.stored_at = now;
+                } else if is_get {
+                    (self.read_at, self.unreadable_since) = (now, None);
                 }
                 self.open.remove(&id);
                 self.replies.insert(id, reply.ok());
                 return;
             }
         };
+        if is_get && !open.needs_proof {
+            self.unreadable_since.get_or_insert(now);
+        }
         (open.failure, open.retry_at) = (Some(failure), now + STORE_RETRY);
     }
 
@@ -122,20 +131,22 @@ impl Requests {
         self.answered_at
     }
 
-    /// When it last stored an object.
-    pub(crate) fn stored_at(&self) -> Instant {
-        self.stored_at
+    /// A moment since which it has both stored an object and answered a read.
+    pub(crate) fn worked_at(&self) -> Instant {
+        self.stored_at.min(self.read_at)
     }
 
-    /// For how long it has been asked to store objects, and has stored none. An upload that is
-    /// merely under way may be large, so only that of a proof counts before it has failed.
+    /// For how long it has been asked to store objects, and has stored none, or has failed
+    /// every read. An upload that is merely under way may be large, so only that of a proof counts
+    /// before it has failed.
     pub(crate) fn refuses_for(&self, now: Instant) -> Duration {
         let is_refused = |open: &&Open| {
             matches!(open.request, ObjectRequest::Put { .. })
                 && (open.failure.is_some() || !open.needs_proof)
         };
-        let oldest = self.open.values().find(is_refused);
-        oldest.map_or(Duration::ZERO, |open| now.since(open.since.max(self.stored_at)))
+        let oldest = self.open.values().find(is_refused).map(|open| open.since.max(self.stored_at));
+        let since = oldest.into_iter().chain(self.unreadable_since).min();
+        since.map_or(Duration::ZERO, |since| now.since(since))
     }
 
     pub(crate) fn abandon(&mut self, id: RequestId) {

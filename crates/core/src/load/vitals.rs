@@ -25,9 +25,9 @@ pub(crate) struct Vitals {
     pub(crate) turn_cpu: Duration,
     /// The CPU time of its event loop.
     pub(crate) loop_cpu: Duration,
-    /// For how long the object store has refused its uploads, and how long ago it took one.
+    /// For how long the object store has refused its uploads or reads, and how long ago it served both.
     pub(crate) store_refuses_for: Duration,
-    pub(crate) since_stored: Duration,
+    pub(crate) since_served: Duration,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -90,7 +90,7 @@ impl Meter {
     pub(crate) fn end_round(
         &mut self,
         round_trip: Duration,
-        (store_refuses_for, since_stored): (Duration, Duration),
+        (store_refuses_for, since_served): (Duration, Duration),
         stretch: f64,
         now: Instant,
     ) -> Vitals {
@@ -99,7 +99,7 @@ impl Meter {
         *self.last.insert(Vitals {
             round_trip,
             store_refuses_for,
-            since_stored,
+            since_served,
             sync: self.sync.take().or(unsynced).unwrap_or_default(),
             commit: self.commit.take().unwrap_or_default(),
             lateness: self.lateness.take().unwrap_or_default(),

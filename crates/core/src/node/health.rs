@@ -51,10 +51,10 @@ impl Node {
         let Self { cx, host, checkup, .. } = self;
         let (round_trip, peers) = self.liveness.end_round(cx);
         let now = cx.now.instant;
-        let store = (cx.store.refuses_for(now), now.since(cx.store.stored_at()));
+        let store = (cx.store.refuses_for(now), now.since(cx.store.worked_at()));
         let mine = cx.meter.end_round(round_trip, store, stretch, now);
         // An idle node may not upload for a while, so only proofs tell whose the trouble is.
-        if cx.store.trouble(now).is_some() {
+        if cx.store.trouble(now).is_some() || mine.store_refuses_for > PROVE_AGAIN_AFTER {
             self.proof.hurry();
         }
         if mine.store_refuses_for > PROVE_AGAIN_AFTER {

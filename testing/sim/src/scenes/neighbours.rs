@@ -6,7 +6,7 @@ use super::stage::{SAVED, Seat, tell, tell_with};
 use crate::agenda::{Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::Deed;
-use crate::world::{Host, World};
+use crate::world::{Host, Machine, World};
 
 const HOUR: Micros = 3600 * SECOND;
 
@@ -110,20 +110,61 @@ fn a_drain_gives_no_running_actor_to_a_node_that_cannot_reach_the_store() {
     );
 }
 
+/// Its sleepers could wake on either of the others. But it doesn't empty itself if that would leave
+/// too few nodes for three replicas.
+#[test]
+#[should_panic(expected = "1 of 1 actors don't answer")]
+fn known_issue_one_of_three_nodes_keeps_its_sleepers_though_it_cannot_reach_the_store() {
+    tell_with(
+        |plan| plan.nodes = 3,
+        |world| leave_a_sleeper_on_n2(world, |n2| n2.no_store_until = u64::MAX),
+    );
+}
+
+#[test]
+fn a_node_that_can_write_to_the_store_and_not_read_it_gives_up_its_sleepers() {
+    tell(|world| leave_a_sleeper_on_n2(world, |n2| n2.no_gets_until = u64::MAX));
+}
+
+fn leave_a_sleeper_on_n2(world: &mut World, trouble: fn(&mut Machine)) -> Verdict {
+    world.place(SAVED, 2)?;
+    world.put_to_bed(SAVED)?;
+    trouble(&mut world.machines[2]);
+    world.run_for(90 * SECOND)?;
+    let player = world.add_player(false);
+    let seat = world.try_to_sit(player, SAVED)?;
+    require_answers(world, &[seat])?;
+    world.machines[2].no_gets_until = 0;
+    Ok(())
+}
+
+#[test]
+fn a_store_that_lets_nobody_read_makes_no_node_sick() {
+    tell(|world| {
+        let seat = world.sit(SAVED)?;
+        world.objects.fails_gets = true;
+        require_health(world, seat)
+    });
+}
+
 /// Only one node has anything to upload, so only that one notices at first.
 #[test]
 fn an_outage_of_the_whole_store_makes_no_node_sick() {
     tell(|world| {
         let seat = world.sit(SAVED)?;
         world.objects.down_until = world.now() + 40 * SECOND;
-        for _ in 0..60 {
-            world.ask(seat, Deed::Nothing)?;
-            world.run_for(SECOND)?;
-            for host in world.running() {
-                let state = world.status(host)?.health.state;
-                ensure!(state == Health::Well, Undisturbed, "n{host} is {state:?}");
-            }
-        }
-        Ok(())
+        require_health(world, seat)
     });
+}
+
+fn require_health(world: &mut World, seat: Seat) -> Verdict {
+    for _ in 0..60 {
+        world.ask(seat, Deed::Nothing)?;
+        world.run_for(SECOND)?;
+        for host in world.running() {
+            let state = world.status(host)?.health.state;
+            ensure!(state == Health::Well, Undisturbed, "n{host} is {state:?}");
+        }
+    }
+    Ok(())
 }

@@ -168,8 +168,9 @@ impl World {
             _ => 0,
         };
         let delay = self.store_delay() + least;
-        let is_down = down_until.max(self.machines[self.hosts[&node]].no_store_until) > self.now()
-            || (is_get && fails_gets);
+        let machine = &self.machines[self.hosts[&node]];
+        let is_down = down_until.max(machine.no_store_until) > self.now()
+            || (is_get && (fails_gets || machine.no_gets_until > self.now()));
         if !is_down && (flaky_until <= self.now() || self.rng.bool()) {
             return self.linger(delay, Happening::Request(Some((node, id)), request));
         }
