@@ -15,3 +15,5 @@ write. The leader writes its own disk off like any other.
 **What was turned down.** Holding turns back until the disk has caught up would stop the node's actors for one bad disk of three.
 
 **What it costs.** A disk that is only slow, and falls 256 MB behind the other two, takes its node out of use until it is restarted.
+
+**Second reading.** Read only. No batch that follows a dropped one is written or reported as synced, so the bound loses nothing.

@@ -15,3 +15,6 @@ each listed range for which the log holds only an older generation. The chore is
 moments. The mutant is `bug-interruption-dies-with-its-node`. No test gives the visit up.
 
 **What it costs.** The directory's key `salvaged/NODE` is replaced by `interrupted/NODE`. Shards of one source are handed back one at a time.
+
+**Second reading.** Read only. Nothing was found, except that a key `interrupted/NODE` is never deleted. There is one for each source that a
+salvage has handed a shard back to.

@@ -14,3 +14,5 @@ that must be started.
 **The test.** The story `a_recovery_reads_the_restarted_writers_disk_if_another_is_rotten`. The mutant is `bug-last-replica-is-ignored`.
 
 **What it costs.** A retry can take 3 s longer, if a replica runs and doesn't answer.
+
+**Second reading.** Read only, and nothing was found.

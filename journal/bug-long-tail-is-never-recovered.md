@@ -13,3 +13,5 @@ for every move. A recovery that opens no shard for ten seconds is now a problem 
 
 **What it costs.** A target whose source has really gone silent finishes its write before the ten seconds begin. A dead source is still
 noticed at once.
+
+**Second reading.** Read only, and nothing was found.

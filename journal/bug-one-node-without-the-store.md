@@ -16,6 +16,12 @@ outage every node has it.
 are `bug-nobody-stands-in` and `bug-no-store-is-no-sickness`.
 
 **What is left.** An idle node notices its loss only at its next proof, within 30 s. Sleepers that it was given meanwhile wait until it has
-emptied itself, which it doesn't do if the rest lack room or three replicas. A node that can write and not read isn't called sick.
+emptied itself, which it doesn't do if the rest lack room or three replicas.
 
 **What it costs.** In an outage of the whole store, up to four nodes begin each recovery and report it. The peer protocol has new fields.
+
+**Second reading.** Two coordinators at once were read against each other, a salvage and the collector, and 150 dense storms with cuts of the
+store and of links broke no promise. A node that can write and not read kept its sleepers for ever. The failed reads of its proofs now make it
+sick too: see `a_node_that_can_write_to_the_store_and_not_read_it_gives_up_its_sleepers`, which failed before, and
+`a_store_that_lets_nobody_read_makes_no_node_sick`. What is left has the story
+`known_issue_one_of_three_nodes_keeps_its_sleepers_though_it_cannot_reach_the_store`.

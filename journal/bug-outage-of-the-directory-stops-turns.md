@@ -21,3 +21,9 @@ The first replaces one that demanded that the log stops, which is now asked only
 
 **What it costs.** A few bytes in each append, and a new record on the disk. A segment that was waiting to be dropped when the outage began
 stays until its end, and so does the garbage in the object store.
+
+**Second reading.** The trims were read against a seal, a backup, a backfill, a restart between the record and the freeing, and a disk that goes
+back. No way to lose a batch was found. Denser storms than the seeds draw (600 of 12 s, in four mixes) broke no promise: they had 53,705 such
+trims, 495 backfills and 73 restored backups, among crashes and lost or old disks. The two stories that replace the old one keep its check that
+no disk fills, and its demand for a stop wherever no checkpoint can be taken. The judge had begun to excuse every absence once a drain had closed
+any client. It now excuses only those that a deadline has cut.

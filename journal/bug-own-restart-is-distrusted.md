@@ -18,3 +18,7 @@ coordinator then trusts it as it would have trusted them. It still takes no more
 operator must still start a node of its name.
 
 **What it costs.** One more field in the answer to a seal.
+
+**Second reading.** The bookmark was read against a chain of restarts, a damaged or unread disk in between, and syncs that end while it is
+written down. Nothing was found. Denser storms than the seeds draw (600 of 12 s, in four mixes) broke no promise, and one mix was of stalls and
+isolation among lost, old and failing disks. What is left has the story `known_issue_one_lost_machine_and_a_kill_of_another_need_an_operator`.

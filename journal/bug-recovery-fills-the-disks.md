@@ -19,3 +19,7 @@ since a checkpoint waits for it.
 
 **What it costs.** Such an actor waits for an upload and a download, in place of a write to the log. Its recovery needs the store to take
 writes, and not only to answer reads.
+
+**Second reading.** The tails' objects were read against each step of a collector's round, the death of their new owner, a second coordinator and
+a salvage's search for indexes. Nothing was found. 300 dense storms with a `log_trim_bytes` of 4 KB and a collector every 200 ms broke no
+promise.

@@ -19,3 +19,6 @@ and one would use up the one bad disk that a log may have, though it has lost no
 
 **What it costs.** If all three replicas of a log have restarted and one has a sector that stays bad, the recovery now waits until an
 operator moves that file aside or empties the disk. It went on by itself before. The peer protocol has a new version.
+
+**Second reading.** The store's start and the seal were read, and nothing was found. 150 dense storms with unread disks among losses of power and
+lost disks broke no promise.

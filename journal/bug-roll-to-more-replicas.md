@@ -12,3 +12,5 @@ the cluster wasn't settled.
 `bug-others-lack-my-replicas`.
 
 **What it costs.** Nothing.
+
+**Second reading.** Read only, and nothing was found.

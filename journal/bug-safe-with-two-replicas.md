@@ -14,3 +14,7 @@ next. If no node is left, the drain waits and names the writer.
 **The test.** The story `a_writer_without_the_directory_has_three_replicas_once_a_drain_is_safe`. The mutant is `bug-safe-with-two-replicas`.
 
 **What it costs.** Such a drain takes some seconds longer, or waits for a cut to heal. The peer protocol has one more message.
+
+**Second reading.** A writer that has the directory had the same bug: it replaces a silent replica after 3 s, and the drain was safe before that.
+The story `so_has_a_writer_with_the_directory` showed it. Such a writer now keeps a draining node's segment until it has reached every new
+replica, for 12 s at most, so that its log is still trimmed if no replica can be found.

@@ -20,3 +20,5 @@ whose disk answered with an error. A salvage took that for the end of the log.
 status speaks of lost batches or replicas though no disk lost anything. The mutant is `bug-silence-is-a-lost-batch`.
 
 **What it costs.** A quiet log is read in more pages, each a round trip. A salvage waits for as long as a failing disk's node runs.
+
+**Second reading.** The reader and the salvage's consent were read, and nothing was found. 300 dense storms with slow reads broke no promise.
