@@ -16,3 +16,4 @@ now touches 32 MiB before it is caught.
 
 **What is left.** Inside a type with `tag`, `untagged` or `flatten`, serde reads from a buffer of its own, where nothing can measure. There a chain overflows
 if its levels take over 16 KiB each, which needs links of some kilobytes. That costs a restart and a quarantine, like any overflow, and a saved kind has not acknowledged the turn.
+A `known_issue_` test beside the other shows it.

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt::Debug;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -342,6 +343,38 @@ fn a_chain_of_large_links_is_refused_before_it_overflows_the_stack() {
         assert!(keep(2000).unwrap_err().to_string().contains("bytes of stack"));
     };
     std::thread::Builder::new().stack_size(typed::STACK_BYTES).spawn(test).unwrap().join().unwrap();
+}
+
+/// Serde reads such a chain from a buffer of its own, where the reader can't measure the stack.
+#[test]
+#[should_panic(expected = "a node's stack would overflow")]
+fn known_issue_a_chain_of_large_links_in_a_tagged_enum_takes_more_stack_than_a_node_has() {
+    static DEEPEST: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+    fn note_depth() {
+        let local = 0_u8;
+        DEEPEST.fetch_min(std::ptr::from_ref(std::hint::black_box(&local)).addr(), Relaxed);
+    }
+
+    #[derive(Default, Serialize, Deserialize)]
+    struct Board {
+        cells: [[u64; 32]; 32],
+        before: Option<Box<Board>>,
+        #[serde(skip, default = "note_depth")]
+        _depth: (),
+    }
+
+    let measure = || {
+        note_depth();
+        let base = DEEPEST.load(Relaxed);
+        let link = |rest, _| Some(Box::new(Board { before: rest, ..Board::default() }));
+        let chain = Tagged::Fields { one: (0..2000).fold(None, link) };
+        _ = typed::keep(&mut Vec::new(), &chain, usize::MAX);
+        base - DEEPEST.load(Relaxed)
+    };
+    let bytes = std::thread::Builder::new().stack_size(1 << 30).spawn(measure).unwrap().join();
+    let bytes = bytes.unwrap();
+    assert!(bytes < typed::STACK_BYTES, "a node's stack would overflow: it took {bytes} bytes");
 }
 
 #[test]
