@@ -21,3 +21,6 @@ that its honest player is answered before any turn is abandoned.
 
 **Cost.** A move takes as long as its longest turn, where it took a second at most. After two lifts, a whole shard waits for a long turn, up to `limits.stuck_turn_ms`.
 A turn that the watchdog has abandoned can still be tried at the target, if that has yet to hear of the quarantine. No format changes.
+
+**Second reading.** I read the fix and ran its stories, and found no way for a turn to run on two nodes, short of the watchdog. The removed story and mutants demanded the bug itself.
+The changed tests on real processes are as strict about neighbours. The one with the watchdog must accept two outcomes, and checks the count after each.

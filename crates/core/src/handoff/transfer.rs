@@ -73,6 +73,11 @@ impl Transfer {
         self.progress.is_some_and(|progress| progress.followed >= chunk)
     }
 
+    /// Whether more images may be on their way.
+    pub(crate) fn has_room(&self, cx: &Context) -> bool {
+        self.unlogged_bytes() < cx.config.tuning.handoff.window_bytes
+    }
+
     /// The bytes of images that the target has yet to log.
     pub(crate) fn unlogged_bytes(&self) -> usize {
         let Progress { logged, followed } = self.progress.unwrap_or_default();

@@ -11,9 +11,9 @@ use crate::game::Deed;
 use crate::world::{Host, Slowness, World};
 
 impl World {
-    fn begin_a_turn_of(&mut self, time: Micros, host: Host, seat: Seat) -> Verdict {
+    fn begin_a_turn_of(&mut self, time: Micros, host: Host, seat: Seat, deed: Deed) -> Verdict {
         self.machines[host].next_turn_takes = Some(time);
-        self.send_from(seat, Deed::Nothing)?;
+        self.send_from(seat, deed)?;
         self.until("the turn", |world| world.machines[host].next_turn_takes.is_none())
     }
 
@@ -74,7 +74,7 @@ fn a_move_waits_for_a_long_turn() {
     tell(|world| {
         world.place(SAVED, 1)?;
         let seat = world.sit(SAVED)?;
-        world.begin_a_turn_of(4 * SECOND, 1, seat)?;
+        world.begin_a_turn_of(4 * SECOND, 1, seat, Deed::Nothing)?;
         world.order_move(SAVED, 2)?;
         world.until_step("handed")?;
         world.until("the answer", |world| world.is_answered(seat))?;
@@ -107,7 +107,7 @@ fn a_turn_that_grows_long_behind_the_fence_runs_once_and_keeps_no_neighbour_wait
         world.order_drain(source, Command::Drain);
         world.until_step("accepted")?;
         world.run_for(SECOND / 10)?;
-        world.begin_a_turn_of(4 * SECOND, source, seat)?;
+        world.begin_a_turn_of(4 * SECOND, source, seat, Deed::Nothing)?;
         world.order(source, Command::Unpark);
 
         let [waited] = world.longest_waits([neighbour], 6 * SECOND)?;
@@ -192,5 +192,61 @@ fn a_shard_that_is_fenced_for_a_starved_target_goes_on_when_the_directory_fails(
         world.feed_all();
         ensure!(waited < 2 * SECOND, Undisturbed, "its players waited {waited} µs in the outage");
         Ok(())
+    });
+}
+
+/// Any other node needs a minute to take the actor's image in, however early the actor stops.
+#[test]
+fn a_drain_ends_though_every_target_needs_very_long_to_catch_up() {
+    tell_with(quick_game, |world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.ask(seat, Deed::Resize(12 << 20))?;
+        world.run_for(SECOND)?;
+        world.objects.down_until = u64::MAX;
+        world.starve([0, 2, 3, 4]);
+        for host in [0, 2, 3, 4] {
+            world.machines[host].slowness.pass = 150 * MILLISECOND;
+        }
+        world.order_drain(1, Command::Drain);
+        let (limit, moved) = (world.now() + 280 * SECOND, world.status(1)?.counters.actors_moved);
+        while world.status(1)?.counters.actors_moved == moved {
+            let tries = world.count_steps("aborted");
+            ensure!(world.now() < limit, Progress, "it hasn't moved, after {tries} tries");
+            world.run_for(SECOND)?;
+        }
+        assert!(world.count_steps("aborted") >= 4, "it took under 40 s, which shows nothing");
+        world.feed_all();
+        world.objects.down_until = 0;
+        world.ask(seat, Deed::Resize(0))
+    });
+}
+
+/// The source logs one piece of the actor's last turn in each pass, and then sends one, while the shard is fenced.
+#[test]
+fn a_move_is_not_called_off_for_the_slowness_of_its_source() {
+    tell_with(quick_game, |world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.order(1, Command::Park(Phase::Prepared));
+        world.order_move(SAVED, 2)?;
+        world.until_step("accepted")?;
+        world.run_for(SECOND / 10)?;
+        world.starve([1]);
+        world.machines[1].slowness.pass = 100 * MILLISECOND;
+        world.begin_a_turn_of(MILLISECOND, 1, seat, Deed::Resize(6 << 20))?;
+        world.order(1, Command::Unpark);
+        world.until_step("fenced")?;
+
+        let (fenced_at, aborted) = (world.now(), world.count_steps("aborted"));
+        world.until_step("handed").or_else(|why| {
+            ensure!(world.count_steps("aborted") == aborted, Progress, "it was called off");
+            Err(why)
+        })?;
+        let pause = world.now() - fenced_at;
+        world.feed_all();
+        ensure!(world.count_steps("aborted") == aborted, Progress, "it was called off");
+        assert!(pause > 7 * SECOND, "the source was done after {pause} µs, which shows nothing");
+        world.ask(seat, Deed::Resize(0))
     });
 }

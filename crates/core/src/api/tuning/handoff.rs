@@ -54,7 +54,9 @@ pub(crate) const MOST_LIFTS: u32 = 2;
 pub(crate) const TIME_TO_CLOSE: Duration = secs(2);
 /// How long stopped actors wait for their target to catch up, before the move is called off.
 pub(crate) const LONGEST_PAUSE: Duration = secs(5);
-/// That doubles each time that a move of the shard is called off for it, but only this often.
-pub(crate) const MOST_DOUBLED_PAUSES: u32 = 3;
+/// That doubles each time that a move of the shard is called off for it, without a limit, or a shard
+/// that needs longer would be stopped again and again. The lag at which it stops falls to a quarter
+/// too, but only this often.
+pub(crate) const MOST_QUARTERED_LAGS: u32 = 3;
 /// A turn or a settling that keeps a move waiting for this long is named as what holds a drain up.
 pub(crate) const SLOW_STEP: Duration = secs(3);
