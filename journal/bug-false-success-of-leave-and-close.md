@@ -21,3 +21,7 @@ that were still open, and Rust's only at the count of acknowledgements.
 in the simulator; the conformance case "leaving waits for the acknowledgement"; and the tests of closing in each library's calls.
 
 **The cost.** A leave behind unacknowledged messages takes one more round trip. Each receipt has one more byte, and the layouts of sessions and of peers' messages have changed.
+
+**Found later by fresh seeds.** An acknowledgement waited for the *last* failure. So a client that stayed behind, and whose messages went on failing, got none for 4 s (seeds 5101085 and 5102224).
+A failure that is sent again now acknowledges up to its own message (`a_failure_that_is_sent_again_acknowledges_its_own_message_though_others_follow`, which failed before).
+The second seed passed with that. The first still broke the limit of 3 s, with 3.2 s: its credit lets 200 bytes through in a round trip, and an acknowledgement waits for the deliveries before the next failure.

@@ -243,6 +243,13 @@ impl Receipt {
     pub(crate) fn as_of(self, seq: u64) -> Self {
         Self { seq, ack: self.ack_after(seq), ..self }
     }
+
+    /// The same for the failure of the message `to`. Later failures are of later tells, so they hold
+    /// back only what comes after it. A client that stays behind would else get no acknowledgement.
+    pub(crate) fn as_of_failure(self, seq: u64, to: u64) -> Self {
+        let ack = if self.last_failure > seq { self.ack.min(to) } else { self.ack };
+        Self { ack, last_failure: seq, ..self }.as_of(seq)
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
