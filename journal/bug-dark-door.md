@@ -18,3 +18,5 @@ in `sim/src/scenes/cuts.rs`. Both fail without the fix.
 **What is left.** If no node reaches the directory, no death is declared, and the door's moved connections stall. `known_issue_moved_sockets_stall_if_their_source_dies_in_an_outage_of_the_directory` shows that.
 
 **Cost.** One more message in the peer protocol, of which about thirty a second go to such an owner until it has written the record.
+
+**Second reading.** Read only, apart from its stories. The news of the death counts only for that very move, and the target announces a generation that any later claim outranks. I found no fault.

@@ -27,5 +27,5 @@ after 9 s, since it left just before one node's sweep and arrived just after the
 can be sent one more backlog. Once its holder has missed the attach, an absent client's bytes from the image still count towards its actor's and
 its subject's limits, since they do take that memory.
 
-**Second reading.** I read the fix and its judge, and swept 3,000 fresh seeds. None took a client for away or for too slow without a reason. Two broke the limit on a wait, for another cause:
+**Second reading.** I read the fix and its judge, and swept 6,000 fresh seeds. None took a client for away or for too slow without a reason. Three broke the limit on a wait, for another cause:
 see [the false success of a tell](bug-false-success-of-leave-and-close.md). The judge of absences stays coarse: after one harsh fault it excuses all.

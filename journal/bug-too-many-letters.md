@@ -15,3 +15,5 @@ That holds for letters on a detour too, at both of its links.
 
 **Cost.** Letters that were dropped come at the pace of resends, 160 streams a second for a node. So 3,000 receivers get theirs in about 20 s. Other mail can wait behind
 64 MiB of letters. No format changes.
+
+**Second reading.** Read only. Letters on a detour are dropped by the same rule, at the third node too. No test shows that the event loop picks their lane.

@@ -21,3 +21,9 @@ in a row. The actors had been recovered in time. Its players now dial a live nod
 **Cost.** One look into a small table for each message between nodes. A knock and its answer about once a second to a peer that is sent mail and says nothing.
 Mail on a detour crosses two links, each of which may hold it for three eighths of `session_timeout`. The peer protocol has new messages.
 Logs, handoffs and the garbage collector take no detour.
+
+**Second reading of lost and late mail.** Only one end of a detour has each of its links, and neither sent anything again when one was made anew. A client that only listened then missed
+a delivery until the next one, or for up to 40 s. That end now tells the other (`a_client_that_only_listens_misses_nothing_when_a_link_of_its_detour_is_made_again`).
+By the numbers, a letter could be held for half of `session_timeout` in a log and for three eighths on each of two links, and so come when its stream was forgotten, and run twice.
+While a node has a detour, its log now holds a letter for an eighth at most (`a_letter_may_wait_less_if_it_may_have_two_links_before_it`). Both tests failed before.
+Mail that a move sends on has further links, as it had before there were detours. I only read what overtaken messages do to a door's move, and found no harm: each names the last release, and batches have rising numbers.

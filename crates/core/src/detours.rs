@@ -49,6 +49,17 @@ impl Detours {
     }
 }
 
+/// Only one end of a detour has this link, but both must send again what it may have lost. A client
+/// that only listens would else miss its last deliveries until its session is next refreshed.
+pub(crate) fn link_up(cx: &mut Context, via: NodeId) {
+    let doubts = cx.paths.doubts.iter();
+    let behind = doubts.filter(|(_, it)| it.detour.is_some_and(|(node, _)| node == via));
+    for node in Vec::from_iter(behind.map(|(node, _)| *node)) {
+        cx.routes.link_reset(node);
+        cx.send(via, Freight::LinkUp.to(node));
+    }
+}
+
 /// Returns the traffic that has come by a detour, with its sender.
 pub(crate) fn handle(
     cx: &mut Context,
@@ -86,6 +97,7 @@ fn unpack(cx: &mut Context, from: NodeId, via: NodeId, freight: Freight) -> Opti
             }
         }
         Freight::Answer => take_answer(cx, from, via),
+        Freight::LinkUp => cx.routes.link_reset(from),
     }
     None
 }

@@ -45,6 +45,11 @@ impl Paths {
         self.doubts.get(&to).is_some_and(|it| it.working_detour(now).is_some())
     }
 
+    /// Whether any mail of this node's goes through a third node.
+    pub(crate) fn has_detours(&self) -> bool {
+        self.doubts.values().any(|it| it.detour.is_some())
+    }
+
     pub(crate) fn hear(&mut self, from: NodeId) {
         self.unanswered.remove(&from);
     }

@@ -354,8 +354,12 @@ impl Log {
 /// Lets outputs leave, except for letters that a stalled log has held for long. Their sender may
 /// have moved and finished the stream meanwhile, and a receiver that has forgotten it would run
 /// them again. A sender that is still here sends them anew.
+///
+/// The second link of a detour may hold a letter for three eighths of the timeout, which the log
+/// then does without.
 fn release(cx: &mut Context, since: Instant, outputs: Vec<Outgoing>) {
-    let stale = cx.is_past(since + cx.config.session_timeout / 2);
+    let has_waited = |part| cx.is_past(since + cx.config.session_timeout / part);
+    let stale = has_waited(2) || (has_waited(8) && cx.paths.has_detours());
     for outgoing in outputs {
         if !(stale && matches!(outgoing, Outgoing::ToActor(_, Mail::Letter { .. }))) {
             cx.release(outgoing);
@@ -407,10 +411,13 @@ mod tests {
     use crate::mail::{Content, Letter};
     use crate::time::{Now, WallTime};
 
-    fn leaves_after(stall: Duration) -> bool {
+    fn leaves_after(stall: Duration, has_a_detour: bool) -> bool {
         let (me, now) = (NodeId(1), Now { instant: Instant(1_000_000), wall: WallTime(0) });
         let cx = &mut Context::new(Config::default(), Identity::for_test(me), 0, now);
         cx.routes.learn(Route { range: Range::ALL, owner: me, generation: Generation(1) });
+        if has_a_detour {
+            cx.paths.doubt(NodeId(2), now.instant).detour = Some((NodeId(3), now.instant));
+        }
         let (mut log, segment) = (Log::default(), SegmentId { writer: me, number: 0 });
         log.open_segment(cx, segment, vec![me]);
         let (from, to) = ("room/1".parse().unwrap(), "room/2".parse().unwrap());
@@ -430,7 +437,15 @@ mod tests {
 
     #[test]
     fn a_letter_that_waited_until_its_stream_could_be_forgotten_is_dropped() {
-        assert!(leaves_after(Duration::from_secs(1)));
-        assert!(!leaves_after(Config::default().session_timeout));
+        assert!(leaves_after(Duration::from_secs(1), false));
+        assert!(!leaves_after(Config::default().session_timeout, false));
+    }
+
+    #[test]
+    fn a_letter_may_wait_less_if_it_may_have_two_links_before_it() {
+        let quarter = Config::default().session_timeout / 4;
+        assert!(leaves_after(quarter, false));
+        assert!(leaves_after(Duration::from_secs(1), true));
+        assert!(!leaves_after(quarter, true));
     }
 }

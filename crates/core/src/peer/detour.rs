@@ -33,6 +33,8 @@ pub(crate) enum Freight {
         has_detour: bool,
     },
     Answer,
+    /// The sender's link to the third node is new, and mail may have been lost with the old one.
+    LinkUp,
 }
 
 impl Traffic {

@@ -2,7 +2,8 @@
 //!
 //! An actor forgets a finished stream of letters after the session timeout, and a copy that came
 //! later would run again. The log may hold a letter for half of that time, and the actor's count of
-//! the time may be out by an eighth. The links get the remaining three eighths.
+//! the time may be out by an eighth. The links get the remaining three eighths. If a letter takes a
+//! detour, the log gives up as much for the second link.
 
 use std::time::Duration;
 

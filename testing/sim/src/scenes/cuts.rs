@@ -71,23 +71,52 @@ fn mail_arrives_though_a_link_carries_nothing_one_way() {
     tell(|world| send_across(world, |world| world.delay_packets(2, 1, HOUR)));
 }
 
+/// Returns a listener on n1, which has heard a broadcast of an actor on n2, and the speaker.
+fn listen_across_a_cut(world: &mut World) -> Result<(Seat, Seat), Violation> {
+    world.place(SAVED, 2)?;
+    let (player, log) = (world.add_plain_player_at(1), world.players.logs.len());
+    let listener = Seat { player, channel: world.join(player, address(SAVED), true), log };
+    world.ask(listener, Deed::Nothing)?;
+    let speaker = world.sit_at(3, SAVED)?;
+    world.part(1, 2);
+    world.ask(speaker, Deed::Broadcast)?;
+    world.run_for(3 * SECOND)?;
+    let heard = world.log_of(listener).heard.len();
+    ensure!(heard == 2, Progress, "the broadcast hasn't come");
+    Ok((listener, speaker))
+}
+
 /// Its gateway waits for nothing, so only the actor's node can notice the cut.
 #[test]
 fn a_client_that_only_listens_hears_an_actor_across_a_cut() {
     let usual_sweeps = |plan: &mut Plan| plan.config.sleep_after *= 150;
-    tell_with(usual_sweeps, |world| {
-        world.place(SAVED, 2)?;
-        let (player, log) = (world.add_plain_player_at(1), world.players.logs.len());
-        let listener = Seat { player, channel: world.join(player, address(SAVED), true), log };
-        world.ask(listener, Deed::Nothing)?;
-        let speaker = world.sit_at(3, SAVED)?;
-        world.part(1, 2);
-        world.ask(speaker, Deed::Broadcast)?;
-        world.run_for(3 * SECOND)?;
-        let heard = world.log_of(listener).heard.len();
-        ensure!(heard == 2, Progress, "the broadcast hasn't come");
-        Ok(())
-    });
+    tell_with(usual_sweeps, |world| listen_across_a_cut(world).map(drop));
+}
+
+/// The broadcast is lost with one link of the detour, which only one of its two ends has.
+#[test]
+fn a_client_that_only_listens_misses_nothing_when_a_link_of_its_detour_is_made_again() {
+    for end in [1, 2] {
+        let usual_sweeps = |plan: &mut Plan| plan.config.sleep_after *= 150;
+        tell_with(usual_sweeps, |world| {
+            let (listener, speaker) = listen_across_a_cut(world)?;
+            let warning = world.status(2)?.warnings.concat();
+            let via = (0..5).find(|it| warning.contains(&format!("through n{it}")));
+            let via = via.expect("it has a detour");
+            world.ask(speaker, Deed::Nothing)?;
+            let (from, to) = if end == 1 { (via, 1) } else { (2, via) };
+            world.delay_packets(from, to, 300 * MILLISECOND);
+            world.send_from(speaker, Deed::Broadcast)?;
+            world.run_for(200 * MILLISECOND)?;
+            let [from, to] =
+                [from, to].map(|it| world.machines[it].process.as_ref().map(|it| it.id));
+            world.break_link(from.expect("it runs"), to.expect("it runs"));
+            world.run_for(3 * SECOND)?;
+            let heard = world.log_of(listener).heard.len();
+            ensure!(heard == 3, Progress, "the broadcast hasn't come");
+            Ok(())
+        });
+    }
 }
 
 /// Nobody is declared dead in an outage.
