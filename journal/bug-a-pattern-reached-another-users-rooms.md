@@ -16,3 +16,5 @@ reaches `counter/bob-private`. So changed, it failed on the old node.
 
 **Cost.** A game whose addresses have the separator twice, such as `room/{sub}/a/b` under `room/{sub}/*`, must pick another separator, or list `room/{sub}/a/*` too.
 A login service that puts a user's name into its own tokens must still choose its prefixes with care.
+
+**Second reading.** Read, and its test was run. The changed test had demanded the bug, and now has one more case, so it is as strict. Nothing was found.

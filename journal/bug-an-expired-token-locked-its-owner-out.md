@@ -16,3 +16,6 @@ both in `attacks/expired_tokens.rs`. Both failed on the old node.
 
 **Cost.** A subject with good and expired tokens at once can use its rates up to three times over at one gateway. The clients' thread reads the wall clock for
 each message.
+
+**Second reading.** Read, and its tests were run; nothing was found in this fix. But an expired token could [give a session its
+claims](bug-an-expired-token-brought-a-right-back.md), which is mended.

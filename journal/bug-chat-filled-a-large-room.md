@@ -22,3 +22,8 @@ The simulator's rooms are too small to reach these bounds, so 150 seeds were run
 
 **Cost.** A node's large rooms together get about 32,768 deliveries for each commit. A room with members behind a slow link runs at that link's pace while the
 backlog lasts, and waits 3 s for a link that has stopped. A long backlog of small deliveries takes more round trips.
+
+**Second reading.** It had brought in a bug: [any mail on a link could stop a room for good](bug-other-mail-stopped-a-room.md), which is mended. The five tests
+ran twice at a load of about 80, and no node grew by over 61 MB. Postponing was tried in the simulator, with a temporary change that postponed players' messages
+and all letters at random, a third of the time. 250 seeds with moves and crashes kept every promise. By reading, an actor with postponed mail doesn't sleep, and
+a replay postpones nothing.

@@ -13,7 +13,8 @@ one alone gets 24 MiB. A message that finds no room is dropped, as it would be a
 Large messages are dropped before small ones, and other mail takes none of that room.
 
 **Tests.** `what_closed_connections_leave_on_a_link_fills_no_node_and_an_open_one_loses_nothing` pauses the owner, and fails without the fix. The gateway now
-grows by about 30 MB. `a_link_that_is_behind_takes_only_so_much_from_clients_and_small_messages_last` checks the bound itself. The old test is unchanged.
+grows by about 30 MB, and by 43 with three clusters on two cores.
+`a_link_that_is_behind_takes_only_so_much_from_clients_and_small_messages_last` checks the bound itself. The old test is unchanged.
 
 **On the way.** The bound alone left 53 MB, and by calculation over 100 if the link moves slowly, since the buffer was compacted only when half of it was spent.
 

@@ -15,3 +15,6 @@ On the old node they took 18.1 s.
 **Cost.** A turn that broadcasts passes over the sessions once more. A player whose message makes over 100 pushes now pays for them.
 
 **Not covered.** Sessions that do listen are real work, and count whoever has them. One account may have 128 through each gateway.
+
+**Second reading.** Read, and its test was run; nothing was found. One player's listening sessions still raise the price of everybody's broadcasts, and are
+limited only for each gateway. `known_issue_a_players_sessions_are_limited_for_the_whole_cluster` now shows that limit.

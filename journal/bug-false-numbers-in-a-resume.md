@@ -26,3 +26,8 @@ So each way is shut by what the actor knows. An `ack` is compared as it was clai
 
 **Cost.** One more number in each answer to an attach and in a moved channel, so the peer protocol has version 6. A plain client that hangs up
 behind a large message loses it if no permit comes in 2 s; it had no `ack`.
+
+**Second reading.** Read, and its three tests of resumes were run; no node grew by over 11 MB, and no way round `check_claims` was found. Since the test of a
+close that is never read sets its scene before the siege, it no longer measures the drain of 60 MB that are kept for players.
+`known_issue_what_is_kept_for_ten_absent_players_fills_no_node` now does: their owner grew by 154 MB in both runs. That is open, and which copies take the rest
+is untraced.

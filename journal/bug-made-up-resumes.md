@@ -16,3 +16,5 @@ had too many sessions.
 real ones unseen, and take the made-up ones back.
 
 **Cost.** One byte in a moved channel.
+
+**Second reading.** Read, and its test was run. Nothing was found.

@@ -14,3 +14,5 @@ It failed on the old node.
 **Cost.** None.
 
 **Not covered.** A cluster whose token for reading has leaked keeps its key, which can't be changed.
+
+**Second reading.** Read only. The key is in no other answer of the five routes that this token may ask for.

@@ -16,3 +16,7 @@ has expired, and those are counted apart. `connections_that_outlived_their_token
 **Cost.** A message from a gateway is one byte longer. One hash of the subject for each message of a player, and one look into a table for each run of them in a visit. That was not measured.
 
 **Not covered.** Joins and bytes are still counted for each gateway.
+
+**Second reading.** The new `messages_that_wait_for_their_owners_rate_run_once_and_in_order_across_a_move` drains the owner while a player is over its rate
+through three gateways, and passed at once. So did 250 seeds of the simulator with messages postponed at random. Backends and other subjects never wait for a
+player's debt, by reading.

@@ -24,3 +24,6 @@ the channels that it opened and whose claims have changed since, even if nothing
 
 **Not covered.** What a handler has done or stored for the forged claims stays. A channel that `admit` let in stays open when genuine claims
 change: the game sees the new ones in the next turn, and has to close it.
+
+**Second reading.** Attacks through resumes and renewals found two bugs that this fix had brought in: [an expired token brought a lost right
+back](bug-an-expired-token-brought-a-right-back.md), and [renewals filled a link](bug-renewals-filled-a-link.md). Both were seen on real nodes, and are mended.

@@ -16,3 +16,6 @@ read while that player's others have an eighth of the pool. They are all paused 
 
 **Not covered.** Every 16 accounts that stall still cost the others 5 s, and twenty accounts with a slow actor still empty the pool. Nothing is lost then, and small messages go on.
 Two `known_issue_` tests beside the others show that.
+
+**Second reading.** Read, and its tests were run. Nothing new was found, and the two known issues stay open. What the pool of input doesn't count, once its
+connection has closed, is in [another file](bug-closed-connections-filled-a-link.md).

@@ -17,7 +17,9 @@ use tungstenite::stream::MaybeTlsStream;
 
 use crate::{
     siege::{Siege, TARGET},
-    support::{attempt, come_back, frame, is_refused, log_in, send_all, start, token_for},
+    support::{
+        actors_on, attempt, come_back, frame, is_refused, log_in, send_all, start, token_for,
+    },
 };
 
 /// Ten accounts each `prepare` a session and the numbers of its resume, and go away. After what happens
@@ -105,6 +107,29 @@ fn a_client_that_never_reads_up_to_its_close_keeps_nobody_from_sending_a_large_m
         referee.call(&Referee::End)?;
         Ok(())
     })
+}
+
+/// The 60 MB are within every limit, but take their owner over twice as much memory.
+#[test]
+fn known_issue_what_is_kept_for_ten_absent_players_fills_no_node() -> Result<()> {
+    let cluster = start(&[])?;
+    let siege = Siege::begin(&cluster)?;
+    for (number, actor) in actors_on(&cluster, TARGET, "pitch", 10)?.iter().enumerate() {
+        let mut mallory = RawClient::stranger(&cluster, TARGET);
+        mallory.hello(&token_for(&cluster, &format!("mallory-{number}"), 600), Some("phone"))?;
+        mallory.subscribe(&actor.parse()?)?;
+        drop(mallory);
+        let mut referee = log_in(&cluster, "n1", &cluster.token("referee", &["*"], true))?;
+        referee.join(actor)?;
+        for key in 0..30 {
+            referee.call(&Kick { key: key.to_string(), bytes: 200_000 })?;
+        }
+    }
+    match siege.end() {
+        Ok(()) => println!("KNOWN ISSUE did not show: no node grew by 100 MB"),
+        Err(why) => assert!(why.to_string().contains(" grew by "), "{why:?}"),
+    }
+    Ok(())
 }
 
 /// What counts against a subject is what its node remembers.
