@@ -14,11 +14,12 @@ That needs no shape for a list, so it sees into tagged types too. A game that wa
 **The tests.** `a_state_may_not_change_between_a_list_and_a_set_under_one_version`, `elements_that_are_read_as_one_are_noticed` and
 `a_retired_field_merges_no_entries_unless_they_are_retired_too` in `crates/schema/tests/changes.rs` failed before.
 
-**What failed on the way.** Nothing. Checking every load would need no names, but costs a save for each load, and was not tried.
+**What failed on the way.** At first a list that was also renamed by an alias slipped through, as its place had another name.
+Checking every load would need no names, but costs a save for each load, and was not tried.
 
 **What is left.** Under one `VERSION`, and with no opaque part, nothing is checked at a load. So a collection that merges under another
 name than `…Set`, or a key whose `Eq` has changed, still merges unseen, as
-`known_issue_keys_that_have_become_equal_are_merged_under_one_version` shows. So does a list that is renamed by an alias as it becomes a set.
+`known_issue_keys_that_have_become_equal_are_merged_under_one_version` shows.
 
 **What it costs.** Shapes have a new format, `set`. A `Deserialize` that filters a list or a map now counts as a loss wherever the check runs.
 A value that is written again with other bytes is walked as often as before, with a hash for each element. This was not measured.
