@@ -323,9 +323,75 @@ or a late drain.
 | 2641697390 | standard | 3,398,897 | 99, 71 | **failed** (27 to 29) |
 | 2576814969 | standard, after two more small fixes | 3,570,020 | 97, 71 | passed |
 
-None of them lost, repeated or reordered a message, or showed a wrong state or two owners. No check was changed, and all three findings are open.
+None of them lost, repeated or reordered a message, or showed a wrong state or two owners. No check was changed then. [The next section](#against-the-frozen-list) deals with all three.
 
 27. **Two joins were refused as `halted`,** each naming an object that the episode had spoiled. That is what the guarantees promise, and the checker allows no such close.
 28. **A rewind seemed to have no cause.** The match was new, and its client's `join` was answered 2.7 s later, with a rewind, in a storm that switched off a node. It had shown no turn before, so the checker knew no node to blame.
 29. **One message waited 5.28 s, where 5 s is promised.** Its client's node was switched off in mid-drain, while another was cut from the directory. The recovery began after 1.7 s. The audit's own client resumed
     only after 5.3 s, and was answered 4 ms later. We don't know which doors it tried meanwhile.
+
+## Against the frozen list
+
+Another reader, who wrote none of the runtime, checked [the list of promises](../testing/audit/promises.md) while the bugs of d22bcac were being mended. All runs had 8 cores
+of a busy machine of 32, with their disks in memory, and a release build without link-time optimization. The audit was started by the steps of `make audit`, from a copy of the programs.
+
+**Findings 27 and 28 were the checker's, and both checks are replaced.**
+
+- 27: a close as `halted` is allowed only if its channel was never admitted or acknowledged, the reason names that actor and an object that an episode had spoiled, and the join
+  overlaps the time from the spoiling until no actor was stopped. None of that channel's messages may then be in a history. The checker doesn't know whose state the object held.
+- 28: the rule is as it was, that a node which ran the match must have been harmed. The checker lacked that node, so a match's first turn now says where it began. `match:newborn` aims at the case.
+- Four new tests plant errors around both. In the standard run below the first check allowed 2 refusals, and `match:newborn` had 2 rewinds.
+
+**One more check changed.** A node that is alone in its build now saves its replayed actors. So `release:canary_dies`, which demanded that they wait and are named,
+demands that nothing waits over 5 s. The old demands are made in `release:canaries_die`, where two such nodes die at once.
+
+**Seventeen more episodes aim at bugs that random faults had missed, and at G19c.** At d22bcac all of `values:` and `forgery:` failed, and so did `stall_after_safe`, `busy_readers`, `long_turn`, `clone`, `torn_key_file`
+and `coordinator_cut_from_store`. `death_in_drain_with_cut` depends on a race, and held there. `backup_without_store` held there in a first form, whose backup failed at once. Its present form and
+`handler_exits` were not played at d22bcac.
+
+These are all the audit's runs. Each seed was fresh, except that 3571003760 was kept to find the cause of 30. Those marked * shared their cores with another run.
+
+| programs | seed | what | acknowledged | verdict |
+| --- | --- | --- | --- | --- |
+| d22bcac | 451489380 | 13 new episodes | 443,292 | **failed**, as it must. The store's size failed too, for the sleeping rooms of `busy_readers`, which now deletes them |
+| | 2991506400 | 5 new episodes, and `damage:packs` | 496,815 | **failed**, as it must |
+| | 3571003760 | `starved:calm`, `busy` and `drain` * | 337,512 | passed |
+| 6a05763 | 3571003760 | `starved:busy` and `drain` * | 248,735 | **failed** (31) |
+| ffb963c | 3571003760 | the same * | 410,891 | **failed** (30) |
+| 47fa24a | 2614550231 | standard, 94 episodes; the last 17 or so * | 4,575,740 | **failed** (30, 32) |
+| | 3571003760 | `starved:calm`, `busy` and `drain` * | 494,264 | **failed** (30) |
+| 7e15dbf | 3571003760 | `starved:busy` and `drain` * | 420,427 | **failed** (30) |
+| bd572ab | 113198064 | both episodes of canaries, `handler_exits`, `death_in_drain_with_cut` | | unfinished: its records were deleted by mistake. The episodes' own checks held |
+| 5cbd266 | 1335301109 | all six of `starved:`, beside a full run of the tests on other cores | 886,947 | passed |
+| | 3435428457 | the other new episodes, the canaries and `damage:packs`, likewise | 809,299 | passed |
+
+The second recorder plays seven runs with consecutive seeds: overlapping faults with releases and restores, single faults with and without doors, large states, hangs, a starved node, and a salvage.
+The starved node was added for G8d.
+
+| programs | seeds | acknowledged | verdict |
+| --- | --- | --- | --- |
+| d22bcac | 25504 to 25507 | 157,142 | two **failed**, since the TypeScript library was copied without a dependency, and one of them also by 29. The other two were then stopped |
+| 6a05763 | 11987 to 11993 | 427,380 | five passed. 11988 **failed** (29, 33), and so did 11992 (34) |
+| bd572ab | 21641 to 21647 | 433,789 | six passed. 21646 **failed** (34) |
+
+Its short cases for single promises all held at ffb963c, but for two of presence: a player who fell silent before a drain was noticed after 8.4 s, and in a roll not within 14 s.
+That was known. At 5cbd266 those took 4.5 and 4.6 s. Finding 29 was a library that dialled a node without the directory, and has not shown since 6a05763.
+
+30. **A fix made a starved node much worse.** Its status took over a second, its drain wasn't safe after 90 s, and once it was declared dead. At d22bcac that drain took 29 s. Since ffb963c mail took detours
+    around a node that was only slow, and each change of way sent all of it again. 7a2d314 mended that, and the drain took 28 s.
+31. **One of the audit's clients left a starved node,** as "silent", while two audits shared the cores. That breaks G8d, if the client kept to the protocol's rules. It was not traced, and didn't show again.
+32. **A dead node's actors waited 6.7 s, until the store was back, since the next on the ring lacked it.** That bug was known, and e147043 has mended it.
+33. **Three asks seemed acknowledged, and never ran. The recorder was wrong.** They were made on a channel whose end the TypeScript library had already reported, and it refused each at once. The recorder took the later `leave`
+    for their acknowledgement. It now counts an ask as never sent if it is refused after that report, as it did for tells and for Rust.
+34. **Presence is noticed late at a starved node,** after 5.7 s and once after 16, where 4 to 5 are promised. The guarantees say that no bound on time holds in overload, but the check was left as it is.
+
+**Two rows need 200 nodes.** The lab ran `fleet-200.toml` at d22bcac with 1,000,562 actors, but only 5,010 streams and 969 messages a second, and rolled 50 nodes, five at a time. It had no error in 143,983 messages,
+and no reconnect. The slowest drain took 10.4 s. Moving 258,103 actors took 3,175 writes to the directory, and no move was refused. An outside reader of etcd saw 283 ms at p99, against 48 ms before, on cores that were nearly full. No fault was played.
+
+```sh
+decant-lab run workloads/fleet-200.toml --snapshots folder --change actors.0.count=500 --change actors.1.count=50 --change actors.2.count=995000 \
+    --change clients.0.count=4500 --change clients.1.count=500 --change clients.2.count=10 --change clients.2.rate=20 --change probes=20 \
+    --change events.0.at_once=5 --change 'events.0.then="restart"'
+```
+
+For G8d the lab also ran `starved-balancer.toml` at ffb963c: no error in 1,258,723 messages, no reconnect, and a drain of 34 s.
