@@ -16,7 +16,9 @@ Large messages are dropped before small ones, and other mail takes none of that 
 grows by about 30 MB, and by 43 with three clusters on two cores.
 `a_link_that_is_behind_takes_only_so_much_from_clients_and_small_messages_last` checks the bound itself. The old test is unchanged.
 
-**On the way.** The bound alone left 53 MB, and by calculation over 100 if the link moves slowly, since the buffer was compacted only when half of it was spent.
+**On the way.** The first fix counted only messages. Made-up resumes of 500 accounts, each with 5 KB of claims, still grew a gateway by 181 MB. Now joins and
+attaches count too, and that is 44 MB (`resumes_of_five_hundred_accounts_fill_no_node_and_an_honest_join_is_answered`).
+The bound alone left 53 MB, and by calculation over 100 if the link moves slowly, since the buffer was compacted only when half of it was spent.
 
 **Cost.** A message that is dropped so waits half a second or more, and longer if many channels ask at once. A plain client that closes its connection
 before its message has run may lose that message, as it may at a full mailbox. No format changes.
