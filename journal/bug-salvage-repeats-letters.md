@@ -9,15 +9,15 @@ stream was lost. The bank had forgotten the stream after `session_timeout`, so i
 **The fix.** A receiver's closed streams don't age while a salvage could go far back: while any member is dead, while any standing says that a
 checkpoint is old, and while the receiver can't reach the directory and so would know of neither. A node whose actors write letters says so once a
 change has gone without a checkpoint for half of `session_timeout`, whatever the reason. If it can't reach the directory, its pongs tell its
-neighbours, and their standings say it. Such a node also cuts a checkpoint after a quarter of `session_timeout` at the latest.
+neighbours, who pass it on until one can say it in its standing. Such a node also cuts a checkpoint after a quarter of `session_timeout` at the latest.
 
 **The tests.** The four stories `…repeats_no_letter…`. The mutant is `bug-salvage-repeats-letters`.
 
 **What failed on the way.** The first version missed a node that alone lacks the store. The second counted only a node that was called sick for it.
 
-**What is left.** By reading, the news doesn't arrive if a node and every node that pings it lack the directory, and the receiver's node has it. Nor does
-it help if the newest checkpoint can't be read, and a salvage takes one that is minutes older. Holding each goodbye back until a checkpoint covers it would
-cure the first. That wasn't built, since every writer of letters would need a second upload before it could sleep.
+**What is left.** If the store has lost the newer checkpoints too, a salvage takes one that may be older than `session_timeout`, and repeats its letters.
+Nobody can know that in time, so only receivers that never forgot a stream could prevent it. The story is
+`known_issue_a_salvage_repeats_a_letter_if_the_store_has_lost_the_newer_checkpoints`.
 
 **What it costs.** A few bytes for each stream that closes during an outage or an unfinished recovery, and the tombstones of ended actors
 that have such a stream stay for that long. Two writes to the directory for each node in a long outage of the store, and a flag in each pong.

@@ -182,6 +182,8 @@ enum Lack {
     StoreAndDirectory,
     /// Its checkpoints are set to be a minute apart.
     Occasion,
+    /// It had some, and the store has lost them.
+    Objects,
 }
 
 /// The store has the turn that wrote the letter, and not the goodbye. No acknowledgement is logged,
@@ -195,6 +197,8 @@ fn salvage_a_sender(lives_for: Micros, dead_for: Micros, lack: Lack) {
             plan.config.sleep_after = Duration::from_secs(1);
             if lack == Lack::Occasion {
                 plan.config.checkpoint_interval = Duration::from_secs(60);
+            } else if lack == Lack::Objects {
+                plan.config.garbage_interval = Duration::from_secs(600);
             }
         },
         |world| {
@@ -214,7 +218,8 @@ fn salvage_a_sender(lives_for: Micros, dead_for: Micros, lack: Lack) {
             }
             world.stand_up(seat)?;
             world.run_for(SECOND / 2)?;
-            if lack != Lack::Occasion {
+            let older = world.objects_of(id);
+            if matches!(lack, Lack::Store | Lack::StoreAndDirectory) {
                 world.machines[1].no_store_until = u64::MAX;
             }
             if lack == Lack::StoreAndDirectory {
@@ -224,6 +229,10 @@ fn salvage_a_sender(lives_for: Micros, dead_for: Micros, lack: Lack) {
             }
             world.run_for(lives_for)?;
             world.directory.delays_writes_of = None;
+            if lack == Lack::Objects {
+                let newer = &world.objects_of(id) - &older;
+                world.objects.stored.retain(|key, _| !newer.contains(key));
+            }
             let dead = world.lose_disks(&[1, one, other])?;
             world.run_for(dead_for)?;
 
@@ -252,6 +261,13 @@ fn a_salvage_repeats_no_letter_though_that_node_has_lacked_the_directory_too() {
 #[test]
 fn a_salvage_repeats_no_letter_though_checkpoints_are_rarer_than_the_session_timeout() {
     salvage_a_sender(50 * SECOND, 10 * SECOND, Lack::Occasion);
+}
+
+/// Nobody could know in time that the salvage would go so far back.
+#[test]
+#[should_panic(expected = "letters from room/1 to room/3")]
+fn known_issue_a_salvage_repeats_a_letter_if_the_store_has_lost_the_newer_checkpoints() {
+    salvage_a_sender(50 * SECOND, 10 * SECOND, Lack::Objects);
 }
 
 /// The target of a move loses its log, and a salvage hands the shard back. The source can't know
