@@ -279,4 +279,17 @@ mod tests {
         let admission = rationing.admit(&handler("say"), Caller::Player("ada"), 1, now);
         assert!(admission != Admission::Never, "an honest player has lost the handler");
     }
+
+    /// A timer or an effect doesn't say which player is behind it, so nobody can be barred.
+    #[test]
+    #[should_panic(expected = "an honest letter has lost the handler")]
+    fn known_issue_honest_letters_keep_a_handler_that_one_players_timers_have_hung() {
+        let (mut rationing, now) = (Rationing::default(), Instant::now());
+        for _ in 0..HANGS_TO_STOP_OTHERS {
+            rationing.note_hang(handler("say"), Caller::Other, now);
+        }
+        let sender = "room/1".parse().unwrap();
+        let admission = rationing.admit(&handler("say"), Caller::Actor(&sender), 1, now);
+        assert!(admission != Admission::Never, "an honest letter has lost the handler");
+    }
 }
