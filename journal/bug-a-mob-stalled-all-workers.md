@@ -17,3 +17,5 @@ A node that drained and restarted itself at that limit would hand the mob a way 
 `known_issue_honest_players_keep_a_handler_that_thousands_of_accounts_have_hung` shows it.
 
 **What it costs.** While several handlers are under siege, honest calls of those wait longer.
+
+**Second reading.** The rations were read, and the tests with a thousand accounts were run again. Nothing was found.

@@ -11,6 +11,7 @@ these changes had all unacknowledged mail sent again, which made the node slower
 **Fix.** A knock says whether its sender has taken a detour, and only then does its receiver take one. The sender takes one after two answers that are 150 ms
 apart, with none over the link. It begins to knock that way 200 ms sooner, so a real cut is bridged as fast as before.
 
-**Test.** The story `a_node_that_is_only_slow_takes_no_detour_and_is_reached_by_none` fails without the fix.
+**Test.** The story `a_node_that_is_only_slow_takes_no_detour_and_is_reached_by_none` fails without the fix. With it the audit's `starved` episodes meet their
+times again, and the drain takes 28 s.
 
 **Cost.** The peers' layout changes.

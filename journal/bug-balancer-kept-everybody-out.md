@@ -15,3 +15,5 @@ If none has, it stays ready, for backends and handovers. It asks the others thro
 
 **What it costs.** The first health check of a node without keys still passes. If no node has the keys, each asks all others about every 2 s, for as long as it is checked.
 A roll waits at a node that can't reach the provider.
+
+**Second reading.** Read only. Nothing was found.

@@ -18,3 +18,5 @@ Unit tests in `node/quarantine.rs` cover the queue, a write that loses, and an o
 
 **What it costs.** After an attack the directory lists its quarantines a little later. Other nodes still learn of a bar only through the
 directory, so in an outage a player may hang three turns on each. `decant bans` doesn't list a bar that has yet to be written.
+
+**Second reading.** The writes of bars were read against lifts, lost writes and an operator's ban, and its two tests were run again. Nothing was found.

@@ -20,3 +20,6 @@ tell such clocks from right ones.
 sleeper's timer after such a clock now sets all clocks ahead, since one alone would no longer reach its case.
 
 **Cost.** A pong is some 8 bytes longer, in the peer protocol's new version. Each event costs one more comparison.
+
+**Second reading.** Read only, but for the stories. A node that has once heard two peers goes by a single one if it hears no other for 10 s. If that one's clock
+is behind, the node's timers are late, and never early. The changed story of a sleeper still has its actor's time an hour ahead, and demands the same.

@@ -20,3 +20,6 @@ confirm, and waits longer for the answer if the directory is slow.
 `e2e/tests/node/membership.rs`.
 
 **Cost.** A node whose machine has rebooted waits up to a second before it joins, unless its peers have given it up by then.
+
+**Second reading.** Read only, with a slow directory and repeated calls in mind. An answer whose write is lost isn't repeated, as before, but the holder's
+watchers now answer too.

@@ -22,3 +22,8 @@ start from a supervisor's, after a kill for want of memory.
 that say they are safe, and demands that they hold nothing until they are switched off.
 
 **Cost.** None on the path of messages. An operator who counted on a stall to bring a node back must uncordon it.
+
+**Second reading.** Every way out of the process was read, and so were a restart in mid-drain, an uncordon before the join, and an order to a node that already
+drains by itself. The tests in `cordons.rs` were run. Nothing new was found but an alarm that could [kill a run after its
+restart](bug-one-message-ended-node-after-node.md). What stays now has a test,
+`known_issue_a_drained_node_stays_out_if_it_is_killed_and_its_supervisor_starts_it`.

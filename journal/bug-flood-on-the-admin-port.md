@@ -17,3 +17,7 @@ and an order to drain timed out. Pipelined requests for `/healthz` did the same 
 The flood of handshakes that first showed the bug was run again once, and the drain and the health checks got through.
 
 **What it costs.** One more thread, and 2 to 3 ms for each new TLS connection to the admin port. An operator behind the flood's own address waits with it.
+
+**Second reading.** The new thread was suspected when a starved node was slow to give its status. Measured side by side with the old build, that came from
+[detours](bug-a-starved-node-took-detours.md). The single answer to a stranger had left [the test of SIGPIPE](bug-sigpipe-in-a-restart.md) without its trigger,
+which is mended.

@@ -18,3 +18,5 @@ Two more faults of the same port were mended with it:
 `a_certificate_of_the_clusters_authority_for_another_name_is_no_peers`. All three failed before the fix.
 
 **What it costs.** A peer's chain may have three intermediates at most. A node with a longer one refuses to start, and says so.
+
+**Second reading.** Read only: the verifier, and the limit on handshakes in a pass. Nothing was found.

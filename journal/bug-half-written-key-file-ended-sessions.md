@@ -21,3 +21,6 @@ The secret in the credentials' own tests had 32 digits, and now has 64.
 which must close connections within 2 s. No node can tell the two apart. The documents say to replace files by renaming.
 
 **What it costs.** Trusting a key again takes a minute. The last own key of a cluster with OIDC is now removed through `revoked.keys`.
+
+**Second reading.** Read only. A node that starts, or restarts itself, has nothing to compare with, so it still takes an empty `revoked.keys` at its word. A
+revoked key should therefore also leave `token.key`.

@@ -15,3 +15,5 @@ Before the fix it failed with "Nobody is banned".
 
 **What it costs.** Nothing on the message path. Quarantines count until they are lifted, so a player with three old ones is barred again
 by its next hang. One that has been widened to all players names nobody, and is no longer counted.
+
+**Second reading.** It was read, and its test was run again. Nothing was found.

@@ -13,3 +13,5 @@ more, up to 5 s. A change that comes in time ends that.
 **Test.** `a_watch_that_falls_ever_further_behind_is_given_up_though_it_is_never_silent`, in `directory/src/driver/tests.rs`.
 
 **Cost.** None.
+
+**Second reading.** Read only. Nothing was found.

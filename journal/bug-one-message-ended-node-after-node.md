@@ -25,3 +25,8 @@ Aborts in loads, replays and saves that several callers share close nothing, sin
 **What it costs.** Two locks for each poll of an effect. A closed handler is lost to honest users until an operator acts.
 A lift starts the actor's other unfinished effects again too, with their keys. The directory has a new sort of key.
 A crash on one of the node's own threads, other than the loop and the workers, ends the process 3 s later than before.
+
+**Second reading.** The tests of crashes were run again. Two aborts in every ten minutes closed nothing, so a patient player could restart nodes for ever
+through timers. Eight in a day now close the code too (`a_patient_player_closes_a_task_too_and_a_rare_bug_does_not`). By reading, the alarm that an abort sets
+outlived a restart that the loop began, and would have killed the next run. Every restart now cancels it. That has no test, since it takes a race with the
+directory and 30 s.

@@ -15,3 +15,7 @@ The tests of aborts in `node/stuck_turns.rs` now expect the bar, and a quarantin
 The alternative was a restart for each account. One player can still end several nodes with messages that run before its first bar is known.
 
 **What it costs.** An honest player who meets such a bug loses that handler for an hour.
+
+**Second reading.** Its tests were run again, and the changed ones in `node/stuck_turns.rs` demand more than before. By reading, a player could get round the
+bar with two different messages whose shared save aborts. Such a save is now [that player's](bug-a-shared-save-was-nobodys.md). With two accounts it is still
+nobody's.

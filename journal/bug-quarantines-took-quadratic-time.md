@@ -14,3 +14,5 @@ writes one by one. It pins the number of open writes. It doesn't measure time, a
 whose functions were others. The run on real processes that first showed the bug, with 6,000 quarantines, now passes.
 
 **What it costs.** Thousands of quarantines reach the directory in some hundred round trips, and no longer in one burst.
+
+**Second reading.** It was read, and its unit test was run. That test pins the number of writes under way, and not the time.

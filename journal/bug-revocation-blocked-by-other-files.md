@@ -15,3 +15,5 @@ A provider's last key couldn't be withdrawn either, since an empty set counted a
 file. `a_providers_last_key_can_be_withdrawn` is in `access/oidc.rs`. Both failed before the fix.
 
 **What it costs.** A provider that serves an empty set by mistake has its users' logins denied until it serves its keys again. Open connections stay.
+
+**Second reading.** Read only. Nothing was found.

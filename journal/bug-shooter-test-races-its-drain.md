@@ -13,3 +13,5 @@ is the same race with better odds, and no kill would meet a drain any more.
 **Tests.** `a_shooter_loses_nothing_in_a_drain` and `a_shooter_loses_only_what_was_unacknowledged_in_a_kill_that_follows_a_drain`.
 
 **Cost.** One more run of a few seconds in `make test`.
+
+**Second reading.** Read only. The two tests together demand all that the old one did, and that a drain rewinds nothing.

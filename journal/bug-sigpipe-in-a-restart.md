@@ -13,3 +13,7 @@ left a gap. The systemd unit also restarts after that signal.
 fails with "n2 exited by itself (signal: 13 (SIGPIPE))". It must not ask for `/readyz`, which waits for the busy event loop and so hid the bug.
 
 **Cost.** None.
+
+**Second reading.** With the old way of restarting put back, the test passed every time. The admin port had since begun to answer a stranger only once, but a
+token didn't bring the failure back either. The test now also sends the signal outright while the node restarts. It then failed three times of three without the
+fix, and passed as often with it.

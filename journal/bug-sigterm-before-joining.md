@@ -14,3 +14,5 @@ the node down. That was not run under systemd.
 **Test.** `sigterm_does_not_call_a_node_safe_that_keeps_replicas_and_has_yet_to_join`, in `e2e/tests/node/stopping.rs`.
 
 **Cost.** Such a node takes until its supervisor's SIGKILL to stop, if the directory stays down.
+
+**Second reading.** It was read together with an inherited cordon, which can't be safe before the join. Its test was run. Nothing was found.

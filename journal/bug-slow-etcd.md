@@ -16,3 +16,5 @@ the protocol would repeat each write every 700 ms on an etcd that is already slo
 fails with "no outcome was known"; and the unit test in `etcd/slowness.rs`.
 
 **Cost.** An outage that follows within 10 s of such slowness is noticed up to 5 s later.
+
+**Second reading.** Read only. Nothing was found.

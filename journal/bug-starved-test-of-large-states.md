@@ -8,3 +8,5 @@ then failed once with "no answer".
 **Fix.** It and its replayed twin now run alone, as the other tests that need a core do. Their limits are unchanged.
 
 **Cost.** Their time, some tens of seconds, is added to `make test`.
+
+**Second reading.** Read only. No limit, workload or assertion has changed.

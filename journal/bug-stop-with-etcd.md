@@ -11,3 +11,5 @@ that has begun. Without the directory no drain begins, and the refusal was anoth
 **Test.** `a_node_that_is_told_to_stop_saves_its_replayed_actors_though_the_directory_has_stopped_too`, in `e2e/tests/node/stopping.rs`.
 
 **Cost.** If the directory returns, the node's replayed actors are saved after each turn for the rest of its drain.
+
+**Second reading.** It was read, and its test was run. Nothing was found.

@@ -15,3 +15,6 @@ All four now pass with 50 seeds. No limit was changed.
 **Left as they are.** Two stories of damaged objects failed with one seed each. In the one that was traced, the simulated load balancer sent a
 new player to a dead machine three times in a row. `an_object_that_cannot_be_deleted…` kept five packs where it allows four, with three seeds, and
 that was not traced. `letters_between_two_full_nodes…` and `an_ask_that_a_crash_takes_back…` failed only with the shifted draws.
+
+**Second reading.** The three changed stories were read, and run with their usual seeds. Each has a new setting or a narrower comparison, and keeps its limits.
+That of the slow network still compares every segment with its replicas.
