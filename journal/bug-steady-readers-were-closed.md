@@ -13,5 +13,8 @@ obstacle. It is closed only when it is 5 s behind. A least rate is needed, or a 
 **The test.** `clients_that_read_steadily_are_not_closed_while_their_node_has_no_room_for_more` in `e2e/tests/clients/slow_links.rs`. The test of 300 accounts that
 read nothing is unchanged.
 
-**The cost.** Three slow downloads of 3 or 4 MB now keep the pool empty until one of them is through, and other clients' deliveries of over 8 KB wait meanwhile.
+**The cost.** Three players' slow downloads of 3 or 4 MB now keep the pool empty until one of them is through, and others' deliveries of over about 1 MB wait meanwhile.
 At the least rate that is two minutes, where it was 5 s. A client that reads nothing is closed half a second later than before.
+
+**Second reading.** The fix let one player with three connections hold up every delivery of over 8 KB on its node. That has [its own file](bug-slow-downloads-held-up-others.md).
+The count of the reading rate I only read, and found sound.

@@ -112,6 +112,8 @@ pub(crate) enum Deed {
     Answer(AskId),
     /// Sets timers of over 1 GiB in all. Only stories do this.
     Hoard,
+    /// Pushes this many bytes. Only stories do this.
+    Shout(usize),
 }
 
 /// An input that an actor brings on itself.
@@ -361,6 +363,9 @@ impl Actor {
                 Output::Newest { session, key: String::new(), message: note(&Deed::Nothing) }
             }
             (Deed::Push, Some(session)) => Output::Push { session, message: note(&Deed::Nothing) },
+            (&Deed::Shout(bytes), Some(session)) => {
+                Output::Push { session, message: note(&Deed::Bulk(vec![0; bytes].into())) }
+            }
             (Deed::Kick, Some(session)) => Output::Close { session, reason: "kicked".into() },
             (Deed::Broadcast, _) => Output::Broadcast(note(&Deed::Nothing)),
             (Deed::Tell(to, deed), _) => Output::Tell { to: address(*to), message: note(deed) },

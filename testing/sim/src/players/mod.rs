@@ -105,8 +105,17 @@ impl World {
 
     #[cfg(test)]
     pub(crate) fn add_plain_player_at(&mut self, host: crate::world::Host) -> usize {
+        self.add_plain_player_as(format!("p{}", self.players.len()), host)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn add_plain_player_as(
+        &mut self,
+        subject: String,
+        host: crate::world::Host,
+    ) -> usize {
         let (number, url) = (self.add_player(true), crate::world::name(host));
-        self.players.all[number].client = Client::Plain(Plain::new(format!("p{number}"), &url));
+        self.players.all[number].client = Client::Plain(Plain::new(subject, &url));
         self.drive(number).expect("it has only dialled");
         number
     }
@@ -307,11 +316,14 @@ impl World {
     fn on_close(&mut self, number: usize, channel: Channel, ack: u64, why: &Failure) -> Verdict {
         let Some(open) = self.players.all[number].channels.get(&channel) else { return Ok(()) };
         let (index, config) = (open.log, &self.plan.config);
+        let has_small_backlogs =
+            config.session_backlog_bytes.min(config.actor_backlog_bytes) < 1 << 20;
         let excused = match why.code {
             Code::Left => open.leaving,
             Code::Ended => true,
             // The judge checks in the end that so much really was unconfirmed.
-            Code::TooSlow => config.session_backlog_bytes.min(config.actor_backlog_bytes) < 1 << 20,
+            Code::TooSlow => has_small_backlogs,
+            Code::Expired if why.reason.contains("unread; failures were") => has_small_backlogs,
             Code::Halted if self.plan.may_fill_parking(&why.reason) => true,
             Code::Halted => self.objects.was_damaged || self.plan.is_ruinous(),
             Code::Expired if tells_of_a_rewind(why) => self.players.all[number].session.is_none(),

@@ -48,7 +48,11 @@ pub(crate) const WINDOW: usize = 4096;
 /// Nor while it has more bytes than this.
 pub(crate) const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
 /// Nor while its player's other connections have over one part in this many of the pool of input.
-pub(crate) const SUBJECTS_TO_FILL_INPUT: usize = 8;
+/// The same part of the pool of output stops its larger deliveries.
+pub(crate) const SUBJECTS_TO_FILL_POOL: usize = 8;
+/// While the pool of output is empty, a subject that has none of it may take one part in this many of
+/// what is left of the reserve.
+pub(crate) const RESERVE_PARTS: usize = 4;
 /// What a waiting message takes beyond its weight, since it is also mail and in a mailbox, or is kept by its key.
 pub(crate) const BOOKKEEPING_BYTES: usize = 512;
 /// The pool for the unacknowledged letters of a node's actors is this many times `letter_backlog_bytes`.

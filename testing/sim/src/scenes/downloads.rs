@@ -1,0 +1,102 @@
+//! Large deliveries to slow clients, and what those cost the other clients of their node.
+
+use std::time::Duration;
+
+use super::stage::{Seat, tell_with};
+use crate::Plan;
+use crate::agenda::SECOND;
+use crate::check::{Heard, Verdict, Violation, ensure};
+use crate::game::Deed;
+use crate::world::World;
+
+/// An actor none of whose deliveries replaces another.
+const ROOM: u32 = 3;
+/// Every size here is this many times smaller than on a real node.
+const SCALE: usize = 64;
+const LARGE: usize = 4_000_000 / SCALE;
+const MEDIUM: usize = 1_000_000 / SCALE;
+
+/// A client that doesn't read stands for one that keeps the least rate, so it isn't closed.
+fn scaled_down(plan: &mut Plan) {
+    let credit = &mut plan.config.tuning.credit;
+    credit.allowance_bytes /= SCALE;
+    credit.output_pool_bytes /= SCALE;
+    credit.unwritten_bytes = (credit.unwritten_bytes.0 / SCALE, credit.unwritten_bytes.1 / SCALE);
+    credit.free_resend_bytes /= SCALE as u32;
+    credit.paid_resend_bytes /= SCALE as u32;
+    credit.longest_stall = Duration::from_secs(120);
+}
+
+/// Has one connection of each subject begin two large downloads, and stop reading.
+fn begin_downloads(world: &mut World, subjects: [&str; 3]) -> Result<Vec<Seat>, Violation> {
+    world.place(ROOM, 0)?;
+    let mut seats = Vec::new();
+    for subject in subjects {
+        let player = world.add_plain_player_as(subject.into(), 1);
+        let seat = world.try_to_sit(player, ROOM)?;
+        world.ask(seat, Deed::Nothing)?;
+        world.stop_reading(player, true);
+        (0..2).for_each(|_| world.say(player, seat.channel, Deed::Shout(LARGE), false));
+        world.drive(player)?;
+        world.run_for(SECOND / 2)?;
+        seats.push(seat);
+    }
+    Ok(seats)
+}
+
+fn fetch(world: &mut World, bytes: usize) -> Result<Seat, Violation> {
+    let seat = world.sit_at(1, ROOM)?;
+    world.send_from(seat, Deed::Shout(bytes))?;
+    world.run_for(SECOND / 2).map(|()| seat)
+}
+
+fn count_pushes(world: &World, seat: Seat) -> usize {
+    world.log_of(seat).heard.iter().filter(|it| matches!(it, Heard::Push(_))).count()
+}
+
+/// The other player must have its push by now, and the slow ones must get theirs in the end.
+fn finish(world: &mut World, other: Seat, slow: &[Seat]) -> Verdict {
+    ensure!(count_pushes(world, other) == 1, Progress, "a player waits for others' downloads");
+    slow.iter().for_each(|seat| world.stop_reading(seat.player, false));
+    world.until("the downloads", |world| slow.iter().all(|it| count_pushes(world, *it) == 2))
+}
+
+#[test]
+fn slow_downloads_that_fill_the_pool_hold_up_no_smaller_delivery() {
+    tell_with(scaled_down, |world| {
+        let slow = begin_downloads(world, ["a", "b", "c"])?;
+        let other = fetch(world, MEDIUM)?;
+        finish(world, other, &slow)
+    });
+}
+
+#[test]
+fn one_players_slow_downloads_hold_up_nobody_else() {
+    tell_with(scaled_down, |world| {
+        let slow = begin_downloads(world, ["a", "a", "a"])?;
+        let other = fetch(world, LARGE)?;
+        finish(world, other, &slow)
+    });
+}
+
+#[test]
+fn the_room_that_a_download_frees_goes_to_a_player_who_has_waited() {
+    tell_with(scaled_down, |world| {
+        let slow = begin_downloads(world, ["a", "b", "c"])?;
+        let other = fetch(world, LARGE)?;
+        [false, true].into_iter().for_each(|stops| world.stop_reading(slow[0].player, stops));
+        world.run_for(SECOND / 2)?;
+        finish(world, other, &slow)
+    });
+}
+
+/// A node holds each delivery whole, and closes nobody who keeps the least rate.
+#[test]
+#[should_panic(expected = "a player waits for others' downloads")]
+fn known_issue_a_large_delivery_waits_for_the_slow_downloads_of_three_other_players() {
+    tell_with(scaled_down, |world| {
+        let slow = begin_downloads(world, ["a", "b", "c"])?;
+        let other = fetch(world, LARGE)?;
+        finish(world, other, &slow)
+    });
+}
