@@ -305,3 +305,21 @@ fn a_client_whose_large_message_the_edge_has_had_no_time_to_read_is_not_closed()
         finish();
     });
 }
+
+/// The edge stands still for four of a permit's five seconds. A slow enough machine hides the bug.
+#[test]
+fn known_issue_an_earlier_stall_of_the_edge_counts_against_a_slow_upload() {
+    let server = server();
+    let mut clients = Vec::from_iter((0..17).map(|_| server.connect().0));
+    let header = [&[0x82, 0xff][..], &100_000_u64.to_be_bytes(), &[0; 4]].concat();
+    let (began, start) = (Instant::now(), [header, vec![0; 30_000]].concat());
+    clients.iter_mut().for_each(|client| client.get_mut().write_all(&start).unwrap());
+    thread::sleep(Duration::from_millis(200));
+    server.with(|_| thread::sleep(Duration::from_secs(4)));
+    while !matches!(server.next(), EdgeEvent::Closed(_)) {}
+    if began.elapsed() > Duration::from_secs(9) {
+        println!("KNOWN ISSUE did not show: the upload had five seconds of its own");
+    } else {
+        println!("an upload was closed after {:?}, of which the edge took 4 s", began.elapsed());
+    }
+}
