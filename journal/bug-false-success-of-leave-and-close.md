@@ -12,7 +12,7 @@ that were still open, and Rust's only at the count of acknowledgements.
 - An actor's receipt names the last failure that the client isn't known to have, and a gateway passes no acknowledgement on before it has written that. This is
   how acknowledgements already waited for a rewind. It mends `flush` too, which holding back only the leave would not have done.
 - The libraries send `leave` only once all is acknowledged, so a connection that breaks in between loses no failure.
-- A session that is closed as too slow keeps its first 32 failures, without their reasons. An actor that halts delivers nothing more, so its `closed`
+- A session whose deliveries are dropped at its close keeps its first 32 failures, without their reasons. An actor that halts delivers nothing more, so its `closed`
   holds the acknowledgement back as well (`the_close_of_a_halted_actor_acknowledges_nothing_ahead_of_a_failure`).
 - Each library remembers a channel that has ended with a tell that failed or never ran, until a call or a listener has said so, and `close()` reports it.
   In TypeScript a failure that has no listener rejects the next `flush`, `leave` or `close`.

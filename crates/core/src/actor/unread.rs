@@ -26,7 +26,7 @@ pub(super) struct Unread {
     own_bytes: usize,
     /// The pushes that a newer one may replace, by their numbers.
     newest: Newest,
-    /// The number of the last failure in `own`, or 0.
+    /// The number of the last failure that the client isn't known to have, or 0.
     last_failure: u64,
     /// How many of `own` the last tidying left.
     #[serde(skip)]
@@ -57,15 +57,15 @@ impl Unread {
 
     /// Drops all that is unread, and receives no more broadcasts. Only the rewinds and so many `failures`
     /// stay, or the client would take the acknowledgement of the close for one of the answers that it
-    /// has, or for the success of a tell.
-    pub(super) fn abandon(&mut self, mut failures: usize) {
-        let own = std::mem::replace(self, Self::at(0, Some(0))).own;
+    /// has, or for the success of a tell. Returns whether it has dropped a failure.
+    pub(super) fn abandon(&mut self, mut failures: usize) -> bool {
+        let Self { own, last_failure, .. } = std::mem::replace(self, Self::at(0, Some(0)));
         for Own { after, lasting } in own {
             let kept = match lasting {
                 Some(rewind @ Delivery::Rewound { .. }) => rewind,
                 Some(Delivery::Failed { to, why }) if failures > 0 => {
                     (failures, self.last_failure) = (failures - 1, after.seq);
-                    let why = Failure::new(why.code, "its reason was left unread for too long");
+                    let why = Failure::new(why.code, "its reason was dropped with its channel");
                     Delivery::Failed { to, why }
                 }
                 _ => continue,
@@ -73,6 +73,8 @@ impl Unread {
             self.own_bytes += delivery_weight(&kept);
             self.own.push_back(Own { after: Place { cursor: 0, ..after }, lasting: Some(kept) });
         }
+        // No acknowledgement may pass one that was dropped either.
+        std::mem::replace(&mut self.last_failure, last_failure) < last_failure
     }
 
     fn at(cursor: u64, until: Option<u64>) -> Self {
@@ -82,6 +84,15 @@ impl Unread {
 
     pub(super) fn last_failure(&self) -> u64 {
         self.last_failure
+    }
+
+    /// The last message that is safe from the rewinds which the client isn't known to have.
+    pub(super) fn last_before_rewinds(&self) -> u64 {
+        let ran = |own: &Own| match own.lasting {
+            Some(Delivery::Rewound { ran }) => Some(ran),
+            _ => None,
+        };
+        self.own.iter().filter_map(ran).min().unwrap_or(u64::MAX)
     }
 
     pub(super) fn is_subscribed(&self) -> bool {

@@ -166,7 +166,8 @@ fn follow(present: &mut BTreeMap<SessionId, Stay>, id: TurnId, turn: &Record) {
 /// Whether the client was told all that there is to know.
 fn is_final(channel: &ChannelLog) -> bool {
     // An actor that halts can't deliver a failure any more, and so acknowledges nothing beyond it.
-    let may_lack_failure = channel.sent[channel.acknowledged as usize..].iter().any(Deed::fails);
+    let may_lack_failure =
+        channel.sent.iter().filter(|it| it.fails()).count() > channel.failed.len();
     channel
         .closed
         .is_some_and(|it| it != Code::Expired && !(it == Code::Halted && may_lack_failure))
@@ -182,6 +183,8 @@ fn check_messages(channel: &ChannelLog, run: &[u64], at_rest: bool) -> Verdict {
     let acknowledged = numbers(channel.acknowledged, false).len();
     let run = run.len();
     ensure!(!at_rest || run >= acknowledged, NothingLost, "{channel}: {run} of {acknowledged} ran");
+    let (failed, told) = (numbers(channel.acknowledged, true).len(), channel.failed.len());
+    ensure!(told >= failed, NothingLost, "{channel} was told of {told} of {failed} failures");
     let whole = channel.closed == Some(Code::Ended);
     same_order(
         format_args!("failures of {channel}"),

@@ -61,6 +61,26 @@ fn a_client_that_is_closed_as_too_slow_first_hears_that_its_tell_has_failed() {
 }
 
 #[test]
+fn a_client_that_is_closed_with_more_failures_than_are_kept_takes_none_for_a_success() {
+    let adjust = |plan: &mut Plan| {
+        little_credit(plan);
+        plan.config.session_backlog_bytes = 8 << 10;
+    };
+    tell_with(adjust, |world| {
+        let seat = world.sit(SAVED)?;
+        world.stop_reading(seat.player, true);
+        world.send_from(seat, Deed::Nothing)?;
+        (0..40).for_each(|_| world.say(seat.player, seat.channel, Deed::Refuse, false));
+        (0..150).try_for_each(|_| world.send_from(seat, Deed::Push))?;
+        world.run_for(SECOND / 2)?;
+        world.stop_reading(seat.player, false);
+
+        // The judge compares its failures with its acknowledgements.
+        world.until("the close", |world| world.closing_code(seat).is_some())
+    });
+}
+
+#[test]
 fn a_node_without_the_directory_asks_a_neighbour_whether_a_clients_node_is_gone() {
     tell(|world| {
         world.place(SAVED, 0)?;
