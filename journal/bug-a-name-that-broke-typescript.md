@@ -15,3 +15,5 @@ is no string is written as JSON. The package still writes bodies.
 against the package's writer, with values of every size.
 
 **The cost.** A hundred lines. An extension now arrives as its bytes, as it does at the JSON door, and no longer as an `ExtData` or a `Date`.
+
+**Second reading.** I only read the decoder. Each length is checked against what is left, and no key is assigned to an object. I found nothing.

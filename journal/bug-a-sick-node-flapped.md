@@ -14,3 +14,5 @@ was not played again, since the simulator's draws have changed.
 **What is left.** If the need keeps coming and going, the node still begins and returns every 10 s.
 
 **The cost.** A sick node that was needed only for a moment keeps its actors and clients up to 10 s longer.
+
+**Second reading.** I only read this, and found nothing.

@@ -17,3 +17,6 @@ separately, each in its order, and the library doesn't say which of an answer an
 and awaits one ask through twenty promises.
 
 **The cost.** One turn of the event loop for each answer.
+
+**Second reading.** I only read this, looking for an acknowledgement that passes a held failure, which would let `flush` succeed. It can't, since a frame's delivery is queued before its
+acknowledgement, and nothing passes the head of the queue.

@@ -18,3 +18,7 @@ The story of a rewind before `too_slow` relied on this bug, since its client did
 
 **The cost.** Two messages between nodes for each MiB of a backlog, and a new layout of them. A client that doesn't read is closed a round trip later, and what came during its
 round trips is not counted while its socket still takes bytes.
+
+**Second reading.** I only read the rules, looking for ways to collect excuses. A client that empties its socket at each question, or changes nodes before the answer, can pass its own limits.
+But what it has been written always counts, and the actor's 64 MB and half of the node's pool still end it, as the one furthest behind. A wait for the player's own other connections now counts as
+its own doing. The rewritten story asserts all that the old one did.

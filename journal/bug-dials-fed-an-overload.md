@@ -15,3 +15,5 @@ and all is forgotten after 30 s of quick answers.
 **What is left.** Each client still dials once when its node first falls silent. The run of 200 nodes was not repeated for this change.
 
 **The cost.** If a node dies after a series of long silences, its clients leave it up to 30 s later, where it was 10 s.
+
+**Second reading.** I only read the rule in Rust, and found nothing. Its effect on a large cluster I did not measure.

@@ -26,3 +26,9 @@ in the simulator; the conformance case "leaving waits for the acknowledgement"; 
 A failure that is sent again now acknowledges up to its own message (`a_failure_that_is_sent_again_acknowledges_its_own_message_though_others_follow`, which failed before).
 The second seed passed with that. The other two still broke the limit of 3 s, with 3.2 and 3.3 s: their drawn credit lets very little through in a round trip, and an acknowledgement waits for the deliveries before the next failure.
 That wait is the price of the fix. In such plans the judge now counts it from that failure, and all three seeds pass.
+
+
+**Second reading.** I found three more false successes, each shown by a test that failed, and mended them. A revoked key, a deleted actor and an expiry dropped a session's failures
+and still acknowledged their tells. A close as too slow acknowledged those beyond its 32; such a channel now ends as `expired`, with no acknowledgement past a dropped failure. And the close of a halted
+actor could acknowledge from beyond a rewind. The simulator's judge now demands the failure of every acknowledged message, and excuses a `halted` close only while a failure is really untold.
+With the fixes taken out, the test of that close, the conformance case, and the closing tests of TypeScript and C# all fail.

@@ -14,3 +14,5 @@ for it no longer than for any handshake.
 client is reminded to renew again.
 
 **The cost.** A door's move can wait up to 7 s for a provider that doesn't answer.
+
+**Second reading.** I only read this, and found nothing new. What is left still has no test.

@@ -15,3 +15,5 @@ already left out. An actor's own limit now leaves them out too, and closes nobod
 
 **The cost.** A listener sends an `ack` for each 8 KiB, and its gateway passes that on. With deliveries of 1 KB that is eight times as many as before.
 An actor may keep 16 KiB more for each session.
+
+**Second reading.** I only read this. The allowance of 16 KiB is outside the shared limits, but a player's number of channels bounds it.

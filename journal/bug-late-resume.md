@@ -15,3 +15,5 @@ So a client that asks there no longer leaves a node that is merely slow, either.
 **What is left.** The wait is as before if the dead node joined after the cut, or if none of the three neighbours has the directory.
 
 **The cost.** One more message between nodes for each probe at such a node, and a new layout of those messages.
+
+**Second reading.** I read this and ran its story, and found nothing.

@@ -14,3 +14,5 @@ The Rust and TypeScript libraries don't wait for a game's polls, and are unchang
 **The test.** `ALoadingScreenDoesNotCountAgainstTheTimeToConnect`, in the C# calls, sleeps for longer than its limit.
 
 **The cost.** A game that polls less than four times a second waits longer than `ConnectTimeout` for a cluster that can't be reached.
+
+**Second reading.** I only read this, and found nothing. A game that polls once a second now waits four times as long before it gives up.

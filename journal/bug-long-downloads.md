@@ -21,3 +21,6 @@ No test shows that part.
 
 **The cost.** One more frame, a new layout of the peers' probes, and two system calls for each probe. A long download keeps a spare connection, which asks twice a second.
 A path whose window is closed is left up to a second later.
+
+**Second reading.** With the libraries' part taken out, both new cases of `silence.script` fail in TypeScript and in C#. The test with a real download passes. The rest I only read, and found nothing.
+That a downloading client isn't away still has no test.

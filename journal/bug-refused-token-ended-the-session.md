@@ -19,3 +19,5 @@ that renewal".
 for the older token's, and may show a bad token in one `hello` before it goes back.
 
 **The cost.** Each session keeps up to three copies of its token.
+
+**Second reading.** I only read the versions in Rust and TypeScript. A hello that is refused twice with the same token still ends the session, so nothing loops. I found nothing.

@@ -14,3 +14,5 @@ A socket that is frozen for a door's move gives no report, so a pong that travel
 **The test.** `clients_stay_with_a_node_whose_thread_for_them_is_slow` in `e2e/tests/clients/silence.rs` stops the thread with `ptrace`, under all three libraries.
 
 **The cost.** `alive` comes one exchange between two threads later. Clients wait 45 s for a node whose thread for them never runs again.
+
+**Second reading.** I only read this, and found nothing. A socket that is frozen or closing gives no report, and its client asks again.

@@ -12,3 +12,5 @@ passes pings on to the loop and sends no `behind`. The clients then ask the clus
 
 **The cost.** Such a node's clients leave `failure_timeout` later than those of a dead one. A loop that stands still for over 3 s and then goes on causes spare dials,
 where it caused none.
+
+**Second reading.** I only read the pulse, and found nothing.

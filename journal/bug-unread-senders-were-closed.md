@@ -20,3 +20,6 @@ in `edge/tests/edge/connections.rs`.
 **What is left.** A client on a slow link whose node stalled earlier in those 5 s, and has caught up since, is still closed if it needs the rest.
 
 **The cost.** A pause takes effect up to one large message later, for 16 connections at a time.
+
+**Second reading.** I read the rules for a way to keep a permit for good. `bytes_left` ends each, though a client that keeps 4 KB waiting on a starved node can stretch its turn.
+What is left is real: `known_issue_an_earlier_stall_of_the_edge_counts_against_a_slow_upload` shows a close after 5 s, of which the edge stood still for 4.
