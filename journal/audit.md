@@ -364,6 +364,8 @@ These are all the audit's runs. Each seed was fresh, except that 3571003760 was 
 | bd572ab | 113198064 | both episodes of canaries, `handler_exits`, `death_in_drain_with_cut` | | unfinished: its records were deleted by mistake. The episodes' own checks held |
 | 5cbd266 | 1335301109 | all six of `starved:`, beside a full run of the tests on other cores | 886,947 | passed |
 | | 3435428457 | the other new episodes, the canaries and `damage:packs`, likewise | 809,299 | passed |
+| 580035ac | 1982660489 | 33 of the older episodes, partly beside that run and a build | 978,581 | passed |
+| a50d8a11 | 3046093857 | 14 episodes, old and new | 372,048 | passed |
 
 The second recorder plays seven runs with consecutive seeds: overlapping faults with releases and restores, single faults with and without doors, large states, hangs, a starved node, and a salvage.
 The starved node was added for G8d.
@@ -373,9 +375,10 @@ The starved node was added for G8d.
 | d22bcac | 25504 to 25507 | 157,142 | two **failed**, since the TypeScript library was copied without a dependency, and one of them also by 29. The other two were then stopped |
 | 6a05763 | 11987 to 11993 | 427,380 | five passed. 11988 **failed** (29, 33), and so did 11992 (34) |
 | bd572ab | 21641 to 21647 | 433,789 | six passed. 21646 **failed** (34) |
+| a50d8a11 | 31692 to 31698 | 425,018 | five passed. 31696 **failed** (35), and so did 31697 (34) |
 
 Its short cases for single promises all held at ffb963c, but for two of presence: a player who fell silent before a drain was noticed after 8.4 s, and in a roll not within 14 s.
-That was known. At 5cbd266 those took 4.5 and 4.6 s. Finding 29 was a library that dialled a node without the directory, and has not shown since 6a05763.
+That was known. At 5cbd266 only presence was played again, and those took 4.5 and 4.6 s. At a50d8a11 all held. Finding 29 was a library that dialled a node without the directory, and has not shown since 6a05763.
 
 30. **A fix made a starved node much worse.** Its status took over a second, its drain wasn't safe after 90 s, and once it was declared dead. At d22bcac that drain took 29 s. Since ffb963c mail took detours
     around a node that was only slow, and each change of way sent all of it again. 7a2d314 mended that, and the drain took 28 s.
@@ -383,7 +386,9 @@ That was known. At 5cbd266 those took 4.5 and 4.6 s. Finding 29 was a library th
 32. **A dead node's actors waited 6.7 s, until the store was back, since the next on the ring lacked it.** That bug was known, and e147043 has mended it.
 33. **Three asks seemed acknowledged, and never ran. The recorder was wrong.** They were made on a channel whose end the TypeScript library had already reported, and it refused each at once. The recorder took the later `leave`
     for their acknowledgement. It now counts an ask as never sent if it is refused after that report, as it did for tells and for Rust.
-34. **Presence is noticed late at a starved node,** after 5.7 s and once after 16, where 4 to 5 are promised. The guarantees say that no bound on time holds in overload, but the check was left as it is.
+34. **Presence is noticed late at a starved node,** after up to 6.2 s and once after 16, where 4 to 5 are promised. The guarantees say that no bound on time holds in overload, but the check was left as it is.
+35. **Two of the recorder's checks failed around hung turns, and both look too narrow.** `on_back` came 5 s late, at an actor that a hung turn held for just that time. And two plain clients whose turns hung
+    were closed as rewound, and not failed as `halted`, when a node was killed. Promise 20 asks for that if it was their matches' node, which was not looked up. Neither check was changed, and the run was not repeated.
 
 **Two rows need 200 nodes.** The lab ran `fleet-200.toml` at d22bcac with 1,000,562 actors, but only 5,010 streams and 969 messages a second, and rolled 50 nodes, five at a time. It had no error in 143,983 messages,
 and no reconnect. The slowest drain took 10.4 s. Moving 258,103 actors took 3,175 writes to the directory, and no move was refused. An outside reader of etcd saw 283 ms at p99, against 48 ms before, on cores that were nearly full. No fault was played.
