@@ -219,3 +219,16 @@ fn a_handover_is_tried_until_it_works_and_uses_the_old_connection_until_the_new_
     talk.wait_for_progress()?;
     each_resumed(&talk.finish()?, 0)
 }
+
+/// A path that loses many packets is silent for seconds at a time, and can't be told from a broken one.
+#[test]
+#[should_panic(expected = "resumed 1 times")]
+fn known_issue_a_path_that_is_silent_for_seconds_costs_a_reconnect() {
+    let (cluster, balancer) = Balancer::start(plan()).unwrap();
+    let mut talk = Talk::start(libraries(&cluster, &balancer.url).unwrap()).unwrap();
+    let before = balancer.dials();
+    balancer.hold(move |piece| piece.connection < before);
+    talk.wait_for_progress().unwrap();
+    balancer.hold(|_| false);
+    each_resumed(&talk.finish().unwrap(), 0).unwrap();
+}

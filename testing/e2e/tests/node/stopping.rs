@@ -136,3 +136,37 @@ fn a_node_that_is_told_to_stop_saves_its_replayed_actors_though_the_directory_ha
     kill_process(pid, Signal::TERM).unwrap();
     eventually("it has saved all", || cluster.status("n2").ok().filter(|it| it.all_saved));
 }
+
+/// A socket dies with the process that has it. The client libraries resume, and lose nothing.
+#[test]
+#[should_panic(expected = "the connection was closed")]
+fn known_issue_a_connection_ends_with_its_node() {
+    let cluster = start(4, &[]);
+    let mut player = RawClient::joined(&cluster, "n2", &actor_on(&cluster, "n1"));
+    cluster.kill("n2").unwrap();
+    assert!(player.frame().is_some(), "the connection was closed");
+}
+
+/// Where addresses can't move, only a client that follows a handover can stay.
+#[test]
+#[should_panic(expected = "the drain closed a plain client")]
+fn known_issue_a_drain_closes_a_plain_client_whose_socket_cannot_move() {
+    let cluster = start(4, &["stop_within_ms=4000"]);
+    let _player = RawClient::joined(&cluster, "n2", &actor_on(&cluster, "n1"));
+    assert!(cluster.terminate("n2").unwrap().success());
+    let log = cluster.log("n2");
+    let was_closed = log.contains("had not left by the deadline") || log.contains("fallen silent");
+    assert!(!was_closed, "the drain closed a plain client");
+}
+
+/// The node can't tell this start from that of a roll, after which it must be active.
+#[test]
+#[should_panic(expected = "it is active again")]
+fn known_issue_a_drained_node_is_active_if_it_is_killed_and_its_supervisor_starts_it() {
+    let cluster = start(4, &[]);
+    assert!(cluster.drain("n2").unwrap().safe);
+    cluster.kill("n2").unwrap();
+    cluster.restart("n2").unwrap();
+    let status = eventually("it runs", || cluster.status("n2").ok());
+    assert!(status.drain.is_some(), "it is active again");
+}

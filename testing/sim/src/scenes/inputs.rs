@@ -143,6 +143,19 @@ fn no_timer_fires_early_because_one_nodes_clock_is_ahead() {
 }
 
 #[test]
+#[should_panic(expected = "it fired early")]
+fn known_issue_clocks_that_are_ahead_together_fire_timers_early() {
+    tell(|world| {
+        let (seat, began) = (world.sit(SAVED)?, world.now());
+        world.ask(seat, Deed::Timer { ms: 10_000, repeats: false })?;
+        world.machines.iter_mut().for_each(|it| it.wall_offset = 3600 * SECOND as i64);
+        world.until("the timer", |world| world.has_run(is_timer))?;
+        ensure!(world.now() - began > 9 * SECOND, Timers, "it fired early");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_sleepers_timer_fires_after_a_clock_that_was_an_hour_ahead() {
     tell(|world| {
         world.place(SAVED, 1)?;
