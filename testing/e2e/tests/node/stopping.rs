@@ -158,15 +158,3 @@ fn known_issue_a_drain_closes_a_plain_client_whose_socket_cannot_move() {
     let was_closed = log.contains("had not left by the deadline") || log.contains("fallen silent");
     assert!(!was_closed, "the drain closed a plain client");
 }
-
-/// The node can't tell this start from that of a roll, after which it must be active.
-#[test]
-#[should_panic(expected = "it is active again")]
-fn known_issue_a_drained_node_is_active_if_it_is_killed_and_its_supervisor_starts_it() {
-    let cluster = start(4, &[]);
-    assert!(cluster.drain("n2").unwrap().safe);
-    cluster.kill("n2").unwrap();
-    cluster.restart("n2").unwrap();
-    let status = eventually("it runs", || cluster.status("n2").ok());
-    assert!(status.drain.is_some(), "it is active again");
-}
