@@ -112,6 +112,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [The test of a shooter raced its own drain](bug-shooter-test-races-its-drain.md)
 - [The tests of states beyond their limit were starved](bug-starved-test-of-large-states.md)
 - [The token that only reads got the address key](bug-monitoring-saw-the-address-key.md)
+- [Three slow downloads held up every larger delivery of their node](bug-slow-downloads-held-up-others.md)
 - [Too many letters for one node broke its link again and again](bug-too-many-letters.md)
 - [Values that were acknowledged, and didn't come back](bug-values-that-do-not-come-back.md)
 - [What closed connections had sent filled a link](bug-closed-connections-filled-a-link.md)
