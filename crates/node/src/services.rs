@@ -71,6 +71,8 @@ impl Leave {
         if self.0.load(Ordering::Relaxed) {
             abandon(reason)
         }
+        // The loop may learn that the node was given up while the watchdog still writes of an abort.
+        crate::workers::cancel_alarm();
         process::restart(reason)
     }
 }
