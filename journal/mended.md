@@ -60,6 +60,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A socket's move began its client's silence anew](bug-silence-begins-anew.md)
 - [A starved node took detours, and drowned in mail that was sent again](bug-a-starved-node-took-detours.md)
 - [A stop of all nodes saved nothing if etcd stopped too](bug-stop-with-etcd.md)
+- [A test waited in vain for a node to save its memory](bug-test-of-saved-memories.md)
 - [A token that the door had refused ended the session in the next drain](bug-refused-token-ended-the-session.md)
 - [After a lift, an actor's effects still waited behind the one that had hung](bug-a-lift-left-effects-waiting.md)
 - [After a salvage, letters of turns that weren't lost ran twice](bug-salvage-repeats-letters.md)

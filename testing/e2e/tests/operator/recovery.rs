@@ -1,6 +1,9 @@
 //! The runbook's way back from an etcd that was lost.
 
-use std::{fs, time::SystemTime};
+use std::{
+    fs, thread,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Result, ensure};
 use decant_core::api::operator::Phase;
@@ -73,7 +76,18 @@ fn a_node_that_died_with_etcd_must_be_named() -> Result<()> {
 fn nodes_that_restarted_after_the_loss_remember_enough() -> Result<()> {
     let cluster = Cluster::start(plan(4))?;
     let players = Crowd::start(&cluster)?;
+    // A node saves its memory when an outage begins, so none may be in one already.
+    for node in cluster.running() {
+        retry(PATIENCE, || {
+            let admin = cluster.admin(&node);
+            let view = cluster.wait(async move { admin.cluster().await })?;
+            ensure!(view.directory_reachable, "{node} lacks the directory");
+            Ok(())
+        })?;
+    }
     let (nodes, lost) = (cluster.running(), SystemTime::now());
+    // A file's time is that of the kernel's last tick, and a node can be quicker than the next.
+    thread::sleep(Duration::from_millis(20));
     cluster.directory().destroy()?;
     for node in &nodes {
         let memory = cluster.data_dir(node).join("directory-memory.json");
