@@ -4,7 +4,7 @@
 waits until each node's file is newer than the moment before that.
 
 **Cause.** The failed run left no logs, so this is by reading. A node saves its memory once, when an outage begins, and the test had two ways to miss that.
-A file's time is that of the kernel's last tick, up to 4 ms earlier than the clock, and a node that notices the loss at once can save within that.
+A file's time is that of the kernel's last tick, which was measured at up to 6.5 ms before the clock, and a node that notices the loss at once can save within that.
 And a node that was already in a short outage had saved before the test looked at the clock.
 
 **Fix.** The test first sees that every node reaches the directory, and lets 20 ms pass between its reading of the clock and the loss. It demands
