@@ -32,3 +32,6 @@ That wait is the price of the fix. In such plans the judge now counts it from th
 and still acknowledged their tells. A close as too slow acknowledged those beyond its 32; such a channel now ends as `expired`, with no acknowledgement past a dropped failure. And the close of a halted
 actor could acknowledge from beyond a rewind. The simulator's judge now demands the failure of every acknowledged message, and excuses a `halted` close only while a failure is really untold.
 With the fixes taken out, the test of that close, the conformance case, and the closing tests of TypeScript and C# all fail.
+
+The judge at first took the new `expired` close on trust. A further reading found that, and it now checks that close's backlog and rewinds as it does
+for `too_slow`, and demands that the client was told of 32 failures and had more.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use decant_core::api::config::Config;
 use decant_core::api::game::Output;
 use decant_core::ids::SessionId;
-use decant_wire::{Code, Message};
+use decant_wire::Message;
 
 use super::{ChannelLog, Heard, History, Input, Record, TurnId, Verdict, ensure};
 use crate::game::Stamp;
@@ -33,7 +33,7 @@ struct Backlog {
 
 pub(crate) fn check_backlogs(history: &History, all: &[ChannelLog], config: &Config) -> Verdict {
     let seen = history.seen();
-    for channel in all.iter().filter(|it| it.closed == Some(Code::TooSlow)) {
+    for channel in all.iter().filter(|it| it.was_too_slow) {
         let Some(turns) = seen.get(&channel.actor) else { continue };
         let Some((own, of_actor)) = peaks(turns, all, channel) else { continue };
         // A client isn't told of the failures that are dropped with its session.

@@ -42,6 +42,8 @@ pub(crate) struct ChannelLog {
     /// The messages that it was told had failed.
     pub(crate) failed: Vec<u64>,
     pub(crate) closed: Option<Code>,
+    /// Whether it was closed for its backlog. That says `expired` if failures had to be dropped.
+    pub(crate) was_too_slow: bool,
     /// How many of its actor's excuses for a rewind are older than the channel.
     pub(crate) spent_excuses: usize,
 }

@@ -93,7 +93,8 @@ pub(super) fn lasting(
     }
     if at_rest && taken_back.is_some() {
         // Only a client that has lost its connection or its session may have missed the news.
-        let is_told_all = matches!(channel.closed, Some(Code::Ended | Code::Left | Code::TooSlow));
+        let is_told_all =
+            channel.was_too_slow || matches!(channel.closed, Some(Code::Ended | Code::Left));
         ensure!(!is_told_all, Rewinds, "{channel} never heard that {taken_back:?} was lost");
         history.excuses.check_one_more(channel)?;
     }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use decant_client::session::{Event, Link, Options, Session, Timing};
+use decant_core::api::tuning::actors::LAST_FAILURES;
 use decant_core::ids::SessionId;
 use decant_wire::{Channel, Code, Delivery, DoorFrame, Failure};
 
@@ -318,12 +319,18 @@ impl World {
         let (index, config) = (open.log, &self.plan.config);
         let has_small_backlogs =
             config.session_backlog_bytes.min(config.actor_backlog_bytes) < 1 << 20;
+        let has_lost_failures =
+            why.code == Code::Expired && why.reason.contains("unread; failures were");
         let excused = match why.code {
             Code::Left => open.leaving,
             Code::Ended => true,
             // The judge checks in the end that so much really was unconfirmed.
             Code::TooSlow => has_small_backlogs,
-            Code::Expired if why.reason.contains("unread; failures were") => has_small_backlogs,
+            Code::Expired if has_lost_failures => {
+                let ChannelLog { sent, failed, .. } = &self.players.logs[index];
+                let failing = sent.iter().filter(|deed| deed.fails()).count();
+                has_small_backlogs && failed.len() >= LAST_FAILURES && failing > failed.len()
+            }
             Code::Halted if self.plan.may_fill_parking(&why.reason) => true,
             Code::Halted => self.objects.was_damaged || self.plan.is_ruinous(),
             Code::Expired if tells_of_a_rewind(why) => self.players.all[number].session.is_none(),
@@ -338,7 +345,9 @@ impl World {
         }
         self.on_ack(number, channel, ack)?;
         self.players.all[number].channels.remove(&channel);
-        self.players.logs[index].closed = Some(why.code);
+        let log = &mut self.players.logs[index];
+        (log.closed, log.was_too_slow) =
+            (Some(why.code), why.code == Code::TooSlow || has_lost_failures);
         Ok(())
     }
 }

@@ -183,6 +183,7 @@ impl World {
             heard: Vec::new(),
             failed: Vec::new(),
             closed: None,
+            was_too_slow: false,
             spent_excuses,
         });
         channel

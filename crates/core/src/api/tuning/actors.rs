@@ -25,7 +25,7 @@ pub(crate) const QUESTIONS_PER_BACKLOG: usize = 4;
 /// isn't yet due to acknowledge.
 pub(crate) const SESSION_ALLOWANCE_BYTES: usize = 16 << 10;
 /// A client whose deliveries are dropped at its close is still told of this many failures.
-pub(crate) const LAST_FAILURES: usize = 32;
+pub const LAST_FAILURES: usize = 32;
 /// Every gateway attaches again after a move. It gets at least this many sweeps for that.
 pub(crate) const SWEEPS_TO_ATTACH: u32 = 2;
 /// Looking at every session is worth it after this many bytes were delivered, and a few more for
