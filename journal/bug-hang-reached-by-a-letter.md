@@ -17,12 +17,12 @@ Nobody was barred, and 10,000 quarantines were left, each for all players.
 Before the fix they failed with "261 turns hung", "600 turns hung", "Nobody is banned" and "an honest effect didn't run".
 
 **What was not done.** Barring the sending actor in the directory, as a player is, would let three hangs silence a lobby's letters everywhere for an hour.
-And a letter doesn't say which player is behind it, so that player isn't barred. One who has many actors can take the handler from all letters and timers of a node.
+And a letter didn't say which player is behind it, so that player wasn't barred. That was [mended later](bug-nobody-answered-for-a-timer.md).
 
 **What it costs.** A letter's turn clones its sender's address, and takes a lock while eight turns are overdue. Each step of an effect hands the runtime to another thread.
 Effects run at a worker's priority. One that blocks for 30 s is now quarantined, though it may still end.
 
 **Second reading.** The tests of hung turns were run again, and the paths of letters, timers, results, leaves and saves were read as an attacker would. That
 found two bugs, both mended: [a lift left effects waiting](bug-a-lift-left-effects-waiting.md), and [a shared save was
-nobody's](bug-a-shared-save-was-nobodys.md). One player who can reach many actors can still hold up all effects of a name, or stop a handler for letters and
-timers: `known_issue_honest_letters_keep_a_handler_that_one_players_timers_have_hung`.
+nobody's](bug-a-shared-save-was-nobodys.md). One player who can reach many actors could still hold up all effects of a name, or stop a handler for letters and
+timers.

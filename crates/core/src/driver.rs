@@ -103,8 +103,14 @@ pub enum Action {
     OpenEntrance,
     /// Use a door.
     Door(door::Ownership, door::DoorAction),
-    /// Start outside work, and report it with [`Event::EffectDone`].
-    RunEffect { actor: ActorId, address: Address, effect: EffectId, work: Message },
+    /// Start outside work, and report it with [`Event::EffectDone`]. `player` has set it off.
+    RunEffect {
+        actor: ActorId,
+        address: Address,
+        effect: EffectId,
+        work: Message,
+        player: Option<String>,
+    },
     /// Answer an operator.
     Reply(operator::Ticket, Result<operator::Reply, operator::Refusal>),
     /// Tell the logs and the metrics.

@@ -28,7 +28,7 @@ const WALKS: u64 = 20_000;
 fn the_log_changes_only_with_its_format() {
     let layout = [layout::<Record>(), layout::<Entry>(), layout::<RuntimeState>()];
     let advice = "raise LOG_FORMAT and PEER_VERSIONS, and go on reading the old records";
-    let pinned = (5, [0xd435aacd5fd5cc6f, 0x23b7c761ed10b78a, 0x7b3d0c126319d69c]);
+    let pinned = (6, [0xd435aacd5fd5cc6f, 0xa4e7211d36e7837f, 0x79a4b3546e11f0c4]);
     assert_eq!((LOG_FORMAT, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 
@@ -62,7 +62,7 @@ fn objects_change_only_with_the_format() {
     let advice = "raise LOG_FORMAT, and go on reading the old objects";
     assert_eq!(
         (LOG_FORMAT, Vec::from_iter(objects)),
-        (5, pinned.map(String::from).into()),
+        (6, pinned.map(String::from).into()),
         "{advice}"
     );
 }
@@ -71,7 +71,7 @@ fn objects_change_only_with_the_format() {
 fn what_peers_say_changes_only_with_their_version() {
     let layout = [layout::<PeerMessage>(), layout::<Connection>()];
     let advice = "raise PEER_VERSIONS, and go on speaking the last release's";
-    let pinned = (6, [0x8cb5da57d628f56b, 0xce3f9da2055fa2e7]);
+    let pinned = (7, [0xf8af6c49bebb80ca, 0xce3f9da2055fa2e7]);
     assert_eq!((PEER_VERSIONS.1, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 

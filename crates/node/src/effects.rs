@@ -54,7 +54,7 @@ impl Effects {
     pub(crate) fn start(
         &mut self,
         actor: ActorId,
-        address: Address,
+        owner: (Address, Option<String>),
         effect: EffectId,
         work: Message,
     ) -> io::Result<()> {
@@ -77,7 +77,7 @@ impl Effects {
             ((self.runner.clone(), self.watch.clone()), self.inbox.clone(), self.health.clone());
         runtime.spawn(async move {
             let report = |failure| health.note_effect((actor, effect), Some(failure));
-            let result = run_until_done(runner, address, effect, work, report).await;
+            let result = run_until_done(runner, owner, effect, work, report).await;
             health.note_effect((actor, effect), None);
             inbox.post(Input::Event(Event::EffectDone { actor, effect, result }));
         });
@@ -97,18 +97,19 @@ impl Drop for Effects {
 
 async fn run_until_done(
     runner: (Arc<dyn EffectRunner>, EffectWatch),
-    actor: Address,
+    (actor, player): (Address, Option<String>),
     effect: EffectId,
     work: Message,
     report: impl Fn(String),
 ) -> Message {
     let mut pause = FIRST_RETRY;
     loop {
-        let attempt = (runner.clone(), actor.clone(), work.clone());
+        let attempt = (runner.clone(), actor.clone(), player.clone(), work.clone());
         let task = tokio::spawn(async move {
-            let ((runner, watch), actor, work) = attempt;
+            let ((runner, watch), actor, player, work) = attempt;
             let name = work.name.clone();
-            watch.run(&actor, &name, async { runner.run(actor.clone(), effect, work).await }).await
+            let future = async { runner.run(actor.clone(), effect, work).await };
+            watch.run(&actor, player.as_deref(), &name, future).await
         });
         match task.await {
             Ok(result) => return result,

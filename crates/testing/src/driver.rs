@@ -297,7 +297,7 @@ impl Driver {
             }
             // An actor's new owner starts its unfinished effects again.
             Action::RunEffect { effect, .. } if self.effects.iter().any(|it| it.id == effect) => {}
-            Action::RunEffect { actor, address, effect, work } => {
+            Action::RunEffect { actor, address, effect, work, .. } => {
                 self.effects.push(Effect { actor, address, id: effect, work });
             }
             Action::Reply(_, reply) => self.reply = Some(reply),

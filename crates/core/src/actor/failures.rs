@@ -98,7 +98,7 @@ impl RuntimeState {
 
     /// Applies a turn that has failed.
     pub(super) fn fail(&mut self, input: Input, why: Failure, sink: &mut Sink) {
-        let unrun = self.unrun(&input);
+        let (unrun, instigator) = (self.unrun(&input), self.instigator_of(&input));
         self.consume(&input, sink);
         let goes_back = |unrun: &Unrun| unrun.can_go_back() && !may_run_later(&why);
         match (input, unrun) {
@@ -113,7 +113,7 @@ impl RuntimeState {
                 }
             }
             (_, Some(unrun)) if goes_back(&unrun) => self.send_back(unrun, why, sink),
-            (_, Some(unrun)) => self.parking.add(unrun, why, self.time),
+            (_, Some(unrun)) => self.parking.add(unrun, instigator, why, self.time),
             // A later `on_away` or `on_back` says all that a late one would.
             (_, None) => {}
         }

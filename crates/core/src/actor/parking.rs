@@ -20,7 +20,7 @@ use crate::api::actors::ParkedAction;
 use crate::api::game::Client;
 use crate::api::tuning::credit::BOOKKEEPING_BYTES;
 use crate::ids::{EffectId, ParkedId, SessionId, TimerId};
-use crate::mail::{Content, message_weight};
+use crate::mail::{Content, Instigator, message_weight};
 use crate::time::WallTime;
 
 /// An input, with all that its handler needs.
@@ -50,6 +50,7 @@ pub(super) enum Unrun {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Parked {
     pub(super) input: Unrun,
+    pub(super) instigator: Instigator,
     pub(super) since: WallTime,
     /// Why it didn't run the last time.
     pub(super) why: Failure,
@@ -157,7 +158,13 @@ impl Parking {
         self.inputs.keys().filter(|id| !self.in_line.contains(id)).copied().collect()
     }
 
-    pub(super) fn add(&mut self, input: Unrun, why: Failure, since: WallTime) {
+    pub(super) fn add(
+        &mut self,
+        input: Unrun,
+        instigator: Instigator,
+        why: Failure,
+        since: WallTime,
+    ) {
         let id = ParkedId(self.last.0 + 1);
         if let Unrun::Timer { id: timer, .. } = input {
             let first = *self.timers.entry(timer).or_insert(id);
@@ -180,7 +187,7 @@ impl Parking {
             }
         }
         self.last = id;
-        self.inputs.insert(id, Parked { input, since, why });
+        self.inputs.insert(id, Parked { input, instigator, since, why });
     }
 
     /// Takes out an input that has run. Of a repeating timer that is one firing.
@@ -273,7 +280,7 @@ mod tests {
     fn park_letter(parking: &mut Parking, from: &str) {
         let letter =
             Unrun::Letter { from: from.parse().unwrap(), content: Content::Tell(message()) };
-        parking.add(letter, Failure::new(Code::Unknown, ""), WallTime(0));
+        parking.add(letter, Instigator::default(), Failure::new(Code::Unknown, ""), WallTime(0));
     }
 
     #[test]
@@ -296,7 +303,12 @@ mod tests {
         let parking = &mut Parking::default();
         for _ in 0..3 {
             let timer = Unrun::Timer { id: TimerId(7), message: message(), firings: 1 };
-            parking.add(timer, Failure::new(Code::Panicked, ""), WallTime(0));
+            parking.add(
+                timer,
+                Instigator::default(),
+                Failure::new(Code::Panicked, ""),
+                WallTime(0),
+            );
         }
         assert_eq!(parking.len(), 1);
         let runs = std::iter::from_fn(|| parking.next_to_try().map(|id| parking.finish(id)));

@@ -144,9 +144,10 @@ impl Actor {
         }
         // With the save itself in quarantine, no message of the actor could run any more.
         let ran = group.iter().filter(|it| it.ran_handler());
-        let calls = ran.filter_map(|it| self.runtime.call_for(&it.input));
-        let caller = the_same(calls.clone().map(Call::caller)).unwrap_or(Caller::Other);
-        let mut names = calls.map(Call::name);
+        let calls = ran.filter_map(|it| Some((&it.input, self.runtime.call_for(&it.input)?)));
+        let callers = calls.clone().map(|(input, call)| self.runtime.caller_of(input, call));
+        let caller = the_same(callers).unwrap_or(Caller::Other);
+        let mut names = calls.map(|(_, call)| call.name());
         let name = if caller == Caller::Other { the_same(names) } else { names.next_back() };
         if let Some(name) = name {
             run.runner.worker.blame(name, caller);
@@ -192,7 +193,8 @@ impl Actor {
             mailbox.postpone(input);
             return None;
         }
-        match run.runner.admits(&runtime.address, call, time) {
+        let caller = runtime.caller_of(&input, call);
+        match run.runner.admits(&runtime.address, call.name(), caller, time) {
             Ok(true) => {}
             Ok(false) if input.comes_from_the_actor() => {
                 mailbox.retries_parked = true;
@@ -220,7 +222,7 @@ impl Actor {
             backlogged: runtime.backlogged(run.room_for_letters, run.room_for_parked),
         };
         let task = (&runtime.address, call.name());
-        run.runner.worker.blame(call.name(), call.caller());
+        run.runner.worker.blame(call.name(), caller);
         let result = state.run_handler(run.runner, task, call, (time, seed, &setting));
         let result = result.and_then(|turn| {
             let fits = runtime.check_parking(run.room_for_parked, (&input, call), &turn.outputs);

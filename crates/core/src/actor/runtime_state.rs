@@ -20,7 +20,7 @@ use super::turn::{Input, TurnRecord, TurnResult};
 use crate::api::game::{Output, ended_unanswered, never_answered};
 use crate::api::tuning::limits::SHORTEST_PERIOD;
 use crate::ids::{AddressKey, AskId, EffectId, SessionId, TimerId};
-use crate::mail::{Content, Letter, News, Outgoing};
+use crate::mail::{Content, Instigator, Letter, News, Outgoing};
 use crate::time::WallTime;
 
 /// MessagePack's nil, the answer of a handler that gave none.
@@ -31,6 +31,7 @@ pub(super) struct Timer {
     due: WallTime,
     every: Option<Duration>,
     pub(super) message: Message,
+    pub(super) instigator: Instigator,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,6 +39,7 @@ pub(super) struct Effect {
     work: Message,
     /// False once the actor has ended. The work still runs, and its result is dropped.
     pub(super) is_awaited: bool,
+    pub(super) instigator: Instigator,
 }
 
 /// Who waits for the answer to an ask.
@@ -93,11 +95,19 @@ pub(super) struct Sink<'a> {
     pub(super) is_live: bool,
     /// For new bindings and streams. It isn't the handler's, so that the game can't leak a binding.
     random: fastrand::Rng,
+    /// What the turn's letters, timers and effects inherit.
+    instigator: Instigator,
 }
 
 impl<'a> Sink<'a> {
     pub(super) fn new(key: AddressKey, out: &'a mut Vec<Outgoing>, is_live: bool) -> Self {
-        Self { key, out, is_live, random: fastrand::Rng::with_seed(0) }
+        Self {
+            key,
+            out,
+            is_live,
+            random: fastrand::Rng::with_seed(0),
+            instigator: Instigator::default(),
+        }
     }
 }
 
@@ -155,9 +165,10 @@ impl RuntimeState {
     pub(super) fn resend(&mut self, key: AddressKey, out: &mut Vec<Outgoing>) {
         let (letters, mut post) = self.post(key, out);
         letters.resend(&mut post, |_| true);
-        for (&effect, Effect { work, .. }) in &self.effects {
+        for (&effect, Effect { work, instigator, .. }) in &self.effects {
             let (address, work) = (self.address.clone(), work.clone());
-            out.push(Outgoing::Effect { actor: key.id_of(&address), address, effect, work });
+            let (actor, instigator) = (key.id_of(&address), instigator.clone());
+            out.push(Outgoing::Effect { actor, address, effect, work, instigator });
         }
     }
 
@@ -169,11 +180,23 @@ impl RuntimeState {
         self.has_turns_to_replay |= replay.is_some() && !self.runs_ahead;
         self.time = self.time.max(time);
         sink.random.seed(!seed);
+        // Most of clients' turns start nothing, and needn't copy a name.
+        let is_idle = result.as_ref().is_ok_and(|it| !it.outputs.iter().any(Output::starts_work));
+        sink.instigator = match input {
+            Input::Send { .. } if is_idle => Instigator::default(),
+            _ => self.instigator_of(&input).next(),
+        };
         let TurnResult { handled, answer, mut outputs } = match result {
             Ok(result) => result,
             Err(why) => return self.fail(input, why, sink),
         };
         self.consume(&input, sink);
+        // A firing that fails is no step, or a timer that ends nodes would outlast its player's bar.
+        if let Input::Timer(id) = input
+            && let Some(timer) = self.timers.get_mut(&id)
+        {
+            timer.instigator = sink.instigator.clone();
+        }
         if handled && !std::mem::replace(&mut self.started, true) {
             // Letters may have come back to its last life.
             self.parking.try_all_again();
@@ -285,16 +308,21 @@ impl RuntimeState {
                 it.close(feed, Failure::new(Code::Ended, reason), sink.out);
             }),
             Output::SetTimer { id, after, every, message } => {
-                self.set_timer(id, Box::new(Timer { due: self.time + after, every, message }));
+                let (due, instigator) = (self.time + after, sink.instigator.clone());
+                self.set_timer(id, Box::new(Timer { due, every, message, instigator }));
             }
             Output::CancelTimer(id) => {
                 self.take_timer(id);
                 self.parking.cancel_timer(id);
             }
             Output::Effect { id: effect, work } => {
-                self.effects.insert(effect, Effect { work: work.clone(), is_awaited: true });
+                let instigator = sink.instigator.clone();
+                self.effects.insert(
+                    effect,
+                    Effect { work: work.clone(), is_awaited: true, instigator: instigator.clone() },
+                );
                 let (actor, address) = (sink.key.id_of(&self.address), self.address.clone());
-                sink.out.push(Outgoing::Effect { actor, address, effect, work });
+                sink.out.push(Outgoing::Effect { actor, address, effect, work, instigator });
             }
             Output::End => {
                 (self.started, self.holds_ended_state) = (false, true);
@@ -378,7 +406,7 @@ impl RuntimeState {
 
     pub(super) fn write(&mut self, to: Address, content: Content, sink: &mut Sink) {
         let (letters, mut post) = self.post(sink.key, sink.out);
-        letters.write(&mut post, to, content, &mut sink.random);
+        letters.write(&mut post, to, (content, sink.instigator.clone()), &mut sink.random);
     }
 
     /// Has each repeating timer that is overdue fire once, and not for every period since.
@@ -398,5 +426,45 @@ impl RuntimeState {
 
     fn take_timer(&mut self, id: TimerId) -> Option<Box<Timer>> {
         self.timers.remove(&id).inspect(|timer| _ = self.schedule.remove(&(timer.due, id)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::game::Client;
+    use crate::api::tuning::actors::INSTIGATED_STEPS;
+    use crate::ids::StreamId;
+
+    fn message() -> Message {
+        Message { name: "tick".into(), body: Bytes::new() }
+    }
+
+    fn run(runtime: &mut RuntimeState, input: Input, result: Result<Vec<Output>, Failure>) {
+        let result = result.map(|outputs| TurnResult { handled: true, answer: None, outputs });
+        let turn = TurnRecord { time: WallTime(0), seed: 0, input, result, replay: None };
+        runtime.apply(turn, &mut Sink::new(AddressKey(1), &mut Vec::new(), true));
+    }
+
+    #[test]
+    fn a_repeating_timer_is_its_players_for_a_few_firings_and_for_as_long_as_it_fails() {
+        let (from, id): (Address, _) = ("room/1".parse().unwrap(), TimerId(1));
+        let runtime = &mut RuntimeState::new(from.clone());
+        let instigator = Instigator::of(&Client { subject: "eve".into(), ..Client::default() });
+        let (stream, content) = (StreamId(1), Content::Tell(message()));
+        let letter = Letter { from, stream, seq: 1, acked: 0, content, instigator };
+        let (after, message) = (Duration::ZERO, message());
+        let timer = Output::SetTimer { id, after, every: Some(after), message };
+        run(runtime, Input::Letter(letter), Ok(vec![timer]));
+        for _ in 0..2 * INSTIGATED_STEPS {
+            run(runtime, Input::Timer(id), Err(Failure::new(Code::Halted, "")));
+        }
+        for _ in 0..INSTIGATED_STEPS {
+            assert_eq!(runtime.instigator_of(&Input::Timer(id)).player(), Some("eve"));
+            run(runtime, Input::Timer(id), Ok(Vec::new()));
+        }
+        assert_eq!(runtime.instigator_of(&Input::Timer(id)).player(), None);
+        let (parked, _) = runtime.parking.iter().next().unwrap();
+        assert_eq!(runtime.instigator_of(&Input::Retry(parked)).player(), Some("eve"));
     }
 }

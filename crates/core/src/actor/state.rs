@@ -32,21 +32,27 @@ impl GameRunner<'_> {
     pub(super) fn admits(
         &mut self,
         actor: &Address,
-        call: Call,
+        handler: &str,
+        caller: Caller,
         time: WallTime,
     ) -> Result<bool, Failure> {
-        let (handler, caller) = (call.name(), call.caller());
         let player = caller.player();
-        self.check_quarantine(actor, handler, caller)?;
+        // A letter that is refused for its player goes back. If it were parked, the letters that others
+        // cause at the same sender would wait behind it.
+        let is_a_players_letter = player.is_some() && caller.sender().is_some();
+        let for_the_player = if is_a_players_letter { Code::Denied } else { Code::Halted };
+        self.check_quarantine(actor, handler, caller).map_err(|why| {
+            let names_player = self.setup.quarantined[actor].player().is_some();
+            if names_player { Failure::new(for_the_player, why.reason) } else { why }
+        })?;
         if self.setup.closures.iter().any(|it| it.stops(actor, handler, player.is_some())) {
             let kind = actor.kind();
             let reason =
                 format!("{handler} is quarantined at every {kind}, since it keeps ending nodes");
             return Err(Failure::new(Code::Halted, reason));
         }
-        let ban = player.and_then(|it| self.setup.barred.get(it)).filter(|ban| ban.holds_at(time));
-        if let Some(ban) = ban.filter(|ban| ban.covers(handler)) {
-            return Err(Failure::new(Code::Halted, format!("barred: {}", ban.reason)));
+        if let Some(ban) = self.setup.bar(caller, handler, time) {
+            return Err(Failure::new(for_the_player, format!("barred: {}", ban.reason)));
         }
         match self.worker.admit(actor, handler, caller) {
             Admission::Now => Ok(true),

@@ -11,9 +11,10 @@ use super::runtime_state::RuntimeState;
 use super::session::Holder;
 use crate::api::game::{Call, Client, Output, Sender};
 use crate::api::trust::KeyName;
+use crate::api::work::Caller;
 use crate::encoding::take;
 use crate::ids::{ActorId, BuildId, EffectId, Generation, ParkedId, SessionId, TimerId};
-use crate::mail::{Bearer, Content, Letter, Origin};
+use crate::mail::{Bearer, Content, Instigator, Letter, Origin};
 use crate::time::WallTime;
 
 /// The input of a turn. The mailbox has already dropped duplicates and messages that came out of
@@ -206,6 +207,36 @@ impl RuntimeState {
             Input::GiveUp(_) | Input::Discard(_) => return None,
             Input::CloseStream(_) | Input::Reset | Input::Delete => return None,
         })
+    }
+
+    /// The player who has set an input off.
+    pub(super) fn instigator_of(&self, input: &Input) -> Instigator {
+        let client = match input {
+            Input::Join { client, .. } => Some(client),
+            Input::Send { session, .. }
+            | Input::Leave { session, .. }
+            | Input::Away(session)
+            | Input::Back(session) => self.sessions.get(*session).map(|it| &it.client),
+            _ => None,
+        };
+        client.map(Instigator::of).or_else(|| self.inherited_by(input).cloned()).unwrap_or_default()
+    }
+
+    fn inherited_by<'a>(&'a self, input: &'a Input) -> Option<&'a Instigator> {
+        Some(match input {
+            Input::Letter(letter) => &letter.instigator,
+            Input::Timer(id) => &self.timers.get(id)?.instigator,
+            Input::EffectDone { effect, .. } => &self.effects.get(effect)?.instigator,
+            Input::Retry(id) | Input::GiveUp(id) | Input::Discard(id) => {
+                &self.parking.get(*id)?.instigator
+            }
+            _ => return None,
+        })
+    }
+
+    /// Who answers for the call that an input brings.
+    pub(super) fn caller_of<'a>(&'a self, input: &'a Input, call: Call<'a>) -> Caller<'a> {
+        call.caller().set_off_by(self.inherited_by(input).and_then(Instigator::player))
     }
 
     fn call_of<'a>(&self, from: &'a Address, content: &'a Content) -> Option<Call<'a>> {

@@ -71,7 +71,7 @@ pub(crate) struct Closure {
     /// The first actor at which it aborted.
     pub(crate) actor: Address,
     pub(crate) task: String,
-    /// It holds either for players or for all else, so that a detour takes nothing from players.
+    /// It holds either for what players set off, or for all else.
     pub(crate) is_for_players: bool,
 }
 

@@ -201,6 +201,17 @@ pub enum Output {
     End,
 }
 
+impl Output {
+    /// Whether a later turn or an effect may follow from it.
+    pub(crate) fn starts_work(&self) -> bool {
+        use Output::{Answer, Ask, Effect, End, SetTimer, Tell};
+        matches!(
+            self,
+            Tell { .. } | Ask { .. } | Answer { .. } | SetTimer { .. } | Effect { .. } | End
+        )
+    }
+}
+
 /// Fails a turn that made a message over [`MAX_BODY_BYTES`]. One that no link can carry would be
 /// sent again for ever, and break the link each time.
 pub(crate) fn check_size(answer: Option<&Bytes>, outputs: &[Output]) -> Result<(), Failure> {

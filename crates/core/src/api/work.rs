@@ -62,9 +62,11 @@ pub trait Worker {
 pub enum Caller<'a> {
     /// A player, by a message or by coming or going.
     Player(&'a str),
-    /// An actor, by a letter.
+    /// A player, by way of this actor's letter, or else of a timer, an answer or an effect.
+    Instigator(&'a str, Option<&'a Address>),
+    /// An actor, by a letter that no player has set off.
     Actor(&'a Address),
-    /// A backend, a timer, an answer or an effect's result.
+    /// A backend, or else a timer, an answer or an effect that no player has set off.
     Other,
 }
 
@@ -74,14 +76,34 @@ impl<'a> Caller<'a> {
         player.map(Self::Player).or(sender.map(Self::Actor)).unwrap_or(Self::Other)
     }
 
-    /// Its subject, if it is a player.
-    pub fn player(self) -> Option<&'a str> {
-        if let Self::Player(player) = self { Some(player) } else { None }
+    /// The same call, with this player behind it.
+    pub fn set_off_by(self, player: Option<&'a str>) -> Self {
+        match (self, player) {
+            (Self::Player(_), _) | (_, None) => self,
+            (_, Some(player)) => Self::Instigator(player, self.sender()),
+        }
     }
 
-    /// Its address, if it is an actor.
+    /// The player who answers for the call.
+    pub fn player(self) -> Option<&'a str> {
+        match self {
+            Self::Player(player) | Self::Instigator(player, _) => Some(player),
+            Self::Actor(_) | Self::Other => None,
+        }
+    }
+
+    /// The actor whose letter it is.
     pub fn sender(self) -> Option<&'a Address> {
-        if let Self::Actor(sender) = self { Some(sender) } else { None }
+        match self {
+            Self::Actor(sender) => Some(sender),
+            Self::Instigator(_, sender) => sender,
+            Self::Player(_) | Self::Other => None,
+        }
+    }
+
+    /// Whether it is a player's own message, or its coming or going.
+    pub fn is_direct(self) -> bool {
+        matches!(self, Self::Player(_))
     }
 }
 
@@ -124,7 +146,7 @@ pub fn is_effect_task(task: &str) -> bool {
 pub enum Quarantine {
     /// The actor never runs it.
     ForAll(String),
-    /// The actor runs it for all but the one player whose message made it hang.
+    /// The actor runs it for all but the one player who made it hang.
     ForPlayer { task: String, player: String },
     /// The actor runs it for all but the one actor whose letter made it hang.
     ForSender { task: String, sender: Address },
@@ -137,7 +159,9 @@ pub(crate) type Quarantined = rpds::RedBlackTreeMapSync<Address, Quarantine>;
 impl Quarantine {
     pub(crate) fn new(task: String, caller: Caller) -> Self {
         match caller {
-            Caller::Player(player) => Self::ForPlayer { task, player: player.into() },
+            Caller::Player(player) | Caller::Instigator(player, _) => {
+                Self::ForPlayer { task, player: player.into() }
+            }
             Caller::Actor(sender) => Self::ForSender { task, sender: sender.clone() },
             Caller::Other => Self::ForAll(task),
         }
@@ -174,7 +198,12 @@ impl Quarantine {
     }
 
     pub(crate) fn stops(&self, task: &str, caller: Caller) -> bool {
-        [task, EVERY_TASK].contains(&self.task()) && self.caller().is_none_or(|it| it == caller)
+        [task, EVERY_TASK].contains(&self.task())
+            && match self {
+                Self::ForAll(_) => true,
+                Self::ForPlayer { player, .. } => caller.player() == Some(player),
+                Self::ForSender { sender, .. } => caller.sender() == Some(sender),
+            }
     }
 
     /// The narrowest quarantine that covers both, since an actor has only one.

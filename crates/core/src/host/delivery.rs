@@ -151,14 +151,19 @@ impl Host {
     /// Changes what is closed. If anything opens, all that was kept from running is tried again.
     pub(crate) fn set_closures(&mut self, all: Vec<Closure>) {
         if self.setup.closures.iter().any(|it| !all.contains(it)) {
-            self.retry_parked(Range::ALL);
-            let waits = |slot: &Slot| slot.holds_back_effects || slot.state() == State::Visited;
-            let waiting = self.actors.within(Range::ALL).filter(|(_, slot)| waits(slot));
-            for id in waiting.map(|(id, _)| id).collect::<Vec<_>>() {
-                self.retry_parked_of(id);
-            }
+            self.retry_all();
         }
         self.change_setup(|setup| setup.closures = all);
+    }
+
+    /// Tries all parked inputs again, and all effects that are held back.
+    pub(crate) fn retry_all(&mut self) {
+        self.retry_parked(Range::ALL);
+        let waits = |slot: &Slot| slot.holds_back_effects || slot.state() == State::Visited;
+        let waiting = self.actors.within(Range::ALL).filter(|(_, slot)| waits(slot));
+        for id in waiting.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.retry_parked_of(id);
+        }
     }
 
     /// An actor that is with a worker may be parking an input just now, so it isn't asked whether

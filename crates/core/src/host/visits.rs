@@ -11,7 +11,7 @@ use crate::actor::{Chores, Replay, Report, Visit};
 use crate::api::errors::Halt;
 use crate::api::tuning::turns::{LONG_SLICE, SLICE, START_WITHIN};
 use crate::api::warning::Warning;
-use crate::api::work::{JobId, Lane};
+use crate::api::work::{Caller, JobId, Lane};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
@@ -175,8 +175,9 @@ impl Host {
     fn hold_outputs(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, report: &mut Report) {
         let slot = self.actors.get_mut(id).expect("it was visited");
         report.outputs.retain(|output| {
-            let Outgoing::Effect { address, work, .. } = output else { return true };
-            let is_held_back = self.setup.holds_back(address, &work.name);
+            let Outgoing::Effect { address, work, instigator, .. } = output else { return true };
+            let caller = Caller::Other.set_off_by(instigator.player());
+            let is_held_back = self.setup.holds_back(address, &work.name, caller, cx.now.wall);
             slot.holds_back_effects |= is_held_back;
             !is_held_back
         });

@@ -421,8 +421,14 @@ mod tests {
         let (mut log, segment) = (Log::default(), SegmentId { writer: me, number: 0 });
         log.open_segment(cx, segment, vec![me]);
         let (from, to) = ("room/1".parse().unwrap(), "room/2".parse().unwrap());
-        let letter =
-            Letter { from, stream: StreamId(1), seq: 1, acked: 0, content: Content::Goodbye };
+        let letter = Letter {
+            from,
+            stream: StreamId(1),
+            seq: 1,
+            acked: 0,
+            content: Content::Goodbye,
+            instigator: Default::default(),
+        };
         let batch = log.next_batch();
         log.hold(
             cx,

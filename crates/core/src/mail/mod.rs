@@ -1,5 +1,6 @@
 //! What travels to an actor, and from an actor to the gateways of its clients.
 
+mod instigator;
 pub(crate) mod resend;
 
 use std::hash::BuildHasher;
@@ -10,6 +11,7 @@ use decant_wire::{Address, Binding, Delivery, Failure, Message};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::instigator::Instigator;
 use crate::api::game::Client;
 use crate::api::trust::KeyName;
 use crate::api::tuning::actors::REWIND_NUMBERS;
@@ -184,6 +186,7 @@ pub(crate) struct Letter {
     /// The last letter of the stream that the receiver has acknowledged.
     pub(crate) acked: u64,
     pub(crate) content: Content,
+    pub(crate) instigator: Instigator,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -375,7 +378,13 @@ pub(crate) fn delivery_weight(delivery: &Delivery) -> usize {
 pub(crate) enum Outgoing {
     ToGateway(NodeId, Dispatch),
     ToActor(ActorId, Mail),
-    Effect { actor: ActorId, address: Address, effect: EffectId, work: Message },
+    Effect {
+        actor: ActorId,
+        address: Address,
+        effect: EffectId,
+        work: Message,
+        instigator: Instigator,
+    },
 }
 
 impl Outgoing {

@@ -10,13 +10,13 @@ use std::{
     task::Poll,
 };
 
-use decant_core::api::work::effect_task;
+use decant_core::api::work::{Caller, effect_task};
 use decant_wire::Address;
 use tokio::{sync::Semaphore, task::block_in_place};
 
 use super::{
     Roster, aborts,
-    thread::{Call, Notes, Permits, Watched},
+    thread::{Call, Notes, Owner, Permits, Watched},
 };
 use crate::tuning::effects::STEPS_AT_ONCE;
 
@@ -35,24 +35,24 @@ pub(crate) struct EffectWatch {
 #[derive(Default)]
 struct Rations {
     by_name: HashMap<String, Arc<Semaphore>>,
-    /// An actor's effects of one name take their steps in turn, so they can cost only one thread.
-    by_actor: HashMap<(Address, String), Weak<Semaphore>>,
+    /// An owner's effects of one name take their steps in turn, so they hold up only one thread.
+    by_owner: HashMap<(Owner, String), Weak<Semaphore>>,
 }
 
 impl Rations {
-    fn of(&mut self, actor: &Address, name: &str) -> [Arc<Semaphore>; 2] {
-        if self.by_actor.len() == self.by_actor.capacity() {
-            self.by_actor.retain(|_, it| it.strong_count() > 0);
-            self.by_actor.reserve(self.by_actor.len());
+    fn of(&mut self, owner: &Owner, name: &str) -> [Arc<Semaphore>; 2] {
+        if self.by_owner.len() == self.by_owner.capacity() {
+            self.by_owner.retain(|_, it| it.strong_count() > 0);
+            self.by_owner.reserve(self.by_owner.len());
         }
-        let known = self.by_actor.entry((actor.clone(), name.into())).or_default();
-        let of_actor = known.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(1)));
-        *known = Arc::downgrade(&of_actor);
+        let known = self.by_owner.entry((owner.clone(), name.into())).or_default();
+        let of_owner = known.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(1)));
+        *known = Arc::downgrade(&of_owner);
         let of_name = self
             .by_name
             .entry(name.into())
             .or_insert_with(|| Arc::new(Semaphore::new(STEPS_AT_ONCE)));
-        [of_actor, of_name.clone()]
+        [of_owner, of_name.clone()]
     }
 }
 
@@ -80,25 +80,29 @@ impl EffectWatch {
     pub(crate) async fn run<T>(
         &self,
         actor: &Address,
+        player: Option<&str>,
         name: &str,
         effect: impl Future<Output = T>,
     ) -> T {
-        let [of_actor, of_name] =
-            self.rations.lock().unwrap_or_else(PoisonError::into_inner).of(actor, name);
+        let owner = Owner::of(actor, player);
+        let [of_owner, of_name] =
+            self.rations.lock().unwrap_or_else(PoisonError::into_inner).of(&owner, name);
         let (task, mut effect) = (effect_task(name), pin!(effect));
-        // No effect is started while its quarantine holds, so any that hangs has had its own lifted.
-        self.roster.hung_effects().remove(&(actor.clone(), task.clone()));
+        // No effect is started while its quarantine or its bar holds, so that of any that hangs is over.
+        self.roster.hung_effects().remove(&(owner, task.clone()));
         loop {
             let take = async |ration: &Arc<Semaphore>| {
                 ration.clone().acquire_owned().await.expect("it is never closed")
             };
             let mut permits =
-                Some(Permits { of_actor: take(&of_actor).await, of_name: take(&of_name).await });
+                Some(Permits { of_owner: take(&of_owner).await, of_name: take(&of_name).await });
             let step = poll_fn(|cx| {
                 // The second poll only says that the effect was woken.
                 let Some(permits) = permits.take() else { return Poll::Ready(None) };
-                block_in_place(|| self.step(actor, &task, permits, || effect.as_mut().poll(cx)))
-                    .map(Some)
+                block_in_place(|| {
+                    self.step((actor, player), &task, permits, || effect.as_mut().poll(cx))
+                })
+                .map(Some)
             });
             if let Some(result) = step.await {
                 return result;
@@ -108,7 +112,7 @@ impl EffectWatch {
 
     fn step<T>(
         &self,
-        actor: &Address,
+        (actor, player): (&Address, Option<&str>),
         task: &str,
         permits: Permits,
         step: impl FnOnce() -> T,
@@ -124,7 +128,8 @@ impl EffectWatch {
                     let (actor, was_abandoned) =
                         (call.actor.take(), mem::take(&mut call.is_abandoned));
                     if let Some(actor) = actor.filter(|_| was_abandoned) {
-                        self.0.hung_effects().remove(&(actor, call.task.clone()));
+                        let owner = Owner::of(&actor, call.player());
+                        self.0.hung_effects().remove(&(owner, call.task.clone()));
                     }
                 });
             }
@@ -134,6 +139,7 @@ impl EffectWatch {
             call.number += 1;
             call.actor = Some(actor.clone());
             task.clone_into(&mut call.task);
+            call.set_caller(Caller::Other.set_off_by(player));
         };
         note(|notes| {
             notes.swap_permits(Some(permits));

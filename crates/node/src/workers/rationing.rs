@@ -7,9 +7,9 @@
 //! that has hung for several players is *under siege*: a call of it is given up once it has taken much
 //! longer than any that ended, and one such call bars its player. All handlers under siege share one ration.
 //!
-//! A player also reaches handlers by way of letters and timers, which don't say who is behind them. So
-//! those calls have rations of their own, which take nothing from players' messages. A handler that keeps
-//! hanging is stopped for the actor that writes to it, and in the end for all of them.
+//! Letters and timers have wider rations of their own, since many that are slow are no attack. Once
+//! their handler has hung, those that a player has set off count as that player's messages do. If it
+//! keeps hanging for the rest, it is stopped for the actor that writes to it, and in the end for all of them.
 
 use std::{
     collections::HashMap,
@@ -23,7 +23,7 @@ use decant_core::api::{
 };
 use decant_wire::Address;
 
-use super::thread::Notes;
+use super::thread::{Call, Notes};
 use crate::tuning::workers::{
     HANGS_TO_STOP_OTHERS, HANGS_TO_STOP_SENDER, MOST_ABANDONED_BY_PLAYERS, MOST_OVERDUE_OF_OTHERS,
     OVERDUE_BEFORE_A_HANG, OVERDUE_PER_PLAYER, PLAYERS_TO_BESIEGE, SIEGE_HASTE, SIEGE_LASTS,
@@ -93,6 +93,9 @@ impl Rationing {
         let has_room = match caller {
             _ if self.is_stopped(handler, caller) => return Admission::Never,
             Caller::Player(player) => self.has_room_for_player(handler, player, ration, now),
+            Caller::Instigator(player, _) if self.has_hung(handler) => {
+                self.has_room_for_player(handler, player, ration, now)
+            }
             _ => self.has_room_for_other(handler, caller, ration),
         };
         if has_room { Admission::Now } else { Admission::Later }
@@ -118,7 +121,7 @@ impl Rationing {
         let besieged = self.handlers.iter().filter(|(_, hangs)| is_besieged && hangs.is_siege(now));
         let sharing: Vec<_> = besieged.map(|(handler, _)| handler).chain([handler]).collect();
         let (mut of_player, mut of_handlers) = (0, 0);
-        for call in self.overdue.iter().map(|notes| notes.call()).filter(|it| it.player().is_some())
+        for call in self.overdue.iter().map(|notes| notes.call()).filter(|it| self.is_a_players(it))
         {
             of_player += usize::from(call.player() == Some(player));
             of_handlers += usize::from(sharing.iter().any(|it| call.is_in(it)));
@@ -128,23 +131,29 @@ impl Rationing {
 
     fn has_room_for_other(&self, handler: &Handler, caller: Caller, ration: usize) -> bool {
         let (mut of_all, mut of_handler, mut of_caller) = (0, 0, 0);
-        for call in self.overdue.iter().map(|notes| notes.call()).filter(|it| it.player().is_none())
+        for call in
+            self.overdue.iter().map(|notes| notes.call()).filter(|it| !self.is_a_players(it))
         {
             of_all += 1;
             of_handler += usize::from(call.is_in(handler));
-            of_caller += usize::from(call.is_in(handler) && call.caller() == caller);
+            of_caller +=
+                usize::from(call.is_in(handler) && call.caller().sender() == caller.sender());
         }
-        let (per_handler, per_caller) = match caller {
+        let (per_handler, per_caller) = match caller.sender() {
             // A timer has to be parked to wait, so mere overload mustn't bring that about.
-            Caller::Other if !self.has_hung(handler) => {
-                (OVERDUE_BEFORE_A_HANG.max(2 * ration), usize::MAX)
-            }
+            None if !self.has_hung(handler) => (OVERDUE_BEFORE_A_HANG.max(2 * ration), usize::MAX),
             _ => (2 * ration, ration),
         };
         of_handler == 0
             || (of_caller < per_caller
                 && of_handler < per_handler
                 && of_all < MOST_OVERDUE_OF_OTHERS)
+    }
+
+    /// Whether a call counts against players' rations.
+    fn is_a_players(&self, call: &Call) -> bool {
+        let has_hung = || call.handler().is_some_and(|it| self.has_hung(&it));
+        call.caller().is_direct() || (call.player().is_some() && has_hung())
     }
 
     pub(super) fn has_hung(&self, handler: &Handler) -> bool {
@@ -182,7 +191,7 @@ impl Rationing {
             of_others: 0,
             of_senders,
         });
-        let Caller::Player(player) = caller else {
+        let Some(player) = caller.player() else {
             hangs.of_others += 1;
             if let Some(sender) = caller.sender() {
                 *hangs.of_senders.entry(sender.clone()).or_default() += 1;
@@ -280,13 +289,22 @@ mod tests {
         assert!(admission != Admission::Never, "an honest player has lost the handler");
     }
 
-    /// A timer or an effect doesn't say which player is behind it, so nobody can be barred.
+    #[test]
+    fn honest_letters_keep_a_handler_that_one_players_timers_have_hung() {
+        an_honest_letter_follows_hangs_of(Caller::Instigator("eve", None));
+    }
+
+    /// Such a timer is many steps from any player's message, so nobody can be barred.
     #[test]
     #[should_panic(expected = "an honest letter has lost the handler")]
-    fn known_issue_honest_letters_keep_a_handler_that_one_players_timers_have_hung() {
+    fn known_issue_honest_letters_keep_a_handler_that_nobodys_timers_have_hung() {
+        an_honest_letter_follows_hangs_of(Caller::Other);
+    }
+
+    fn an_honest_letter_follows_hangs_of(caller: Caller) {
         let (mut rationing, now) = (Rationing::default(), Instant::now());
         for _ in 0..HANGS_TO_STOP_OTHERS {
-            rationing.note_hang(handler("say"), Caller::Other, now);
+            rationing.note_hang(handler("say"), caller, now);
         }
         let sender = "room/1".parse().unwrap();
         let admission = rationing.admit(&handler("say"), Caller::Actor(&sender), 1, now);

@@ -47,6 +47,7 @@ pub(super) struct Call {
     blamed: String,
     player: String,
     sender: Option<Address>,
+    is_direct: bool,
     is_overdue: bool,
     /// The watchdog has given the job up, so its result must not be handed in.
     pub(super) is_abandoned: bool,
@@ -63,7 +64,13 @@ impl Call {
     }
 
     pub(super) fn caller(&self) -> Caller<'_> {
-        Caller::of(self.player(), self.sender.as_ref())
+        let player = self.player();
+        Caller::of(player.filter(|_| self.is_direct), self.sender.as_ref()).set_off_by(player)
+    }
+
+    pub(super) fn set_caller(&mut self, caller: Caller) {
+        caller.player().unwrap_or_default().clone_into(&mut self.player);
+        (self.sender, self.is_direct) = (caller.sender().cloned(), caller.is_direct());
     }
 
     pub(super) fn handler(&self) -> Option<Handler> {
@@ -77,12 +84,26 @@ impl Call {
 
 /// What a step of an effect has of its rations.
 pub(super) struct Permits {
-    pub(super) of_actor: OwnedSemaphorePermit,
+    pub(super) of_owner: OwnedSemaphorePermit,
     pub(super) of_name: OwnedSemaphorePermit,
 }
 
-/// The permit of each actor and task whose effect hangs.
-type HungEffects = HashMap<(Address, String), OwnedSemaphorePermit>;
+/// Whose an effect is: the player's who has set it off, or else its actor's.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) enum Owner {
+    Player(String),
+    Actor(Address),
+}
+
+impl Owner {
+    pub(super) fn of(actor: &Address, player: Option<&str>) -> Self {
+        player.map_or_else(|| Self::Actor(actor.clone()), |it| Self::Player(it.into()))
+    }
+}
+
+/// The permit of each owner and task whose effects must wait since one hangs. A player's is held only
+/// until its bar ends.
+type HungEffects = HashMap<(Owner, String), (OwnedSemaphorePermit, Option<std::time::Instant>)>;
 
 /// What the watchdog knows of a thread.
 pub(super) struct Notes {
@@ -95,7 +116,7 @@ impl Notes {
     #[cfg(test)]
     pub(super) fn in_a_call(actor: &str, task: &str, player: &str) -> Arc<Self> {
         let (actor, task, player) = (actor.parse().ok(), task.into(), player.into());
-        let call = Mutex::new(Call { actor, task, player, ..Call::default() });
+        let call = Mutex::new(Call { actor, task, player, is_direct: true, ..Call::default() });
         Arc::new(Self { thread: Thread::current(), call, permits: Mutex::default() })
     }
 
@@ -276,8 +297,7 @@ impl Worker for Runner {
     fn blame(&mut self, handler: &str, caller: Caller) {
         let mut call = self.notes.call();
         handler.clone_into(&mut call.blamed);
-        caller.player().unwrap_or_default().clone_into(&mut call.player);
-        call.sender = caller.sender().cloned();
+        call.set_caller(caller);
     }
 
     fn leave(&mut self) {
@@ -286,8 +306,7 @@ impl Worker for Runner {
         let late = call.is_overdue.then(|| call.handler()).flatten();
         call.actor = None;
         call.blamed.clear();
-        call.player.clear();
-        call.sender = None;
+        call.set_caller(Caller::Other);
         drop(call);
         if let Some(handler) = late {
             let took = self.now().since(self.entered);

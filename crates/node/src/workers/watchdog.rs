@@ -14,6 +14,7 @@ use decant_core::{
     api::{
         aborts::Abort,
         directory::{Outcome, TxnId},
+        tuning::operator::BAR_LASTS,
         work::{Caller, Hung, LOAD, REPLAY, SAVE, is_effect_task},
     },
     driver::Event,
@@ -24,7 +25,7 @@ use tokio::{sync::mpsc, time::sleep};
 use super::{
     Roster, aborts,
     rationing::Handler,
-    thread::{Call, Notes, Permits},
+    thread::{Call, Notes, Owner, Permits},
     thread_state::Thread,
 };
 use crate::clock::Clock;
@@ -133,6 +134,7 @@ impl Watchdog {
                 return format!("over {MOST_ABANDONED} turns never ended, and each holds a thread");
             }
             self.roster.rationing(|rationing| rationing.abandoned = abandoned);
+            self.roster.hung_effects().retain(|_, (_, until)| until.is_none_or(|it| before < it));
             suspects.retain(|thread, _| threads.iter().any(|notes| notes.thread == *thread));
             self.look_at(&threads, &mut suspects, passed);
         }
@@ -157,10 +159,13 @@ impl Watchdog {
             let suspect = suspects.entry(notes.thread).or_default();
             suspect.of_rivals += by_handler[&handler] - used;
             let usual = self.limit_for(&call.task);
-            let (limit, is_doubted) = self.roster.rationing(|it| match call.player() {
+            let (limit, is_doubted) = self.roster.rationing(|it| match call.caller() {
                 // Few of players' calls are overdue at once, so honest ones can't crowd each other out.
-                Some(_) => (it.limit_for(&handler, usual, Instant::now()), true),
-                None => (usual, it.has_hung(&handler)),
+                Caller::Player(_) => (it.limit_for(&handler, usual, Instant::now()), true),
+                Caller::Instigator(..) => {
+                    (it.limit_for(&handler, usual, Instant::now()), it.has_hung(&handler))
+                }
+                _ => (usual, it.has_hung(&handler)),
             });
             if suspect.has_hung(limit, is_doubted) {
                 self.abandon(notes, call, handler);
@@ -175,10 +180,15 @@ impl Watchdog {
             now.is_abandoned = true;
             rationing.overdue.retain(|other| !Arc::ptr_eq(other, notes));
             let bars_player = rationing.note_hang(handler.clone(), call.caller(), Instant::now());
-            if let Some(Permits { of_actor, of_name }) = notes.swap_permits(None) {
-                self.roster.hung_effects().insert((actor.clone(), call.task.clone()), of_actor);
+            if let Some(Permits { of_owner, of_name }) = notes.swap_permits(None) {
+                // The protocol can't hold back the effects that it has started already.
+                if bars_player || call.player().is_none() {
+                    let key = (Owner::of(&actor, call.player()), call.task.clone());
+                    let until = bars_player.then(|| Instant::now() + BAR_LASTS);
+                    self.roster.hung_effects().insert(key, (of_owner, until));
+                }
                 // Another effect of that name gets this one's place, until too many have hung.
-                if rationing.is_stopped(&handler, Caller::Other) {
+                if rationing.is_stopped(&handler, call.caller()) {
                     of_name.forget();
                 }
             }

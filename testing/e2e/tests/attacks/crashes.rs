@@ -56,11 +56,28 @@ fn a_message_or_timer_that_segfaults_or_exits_costs_one_restart() -> Result<()> 
     is_refused(eve.call(&Risk(Peril::Exit)), Code::Halted, "quarantined")?;
     settles_after(&cluster, 1)?;
 
-    let (mut eve, actor) = player(&cluster, "eve", 1)?;
+    let (mut eve, actor) = player(&cluster, "eve-1", 1)?;
     eve.call(&RiskBy((Detour::Timer, Peril::Segfault)))?;
     settles_after(&cluster, 2)?;
     is_named(&cluster, &format!("quarantined {actor}: \"risk\""))?;
     check!(eve.call(&Add(None))? == 1, "its other messages still run")
+}
+
+#[test]
+fn one_player_ends_one_node_by_each_detour_and_closes_nothing() -> Result<()> {
+    let cluster = start()?;
+    let mut actors = 0..;
+    for (number, detour) in [Detour::Timer, Detour::Effect].into_iter().enumerate() {
+        for _ in 0..3 {
+            let (mut eve, _) = player(&cluster, "eve", actors.next().unwrap())?;
+            eve.call(&RiskBy((detour.clone(), Peril::Segfault)))?;
+            settles_after(&cluster, number + 1)?;
+        }
+        let (mut ada, _) = player(&cluster, "ada", actors.next().unwrap())?;
+        ada.call(&RiskBy((detour, Peril::None)))?;
+        eventually(|| check!(ada.call(&Read(None))? == 1, "an honest player has lost the code"))?;
+    }
+    settles_after(&cluster, 2)
 }
 
 #[test]
@@ -78,6 +95,7 @@ fn an_effect_that_overflows_its_stack_is_held_back_until_its_quarantine_is_lifte
     settles_after(&cluster, 1)?;
 
     // The effect is as bad as before, which shows that it wasn't dropped.
+    decant(&cluster, "unban eve").exits_with(0)?;
     decant(&cluster, &format!("quarantine lift {actor}")).exits_with(0)?;
     settles_after(&cluster, 2)
 }
@@ -92,7 +110,7 @@ fn an_effect_that_has_ended_three_nodes_is_held_back_at_every_actor() -> Result<
     ];
     let mut last = String::new();
     for (number, way) in ways.into_iter().enumerate() {
-        let (mut eve, actor) = player(&cluster, "eve", number)?;
+        let (mut eve, actor) = player(&cluster, &format!("eve-{number}"), number)?;
         eve.call(&RiskBy(way))?;
         settles_after(&cluster, number + 1)?;
         last = actor;

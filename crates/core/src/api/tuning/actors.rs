@@ -44,3 +44,5 @@ pub(crate) const TURNS_TO_JUDGE: u32 = 3;
 /// A rewind is delivered under a multiple of this, so that two numbers show whether one lies between
 /// them. It skips at least half as many, which is far more than fit between two saves.
 pub(crate) const REWIND_NUMBERS: u64 = 1 << 32;
+/// A player answers for the letters, timers and effects that follow from its message, for this many steps.
+pub(crate) const INSTIGATED_STEPS: u8 = 8;

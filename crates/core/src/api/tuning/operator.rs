@@ -36,6 +36,8 @@ pub(crate) const QUARANTINES_WRITTEN_AT_ONCE: usize = 16;
 /// second pair is for a player who is patient.
 pub(crate) const ABORTS_TO_CLOSE: [(usize, Duration); 2] = [(3, secs(600)), (8, secs(86_400))];
 /// A player's bar from a handler ends by itself, since the bug may be no fault of the player's.
-pub(crate) const BAR_LASTS: Duration = secs(3600);
+pub const BAR_LASTS: Duration = secs(3600);
 /// How long an ordered move may wait for its shard, or its target, to be free.
 pub(crate) const MOVE_REQUEST_TIMEOUT: Duration = secs(20);
+/// What bars have held up is tried again when they end, but no more often than this.
+pub(crate) const RETRY_AFTER_BARS: Duration = secs(5);

@@ -48,7 +48,7 @@ pub(super) struct Account {
 #[derive(Clone)]
 enum Call {
     /// The actor's answer to this has a gateway send again.
-    Inquiry(Envelope),
+    Inquiry(Box<Envelope>),
     Writer(ActorId, StreamId),
 }
 
@@ -125,7 +125,7 @@ impl Credit {
             let offer = (half.max(1), if may_overdraw { usize::MAX } else { room - held });
             for call in line.call(offer, cx.now.instant, |it| actor.awaited_since(it)) {
                 match call {
-                    Call::Inquiry(envelope) => slot.mail.push(envelope),
+                    Call::Inquiry(envelope) => slot.mail.push(*envelope),
                     Call::Writer(writer, stream) => {
                         actor.call_back_writer(
                             cx.view.address_key(),
@@ -162,7 +162,7 @@ impl Call {
             }
             Mail::Session(session, binding, _) => {
                 let mail = Mail::Session(session, binding, SessionMail::Inquire);
-                Self::Inquiry(Envelope { mail, ..*envelope })
+                Self::Inquiry(Box::new(Envelope { mail, ..*envelope }))
             }
             _ => unreachable!("only numbered mail is turned away"),
         }
