@@ -14,7 +14,7 @@ use crate::{
 
 /// Holds the [`Mark`]. It is small, and written within a second of every change.
 pub(crate) const MARK_FILE: &str = "directory-mark.json";
-/// Holds the whole [`Memory`]. It is written when the directory stops answering.
+/// Holds the whole [`Memory`]. It is kept up to date while the directory doesn't answer.
 pub(crate) const MEMORY_FILE: &str = "directory-memory.json";
 
 /// One node's knowledge of the directory, from which [`recover`](crate::recover) rebuilds it.
@@ -64,6 +64,11 @@ impl Memory {
             }
         }
         memory
+    }
+
+    /// Changes whenever the node learns something.
+    pub(crate) fn extent(&self) -> (Option<Mark>, Option<u64>, usize) {
+        (self.mark.clone(), self.view.as_ref().map(|view| view.count), self.glimpses.len())
     }
 
     pub(crate) fn era(&self) -> Option<usize> {

@@ -18,8 +18,10 @@ pub(super) async fn run(shared: Arc<Shared>, folder: PathBuf) {
         let mut trusted = shared.trusted.subscribe();
         while trusted.changed().await.is_ok() {
             let mark = shared.memory().mark.clone();
-            if let Some(mark) = mark {
-                save(folder.join(MARK_FILE), mark).await;
+            if let Some(mark) = mark
+                && !save(folder.join(MARK_FILE), mark).await
+            {
+                trusted.mark_changed();
             }
             sleep(INTERVAL).await;
         }
@@ -27,17 +29,32 @@ pub(super) async fn run(shared: Arc<Shared>, folder: PathBuf) {
     let memories = async {
         loop {
             shared.outage.notified().await;
-            let memory = shared.memory().clone();
-            save(folder.join(MEMORY_FILE), memory).await;
-            sleep(INTERVAL).await;
+            keep_through_outage(&shared, folder.join(MEMORY_FILE)).await;
         }
     };
     tokio::join!(marks, memories);
 }
 
-async fn save(path: PathBuf, value: impl Serialize + Send + 'static) {
-    let write = move || files::replace(&path, &encode(&value));
-    if let Ok(Err(error)) = spawn_blocking(write).await {
-        tracing::warn!(%error, "could not note how far the directory has come");
+/// A save can fail, and answers that were on their way can still come after an outage has begun.
+async fn keep_through_outage(shared: &Shared, path: PathBuf) {
+    let mut saved = None;
+    loop {
+        let unsaved =
+            Some(shared.memory()).filter(|it| saved != Some(it.extent())).map(|it| it.clone());
+        if let Some(memory) = unsaved {
+            let extent = memory.extent();
+            saved = save(path.clone(), memory).await.then_some(extent);
+        }
+        sleep(INTERVAL).await;
+        if shared.memory().reachable {
+            return;
+        }
     }
+}
+
+/// Returns whether it is on the disk.
+async fn save(path: PathBuf, value: impl Serialize + Send + 'static) -> bool {
+    let write = move || files::replace(&path, &encode(&value));
+    let note = |error: &_| tracing::warn!(%error, "could not note how far the directory has come");
+    spawn_blocking(write).await.is_ok_and(|it| it.inspect_err(note).is_ok())
 }

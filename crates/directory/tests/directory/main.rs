@@ -40,6 +40,7 @@ on_both_stores![
     an_outage_is_reported_and_loses_nothing,
     a_restored_backup_lets_no_stale_claim_win,
     a_restarted_node_notices_a_lost_directory,
+    a_memory_whose_save_failed_is_saved_later_in_the_outage,
     recovery_brings_back_the_newest_of_every_key,
     a_directory_that_the_nodes_have_outlived_is_not_recovered,
     recovery_brings_back_megabytes_of_large_values,

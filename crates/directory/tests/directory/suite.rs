@@ -126,6 +126,21 @@ pub(crate) async fn a_restarted_node_notices_a_lost_directory<F: Fixture>() {
     node.sees(is("shard", 7)).await;
 }
 
+pub(crate) async fn a_memory_whose_save_failed_is_saved_later_in_the_outage<F: Fixture>() {
+    let (mut store, folder) = (F::start().await, tempfile::tempdir().unwrap());
+    // No file can take the place of a folder.
+    let path = folder.path().join("directory-memory.json");
+    fs::create_dir(&path).unwrap();
+    let mut node = Node::join(store.backend(), Some(folder.path())).await;
+    node.swap(absent("shard"), is("shard", 7)).await;
+    store.stop().await;
+    node.until("it notices the outage", |node| !node.reachable).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    fs::remove_dir(&path).unwrap();
+    let is_saved = |_: &Node| fs::read_to_string(&path).is_ok_and(|text| text.contains("shard"));
+    node.until("its memory is saved", is_saved).await;
+}
+
 pub(crate) async fn recovery_brings_back_the_newest_of_every_key<F: Fixture>() {
     let mut store = F::start().await;
     let mut nodes =
