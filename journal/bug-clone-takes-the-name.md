@@ -14,12 +14,16 @@ The holder's watchers now answer a roll call for it, if it answers a ping that t
 the holder up was rejected again, since after a loss of power there are no peers. The asker also repeats a call that the directory didn't
 confirm, and waits longer for the answer if the directory is slow.
 
-**What stays.** If neither the holder nor any of its watchers reaches the directory while a copy does, that can't be told from a loss of power.
+A copy could still be the first to reach a directory that had been out. So the asker also asks for the holder's status, at its admin port and at those of three other members.
 
-**Tests.** `a_clone_with_the_address_of_a_running_node_is_refused` and `a_clone_of_a_node_that_only_its_peers_can_hear_is_refused`, in
-`e2e/tests/node/membership.rs`.
+**What stays, and why no fix is possible.** A copy that reaches the directory while the cluster doesn't, and that reaches no member, sees a silent cluster, its own disk,
+and a new boot. A node sees just that after a loss of power, and must then go on without an operator. A machine's serial number can't tell the two apart, since a disk may
+rightly move to another machine. `known_issue_a_clone_is_refused_though_it_can_hear_of_no_member` shows it.
+
+**Tests.** `a_clone_with_the_address_of_a_running_node_is_refused`, `a_clone_of_a_node_that_only_its_peers_can_hear_is_refused` and
+`a_clone_is_refused_though_no_member_reaches_the_directory`, in `e2e/tests/node/membership.rs`.
 
 **Cost.** A node whose machine has rebooted waits up to a second before it joins, unless its peers have given it up by then.
 
 **Second reading.** Read only, with a slow directory and repeated calls in mind. An answer whose write is lost isn't repeated, as before, but the holder's
-watchers now answer too.
+watchers now answer too. That reading was before the admin ports were asked.

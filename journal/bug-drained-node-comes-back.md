@@ -14,16 +14,21 @@ load balancer is given to notice. Both can be chosen as a replica. So the write 
 `decant drain A B` stopped looking at A once that was safe. It now asks all its nodes again before it exits with 0, and `decant roll` does so
 before it runs its command.
 
-**What stays.** A process that is killed and then started by somebody else is active, because a roll needs that. The node can't tell such a
-start from a supervisor's, after a kill for want of memory.
+A process that was killed, or whose machine rebooted, still came back active at first. A node can't tell a supervisor's start from that of an operator who
+wants it back, so the supervisor now says so, with `--supervised`, as each file in `deploy/` does. Such a node notes an operator's order in its data folder before it
+answers, and starts cordoned until `decant uncordon`. The drain that SIGTERM orders isn't noted, so a plain restart brings a node back. `decant roll` uncordons each
+node that returns in a new process. Keeping the order for all nodes was rejected: to drain, kill and start a node by hand is the documented way to roll it.
 
-**Tests.** `e2e/tests/cluster/cordons.rs`; `a_drain_of_two_fails_if_the_first_has_come_back_by_the_time_the_second_is_safe`; and the story
+**What stays.** A supervisor must be set up with the flag. A disk that takes no write for 2 s doesn't hold the drain up, and then lacks the note.
+
+**Tests.** `e2e/tests/cluster/cordons.rs`; `a_roll_brings_back_supervised_nodes_though_they_keep_its_cordon`;
+ `a_drain_of_two_fails_if_the_first_has_come_back_by_the_time_the_second_is_safe`; and the story
 `a_drained_node_that_restarts_itself_is_given_nothing_until_it_is_uncordoned`. In plans with pauses, the simulator now stalls half of the nodes
 that say they are safe, and demands that they hold nothing until they are switched off.
 
-**Cost.** None on the path of messages. An operator who counted on a stall to bring a node back must uncordon it.
+**Cost.** None on the path of messages. An operator who counted on a stall to bring a node back must uncordon it, and so must one who drains a supervised
+node and then reboots it.
 
 **Second reading.** Every way out of the process was read, and so were a restart in mid-drain, an uncordon before the join, and an order to a node that already
 drains by itself. The tests in `cordons.rs` were run. Nothing new was found but an alarm that could [kill a run after its
-restart](bug-one-message-ended-node-after-node.md). What stays now has a test,
-`known_issue_a_drained_node_stays_out_if_it_is_killed_and_its_supervisor_starts_it`.
+restart](bug-one-message-ended-node-after-node.md). That reading was before `--supervised`.

@@ -18,4 +18,4 @@ USER 10001
 VOLUME /var/lib/decant
 EXPOSE 7400 7443 7480
 # The game is process 1, so that it gets SIGTERM and drains. Run it with --stop-timeout 120.
-CMD ["game", "--config", "/etc/decant/node.toml"]
+CMD ["game", "--supervised", "--config", "/etc/decant/node.toml"]

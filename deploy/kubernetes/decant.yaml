@@ -43,7 +43,7 @@ data:
     snapshots.url = "$SNAPSHOTS"
     log.format = "json"
     END
-    exec game --config "$RUN/node.toml"
+    exec game --supervised --config "$RUN/node.toml"
 ---
 apiVersion: v1
 kind: Service

@@ -27,6 +27,7 @@ mod checkup;
 mod clients;
 mod clock;
 mod config;
+mod cordon;
 mod credentials;
 mod development;
 mod effects;
@@ -65,6 +66,9 @@ struct Arguments {
     /// The node's configuration
     #[arg(long, value_name = "FILE", group = "mode")]
     config: Option<PathBuf>,
+    /// Something starts this node by itself, so an operator's drain must outlast the process
+    #[arg(long, conflicts_with = "dev")]
+    supervised: bool,
     /// Run alone on this machine, with keys of its own and one replica of the log
     #[arg(long, group = "mode")]
     dev: bool,
@@ -80,7 +84,10 @@ struct Arguments {
 pub fn main(app: App) -> ExitCode {
     let arguments = Arguments::parse();
     let result = match arguments.config {
-        Some(path) => Config::load(&path).map_err(Error::from).and_then(|config| run(config, app)),
+        Some(path) => Config::load(&path).map_err(Error::from).and_then(|mut config| {
+            config.supervised |= arguments.supervised;
+            run(config, app)
+        }),
         None => development::run(arguments.port, arguments.data, app),
     };
     let Err(error) = result else { return ExitCode::SUCCESS };

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use decant_admin::{Checkup, ClientError, Metrics, NodeHandle, Reloader};
+use decant_admin::{Checkup, Client, ClientError, Metrics, NodeHandle, Reloader};
 use decant_core::api::backup::Manifest;
 use decant_core::api::{
     directory::{DirectoryEvent, Outcome},
@@ -31,6 +31,7 @@ use crate::{
     backups::Backups,
     checkup::Examiner,
     config::{Config, ConfigError, Mode, Secrets},
+    cordon::KeptCordon,
     error::Error,
     files::FileBudget,
     findings::Findings,
@@ -91,6 +92,7 @@ impl Services {
         files: FileBudget,
         inbox: &Inbox,
         health: &Health,
+        kept_cordon: Option<KeptCordon>,
     ) -> Result<(Self, Admission), Error> {
         let (runtime, stop) = spawn_runtime("services")?;
         let (admin_runtime, stop_admin) = spawn_runtime("admin")?;
@@ -108,14 +110,19 @@ impl Services {
                 inbox: inbox.clone(),
                 report: report.clone(),
                 health: health.clone(),
+                kept_cordon,
                 examiner: Examiner::new(config, in_use.subscribe(), files, objects.clone()),
                 directory: directory.clone(),
             };
             let (admin_address, admin) =
                 start_admin(&admin_runtime, config, secrets, files, handle, metrics.clone())
                     .await?;
+            let ca = secrets.admin_tls().map(|it| it.ca);
+            let admins = Client::new("", secrets.admin_token()?, ca.as_deref())
+                .map_err(|why| ConfigError::key("credentials.ca", why))?;
             let admission = Admission {
                 gate,
+                admins,
                 directory: directory.clone(),
                 store,
                 backups: backups.clone(),
@@ -256,13 +263,17 @@ struct Admin {
     inbox: Inbox,
     report: Report,
     health: Health,
+    kept_cordon: Option<KeptCordon>,
     examiner: Examiner,
     directory: Directory,
 }
 
 impl NodeHandle for Admin {
     fn submit(&self, command: Command) -> oneshot::Receiver<Result<Reply, Refusal>> {
-        self.inbox.ask(command)
+        match &self.kept_cordon {
+            Some(kept) => kept.submit(&self.inbox, command),
+            None => self.inbox.ask(command),
+        }
     }
 
     fn stuck(&self) -> Option<String> {

@@ -12,6 +12,8 @@ pub(crate) mod startup {
     /// A running node has this long to claim its name. If it is later, the newcomer takes the name,
     /// and the other then asks in turn.
     pub(crate) const ANSWER_TIME: Duration = secs(1);
+    /// How many other members a newcomer asks about the holder of its name.
+    pub(crate) const WITNESSES: usize = 3;
     /// How often a node that waits to be admitted looks at the directory's answers.
     pub(crate) const LOOK_GAP: Duration = ms(5);
     /// A schema is written in pieces well below the 1.5 MiB that etcd takes in one request.
@@ -39,6 +41,8 @@ pub(crate) mod stopping {
     /// A cordoned node whose event loop has failed waits this long, as a supervisor would, before it
     /// restarts itself.
     pub(crate) const PAUSE_AFTER_A_CRASH: Duration = secs(1);
+    /// How long the answer to an order to drain waits for the disk to have that order.
+    pub(crate) const CORDON_WRITE_TIME: Duration = secs(2);
     /// How often a node that is stopping looks how far it has come.
     pub(crate) const LOOK_GAP: Duration = ms(50);
     /// A node that has had nowhere to drain to for this long, or no directory, is probably stopping

@@ -122,12 +122,21 @@ impl Roll {
         // A command that fails doesn't cut its neighbours short, since they may be half-way.
         let commands = join_all(batch.iter().map(|node| self.execute(node))).await;
         commands.into_iter().collect::<Result<(), _>>()?;
-        if self.no_restart {
-            for node in &batch {
-                cluster.entry.at(&node.admin_address).uncordon(&node.name).await?;
-            }
-        }
         let what = format!("{} to return", names.join(" "));
+        let cordoned = if self.no_restart {
+            batch.clone()
+        } else {
+            let started = self.wait(cluster, &what, |now| {
+                check_bystanders(before, now, names)?;
+                Ok(batch.iter().all(|node| next_run(node, now).is_some()))
+            });
+            let started = started.await?;
+            let runs = batch.iter().filter_map(|node| next_run(node, &started));
+            runs.filter(|(_, is_cordoned)| *is_cordoned).map(|(run, _)| run.clone()).collect()
+        };
+        for node in &cordoned {
+            cluster.entry.at(&node.admin_address).uncordon(&node.name).await?;
+        }
         let returned = self.wait(cluster, &what, |now| {
             check_bystanders(before, now, names)?;
             Ok(batch.iter().all(|node| self.has_returned(node, now)))
@@ -212,6 +221,18 @@ impl Roll {
             sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+/// The run that has followed `old`, and whether it has kept the roll's cordon, as a supervised node
+/// does. One that has only restarted itself doesn't count, since the command may yet end it.
+fn next_run<'a>(old: &Identity, fleet: &'a Fleet) -> Option<(&'a Identity, bool)> {
+    fleet.cluster.members.iter().zip(&fleet.nodes).find_map(|(member, report)| {
+        let (run, status) = (&member.identity, report.status.as_ref()?);
+        let is_cordoned = status.drain.is_some() && member.health != Health::Emptying;
+        let is_next = run.name == old.name && run.id != old.id && run.id == status.id;
+        (is_next && !(is_cordoned && status.restarted_because.is_some()))
+            .then_some((run, is_cordoned))
+    })
 }
 
 /// Fails if a node that was active `before`, and is not one of `rolling`, has since had trouble.

@@ -327,6 +327,9 @@ pub struct NodeStatus {
     /// What has held it up in the last 15 s. The driver fills this in.
     #[serde(default)]
     pub stalls: Vec<Stall>,
+    /// Why it has restarted itself, unless somebody else began this run. The driver fills this in.
+    #[serde(default)]
+    pub restarted_because: Option<String>,
     /// Totals since the node started.
     pub counters: Counters,
 }

@@ -71,6 +71,8 @@ impl Gate {
 /// The checks that stand between a node and its cluster.
 pub(crate) struct Admission {
     pub(crate) gate: Gate,
+    /// Reaches the admin APIs of other nodes.
+    pub(crate) admins: decant_admin::Client,
     pub(crate) directory: Directory,
     pub(crate) store: SnapshotStore,
     pub(crate) backups: Backups,
@@ -105,7 +107,7 @@ impl Admission {
         }
         store.recognise(directory, cluster).await?;
         self.backups.restore(directory, me).await?;
-        members::require_free_name(directory, me, health.last_run).await?;
+        members::require_free_name(directory, &self.admins, me, health.last_run).await?;
         // This comes last, because the shapes of a build that never joins must bind no later one.
         schema::admit(directory, schema, me.game_version, self.mode).await?;
         release::note(me, data_dir);

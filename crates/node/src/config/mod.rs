@@ -67,6 +67,8 @@ pub struct Config {
     pub(crate) canary_share: Option<f64>,
     #[serde(default)]
     pub(crate) allow_rollback: bool,
+    #[serde(default)]
+    pub(crate) supervised: bool,
     /// How long after SIGTERM the node may be killed.
     #[serde(default = "default_stop_within_ms")]
     pub(crate) stop_within_ms: std::num::NonZeroU64,

@@ -7,7 +7,7 @@ use decant::Actor;
 use decant_core::api::operator::{Command as Order, Phase};
 use decant_e2e::troublemaker::{Counter, Hang};
 use decant_harness::{
-    cluster::{Cluster, Disk, retry},
+    cluster::{Cluster, Disk, Plan, retry},
     crowd::Crowd,
 };
 
@@ -27,7 +27,16 @@ pub(crate) fn wait_for_command(folder: &Path, node: &str) -> Result<()> {
 
 #[test]
 fn every_node_is_restarted_and_no_player_notices() -> Result<()> {
-    let (cluster, folder) = (Cluster::start(plan(5))?, tempfile::tempdir()?);
+    roll_five(plan(5))
+}
+
+#[test]
+fn a_roll_brings_back_supervised_nodes_though_they_keep_its_cordon() -> Result<()> {
+    roll_five(plan(5).with(&["supervised=true"]))
+}
+
+fn roll_five(plan: Plan) -> Result<()> {
+    let (cluster, folder) = (Cluster::start(plan)?, tempfile::tempdir()?);
     let players = Crowd::start(&cluster)?;
     let roll = start(&cluster, "roll --all --batch 2 --json", folder.path())?;
     for batch in cluster.running().chunks(2) {
