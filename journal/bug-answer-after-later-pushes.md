@@ -10,8 +10,8 @@ resolves a promise, whose caller runs later.
 promises can have any length. Acknowledgements need not wait. The next task comes from `setImmediate`, or in a browser from a `MessageChannel`, because a
 background tab delays timers by a second. Sockets are read and written meanwhile.
 
-**The other libraries.** C# completes an ask's task inside `Poll`, where its continuation runs at once. In Rust the game pulls answers and pushes
-separately, each in its order, and the library doesn't say which of an answer and a push came first.
+**The other libraries.** C# completes an ask's task inside `Poll`, where its continuation runs at once. Rust has
+[its own story](bug-rust-lost-the-order-of-answers-and-pushes.md).
 
 **The test.** "an answer reaches its caller before the pushes and the rewinds that follow it", in `clients/typescript/test/client.test.ts`. It plays the door,
 and awaits one ask through twenty promises.

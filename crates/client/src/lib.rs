@@ -23,6 +23,8 @@
 //! # Ok(()) }
 //! ```
 //!
+//! Where it matters whether an answer or a push came first, use [`Actor::ask_among_pushes`].
+//!
 //! [`session`] holds all of the protocol, for those who bring their own sockets.
 
 #[cfg(feature = "tokio")]
@@ -30,5 +32,5 @@ mod client;
 pub mod session;
 
 #[cfg(feature = "tokio")]
-pub use client::{Actor, Answer, Client, Config, Error, Push, Status, TokenSource};
+pub use client::{Actor, Answer, Asked, Client, Config, Error, Push, Status, TokenSource};
 pub use decant_wire::{Address, Code, Failure, message, typed::Message};

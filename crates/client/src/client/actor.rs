@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 
 use super::{
     Client, Error,
-    waiters::{AnswerSender, Progress, Unread, Waiters},
+    waiters::{Content, Outcome, Progress, Unread, Waiters},
 };
 use crate::session::{MAX_SEND_BYTES, SendError};
 
@@ -62,10 +62,13 @@ impl Actor {
     /// It waits only while too much is unacknowledged; if it is cancelled then, nothing was sent.
     /// [`Self::flush`] waits for the acknowledgement, and [`Self::next_push`] reports a failure.
     pub async fn tell<M: Message>(&self, message: &M) -> Result<u64, Error> {
-        self.send(typed::pack(message)?, None).await
+        self.send(typed::pack(message)?, Outcome::None).await
     }
 
     /// Sends a message and waits for its answer, however long a move or a recovery takes.
+    ///
+    /// It doesn't wait for earlier pushes to be read. To follow a state by its pushes, fetch it with
+    /// [`Self::ask_among_pushes`].
     ///
     /// A real-time actor answers before the turn is committed. If it is then [rewound](Self::rewinds),
     /// the ask runs again, and its second answer is dropped.
@@ -76,8 +79,34 @@ impl Actor {
     /// The first half of [`Self::ask`], for many asks in flight in a known order.
     pub async fn start_ask<M: Message>(&self, message: &M) -> Result<Answer<M>, Error> {
         let (sender, answer) = oneshot::channel();
-        self.send(typed::pack(message)?, Some(sender)).await?;
+        self.send(typed::pack(message)?, Outcome::ToCaller(sender)).await?;
         Ok(Answer { answer, message: PhantomData })
+    }
+
+    /// Sends a message whose answer comes from [`Self::next_push`], behind the pushes that the actor
+    /// made before it and ahead of all later ones. It fails as a tell does.
+    ///
+    /// ```no_run
+    /// # use decant_client::{Actor, Error, message};
+    /// # #[derive(serde::Serialize, serde::Deserialize)] struct Total;
+    /// # message!(Total, "total" => u64);
+    /// # #[derive(serde::Serialize, serde::Deserialize)] struct Add { amount: u64 }
+    /// # message!(Add, "add" => u64);
+    /// # async fn follow(counter: Actor) -> Result<(), Error> {
+    /// let (asked, mut total) = (counter.ask_among_pushes(&Total).await?, 0);
+    /// loop {
+    ///     let push = counter.next_push().await?;
+    ///     if let Some(answer) = push.answer_to(&asked)? {
+    ///         total = answer;
+    ///     } else if let Some(add) = push.read::<Add>()? {
+    ///         total += add.amount;
+    ///     }
+    /// }
+    /// # }
+    /// ```
+    pub async fn ask_among_pushes<M: Message>(&self, message: &M) -> Result<Asked<M>, Error> {
+        let seq = self.send(typed::pack(message)?, Outcome::AmongPushes).await?;
+        Ok(Asked { channel: self.0.channel, seq, message: PhantomData })
     }
 
     /// Waits until the turns of all messages sent so far are committed.
@@ -97,9 +126,9 @@ impl Actor {
     /// leaves 4 MiB unread is closed as `TooSlow`.
     pub async fn next_push(&self) -> Result<Push, Error> {
         match self.0.unread.lock().await.recv().await {
-            Some((push, _room)) => {
-                push.map(Push).inspect_err(|it| _ = self.0.progress.borrow().is_news(it))
-            }
+            Some((content, _room)) => content
+                .map(|content| Push { channel: self.0.channel, content })
+                .inspect_err(|it| _ = self.0.progress.borrow().is_news(it)),
             None => Err(self.closed().await),
         }
     }
@@ -123,11 +152,7 @@ impl Actor {
         self.wait_until(|_| false).await.expect_err("only the end of the channel ends this wait")
     }
 
-    async fn send(
-        &self,
-        message: decant_wire::Message,
-        ask: Option<AnswerSender>,
-    ) -> Result<u64, Error> {
+    async fn send(&self, message: decant_wire::Message, outcome: Outcome) -> Result<u64, Error> {
         let Handle { client, channel, room, .. } = &*self.0;
         let bytes = message.name.len() + message.body.len();
         let cost = bytes.clamp(LEAST_COST, MAX_SEND_BYTES) as u32;
@@ -137,8 +162,8 @@ impl Actor {
         let room = [take(room).await, take(&client.driver().room).await];
         let sent = client.driver().drive(|state| {
             let waiters = state.waiters.get_mut(channel).ok_or(SendError::Closed)?;
-            let seq = state.session.send(*channel, message, ask.is_some())?;
-            waiters.sent(seq, room, ask);
+            let seq = state.session.send(*channel, message, !matches!(outcome, Outcome::None))?;
+            waiters.sent(seq, room, outcome);
             Ok(seq)
         });
         match sent {
@@ -173,18 +198,54 @@ impl<M: Message> Future for Answer<M> {
     }
 }
 
-/// A message that an actor pushed or broadcast.
+/// An ask whose answer comes [among the pushes](Actor::ask_among_pushes).
+#[must_use = "give it to `Push::answer_to` for the answer"]
+pub struct Asked<M> {
+    channel: Channel,
+    seq: u64,
+    message: PhantomData<fn() -> M>,
+}
+
+impl<M> Asked<M> {
+    /// The message's number, which an [`Error::Failed`] names.
+    pub fn seq(&self) -> u64 {
+        self.seq
+    }
+}
+
+/// A message that an actor pushed or broadcast, or its answer to an [`Asked`].
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Push(decant_wire::Message);
+pub struct Push {
+    channel: Channel,
+    content: Content,
+}
 
 impl Push {
-    /// The name of its type.
+    /// The name of its type. That of an answer is empty.
     pub fn name(&self) -> &str {
-        &self.0.name
+        match &self.content {
+            Content::Push(push) => &push.name,
+            Content::Answer { .. } => "",
+        }
     }
 
     /// The message if it is an `M`, and `None` if it has another name.
     pub fn read<M: Message>(&self) -> Result<Option<M>, Error> {
-        Ok((self.0.name == M::NAME).then(|| typed::decode_exactly(&self.0.body)).transpose()?)
+        match &self.content {
+            Content::Push(push) if push.name == M::NAME => {
+                Ok(Some(typed::decode_exactly(&push.body)?))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The answer to this ask, and `None` if it is anything else.
+    pub fn answer_to<M: Message>(&self, asked: &Asked<M>) -> Result<Option<M::Reply>, Error> {
+        match &self.content {
+            Content::Answer { to, body } if (self.channel, *to) == (asked.channel, asked.seq) => {
+                Ok(Some(typed::decode_exactly(body)?))
+            }
+            _ => Ok(None),
+        }
     }
 }

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 
 use self::driver::Driver;
 pub use self::{
-    actor::{Actor, Answer, Push},
+    actor::{Actor, Answer, Asked, Push},
     config::{Config, TokenSource},
     error::Error,
 };

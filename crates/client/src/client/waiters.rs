@@ -62,9 +62,23 @@ impl Progress {
 }
 
 /// A push, a failed tell or a rewind, and the room that it takes until it is read.
-pub(super) type Unread = (Result<Message, Error>, OwnedSemaphorePermit);
+pub(super) type Unread = (Result<Content, Error>, OwnedSemaphorePermit);
 
-pub(super) type AnswerSender = oneshot::Sender<Result<Bytes, Error>>;
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum Content {
+    Push(Message),
+    Answer { to: u64, body: Bytes },
+}
+
+type AnswerSender = oneshot::Sender<Result<Bytes, Error>>;
+
+/// Where the outcome of a message goes.
+pub(super) enum Outcome {
+    /// A tell has none, unless it fails.
+    None,
+    ToCaller(AnswerSender),
+    AmongPushes,
+}
 
 pub(super) struct Waiters {
     pub(super) progress: watch::Sender<Progress>,
@@ -89,20 +103,17 @@ impl Waiters {
         (waiters, reader)
     }
 
-    pub(super) fn sent(
-        &mut self,
-        seq: u64,
-        room: [OwnedSemaphorePermit; 2],
-        ask: Option<AnswerSender>,
-    ) {
+    pub(super) fn sent(&mut self, seq: u64, room: [OwnedSemaphorePermit; 2], outcome: Outcome) {
         self.progress.send_modify(|progress| {
             progress.sent = seq;
-            if ask.is_none() {
+            if !matches!(outcome, Outcome::ToCaller(_)) {
                 progress.last_tell = seq;
             }
         });
         self.unacknowledged.push_back(room);
-        self.asks.extend(ask.map(|ask| (seq, ask)));
+        if let Outcome::ToCaller(ask) = outcome {
+            self.asks.insert(seq, ask);
+        }
     }
 
     pub(super) fn acknowledge(&mut self, ack: u64) {
@@ -116,7 +127,9 @@ impl Waiters {
     /// To stop reading the socket instead would hold up the answers that it may be waiting for.
     pub(super) fn deliver(&mut self, delivery: Delivery) -> bool {
         let (to, outcome) = match delivery {
-            Delivery::Push(push) => return self.keep(push.name.len() + push.body.len(), Ok(push)),
+            Delivery::Push(push) => {
+                return self.keep(push.name.len() + push.body.len(), Ok(Content::Push(push)));
+            }
             Delivery::Rewound { ran } => {
                 self.progress.send_modify(|progress| progress.rewinds += 1);
                 return self.keep(0, Err(Error::Rewound { ran }));
@@ -125,17 +138,20 @@ impl Waiters {
             Delivery::Failed { to, why } => (to, Err(Error::Failed { seq: to, why })),
         };
         match (self.asks.remove(&to), outcome) {
-            (Some(ask), outcome) => drop(ask.send(outcome)),
+            (Some(ask), outcome) => {
+                drop(ask.send(outcome));
+                true
+            }
             (None, Err(failed)) => {
                 self.progress.send_modify(|progress| progress.failed_tell = Some(failed.clone()));
-                return self.keep(0, Err(failed));
+                self.keep(0, Err(failed))
             }
-            (None, Ok(_)) => {}
+            // The caller has asked for these bytes, so one large state doesn't make it too slow.
+            (None, Ok(body)) => self.keep(0, Ok(Content::Answer { to, body })),
         }
-        true
     }
 
-    fn keep(&mut self, bytes: usize, item: Result<Message, Error>) -> bool {
+    fn keep(&mut self, bytes: usize, item: Result<Content, Error>) -> bool {
         let cost = (bytes + UNREAD_OVERHEAD).min(UNREAD_BYTES) as u32;
         match (&self.unread, self.unread_room.clone().try_acquire_many_owned(cost)) {
             (Some(unread), Ok(room)) => drop(unread.send((item, room))),

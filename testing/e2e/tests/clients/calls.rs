@@ -72,6 +72,30 @@ fn a_failure_costs_only_its_own_message_or_channel() -> Result<()> {
     })
 }
 
+/// All has arrived before the first is read, so no timing gives the order away.
+#[test]
+fn answers_and_pushes_come_in_the_order_of_their_turns() -> Result<()> {
+    with_backend(async |_, client| {
+        let lobby = client.subscribe("lobby/main".parse()?).await?;
+        let mut asks = Vec::new();
+        for number in 0..50 {
+            asks.push(lobby.ask_among_pushes(&say(number)).await?);
+        }
+        let failing = lobby.ask_among_pushes(&GetProfile {}).await?;
+        lobby.ask(&say("last")).await?;
+        let next_line = async || anyhow::Ok(lobby.next_push().await?.read::<Said>()?.unwrap().text);
+        for (number, asked) in asks.iter().enumerate() {
+            assert_eq!(next_line().await?, number.to_string());
+            let answer = lobby.next_push().await?;
+            assert!(answer.answer_to(asked)?.is_some() && answer.answer_to(&failing)?.is_none());
+        }
+        let failure = lobby.next_push().await;
+        assert!(matches!(failure, Err(Error::Failed { seq, .. }) if seq == failing.seq()));
+        assert_eq!(next_line().await?, "last");
+        Ok(())
+    })
+}
+
 #[test]
 fn no_failure_is_taken_for_a_success() -> Result<()> {
     /// A client that is behind the game, and doesn't know that buying can fail.
