@@ -17,10 +17,16 @@ A key that leaves a `revoked.keys` which still has others stays revoked until th
 **The test.** `a_file_that_is_missing_or_cut_short_ends_no_session_and_lets_no_revoked_key_in` failed before the fix.
 The secret in the credentials' own tests had 32 digits, and now has 64.
 
-**What is left.** A `token.key` that stays cut at the very end of a line, for over half a second, is byte for byte the last step of a rotation,
-which must close connections within 2 s. No node can tell the two apart. The documents say to replace files by renaming.
+**A cut between two keys** was byte for byte the last step of a rotation, which must close connections within 2 s. So a file with several secrets or PEM keys now has to end in the
+line `# end`, and a node that has such a file takes none without it. `a_token_key_that_stays_cut_at_the_end_of_a_line_ends_no_session` failed before that. It now writes the
+mark, and waits for the warning where it waited for the cut file to be taken. The other tests that write several keys got the mark too. The file of `decant credentials` has none:
+its one key can't be cut unseen, and login services read that file as their secret.
 
-**What it costs.** Trusting a key again takes a minute. The last own key of a cluster with OIDC is now removed through `revoked.keys`.
+**What no node can see.** A new key that is written *above* the only old one, in place, and cut right behind it, is a whole file that replaces the key. So the runbook has new keys added below.
+A node that starts on a file that is cut to its first key has nothing to compare with.
+
+**What it costs.** Trusting a key again takes a minute. The last own key of a cluster with OIDC is now removed through `revoked.keys`. A file that lacks its mark is refused with a warning, so a key
+that was taken out together with the mark stays trusted until that is mended.
 
 **Second reading.** Read only. A node that starts, or restarts itself, has nothing to compare with, so it still takes an empty `revoked.keys` at its word. A
 revoked key should therefore also leave `token.key`.

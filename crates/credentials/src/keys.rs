@@ -18,6 +18,8 @@ use crate::BadToken;
 pub const SECRET_PREFIX: &str = "decant-secret-";
 /// How many digits follow that.
 const SECRET_DIGITS: usize = 64;
+/// The last line of a file with several keys, without which a cut between two of them wouldn't show.
+pub const END_MARK: &str = "# end";
 /// A shorter secret could be guessed from any one token.
 const MIN_SECRET_BYTES: usize = 32;
 /// Allows for a clock that is behind the issuer's.
@@ -61,9 +63,11 @@ pub(crate) struct Key {
 
 impl Keys {
     /// Reads PEM public keys, a JWK, a JWKS, or secrets of `decant credentials`, one on each line.
+    /// An [`END_MARK`] may follow.
     pub fn parse(file: impl AsRef<[u8]>) -> Result<Self, BadKey> {
         let text = String::from_utf8_lossy(file.as_ref());
         let text = text.trim_start_matches('\u{feff}').trim();
+        let text = text.strip_suffix(END_MARK).unwrap_or(text).trim_end();
         let lines = || text.lines().map(str::trim).filter(|line| !line.is_empty());
         if text.contains("PRIVATE KEY-----") {
             Err(BadKey::Private)

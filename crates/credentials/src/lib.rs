@@ -7,7 +7,7 @@ mod token;
 mod validity;
 
 pub use folder::{Credentials, CredentialsError, PEER_NAME, file};
-pub use keys::{BadKey, Keys, SECRET_PREFIX};
+pub use keys::{BadKey, END_MARK, Keys, SECRET_PREFIX};
 pub use oidc::{BadPattern, Pattern, Provider, Rule};
 pub use token::{BadToken, Claims, Genuine, MAX_SUBJECT_BYTES, Minter, Verifier};
 pub use validity::validities;

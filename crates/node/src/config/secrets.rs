@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf};
 
 use decant_admin::AdminToken;
 use decant_core::api::trust::{KeyName, PassKey, Trust};
-use decant_credentials::{Keys, file};
+use decant_credentials::{END_MARK, Keys, SECRET_PREFIX, file};
 use decant_edge::TlsIdentity;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use serde::Deserialize;
@@ -101,6 +101,7 @@ impl Secrets {
                 if let Some((new, old)) = key.as_ref().zip(self.token_key.as_ref()) {
                     check_whole("token_key", new, old)?;
                 }
+                key.iter().try_for_each(|new| check_end(new, self.token_key.as_deref()))?;
                 self.token_key = key;
             }
             Part::AdminTokens(admin, reader) => {
@@ -261,6 +262,20 @@ fn check_whole(key: &str, new: &[u8], old: &[u8]) -> Result<(), ConfigError> {
     let rest = old.trim_ascii().strip_prefix(new.trim_ascii()).unwrap_or_default();
     if rest.first().is_some_and(|next| !next.is_ascii_whitespace()) {
         return Err(bad(key, "the file is cut short"));
+    }
+    Ok(())
+}
+
+/// A list of keys that is cut between two of them looks like a rotation, unless its end is marked. JSON
+/// shows its end by itself.
+fn check_end(new: &[u8], old: Option<&[u8]>) -> Result<(), ConfigError> {
+    let is_marked = |file: &[u8]| file.trim_ascii_end().ends_with(END_MARK.as_bytes());
+    let text = String::from_utf8_lossy(new);
+    let keys = text.matches(SECRET_PREFIX).count() + text.matches("-----BEGIN").count();
+    if !is_marked(new) && (keys > 1 || (keys == 1 && old.is_some_and(is_marked))) {
+        let why =
+            format!("the file may be cut short; if it is whole, end it in the line `{END_MARK}`");
+        return Err(bad("token_key", why));
     }
     Ok(())
 }

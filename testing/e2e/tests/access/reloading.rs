@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use decant_credentials::{Claims, Credentials, Keys, Minter, file};
+use decant_credentials::{Claims, Credentials, END_MARK, Keys, Minter, file};
 use decant_harness::{
     check,
     cluster::{Cluster, Disk, NetworkKind, Plan},
@@ -44,6 +44,10 @@ fn install(cluster: &Cluster, files: &[(&str, &str)]) -> Result<()> {
     eventually(|| check!(before.iter().all(|(node, count)| reloads(node) > *count), "no reload"))
 }
 
+fn key_file(keys: &[&str]) -> String {
+    format!("{}\n{END_MARK}\n", keys.join("\n"))
+}
+
 /// Whether a client that trusts only this authority can open a WebSocket to `n1`.
 fn is_trusted_by(cluster: &Cluster, ca: &str) -> Result<bool> {
     let mut roots = rustls::RootCertStore::empty();
@@ -65,13 +69,13 @@ fn token_keys_and_the_admin_token_change_and_no_connection_notices() -> Result<(
     let mut early = RawClient::joined(&cluster, "n1", "counter/1");
     is_refused(log_in(&cluster, "n1", &new.mint(&claims)), Code::Denied, "not signed")?;
 
-    install(&cluster, &[(file::TOKEN_KEY, &format!("{}\n{}\n", new.token_key, old.token_key))])?;
+    install(&cluster, &[(file::TOKEN_KEY, &key_file(&[&new.token_key, &old.token_key]))])?;
     log_in(&cluster, "n1", &old.mint(&claims))?;
     log_in(&cluster, "n1", decant(&cluster, "token ada *").exits_with(0)?.lines().next().unwrap())?;
     // Taking the old key out revokes it, so a connection must have renewed by then.
     early.send(&ClientFrame::Renew { token: new.mint(&Claims::new("player", ["*"], DAY)) });
     early.wait_for(|frame| matches!(frame, DoorFrame::Renewed).then_some(()))?;
-    install(&cluster, &[(file::TOKEN_KEY, &new.token_key)])?;
+    install(&cluster, &[(file::TOKEN_KEY, &key_file(&[&new.token_key]))])?;
     is_refused(log_in(&cluster, "n1", &old.mint(&claims)), Code::Denied, "not signed")?;
     log_in(&cluster, "n1", &new.mint(&claims))?;
 
@@ -163,7 +167,7 @@ fn a_key_is_revoked_whatever_else_is_wrong_with_the_credentials() -> Result<()> 
     let (folder, claims) = (cluster.credentials_dir(), Claims::new("ada", ["*"], DAY));
     let [first, second] = [Credentials::generate(&[])?, Credentials::generate(&[])?];
     let (own, others) = (&cluster.credentials().token_key, [&*first.token_key, &second.token_key]);
-    install(&cluster, &[(file::TOKEN_KEY, &[own, others[0], others[1]].join("\n"))])?;
+    install(&cluster, &[(file::TOKEN_KEY, &key_file(&[own, others[0], others[1]]))])?;
     let is_revoked = |key: &Credentials| {
         eventually(|| {
             is_refused(log_in(&cluster, "n1", &key.mint(&claims)), Code::Denied, "not signed")
@@ -174,7 +178,7 @@ fn a_key_is_revoked_whatever_else_is_wrong_with_the_credentials() -> Result<()> 
     fs::remove_file(folder.join(file::PEER_KEY))?;
     fs::write(folder.join(file::ADMIN_TOKEN), "")?;
     is_warned_of(&cluster, "it keeps its old credentials")?;
-    install(&cluster, &[(file::TOKEN_KEY, &[own, others[1]].join("\n"))])?;
+    install(&cluster, &[(file::TOKEN_KEY, &key_file(&[own, others[1]]))])?;
     is_revoked(&first)?;
 
     fs::write(folder.join(file::TOKEN_KEY), "")?;
@@ -193,7 +197,7 @@ fn a_file_that_is_missing_or_cut_short_ends_no_session_and_lets_no_revoked_key_i
     )?;
     let (folder, own) = (cluster.credentials_dir(), cluster.credentials());
     let leaked = Credentials::generate(&[])?;
-    let whole = format!("{}\n{}\n", leaked.token_key, own.token_key);
+    let whole = key_file(&[&leaked.token_key, &own.token_key]);
     install(&cluster, &[(file::REVOKED_KEYS, &format!("some#other\n{}\n", key_name(&leaked)?))])?;
     install(&cluster, &[(file::TOKEN_KEY, &whole)])?;
     let mut early = RawClient::joined(&cluster, "n1", "counter/1");
@@ -201,7 +205,7 @@ fn a_file_that_is_missing_or_cut_short_ends_no_session_and_lets_no_revoked_key_i
 
     fs::remove_file(folder.join(file::TOKEN_KEY))?;
     is_warned_of(&cluster, "token_key: the file is gone")?;
-    fs::write(folder.join(file::TOKEN_KEY), &whole[..whole.len() - 10])?;
+    fs::write(folder.join(file::TOKEN_KEY), &whole[..whole.len() - 10 - END_MARK.len()])?;
     is_warned_of(&cluster, "token_key: the file is cut short")?;
     fs::write(folder.join(file::ADMIN_TOKEN), &own.admin_token[..20])?;
     is_warned_of(&cluster, "admin_token: the file is cut short")?;
@@ -231,16 +235,23 @@ fn a_balancer_that_passes_tls_through_keeps_its_nodes_when_their_authority_chang
     Ok(client.hello(&player_token(&cluster, "ada"), None)?)
 }
 
-/// The file is then byte for byte what the last step of a rotation leaves.
 #[test]
-#[should_panic(expected = "the session has ended")]
-fn known_issue_a_token_key_that_stays_cut_at_the_end_of_a_line_ends_no_session() {
-    let (cluster, first) = (start(1, &[]).unwrap(), Credentials::generate(&[]).unwrap().token_key);
-    let whole = format!("{first}\n{}\n", cluster.credentials().token_key);
-    install(&cluster, &[(file::TOKEN_KEY, &whole)]).unwrap();
+fn a_token_key_that_stays_cut_at_the_end_of_a_line_ends_no_session() -> Result<()> {
+    let (cluster, first) = (start(1, &[])?, Credentials::generate(&[])?.token_key);
+    let whole = key_file(&[&first, &cluster.credentials().token_key]);
+    install(&cluster, &[(file::TOKEN_KEY, &whole)])?;
     let mut early = RawClient::joined(&cluster, "n1", "counter/1");
-    install(&cluster, &[(file::TOKEN_KEY, &whole[..=first.len()])]).unwrap();
-    install(&cluster, &[(file::TOKEN_KEY, &whole)]).unwrap();
-    let answer = catch_unwind(AssertUnwindSafe(|| early.ask("add")));
-    assert!(matches!(answer, Ok(Ok(1))), "the session has ended");
+    fs::write(cluster.credentials_dir().join(file::TOKEN_KEY), &whole[..=first.len()])?;
+    is_warned_of(&cluster, "token_key: the file may be cut short")?;
+    log_in(&cluster, "n1", &player_token(&cluster, "ada"))?;
+    check!(early.ask("add")? == 1, "the session has ended")
+}
+
+/// Or the mark could be forgotten until the day of the cut.
+#[test]
+fn several_token_keys_are_not_taken_without_the_mark_of_their_end() -> Result<()> {
+    let (cluster, first) = (start(1, &[])?, Credentials::generate(&[])?.token_key);
+    let keys = format!("{first}\n{}\n", cluster.credentials().token_key);
+    fs::write(cluster.credentials_dir().join(file::TOKEN_KEY), keys)?;
+    is_warned_of(&cluster, "end it in the line `# end`")
 }
