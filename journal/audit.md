@@ -386,7 +386,7 @@ That was known. At 5cbd266 only presence was played again, and those took 4.5 an
 32. **A dead node's actors waited 6.7 s, until the store was back, since the next on the ring lacked it.** That bug was known, and e147043 has mended it.
 33. **Three asks seemed acknowledged, and never ran. The recorder was wrong.** They were made on a channel whose end the TypeScript library had already reported, and it refused each at once. The recorder took the later `leave`
     for their acknowledgement. It now counts an ask as never sent if it is refused after that report, as it did for tells and for Rust.
-34. **Presence is noticed late at a starved node,** after up to 6.2 s and once after 16, where 4 to 5 are promised. The guarantees say that no bound on time holds in overload, but the check was left as it is.
+34. **Presence is noticed late at a starved node,** after up to 6.2 s and once after 16, where 4 to 5 are promised. The guarantees say that no bound on time holds in overload, but the check was left as it is. It has been [mended](bug-a-starved-node-noticed-silence-late.md) since.
 35. **Two of the recorder's checks failed around hung turns, and both look too narrow.** `on_back` came 5 s late, at an actor that a hung turn held for just that time. And two plain clients whose turns hung
     were closed as rewound, and not failed as `halted`, when a node was killed. Promise 20 asks for that if it was their matches' node, which was not looked up. Neither check was changed, and the run was not repeated.
 

@@ -12,7 +12,7 @@ new frame `flowing`. The client then asks again, and its 45 s begin anew. A path
 closed window. The patience is reset only by a connection that has outlasted it.
 
 For the same reason an actor with `PRESENCE` took a downloading client for away, since WebSocket's ping waited behind the download. The edge now waits while bytes flow.
-No test shows that part.
+`a_client_that_is_in_the_middle_of_a_download_is_not_silent`, in the edge's tests, shows that part.
 
 **The tests.** `a_download_of_eight_seconds_costs_no_reconnect` in `e2e/tests/clients/slow_links.rs`, and two cases in `silence.script`.
 

@@ -6,6 +6,7 @@
 
 **Fix.** The image has the count, and the time until the next step. The new node goes on from there, unless the client has sent something. It waits an eighth of a step
 at least, so that the packets which were held during the move are read first. A step that falls into the move itself no longer resets the count, but leaves a whole step to go.
+The count has since given way to [times](bug-a-starved-node-noticed-silence-late.md), which move in the same way.
 
 **Tests.** `a_silence_goes_on_through_a_move`, in `edge/tests/edge/moves.rs`. It demands that the client is not pinged a second time, and so depends on no timing.
 It fails without the fix.

@@ -17,9 +17,10 @@ had paused the connection, and while its bytes lay in the kernel and it stood in
 **The tests.** `a_client_that_is_paused_in_a_large_message_is_not_closed_for_that` and `a_client_whose_large_message_the_edge_has_had_no_time_to_read_is_not_closed`,
 in `edge/tests/edge/connections.rs`.
 
-**What is left.** A client on a slow link whose node stalled earlier in those 5 s, and has caught up since, is still closed if it needs the rest.
+**An earlier stall** of the node still counted against a client on a slow link, which was closed after 5 s of which the edge had stood still for 4. Now the edge wakes every 50 ms while a permit's time runs,
+and a gap of over 100 ms between two passes doesn't count. `an_earlier_stall_of_the_edge_does_not_count_against_a_slow_upload` is the test that showed it, and now asserts.
 
-**The cost.** A pause takes effect up to one large message later, for 16 connections at a time.
+**The cost.** A pause takes effect up to one large message later, for 16 connections at a time. On a node that stalls, a client that trickles keeps its permit longer too.
 
 **Second reading.** I read the rules for a way to keep a permit for good. `bytes_left` ends each, though a client that keeps 4 KB waiting on a starved node can stretch its turn.
-What is left is real: `known_issue_an_earlier_stall_of_the_edge_counts_against_a_slow_upload` shows a close after 5 s, of which the edge stood still for 4.
+The earlier stall was real, and has been mended since.

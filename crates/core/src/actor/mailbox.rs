@@ -67,6 +67,22 @@ impl Inputs {
         self.all.push_back(input);
     }
 
+    /// News of a client's presence is due within seconds, however far behind its actor is. So it waits
+    /// only for that client's own inputs, and leaves every other place to the rest.
+    fn push_news(&mut self, id: SessionId, news: Input) {
+        let is_own = |input: &Input| match *input {
+            Input::Join { session, .. }
+            | Input::Send { session, .. }
+            | Input::Leave { session, .. }
+            | Input::Away(session)
+            | Input::Back(session) => session == id,
+            _ => false,
+        };
+        let first = self.all.iter().rposition(is_own).map_or(1, |last| last + 1);
+        let is_free = |place: &usize| !is_news(&self.all[place - 1]) && !is_news(&self.all[*place]);
+        self.all.insert((first..self.all.len()).find(is_free).unwrap_or(self.all.len()), news);
+    }
+
     pub(super) fn extend(&mut self, inputs: impl IntoIterator<Item = Input>) {
         inputs.into_iter().for_each(|input| self.push_back(input));
     }
@@ -74,6 +90,10 @@ impl Inputs {
     fn pop_front(&mut self) -> Option<Input> {
         self.all.pop_front().inspect(|input| self.bytes -= Self::weight(input))
     }
+}
+
+fn is_news(input: &Input) -> bool {
+    matches!(input, Input::Away(_) | Input::Back(_))
 }
 
 impl Mailbox {
@@ -132,7 +152,6 @@ impl Mailbox {
                 return Some(input);
             };
             // News of a client's presence waits only behind other such news.
-            let is_news = |it: &Input| matches!(it, Input::Away(_) | Input::Back(_));
             let earlier = self.postponed.get_mut(&Origin::Session(session));
             match earlier.filter(|it| !is_news(&input) || it.all.iter().any(is_news)) {
                 Some(earlier) => earlier.push_back(input),
@@ -154,7 +173,12 @@ impl Mailbox {
 
     /// Queues what happened to sessions, in order with their clients' messages.
     pub(super) fn extend(&mut self, inputs: Vec<Input>) {
-        self.from_clients.extend(inputs);
+        for input in inputs {
+            match input {
+                Input::Away(id) | Input::Back(id) => self.from_clients.push_news(id, input),
+                _ => self.from_clients.push_back(input),
+            }
+        }
     }
 }
 
@@ -297,7 +321,7 @@ impl Actor {
             SessionMail::Away(epoch) => sessions.with(id, |session, _| {
                 if epoch >= session.holder.epoch {
                     session.going_away = true;
-                    queue.push_back(Input::Away(id));
+                    queue.push_news(id, Input::Away(id));
                 }
             }),
             SessionMail::Leave => {
@@ -336,9 +360,9 @@ impl Actor {
             if attachment.wanted == Wanted::Nothing {
                 // A `Back` may be in the mailbox. If not, and it is away already, this is dropped.
                 session.going_away = true;
-                self.mailbox.from_clients.push_back(Input::Away(id));
+                self.mailbox.from_clients.push_news(id, Input::Away(id));
             } else if std::mem::take(&mut session.going_away) || session.away.is_some() {
-                self.mailbox.from_clients.push_back(Input::Back(id));
+                self.mailbox.from_clients.push_news(id, Input::Back(id));
             }
         });
     }
@@ -469,5 +493,34 @@ impl Actor {
         let queued = postponed.values().chain([from_clients, from_within]).flat_map(|it| &it.all);
         let envelope = move |(via, mail)| Envelope { to, via, generation, mail };
         queued.filter_map(as_mail).map(envelope)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_wire::Message;
+
+    use super::*;
+
+    #[test]
+    fn news_of_presence_waits_only_for_its_own_client_and_starves_no_other() {
+        let send = |session| {
+            let message = Message { name: "move".into(), body: Default::default() };
+            Input::Send { session: SessionId(session), seq: 1, ask: false, message }
+        };
+        let mut mailbox = Mailbox::default();
+        mailbox.extend([1, 1, 1, 1, 2, 1, 1, 1].map(send).into());
+        let away = [2, 3, 4].map(|session| Input::Away(SessionId(session)));
+        mailbox.extend(away.into());
+        mailbox.extend(vec![Input::Back(SessionId(3))]);
+
+        let order = std::iter::from_fn(|| mailbox.next_from_clients()).map(|input| match input {
+            Input::Send { session, .. } => session.0.to_string(),
+            Input::Away(session) => format!("away-{}", session.0),
+            Input::Back(session) => format!("back-{}", session.0),
+            _ => unreachable!("there is no other"),
+        });
+        let expected = "1 away-3 1 away-4 1 back-3 1 2 away-2 1 1 1";
+        assert_eq!(Vec::from_iter(order).join(" "), expected);
     }
 }

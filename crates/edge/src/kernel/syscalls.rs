@@ -70,6 +70,13 @@ pub(crate) fn sending(socket: &impl AsRawFd) -> io::Result<(usize, u8, u8)> {
     Ok((queued_bytes(socket, Queued::Unacknowledged)?, retransmits, backoffs))
 }
 
+/// How long ago a TCP socket last received data, whether or not that has been read.
+pub(crate) fn quiet_for(socket: &impl AsRawFd) -> io::Result<Duration> {
+    // `tcpi_last_data_recv` is the 14th word.
+    let [.., milliseconds] = get::<14>(socket, libc::SOL_TCP, libc::TCP_INFO)?;
+    Ok(Duration::from_millis(milliseconds.into()))
+}
+
 /// Takes a TCP socket's connection away, whoever else holds its file.
 pub(super) fn disconnect(socket: &impl AsRawFd) -> io::Result<()> {
     let nowhere = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };

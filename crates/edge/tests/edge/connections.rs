@@ -306,9 +306,9 @@ fn a_client_whose_large_message_the_edge_has_had_no_time_to_read_is_not_closed()
     });
 }
 
-/// The edge stands still for four of a permit's five seconds. A slow enough machine hides the bug.
+/// The edge stands still for four of a permit's five seconds.
 #[test]
-fn known_issue_an_earlier_stall_of_the_edge_counts_against_a_slow_upload() {
+fn an_earlier_stall_of_the_edge_does_not_count_against_a_slow_upload() {
     let server = server();
     let mut clients = Vec::from_iter((0..17).map(|_| server.connect().0));
     let header = [&[0x82, 0xff][..], &100_000_u64.to_be_bytes(), &[0; 4]].concat();
@@ -317,9 +317,6 @@ fn known_issue_an_earlier_stall_of_the_edge_counts_against_a_slow_upload() {
     thread::sleep(Duration::from_millis(200));
     server.with(|_| thread::sleep(Duration::from_secs(4)));
     while !matches!(server.next(), EdgeEvent::Closed(_)) {}
-    if began.elapsed() > Duration::from_secs(9) {
-        println!("KNOWN ISSUE did not show: the upload had five seconds of its own");
-    } else {
-        println!("an upload was closed after {:?}, of which the edge took 4 s", began.elapsed());
-    }
+    let took = began.elapsed();
+    assert!(took > Duration::from_secs(9), "it was closed after {took:?}, with the edge's 4 s");
 }

@@ -7,5 +7,6 @@ mod handshakes;
 mod moves;
 mod network;
 mod paths;
+mod presence;
 mod proxies;
 mod server;

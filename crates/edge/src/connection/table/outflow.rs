@@ -55,10 +55,11 @@ impl Connection {
         }
     }
 
-    /// Whether its client is taking much output at this very moment.
+    /// Whether its client is taking much output at this very moment, or waits for this thread to write it.
     pub(super) fn is_downloading(&self) -> bool {
         let sending = self.sending();
-        sending.backoffs == 0 && self.outflow(&sending) == Outflow::Flowing
+        sending.backoffs == 0
+            && matches!(self.outflow(&sending), Outflow::Flowing | Outflow::Queued)
     }
 }
 

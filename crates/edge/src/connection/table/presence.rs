@@ -1,118 +1,186 @@
 //! Noticing a client that has fallen silent without closing.
 //!
-//! A watched connection is looked at in steps. One that has been quiet for a step gets WebSocket's
-//! own ping, which every client answers unasked. So a client that keeps sending costs no packet.
-//! Counting steps rather than time keeps a stall of this thread from being taken for silence.
+//! A watched connection that has been quiet for a step gets WebSocket's own ping, which every client
+//! answers unasked. So a client that keeps sending costs no packet. The kernel hears a client whatever
+//! this thread does, so a silence counts from the last byte that came. Only what keeps the client from
+//! answering puts it off: a ping that went out late or waits behind a download, input that is left
+//! unread, and a move.
 
 use std::time::{Duration, Instant};
 
 use decant_core::ids::ConnectionId;
 use serde::{Deserialize, Serialize};
 
-use super::{Permit, Stage, Table, find};
-use crate::EdgeEvent;
+use super::{Stage, Table, find};
+use crate::{EdgeEvent, connection::Connection};
 
-/// A connection is silent after this many whole steps in which nothing came.
-const STEPS_TO_SILENCE: u8 = 4;
+/// A connection is silent after this many steps in which nothing came.
+const STEPS_TO_SILENCE: u32 = 4;
+/// In at least this many of them nothing kept its client from answering.
+const STEPS_TO_ANSWER: u32 = 2;
 
 #[derive(Debug, Default, Clone, Copy)]
 pub(in crate::connection) struct Presence {
     is_watched: bool,
     is_silent: bool,
-    /// How many times it has been checked since it last sent anything.
-    looks: u8,
-    /// When it is next checked, if it is in the queue for that.
-    next_look: Option<Instant>,
-    /// What it has brought from its last node, until it is watched here or sends anything.
-    moved: Option<Silence>,
+    /// Whether it is in the queue for a look.
+    awaits_look: bool,
+    /// A connection has this while it is watched, and after a move until it sends anything.
+    quiet: Option<Quiet>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Quiet {
+    since: Instant,
+    /// Whether that is only when this thread learned of the last byte.
+    may_be_longer: bool,
+    /// Since when nothing has kept the client from answering.
+    free_since: Instant,
+    is_pinged: bool,
+}
+
+impl Quiet {
+    fn new(now: Instant) -> Self {
+        Self { since: now, may_be_longer: false, free_since: now, is_pinged: false }
+    }
+
+    /// When it is pinged, or else reported.
+    fn due(&self, step: Duration) -> Instant {
+        if !self.is_pinged {
+            return self.since + step;
+        }
+        (self.since + step * STEPS_TO_SILENCE).max(self.free_since + step * STEPS_TO_ANSWER)
+    }
 }
 
 /// How far a connection's silence has come. It moves with the socket, or each move would begin it anew.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Silence {
-    looks: u8,
-    until_look: Duration,
+    quiet_for: Duration,
+    free_for: Duration,
+    is_pinged: bool,
 }
 
 impl Presence {
     /// Notes that something came, and returns whether that ends a silence.
     pub(super) fn hear(&mut self) -> bool {
-        (self.looks, self.moved) = (0, None);
+        let anew = || Quiet { may_be_longer: true, ..Quiet::new(Instant::now()) };
+        self.quiet = self.is_watched.then(anew);
         std::mem::take(&mut self.is_silent)
     }
 
+    /// Notes that something may have kept the client from answering until now.
+    pub(in crate::connection) fn excuse(&mut self, now: impl FnOnce() -> Instant) {
+        if let Some(quiet) = &mut self.quiet {
+            quiet.free_since = quiet.free_since.max(now());
+        }
+    }
+
     pub(super) fn save(&self) -> Option<Silence> {
-        let until_look = self.next_look?.saturating_duration_since(Instant::now());
-        self.is_watched.then_some(Silence { looks: self.looks, until_look })
+        let Quiet { since, free_since, is_pinged, .. } = self.quiet?;
+        Some(Silence { quiet_for: since.elapsed(), free_for: free_since.elapsed(), is_pinged })
     }
 
     pub(super) fn restore(moved: Option<Silence>) -> Self {
-        Self { moved, ..Self::default() }
+        let now = Instant::now();
+        let ago = |time| now.checked_sub(time).unwrap_or(now);
+        let quiet = moved.map(|Silence { quiet_for, free_for, is_pinged }| Quiet {
+            since: ago(quiet_for),
+            may_be_longer: false,
+            free_since: ago(free_for),
+            is_pinged,
+        });
+        Self { quiet, ..Self::default() }
+    }
+}
+
+impl Connection {
+    #[cfg(linux)]
+    fn last_input(&self) -> Option<Instant> {
+        /// The kernel counts in ticks of its own.
+        const LONGEST_TICK: Duration = Duration::from_millis(10);
+        let quiet_for = crate::kernel::quiet_for(&self.socket).ok()?;
+        Instant::now().checked_sub(quiet_for.saturating_sub(LONGEST_TICK))
+    }
+
+    #[cfg(not(linux))]
+    fn last_input(&self) -> Option<Instant> {
+        None
+    }
+
+    /// Unread input may have closed TCP's window, or be the answer itself.
+    fn is_kept_from_answering(&self) -> bool {
+        self.stage != Stage::Live
+            || self.socket.peek(&mut [0]).is_ok_and(|unread| unread > 0)
+            || self.is_downloading()
     }
 }
 
 impl Table {
     pub(crate) fn watch(&mut self, id: ConnectionId, is_silent: bool) {
-        let step = self.step();
+        let (step, now) = (self.step(), Instant::now());
         let Some(connection) = find(&mut self.slots, id) else { return };
-        let Presence { next_look, moved, .. } = connection.presence;
-        let Silence { looks, until_look } = moved.unwrap_or(Silence { looks: 0, until_look: step });
-        connection.presence =
-            Presence { is_watched: true, is_silent, looks, next_look, moved: None };
-        if next_look.is_none() {
+        let presence = &mut connection.presence;
+        (presence.is_watched, presence.is_silent) = (true, is_silent);
+        let due = presence.quiet.get_or_insert(Quiet::new(now)).due(step);
+        if !presence.awaits_look {
             // The packets that were held during a move need a moment to be read.
-            self.plan_look(id, Instant::now() + until_look.clamp(step / 8, step));
+            self.plan_look(id, due.clamp(now + step / 8, now + step));
         }
     }
 
     pub(crate) fn unwatch(&mut self, id: ConnectionId) {
-        if let Some(connection) = find(&mut self.slots, id) {
-            (connection.presence.is_watched, connection.presence.is_silent) = (false, false);
+        if let Some(Connection { presence, .. }) = find(&mut self.slots, id) {
+            *presence = Presence { awaits_look: presence.awaits_look, ..Presence::default() };
         }
     }
 
     fn step(&self) -> Duration {
-        self.limits.silence / STEPS_TO_SILENCE.into()
+        self.limits.silence / STEPS_TO_SILENCE
     }
 
     fn plan_look(&mut self, id: ConnectionId, at: Instant) {
-        find(&mut self.slots, id).into_iter().for_each(|it| it.presence.next_look = Some(at));
+        find(&mut self.slots, id).into_iter().for_each(|it| it.presence.awaits_look = true);
         let place = self.presence_deadlines.partition_point(|(due, _)| *due <= at);
         self.presence_deadlines.insert(place, (at, id));
     }
 
     pub(super) fn look(&mut self, id: ConnectionId, now: Instant) {
+        let step = self.step();
         let Some(connection) = find(&mut self.slots, id) else { return };
-        // The ping waits behind a download, however well its client is.
-        let Presence { looks, is_silent, .. } = connection.presence;
-        if looks == STEPS_TO_SILENCE && !is_silent && connection.is_downloading() {
-            // It gets two more steps, and no second ping.
-            connection.presence.looks = STEPS_TO_SILENCE - 2;
-        }
-        let presence = &mut connection.presence;
-        presence.next_look = None;
-        if !presence.is_watched {
-            return;
-        }
-        // The silence of a connection that isn't read, or that is moving, says nothing.
-        let is_listening = connection.stage == Stage::Live
-            && !connection.paused
-            && !connection.awaits_turn
-            && connection.permit != Permit::Awaited;
-        presence.looks = match connection.stage {
-            _ if is_listening => presence.looks.saturating_add(1),
-            // What the client sends meanwhile is held, and gets a whole step to be read.
-            Stage::Still => presence.looks.min(STEPS_TO_SILENCE - 1),
-            _ => 0,
-        };
-        if presence.looks > STEPS_TO_SILENCE && !std::mem::replace(&mut presence.is_silent, true) {
-            self.events.push_back(EdgeEvent::Silent(id));
+        let Presence { is_watched, is_silent, quiet, .. } = connection.presence;
+        connection.presence.awaits_look = false;
+        let Some(mut quiet) = quiet.filter(|_| is_watched) else { return };
+        if quiet.is_pinged && !is_silent {
+            if std::mem::take(&mut quiet.may_be_longer) {
+                quiet.since = connection.last_input().map_or(quiet.since, |it| it.min(quiet.since));
+            }
+            if connection.is_kept_from_answering() {
+                quiet.free_since = now;
+            } else if quiet.due(step) <= now {
+                connection.presence.is_silent = true;
+                self.events.push_back(EdgeEvent::Silent(id));
+            }
         }
         // TCP delivers the one ping whenever the client is back.
-        if presence.looks == 2 && is_listening {
+        let pings = !quiet.is_pinged && quiet.due(step) <= now && connection.stage == Stage::Live;
+        quiet.is_pinged |= pings;
+        connection.presence.quiet = Some(quiet);
+        if pings {
             connection.stream.websocket.ping();
+            self.pinged.push(id);
             self.want_write(id);
         }
-        self.plan_look(id, now + self.step());
+        let due = Some(quiet.due(step)).filter(|due| *due > now);
+        self.plan_look(id, due.map_or(now + step, |due| due.min(now + step)));
+    }
+
+    /// Call it once the pings of this pass are written, since the thread may have stalled before that.
+    pub(super) fn start_the_wait_for_pongs(&mut self, now: Instant) {
+        for id in self.pinged.drain(..) {
+            if let Some(connection) = find(&mut self.slots, id) {
+                connection.presence.excuse(|| now.max(Instant::now()));
+            }
+        }
     }
 }

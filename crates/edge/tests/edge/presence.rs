@@ -1,0 +1,111 @@
+//! When a watched client counts as silent.
+//!
+//! The tests tell the edge what time it is, and so need no quiet machine.
+
+use std::{
+    io::Read,
+    thread,
+    time::{Duration, Instant},
+};
+
+use decant_core::ids::ConnectionId;
+use decant_edge::{Edge, EdgeEvent, Kind, Limits};
+
+use crate::server::{Server, config};
+
+/// So long that no look is due by the real clock.
+const SILENCE: Duration = Duration::from_secs(4000);
+
+fn server() -> Server {
+    Server::start(config(Limits { silence: SILENCE, ..Limits::default() }))
+}
+
+/// Watches a connection, and gives the edge a pass at these percents of the silence. Returns the
+/// first at which it is reported.
+fn reported_at(
+    edge: &mut Edge,
+    id: ConnectionId,
+    passes: impl IntoIterator<Item = u32>,
+) -> Option<u32> {
+    edge.watch(id, false);
+    let began = Instant::now();
+    passes.into_iter().find(|percent| {
+        edge.flush(began + SILENCE / 100 * *percent);
+        matches!(edge.poll(), Some(EdgeEvent::Silent(_)))
+    })
+}
+
+#[test]
+fn a_silence_is_reported_in_time_though_each_look_is_late() {
+    let server = server();
+    let (_client, id) = server.connect();
+    let passes = (1..100).map(|pass| pass * 20);
+    assert_eq!(server.with(move |edge| reported_at(edge, id, passes)), Some(100));
+}
+
+#[test]
+fn a_client_that_is_paused_with_nothing_to_read_is_reported_in_time() {
+    let server = server();
+    let (_client, id) = server.connect();
+    server.with(move |edge| edge.pause(id));
+    assert_eq!(server.with(move |edge| reported_at(edge, id, 1..500)), Some(100));
+}
+
+#[test]
+fn a_ping_that_goes_out_late_still_has_time_for_its_answer() {
+    let server = server();
+    let (_client, id) = server.connect();
+    let reported = server.with(move |edge| reported_at(edge, id, 200..500));
+    assert!(reported.is_some_and(|at| at >= 250), "it was reported at {reported:?}");
+}
+
+#[test]
+fn a_client_whose_input_waits_unread_is_not_silent() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| edge.pause(id));
+    client.send("unread".into()).unwrap();
+    thread::sleep(Duration::from_millis(200));
+    assert_eq!(server.with(move |edge| reported_at(edge, id, 1..500)), None);
+}
+
+#[test]
+fn a_client_that_is_in_the_middle_of_a_download_is_not_silent() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| edge.send(id, Kind::Binary, &vec![0; 16 << 20]));
+    let began = Instant::now();
+    server.with(move |edge| edge.watch(id, false));
+    for quarter in 1..=12 {
+        client.get_ref().sock.peek(&mut [0]).unwrap();
+        // On the edge's own thread, so that the look comes right after the read.
+        client = server.with(move |edge| {
+            assert!(client.get_mut().sock.read(&mut vec![0; 1 << 20]).unwrap() > 0);
+            edge.flush(began + SILENCE / 4 * quarter);
+            client
+        });
+    }
+    server.with(|edge| assert!(edge.poll().is_none(), "it was taken for silent"));
+    assert!(server.events.try_recv().is_err(), "it was taken for silent");
+}
+
+/// The edge learns of the last message only after a stall of two seconds.
+#[cfg(linux)]
+#[test]
+fn a_silence_counts_from_when_the_kernel_got_the_last_byte() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    let (mut client, sent) = server.with(move |edge| {
+        edge.watch(id, false);
+        client.send("last".into()).unwrap();
+        let sent = Instant::now();
+        thread::sleep(Duration::from_secs(2));
+        (client, sent)
+    });
+    client.read().unwrap();
+    server.with(move |edge| {
+        let passes = [SILENCE / 3, SILENCE + Duration::from_secs(1)];
+        passes.into_iter().for_each(|after| edge.flush(sent + after));
+    });
+    assert!(matches!(server.next(), EdgeEvent::Silent(_)));
+}
