@@ -103,13 +103,42 @@ pub enum Step {
     Read(usize),
 }
 
+impl State {
+    /// Once it has stopped, it never runs again.
+    fn writer_runs(&self) -> bool {
+        !self.replicas[0].restarted && !self.replicas[0].sealed
+    }
+
+    /// Whether neither what was committed nor what was recovered can change any more.
+    fn is_over(&self) -> bool {
+        self.recovered.is_some() && !self.writer_runs()
+    }
+
+    /// Clears what no later step reads. States that differ only in that have the same futures, and there
+    /// would be too many to check each.
+    fn forget_the_past(&mut self) {
+        let writer_runs = self.writer_runs();
+        for replica in &mut self.replicas {
+            // One that has restarted takes nothing more anyway.
+            replica.sealed &= !replica.restarted;
+            if !writer_runs {
+                (replica.acknowledged, replica.sent) = (0, 0);
+            }
+        }
+        if self.is_over() {
+            let replicas = [Replica { restarted: true, ..Replica::default() }; 3];
+            *self = Self { replicas, appended: 0, uploaded: 0, bad_disks: 0, ..*self };
+        }
+    }
+}
+
 impl Sealing {
     fn has(&self, flaw: Flaw) -> bool {
         self.flaw == Some(flaw)
     }
 
     fn apply(&self, state: &mut State, step: Step) -> Option<()> {
-        let writer_runs = !state.replicas[0].restarted && !state.replicas[0].sealed;
+        let writer_runs = state.writer_runs();
         match step {
             Step::Append if writer_runs && state.appended < self.batches => state.appended += 1,
             Step::Append => return None,
@@ -193,6 +222,9 @@ impl Model for Sealing {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        if state.is_over() {
+            return;
+        }
         steps.extend([Step::Append, Step::Upload]);
         for (number, replica) in state.replicas.iter().enumerate() {
             let own = [
@@ -214,7 +246,9 @@ impl Model for Sealing {
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = state.clone();
-        self.apply(&mut next, step).map(|()| next)
+        self.apply(&mut next, step)?;
+        next.forget_the_past();
+        Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

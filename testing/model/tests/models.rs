@@ -68,12 +68,10 @@ fn the_handoff_needs_each_of_its_rules() {
 #[test]
 fn sealing_finds_every_committed_batch() {
     holds("sealing", check(Sealing { batches: 2, trims: false, flaw: None }));
-    holds("sealing with trims", check(Sealing { batches: 1, trims: true, flaw: None }));
 }
 
 #[test]
-#[ignore = "takes two minutes"]
-fn sealing_finds_every_committed_batch_of_a_longer_log_that_is_trimmed() {
+fn sealing_finds_every_committed_batch_of_a_log_that_is_trimmed() {
     holds("sealing with trims", check(Sealing { batches: 2, trims: true, flaw: None }));
 }
 
