@@ -91,6 +91,30 @@ fn a_drain_passes_over_two_nodes_that_it_cannot_reach() {
 }
 
 #[test]
+fn a_recovery_passes_over_two_busy_nodes_whose_answers_take_over_50_ms() {
+    tell_balanced(eight_nodes, |world| {
+        let (mut ring, dead) = (ring(world), world.owner(SAVED)?);
+        while ring[0] != dead {
+            ring.rotate_left(1);
+        }
+        let (seat, empty) = (world.sit_at(ring[1], SAVED)?, [ring[4], ring[5]]);
+        for host in empty {
+            world.order_drain(host, Command::Drain);
+            world.until_safe(host, 20 * SECOND)?;
+        }
+        starve(world, ring.clone(), Slowness { pass: 60 * MILLISECOND, ..Slowness::default() });
+        empty.into_iter().for_each(|host| world.order(host, Command::Uncordon));
+        world.run_for(SECOND / 2)?;
+        empty.into_iter().for_each(|host| keep_busy(world, (dead, host)));
+        world.power_off(dead)?;
+        let [waited] = world.longest_waits([seat], 12 * SECOND)?;
+        feed_all(world);
+        ensure!(waited < 10 * SECOND, Progress, "the player waited {waited} µs");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_drain_whose_offers_are_all_declined_says_so_and_that_it_is_late() {
     tell(|world| {
         let founder = world.owner(SAVED)?;
