@@ -35,3 +35,6 @@ With the fixes taken out, the test of that close, the conformance case, and the 
 
 The judge at first took the new `expired` close on trust. A further reading found that, and it now checks that close's backlog and rewinds as it does
 for `too_slow`, and demands that the client was told of 32 failures and had more.
+
+That change was read in turn, and only adds demands. But it knew such a close by one of its three reasons. One for a full actor failed a sound run, or could have passed unchecked where sessions
+may expire. Now it knows all three, and `the_judge_takes_no_close_on_trust_for_having_dropped_failures` shows that it looks at the backlog.

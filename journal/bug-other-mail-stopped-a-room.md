@@ -13,3 +13,6 @@ mark. So the link also stops holding actors up for one pass of the event loop wh
 against the old, where each of its five-megabyte lanes counts as slow at every look. No test has a room behind a link that is full for good.
 
 **Cost.** A link that stays full takes one more round of visits' deliveries each time that it has carried all it had. No format changes.
+
+**Second reading.** A room with members behind two full links still never ran, nor did some of many rooms behind one. Tests showed both, and [both are mended](bug-rooms-starved-behind-full-links.md).
+No test has real nodes whose links stay full.

@@ -198,6 +198,31 @@ fn a_link_that_is_behind_takes_only_so_much_from_clients_and_small_messages_last
     }
 }
 
+/// An actor waits while any link to its clients is slow, and each of these two always has more to carry.
+#[test]
+fn links_that_stay_full_let_actors_go_on_at_the_same_time() {
+    let (now, large) = (Instant::now(), "x".repeat(1 << 20));
+    let [mut owner, mut gateways @ ..] = [1, 2, 3].map(|id| End::new(id, "test", None));
+    for gateway in &mut gateways {
+        gateway.link(&owner);
+        run(gateway, &mut owner, |gateway, owner| owner.heard.contains(&Up(gateway.id)));
+    }
+    for gateway in &gateways {
+        (0..5).for_each(|_| owner.peers.send(gateway.id, Lane::Slow, &large, now));
+    }
+    let pass = |number: &usize| {
+        let (peers, gateway) = (&mut owner.peers, gateways[number % 2].id);
+        let slow = peers.poll_slow_links(now);
+        let token = peers.links[&gateway].connection.unwrap();
+        peers.connections.get_mut(&token).unwrap().slow_lane.fill(&mut Frames::default(), 1);
+        peers.send(gateway, Lane::Slow, &large, now);
+        slow.is_some_and(|it| it.is_empty())
+    };
+    // Each link takes some ten passes to carry what it has.
+    let eased = Vec::from_iter((0..30).filter(pass));
+    assert!((2..=3).contains(&eased.len()), "they eased in the passes {eased:?}");
+}
+
 #[test]
 fn a_lazy_message_waits_for_another_or_for_its_time() {
     let [mut a, mut b] = pair(false);

@@ -319,8 +319,10 @@ impl World {
         let (index, config) = (open.log, &self.plan.config);
         let has_small_backlogs =
             config.session_backlog_bytes.min(config.actor_backlog_bytes) < 1 << 20;
-        let has_lost_failures =
-            why.code == Code::Expired && why.reason.contains("unread; failures were");
+        // Each reason for a close as too slow says what was left unread.
+        let has_lost_failures = why.code == Code::Expired
+            && why.reason.contains("unread")
+            && why.reason.ends_with("; failures were dropped");
         let excused = match why.code {
             Code::Left => open.leaving,
             Code::Ended => true,

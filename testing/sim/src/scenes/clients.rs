@@ -1,11 +1,13 @@
 //! What a client is told, and when its node gives it up.
 
+use decant_core::api::config::Config;
+use decant_core::driver::Event;
 use decant_wire::Code;
 
 use super::stage::{SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::SECOND;
-use crate::check::{Verdict, Violation, ensure};
+use crate::check::{Verdict, Violation, check_backlogs, ensure};
 use crate::game::{Deed, address};
 use crate::world::World;
 
@@ -62,22 +64,50 @@ fn a_client_that_is_closed_as_too_slow_first_hears_that_its_tell_has_failed() {
 
 #[test]
 fn a_client_that_is_closed_with_more_failures_than_are_kept_takes_none_for_a_success() {
-    let adjust = |plan: &mut Plan| {
-        little_credit(plan);
-        plan.config.session_backlog_bytes = 8 << 10;
-    };
-    tell_with(adjust, |world| {
-        let seat = world.sit(SAVED)?;
-        world.stop_reading(seat.player, true);
-        world.send_from(seat, Deed::Nothing)?;
-        (0..40).for_each(|_| world.say(seat.player, seat.channel, Deed::Refuse, false));
-        (0..150).try_for_each(|_| world.send_from(seat, Deed::Push))?;
-        world.run_for(SECOND / 2)?;
-        world.stop_reading(seat.player, false);
+    tell_with(little_room_for_a_session, leave_many_failures_unread);
+}
 
-        // The judge compares its failures with its acknowledgements.
-        world.until("the close", |world| world.closing_code(seat).is_some())
-    });
+#[test]
+fn a_client_that_its_full_actor_closes_takes_no_dropped_failure_for_a_success() {
+    tell_with(little_room_for_an_actor, leave_many_failures_unread);
+}
+
+/// The judge is told of limits that the client never reached.
+#[test]
+fn the_judge_takes_no_close_on_trust_for_having_dropped_failures() {
+    for adjust in [little_room_for_a_session, little_room_for_an_actor] {
+        tell_with(adjust, |world| {
+            leave_many_failures_unread(world)?;
+            let lax = check_backlogs(&world.history(), &world.players.logs, &Config::default());
+            ensure!(lax.is_err(), Undisturbed, "the judge has not looked at the backlog");
+            Ok(())
+        });
+    }
+}
+
+fn little_room_for_a_session(plan: &mut Plan) {
+    little_credit(plan);
+    plan.config.session_backlog_bytes = 8 << 10;
+}
+
+fn little_room_for_an_actor(plan: &mut Plan) {
+    little_credit(plan);
+    plan.config.actor_backlog_bytes = 4 << 10;
+}
+
+fn leave_many_failures_unread(world: &mut World) -> Verdict {
+    // An actor's limit begins beyond what each session is allowed.
+    let pushes = if world.plan.config.actor_backlog_bytes < 1 << 20 { 500 } else { 150 };
+    let seat = world.sit(SAVED)?;
+    world.stop_reading(seat.player, true);
+    world.send_from(seat, Deed::Nothing)?;
+    (0..40).for_each(|_| world.say(seat.player, seat.channel, Deed::Refuse, false));
+    (0..pushes).try_for_each(|_| world.send_from(seat, Deed::Push))?;
+    world.run_for(SECOND / 2)?;
+    world.stop_reading(seat.player, false);
+
+    // The judge compares its failures with its acknowledgements.
+    world.until("the close", |world| world.closing_code(seat) == Some(Code::Expired))
 }
 
 #[test]
@@ -180,6 +210,41 @@ fn known_issue_a_client_is_closed_if_its_slow_node_fills_the_whole_actor() {
         world.run_for(2 * SECOND)?;
         let log = world.log_of(listener);
         ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
+        Ok(())
+    });
+}
+
+/// A node's links stay full, and let its rooms go on for one pass now and then. A pass has time for only
+/// two of them, and a small actor that never waits uses the workers in between.
+#[test]
+fn rooms_behind_a_full_link_take_turns() {
+    let adjust = |plan: &mut Plan| {
+        (plan.actors, plan.config.workers, plan.turn_time) = (9, 1, Some(SECOND / 1000));
+    };
+    tell_with(adjust, |world| {
+        let (owner, gateway) = (0, 1);
+        (0..9).try_for_each(|actor| world.place(actor, owner))?;
+        let small = world.sit_at(owner, 0)?;
+        let rooms =
+            (1..9).map(|room| world.sit_at(gateway, room)).collect::<Result<Vec<_>, _>>()?;
+        let burst = (1..20).fold(Deed::Push, |all, _| Deed::Both(all.into(), Deed::Push.into()));
+        let full = Vec::from_iter(world.node_on(gateway));
+        world.post(owner, Event::SlowLinks(full.clone()));
+        rooms.iter().try_for_each(|room| world.ask(*room, burst.clone()))?;
+        for _ in 0..20 {
+            for room in &rooms {
+                if world.is_answered(*room) {
+                    world.send_from(*room, burst.clone())?;
+                }
+            }
+            (0..100).try_for_each(|_| world.ask(small, Deed::Nothing))?;
+            world.post(owner, Event::SlowLinks(Vec::new()));
+            world.run_for(SECOND / 5000)?;
+            world.post(owner, Event::SlowLinks(full.clone()));
+        }
+        let turns = Vec::from_iter(rooms.iter().map(|room| world.log_of(*room).acknowledged - 2));
+        world.post(owner, Event::SlowLinks(Vec::new()));
+        ensure!(turns.iter().all(|it| *it >= 2), Progress, "the rooms have run {turns:?} turns");
         Ok(())
     });
 }

@@ -134,7 +134,11 @@ impl Actors {
     /// Has the scheduler look again at those in `range` that `obstacle` held. Returns whether it held any.
     pub(super) fn unblock(&mut self, obstacle: Obstacle, range: Range) -> bool {
         let held = self.blocked.range((obstacle, range.first)..=(obstacle, range.last));
-        let held: Vec<_> = held.map(|(_, id)| *id).collect();
+        let mut held: Vec<_> = held.map(|(_, id)| *id).collect();
+        if obstacle == Obstacle::Outflow {
+            // It may be back after a few visits, so those that have waited longest go first.
+            held.sort_by_cached_key(|id| self.by_id.get(id).map(|slot| slot.last_batch));
+        }
         held.iter().for_each(|id| self.make_ready(*id));
         !held.is_empty()
     }
