@@ -17,4 +17,11 @@ next. If no node is left, the drain waits and names the writer.
 
 **Second reading.** A writer that has the directory had the same bug: it replaces a silent replica after 3 s, and the drain was safe before that.
 The story `so_has_a_writer_with_the_directory` showed it. Such a writer now keeps a draining node's segment until it has reached every new
-replica, for 12 s at most, so that its log is still trimmed if no replica can be found.
+replica. At first that wait ended after 12 s, so that the log was still trimmed if no replica could be found.
+
+**The rest of it.** After those 12 s the drain was safe with two copies again, and a writer that tried its candidates one by one needed up to 6 s for each. Now the wait
+has no end. A log that has wanted another replica for 3 s pings all active nodes, and chooses only among those that answer. If none does, it returns to the draining
+node. It then has three copies and is trimmed as usual, and the drain waits and names it. A draining node is let go after 45 s only if it has itself just failed
+to store that log: it gives no copy then, and two such nodes could keep a log from ever being trimmed. The stories are
+`a_writer_finds_the_one_substitute_that_it_reaches_before_a_drain_is_safe` and `a_drain_waits_and_says_why_while_a_writer_reaches_no_substitute`, and both failed before.
+It costs a ping to every node each 3 s from such a writer. While it looks for a substitute, the log's newest batches have two copies, as after any replica's failure.

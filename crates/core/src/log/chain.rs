@@ -21,6 +21,7 @@ use crate::api::tuning::log::{
     RETAINED_BYTES, ROUND_TRIPS_PER_BATCH, SLOW_REPLICA, WAIT_FOR_NEW_REPLICAS,
 };
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
+use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
@@ -36,11 +37,15 @@ pub(crate) struct Chain {
     /// A recent moment, and the last batch that was committed then. A replica that still lacks that
     /// batch `SLOW_REPLICA` later is slow.
     mark: (Instant, Index),
-    /// The nodes that a link was made to. Only these are chosen as replicas.
+    /// The nodes that a link was made to, and that have answered whenever they were asked. Only these
+    /// are chosen as replicas.
     linked: BTreeSet<NodeId>,
+    /// Since when the log has wanted another replica, and who has yet to answer its search for one.
+    searching: TrueSince,
+    asked: BTreeSet<NodeId>,
     /// Since when the node has needed a log and had none.
     opening: TrueSince,
-    /// Since when a draining node has kept one of the older segments.
+    /// Since when a draining node has kept one of the older segments, and not the newest.
     holds_up_a_drain: TrueSince,
     active_at: Instant,
     urgency: Urgency,
@@ -57,6 +62,8 @@ impl Chain {
             pending: None,
             mark: (cx.now.instant, Index(0)),
             linked: BTreeSet::new(),
+            searching: TrueSince::default(),
+            asked: BTreeSet::new(),
             opening: TrueSince::default(),
             holds_up_a_drain: TrueSince::default(),
             active_at: cx.now.instant,
@@ -135,15 +142,20 @@ impl Chain {
     fn awaits_new_replicas(&self, cx: &Context) -> bool {
         // Without the directory only a draining replica can make this node's writes, so afterwards
         // nobody would be left to replace a new one that it doesn't reach.
-        !cx.view.reachable
-            || (self.is_kept_by_a_drain(cx)
-                && !self.holds_up_a_drain.has_lasted(WAIT_FOR_NEW_REPLICAS, cx.now.instant))
+        if !cx.view.reachable {
+            return true;
+        }
+        // If no substitute is found, the log returns to the draining node, which ends this wait. Only a
+        // node that has just failed to store it is let go, or the log might never be trimmed.
+        let is_overdue = self.holds_up_a_drain.has_lasted(WAIT_FOR_NEW_REPLICAS, cx.now.instant);
+        self.draining_keepers(cx).any(|it| !(is_overdue && choice::was_slow(cx, it)))
     }
 
-    fn is_kept_by_a_drain(&self, cx: &Context) -> bool {
-        let old = self.record.segments.iter().rev().skip(1).flat_map(|it| &it.replicas);
-        let mut others = old.filter(|it| it.id != cx.me.id).filter_map(|it| cx.view.member(it.id));
-        others.any(|it| it.standing == Standing::Draining)
+    /// The draining nodes that dropping the older segments would let go.
+    fn draining_keepers(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        let all = self.record.segments.iter().flat_map(|it| &it.replicas).map(|it| it.id);
+        let drains = |it| cx.view.member(it).is_some_and(|it| it.standing == Standing::Draining);
+        all.filter(move |it| !self.is_replica(*it) && drains(*it))
     }
 
     /// Steps the leader of the backfill, if that is the segment `id` or no segment is named.
@@ -250,8 +262,9 @@ impl Chain {
         }
     }
 
-    /// Notes a link to `node`, and returns whether it is the first.
+    /// Notes that a link to `node` works, and returns whether that is news.
     pub(crate) fn link_up(&mut self, node: NodeId) -> bool {
+        self.asked.remove(&node);
         self.linked.insert(node)
     }
 
@@ -270,7 +283,8 @@ impl Chain {
         self.urgency =
             replicas.map(|it| self.urgency_of(cx, it.id)).min().unwrap_or(Urgency::Routine);
         self.opening.note(cx.now.instant, needed && self.is_closed());
-        self.holds_up_a_drain.note(cx.now.instant, self.is_kept_by_a_drain(cx));
+        let is_kept = self.draining_keepers(cx).next().is_some();
+        self.holds_up_a_drain.note(cx.now.instant, is_kept);
         if self.pending.is_some() || !cx.view.reachable {
             return;
         }
@@ -329,6 +343,10 @@ impl Chain {
         self.record.segments.last().map_or(&[], |segment| &segment.replicas)
     }
 
+    fn is_replica(&self, node: NodeId) -> bool {
+        self.replicas().iter().any(|it| it.id == node)
+    }
+
     /// How soon this replica should be replaced.
     fn urgency_of(&self, cx: &Context, replica: NodeId) -> Urgency {
         match cx.view.member(replica).filter(|it| it.standing != Standing::Dead) {
@@ -381,6 +399,23 @@ impl Chain {
             }
         }
         self.mark = (cx.now.instant, log.committed());
+        self.search_for_replicas(cx);
+    }
+
+    /// Asks all other nodes at once whether they can be reached, if the log has wanted another replica
+    /// for a whole round. Trying them one by one would take a round for each.
+    fn search_for_replicas(&mut self, cx: &mut Context) {
+        let mut silent = std::mem::take(&mut self.asked);
+        silent.retain(|it| !self.is_replica(*it));
+        self.linked.retain(|it| !silent.contains(it));
+        let others = self.replicas().iter().filter(|it| it.id != cx.me.id);
+        let sound = others.filter(|it| self.urgency_of(cx, it.id) == Urgency::Routine).count();
+        self.searching.note(cx.now.instant, sound + 1 < cx.config.replicas);
+        if self.searching.has_lasted(SLOW_REPLICA, cx.now.instant) {
+            let active = cx.view.active().map(Member::id);
+            self.asked = active.filter(|it| *it != cx.me.id).collect();
+            self.asked.iter().for_each(|it| cx.send(*it, LivenessMessage::ping(cx)));
+        }
     }
 
     fn score(&self, cx: &Context, replicas: &[ReplicaRecord]) -> Score {

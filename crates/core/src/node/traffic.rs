@@ -8,6 +8,7 @@ use crate::ids::NodeId;
 use crate::load::{Load, LoadMessage, Report};
 use crate::peer::Traffic;
 use crate::peer::handoff::ToTarget;
+use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::ProxyMessage;
 use crate::peer::store::GarbageMessage;
 
@@ -97,7 +98,12 @@ impl Node {
                 }
             }
             Traffic::Proof(message) => self.proof.handle(cx, from, message),
-            Traffic::Liveness(message) => self.liveness.handle(cx, from, message),
+            Traffic::Liveness(message) => {
+                if let LivenessMessage::Pong(..) = message {
+                    self.replan |= self.chain.link_up(from);
+                }
+                self.liveness.handle(cx, from, message)
+            }
             Traffic::Load(LoadMessage::Invite(count)) => {
                 self.gateway.accept_invitation(cx, from, count)
             }

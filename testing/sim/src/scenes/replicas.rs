@@ -344,16 +344,76 @@ fn drain_a_replica_whose_successor_is_not_reached(has_directory: bool) {
                 world.until_safe(draining, 60 * SECOND)?;
 
                 world.run_for(SECOND / 2)?;
-                let keeps = |host: &Host| {
-                    let segments = world.machines[*host].disk.inventory().segments;
-                    *host != draining && segments.iter().any(|(segment, _)| segment.writer == id)
-                };
-                let keepers = Vec::from_iter((0..5).filter(keeps));
-                ensure!(keepers.len() >= 3, Progress, "only {keepers:?} keep the log of n1");
-                Ok(())
+                require_three_replicas(world, id, draining)
             },
         );
     }
+}
+
+fn require_three_replicas(world: &World, writer: NodeId, drained: Host) -> Verdict {
+    let keeps = |host: &Host| {
+        let segments = world.machines[*host].disk.inventory().segments;
+        *host != drained && segments.iter().any(|(segment, _)| segment.writer == writer)
+    };
+    let keepers = Vec::from_iter((0..world.machines.len()).filter(keeps));
+    ensure!(keepers.len() >= 3, Progress, "only {keepers:?} keep the log of n1");
+    Ok(())
+}
+
+const NOBODY_IS_GIVEN_UP: Duration = Duration::from_secs(200);
+
+/// Cuts n1 from all but its replicas and the `spared` last nodes of the ring, and drains a replica.
+/// Returns n1's id and the draining machine.
+fn drain_a_replica_of_a_lonely_writer(
+    world: &mut World,
+    spared: usize,
+) -> Result<(NodeId, Host), Violation> {
+    world.place(SAVED, 1)?;
+    // Only a node that it has had a link to is chosen without a search.
+    for host in world.running() {
+        world.sit_at(host, SAVED)?;
+    }
+    world.close_plain_clients()?;
+    let Writer { id, replicas, seat } = world.writer()?;
+    world.stand_up(seat)?;
+    let others = world.ring_after(1).into_iter().filter(|host| !replicas.contains(host));
+    others.rev().skip(spared).for_each(|host| world.cut(1, host, 3600 * SECOND));
+    world.order_drain(replicas[0], Command::Drain);
+    world.run_for(SECOND / 10)?;
+    Ok((id, replicas[0]))
+}
+
+#[test]
+fn a_writer_finds_the_one_substitute_that_it_reaches_before_a_drain_is_safe() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.failure_timeout) = (12, NOBODY_IS_GIVEN_UP),
+        |world| {
+            let (id, draining) = drain_a_replica_of_a_lonely_writer(world, 1)?;
+            world.until_safe(draining, 20 * SECOND)?;
+            require_three_replicas(world, id, draining)
+        },
+    );
+}
+
+#[test]
+fn a_drain_waits_and_says_why_while_a_writer_reaches_no_substitute() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.failure_timeout) = (8, NOBODY_IS_GIVEN_UP),
+        |world| {
+            let (id, draining) = drain_a_replica_of_a_lonely_writer(world, 0)?;
+            world.run_for(60 * SECOND)?;
+            let drain = world.drain_status(draining)?;
+            let names_n1 = drain.blocked.as_ref().is_some_and(|it| it.contains("log of n1"));
+            ensure!(!drain.safe && names_n1, Progress, "{drain:?}");
+            let segments = world.machines[1].disk.inventory().segments;
+            let kept = segments.iter().filter(|(segment, _)| segment.writer == id).count();
+            ensure!(kept <= 2, Progress, "the log of n1 isn't trimmed, and has {kept} segments");
+
+            world.heal()?;
+            world.until_safe(draining, 100 * SECOND)?;
+            require_three_replicas(world, id, draining)
+        },
+    );
 }
 
 #[test]

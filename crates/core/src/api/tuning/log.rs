@@ -57,9 +57,9 @@ pub(crate) const MAX_IN_FLIGHT: u64 = 256;
 pub(crate) const MAX_BYTES_IN_FLIGHT: usize = UNCOMMITTED_BYTES;
 /// A replica that takes this long over a batch is replaced, and then passed over for a while.
 pub const SLOW_REPLICA: Duration = secs(3);
-/// A drain waits this long for a log to reach the replicas that take its node's place. That is time
-/// to replace a few that are silent.
-pub(crate) const WAIT_FOR_NEW_REPLICAS: Duration = SLOW_REPLICA.saturating_mul(4);
+/// A draining node that fails to store a log waits this long for that to reach its new replicas. That
+/// is longer than a slow replica is passed over, so it has been tried again by then.
+pub(crate) const WAIT_FOR_NEW_REPLICAS: Duration = SLOW_REPLICA.saturating_mul(15);
 /// A slow replica gets this many of the writer's quickest round trips more.
 pub(crate) const ROUND_TRIPS_PER_BATCH: u32 = 8;
 /// The memory that batches may take while they wait for the slowest replica.
