@@ -16,12 +16,15 @@ outage every node has it.
 are `bug-nobody-stands-in` and `bug-no-store-is-no-sickness`.
 
 **What is left.** An idle node notices its loss only at its next proof, within 30 s. Sleepers that it was given meanwhile wait until it has
-emptied itself, which it doesn't do if the rest lack room or three replicas.
+emptied itself, which it doesn't do if the rest lack room.
 
 **What it costs.** In an outage of the whole store, up to four nodes begin each recovery and report it. The peer protocol has new fields.
 
 **Second reading.** Two coordinators at once were read against each other, a salvage and the collector, and 150 dense storms with cuts of the
 store and of links broke no promise. A node that can write and not read kept its sleepers for ever. The failed reads of its proofs now make it
 sick too: see `a_node_that_can_write_to_the_store_and_not_read_it_gives_up_its_sleepers`, which failed before, and
-`a_store_that_lets_nobody_read_makes_no_node_sick`. What is left has the story
-`known_issue_one_of_three_nodes_keeps_its_sleepers_though_it_cannot_reach_the_store`.
+`a_store_that_lets_nobody_read_makes_no_node_sick`.
+
+**Three nodes.** One of three kept its sleepers, since it didn't empty itself if that left too few nodes for three replicas. But such a node keeps its log open,
+and is still chosen as a replica where no other will do. So one that lacks the store now needs only one well peer. The story is
+`one_of_three_nodes_gives_up_its_sleepers_if_it_cannot_reach_the_store`, which failed before. The two others then carry all actors and clients.

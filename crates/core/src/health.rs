@@ -32,6 +32,7 @@ pub(crate) struct Checkup {
     /// What last stood out.
     symptom: String,
     is_busy: bool,
+    lacks_the_store: bool,
 }
 
 impl Checkup {
@@ -52,7 +53,8 @@ impl Checkup {
         let has_more_work = is_hot || (!is_starved && mine.mail > usual.mail + usual.mail / 4);
         self.is_busy = (has_more_work && mine.lateness > BUSY_LATENESS)
             || mine.bytes > BUSY_BYTES.max(2 * usual.bytes);
-        self.is_busy &= !lacks_the_store(mine, &usual);
+        self.lacks_the_store = lacks_the_store(mine, &usual);
+        self.is_busy &= !self.lacks_the_store;
         self.symptom = symptom;
         self.score = match self.probation {
             Some(probation) => probation.min(self.score + SICK_AT),
@@ -76,6 +78,11 @@ impl Checkup {
 
     pub(crate) fn is_sick(&self) -> bool {
         self.is_sick
+    }
+
+    /// Whether it did when it last had a symptom.
+    pub(crate) fn lacks_the_store(&self) -> bool {
+        self.lacks_the_store
     }
 
     /// Whether the node drains only because it is sick.

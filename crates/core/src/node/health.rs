@@ -78,10 +78,13 @@ impl Node {
     /// Whether it is allowed to, and the others can do without it.
     fn may_empty_itself(&self) -> bool {
         let (cx, has_begun) = (&self.cx, self.checkup.is_emptying());
-        let refusal = Drain::refusal(cx, self.host.awake_count());
+        // It stays a replica where no other node will do. That slows nobody down if it only lacks the
+        // store, and its actors can't go on without that.
+        let needed = if self.checkup.lacks_the_store() { 1 } else { cx.config.replicas };
+        let refusal = Drain::refusal_unless(cx, self.host.awake_count(), needed);
         cx.config.self_emptying
             && (has_begun || !cx.is_cordoned())
-            && well_peers(cx).count() >= cx.config.replicas
+            && well_peers(cx).count() >= needed
             && !matches!(refusal, Some(Refusal::NoRoom(_)))
             && (has_begun || have_capacity_for(cx, self.host.load()))
     }

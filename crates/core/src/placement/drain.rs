@@ -299,8 +299,9 @@ impl Drain {
         blocked: Option<String>,
     ) -> Option<DrainStatus> {
         let run = self.run.as_ref()?;
-        let blocked =
-            Self::refusal(cx, remains.awake).map(|refusal| refusal.to_string()).or(blocked);
+        let needed = if self.is_granted() { 1 } else { cx.config.replicas };
+        let refusal = Self::refusal_unless(cx, remains.awake, needed);
+        let blocked = refusal.map(|refusal| refusal.to_string()).or(blocked);
         Some(DrainStatus {
             safe: run.safe_at.is_some(),
             elapsed_ms: run.safe_at.unwrap_or(cx.now.instant).since(run.began).as_millis() as u64,
@@ -322,6 +323,11 @@ impl Drain {
 
     /// Why a node with this many actors awake can't be drained now.
     pub(crate) fn refusal(cx: &Context, actors: u64) -> Option<Refusal> {
+        Self::refusal_unless(cx, actors, cx.config.replicas)
+    }
+
+    /// The same, if only so many other nodes are `needed`.
+    pub(crate) fn refusal_unless(cx: &Context, actors: u64, needed: usize) -> Option<Refusal> {
         if !cx.view.reachable {
             return Some(Refusal::DirectoryUnreachable);
         }
@@ -333,7 +339,7 @@ impl Drain {
         let stays = |it: &&Member| it.takes_actors() || it.health == Health::Emptying;
         let staying = cx.view.members().filter(stays).filter(|it| it.id() != cx.me.id).count();
         let replicas = cx.config.replicas;
-        if staying < replicas {
+        if staying < needed {
             return Some(Refusal::NoRoom(format!(
                 "{staying} nodes would be left, and a log needs {replicas}; add a node"
             )));
@@ -363,13 +369,13 @@ impl Drain {
             .sum();
         let others =
             cx.view.members().filter(|it| it.standing != Standing::Active && it.id() != cx.me.id);
-        let needed = actors as f64 + others.map(|it| count(it.id())).sum::<f64>();
+        let to_move = actors as f64 + others.map(|it| count(it.id())).sum::<f64>();
         let lack = || {
             format!(
-                "about {needed:.0} actors must move, and there is room for {room:.0}; add a node or raise max_actors"
+                "about {to_move:.0} actors must move, and there is room for {room:.0}; add a node or raise max_actors"
             )
         };
-        (room < needed).then(|| Refusal::NoRoom(lack()))
+        (room < to_move).then(|| Refusal::NoRoom(lack()))
     }
 }
 
@@ -406,7 +412,7 @@ fn late_writers(cx: &Context, run: &Run) -> Option<String> {
     is_late.then(|| {
         format!(
             "it keeps a replica of the log of {names}, and has not been replaced yet; \
-             if that lasts, look at their links to the directory and to this node"
+             if that lasts, look at their links to the directory and to all other nodes"
         )
     })
 }

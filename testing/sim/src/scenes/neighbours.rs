@@ -6,16 +6,9 @@ use super::stage::{SAVED, Seat, tell, tell_with};
 use crate::agenda::{Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::Deed;
-use crate::world::{Host, Machine, World};
+use crate::world::{Machine, World};
 
 const HOUR: Micros = 3600 * SECOND;
-
-/// The machines in the order of the ring, beginning after this one.
-fn ring_after(world: &World, host: Host) -> Vec<Host> {
-    let mut others: Vec<_> = world.running().into_iter().filter(|it| *it != host).collect();
-    others.sort_by_key(|it| (world.node_on(*it) < world.node_on(host), world.node_on(*it)));
-    others
-}
 
 /// n1 dies just as the trouble begins, so that nobody has called its coordinator sick.
 #[test]
@@ -24,7 +17,7 @@ fn a_dead_node_is_recovered_though_its_coordinator_cannot_reach_the_store() {
         world.place(SAVED, 1)?;
         world.sit_at(2, SAVED)?;
         world.run_for(SECOND)?;
-        let coordinator = ring_after(world, 1)[0];
+        let coordinator = world.ring_after(1)[0];
         world.machines[coordinator].no_store_until = u64::MAX;
         world.power_off(1)?;
         world.run_for(9 * SECOND)?;
@@ -39,7 +32,7 @@ fn a_dead_node_is_recovered_though_its_coordinator_cannot_reach_the_store() {
 fn a_dead_node_is_recovered_though_its_coordinator_cannot_reach_the_other_replica() {
     tell(|world| {
         world.place(SAVED, 1)?;
-        let ring = ring_after(world, 1);
+        let ring = world.ring_after(1);
         let seat = world.sit_at(ring[3], SAVED)?;
         world.run_for(SECOND)?;
         world.cut(ring[0], ring[1], 30 * SECOND);
@@ -110,11 +103,9 @@ fn a_drain_gives_no_running_actor_to_a_node_that_cannot_reach_the_store() {
     );
 }
 
-/// Its sleepers could wake on either of the others. But it doesn't empty itself if that would leave
-/// too few nodes for three replicas.
+/// Its sleepers can wake on either of the others, and it stays their third replica.
 #[test]
-#[should_panic(expected = "1 of 1 actors don't answer")]
-fn known_issue_one_of_three_nodes_keeps_its_sleepers_though_it_cannot_reach_the_store() {
+fn one_of_three_nodes_gives_up_its_sleepers_if_it_cannot_reach_the_store() {
     tell_with(
         |plan| plan.nodes = 3,
         |world| leave_a_sleeper_on_n2(world, |n2| n2.no_store_until = u64::MAX),
