@@ -26,6 +26,8 @@ pub(crate) struct Shard {
     replay_failed: bool,
     /// How many of its moves were called off because its actors had been stopped for too long.
     pub(crate) overlong_pauses: u32,
+    /// How many were undone because a live target was late with its claim.
+    pub(crate) late_claims: u32,
 }
 
 /// What happens to a shard's mail.
@@ -76,8 +78,18 @@ impl Queue {
 impl Shard {
     pub(super) fn new(record: ShardRecord, hold: Index, changed_at: Instant) -> Self {
         let (gate, copier) = (Gate::Open, None);
-        let (busy, replay_failed, overlong_pauses) = Default::default();
-        Self { record, gate, hold, copier, busy, changed_at, replay_failed, overlong_pauses }
+        let (busy, replay_failed, overlong_pauses, late_claims) = Default::default();
+        Self {
+            record,
+            gate,
+            hold,
+            copier,
+            busy,
+            changed_at,
+            replay_failed,
+            overlong_pauses,
+            late_claims,
+        }
     }
 
     pub(crate) fn record(&self) -> ShardRecord {

@@ -250,3 +250,25 @@ fn a_move_is_not_called_off_for_the_slowness_of_its_source() {
         world.ask(seat, Deed::Resize(0))
     });
 }
+
+/// A claim takes a target several passes of its loop, and so longer than its source allows at first.
+#[test]
+fn a_drain_ends_though_every_target_is_slow_to_claim() {
+    tell_with(quick_game, |world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.starve([0, 2, 3, 4]);
+        for host in [0, 2, 3, 4] {
+            world.machines[host].slowness.pass = 1100 * MILLISECOND;
+        }
+        world.order_drain(1, Command::Drain);
+        let (limit, moved) = (world.now() + 85 * SECOND, world.status(1)?.counters.actors_moved);
+        while world.status(1)?.counters.actors_moved == moved {
+            let tries = world.count_steps("aborted");
+            ensure!(world.now() < limit, Progress, "it hasn't moved, after {tries} tries");
+            world.run_for(SECOND)?;
+        }
+        world.feed_all();
+        world.ask(seat, Deed::Nothing)
+    });
+}

@@ -29,7 +29,8 @@ variable! {
 /// How long a target remembers at least that it renounced a move, in case the source missed the
 /// message.
 pub(crate) const RENUNCIATION_KEPT: Duration = secs(60);
-/// How long the target may take, besides the directory's time, before the source races its claim.
+/// How long the target may take, besides the directory's time, before the source races its claim. That
+/// doubles each time that a target of the shard is late, or targets that are all slow would never get it.
 pub const TIME_TO_CLAIM: Duration = ms(800);
 /// A source that has nothing to send tells the target this often that the move goes on.
 pub(crate) const SOURCE_SIGN_OF_LIFE: Duration = secs(1);
