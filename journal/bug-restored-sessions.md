@@ -29,6 +29,4 @@ its subject's limits, since they do take that memory.
 
 **Second reading.** I read the fix and its judge, and swept 6,000 fresh seeds. None took a client for away or for too slow without a reason. Three broke the limit on a wait, for another cause:
 see [the false success of a tell](bug-false-success-of-leave-and-close.md). The judge of absences stays coarse: after one harsh fault it excuses all.
-Of 1,500 more seeds, 5300034 found a bug that is **still open**. An actor could not run, since its node's log was full. Meanwhile its client went to another node, and the old one was
-switched off. After a move the actor knew only the old node, and took the client for away until the next attach came. Sending every waiting attach on with the move did not cure it,
-and I did not find out why. `known_issue_a_move_of_an_actor_that_is_far_behind_reports_a_client_away_that_has_changed_nodes` shows it.
+Of 1,500 more seeds, 5300034 found [one more way](bug-away-for-an-old-node.md) to take a client for away.

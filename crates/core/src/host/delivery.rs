@@ -99,6 +99,8 @@ impl Host {
         {
             self.actors.name_lost(envelope.to, address);
         }
+        let slot = self.actors.get_mut(envelope.to).filter(|_| envelope.mail.names_a_holder());
+        slot.into_iter().for_each(|slot| slot.note_dropped_mail(cx.now.instant));
         let refusal = self.actors.stopped(envelope.to).and_then(|it| it.refusal(envelope));
         refuse(cx, log, refusal.into_iter().collect());
     }

@@ -95,6 +95,7 @@ impl Host {
             is_outflow_short: self.outflow.is_short(cx),
             lease: shard.map(|shard| (shard.record().generation, deadline)),
             slice: if lane == Lane::Quick { SLICE } else { LONG_SLICE },
+            awaits_holders: false,
             chores: Chores::default(),
             remedy: None,
             mirror: None,
@@ -102,6 +103,8 @@ impl Host {
         if visit.lease.is_some() {
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
             visit.remedy = slot.remedy;
+            visit.awaits_holders =
+                !cx.is_past(slot.awaits_holders_until) || self.sweep.awaits_holders(id);
         } else {
             visit.chores.export = std::mem::take(&mut slot.chores.export);
         }
@@ -154,6 +157,9 @@ impl Host {
         }
         if actor.has_unacked_letters() {
             self.storage.note_letters();
+        }
+        if actor.halt().is_some() {
+            self.actors.get_mut(id).expect("it was visited").note_dropped_mail(cx.now.instant);
         }
         self.actors.take_back(cx, id, actor, self.shards.get(id).is_some());
         if report.was_treated {

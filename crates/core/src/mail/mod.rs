@@ -325,6 +325,11 @@ impl Envelope {
 }
 
 impl Mail {
+    /// Whether it says which node has a session's client now.
+    pub(crate) fn names_a_holder(&self) -> bool {
+        matches!(self, Self::Session(.., SessionMail::Attach { .. }))
+    }
+
     /// Whether its sender sends it again until it has had its effect, so that it may be dropped.
     pub(crate) fn is_kept_by_its_sender(&self) -> bool {
         match self {

@@ -46,3 +46,6 @@ pub(crate) const TURNS_TO_JUDGE: u32 = 3;
 pub(crate) const REWIND_NUMBERS: u64 = 1 << 32;
 /// A player answers for the letters, timers and effects that follow from its message, for this many steps.
 pub(crate) const INSTIGATED_STEPS: u8 = 8;
+/// An actor that has just arrived may know only a client's old node. The new one gets this long to
+/// attach, before the death of the old one counts as the client's absence.
+pub(crate) const TIME_TO_NAME_HOLDERS: Duration = secs(1);

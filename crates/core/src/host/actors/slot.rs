@@ -7,6 +7,8 @@ use super::state::{Obstacle, State};
 use super::usage::Usage;
 use crate::actor::{Actor, Chores};
 use crate::api::actors::Remedy;
+use crate::api::tuning::actors::TIME_TO_NAME_HOLDERS;
+use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::api::work::JobId;
 use crate::host::outflow::Audience;
 use crate::host::shard::Queue;
@@ -31,6 +33,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) chores: Chores,
     /// Whether one of its effects was not started, because of a quarantine.
     pub(in crate::host) holds_back_effects: bool,
+    /// Until then a client's new node may still send an attach that was dropped while the actor was stopped.
+    pub(in crate::host) awaits_holders_until: Instant,
     /// What an operator has ordered, until a visit has done it.
     pub(in crate::host) remedy: Option<Remedy>,
     /// A copy of [`Actor::holds_ended_state`], because a busy actor is usually with a worker.
@@ -95,6 +99,7 @@ impl Slot {
             followed: Vec::new(),
             chores: Chores::default(),
             holds_back_effects: false,
+            awaits_holders_until: Instant::default(),
             remedy: None,
             holds_ended_state: false,
             last_batch: Index::default(),
@@ -126,6 +131,10 @@ impl Slot {
         let copy = self.unsaved.get_or_insert_default();
         copy.truncate(all.len());
         copy.extend_from_slice(&all[copy.len()..]);
+    }
+
+    pub(in crate::host) fn note_dropped_mail(&mut self, now: Instant) {
+        self.awaits_holders_until = now + LONGEST_RESEND + TIME_TO_NAME_HOLDERS;
     }
 
     pub(in crate::host) fn is_lost(&self) -> bool {

@@ -1,0 +1,23 @@
+# An actor took a client for away because its old node was gone
+
+**How it showed.** Seed 5300034, at 9235025f. An actor could not run, since its node's log was full. Meanwhile its client went to another node, and the old one was
+switched off. After a move the actor called `on_away`, and a moment later `on_back`. A recovery did the same.
+
+**The cause.** An image names each session's holder as of the last attach that the actor took in. A new owner looked at once for holders that are dead. But a newer
+attach may have waited at the source, been sent to a dead owner, or been dropped while the actor was halted or unreadable. Its gateway sends it again
+once it hears of the new owner, or within 4 s, and that came too late.
+
+**The fix.** A dead holder proves nothing until a live one has had time to speak.
+- An actor that has just arrived takes nobody for away for 1 s, or longer on a node that is behind. Then its node looks at once, without waiting for a sweep.
+- One that has dropped mail because it was stopped takes nobody for away for 5 s, which is longer than a gateway waits to send again.
+- A move sends every waiting attach on, and not only those among an actor's first 64 messages. So the target needn't wait for a gateway whose view lags.
+
+**The tests.** In `sim/src/scenes/restored.rs`: `a_move_of_an_actor_that_is_far_behind_reports_no_client_away_that_has_changed_nodes`,
+`a_recovery_reports_no_client_away_that_has_changed_nodes` and `nor_does_an_actor_that_could_not_be_read_at_first`. Each failed without its part of the fix.
+
+**What failed on the way.** Sending the attaches on was tried first, by itself, and changed nothing. They follow the fence on the link, and the trace
+showed the claim winning half a millisecond before they arrived.
+
+**What is left.** A gateway that hears of a recovery more than 1 s late, as one without the directory may, can still be too late.
+
+**What it costs.** The clients of a dead node are reported up to 1 s later to the actors that are recovered from it. Each awake actor takes 8 bytes more.
