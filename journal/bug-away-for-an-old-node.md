@@ -10,10 +10,12 @@ once it hears of the new owner, or within 4 s, and that came too late.
 **The fix.** A dead holder proves nothing until a live one has had time to speak.
 - An actor that has just arrived takes nobody for away for 1 s, or longer on a node that is behind. Then its node looks at once, without waiting for a sweep.
 - One that has dropped mail because it was stopped takes nobody for away for 5 s, which is longer than a gateway waits to send again.
-- A move sends every waiting attach on, and not only those among an actor's first 64 messages. So the target needn't wait for a gateway whose view lags.
+- A session isn't away while its join is repeated in the mailbox. Seed 7100248 found that: a join from each of a client's nodes waited for a sleeper, and a sweep came between them.
+- A move sends every waiting attach and join on, and not only those among an actor's first 64 messages. So the target needn't wait for a gateway whose view lags.
 
 **The tests.** In `sim/src/scenes/restored.rs`: `a_move_of_an_actor_that_is_far_behind_reports_no_client_away_that_has_changed_nodes`,
-`a_recovery_reports_no_client_away_that_has_changed_nodes` and `nor_does_an_actor_that_could_not_be_read_at_first`. Each failed without its part of the fix.
+`a_recovery_reports_no_client_away_that_has_changed_nodes`, `nor_does_an_actor_that_could_not_be_read_at_first` and
+`a_client_that_has_changed_nodes_while_its_join_waited_is_not_taken_for_away`. Each failed without its part of the fix.
 
 **What failed on the way.** Sending the attaches on was tried first, by itself, and changed nothing. They follow the fence on the link, and the trace
 showed the claim winning half a millisecond before they arrived.

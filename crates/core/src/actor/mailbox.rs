@@ -5,7 +5,7 @@
 //! their messages behind, so they get less in once it is full. Any other message is dropped, and
 //! its sender will send it again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use decant_wire::{Code, Failure};
@@ -171,8 +171,17 @@ impl Mailbox {
         }
     }
 
-    /// Queues what happened to sessions, in order with their clients' messages.
-    pub(super) fn extend(&mut self, inputs: Vec<Input>) {
+    /// Queues what was found of sessions, in order with their clients' messages. One whose join is
+    /// repeated here isn't away, since that may come from its client's new node.
+    pub(super) fn take_findings(&mut self, mut inputs: Vec<Input>) {
+        if !inputs.is_empty() {
+            let joins = self.from_clients.all.iter().filter_map(|input| match input {
+                Input::Join { session, .. } => Some(*session),
+                _ => None,
+            });
+            let joining = BTreeSet::from_iter(joins);
+            inputs.retain(|it| !matches!(it, Input::Away(session) if joining.contains(session)));
+        }
         for input in inputs {
             match input {
                 Input::Away(id) | Input::Back(id) => self.from_clients.push_news(id, input),
@@ -509,10 +518,10 @@ mod tests {
             Input::Send { session: SessionId(session), seq: 1, ask: false, message }
         };
         let mut mailbox = Mailbox::default();
-        mailbox.extend([1, 1, 1, 1, 2, 1, 1, 1].map(send).into());
+        mailbox.take_findings([1, 1, 1, 1, 2, 1, 1, 1].map(send).into());
         let away = [2, 3, 4].map(|session| Input::Away(SessionId(session)));
-        mailbox.extend(away.into());
-        mailbox.extend(vec![Input::Back(SessionId(3))]);
+        mailbox.take_findings(away.into());
+        mailbox.take_findings(vec![Input::Back(SessionId(3))]);
 
         let order = std::iter::from_fn(|| mailbox.next_from_clients()).map(|input| match input {
             Input::Send { session, .. } => session.0.to_string(),

@@ -327,7 +327,7 @@ impl Envelope {
 impl Mail {
     /// Whether it says which node has a session's client now.
     pub(crate) fn names_a_holder(&self) -> bool {
-        matches!(self, Self::Session(.., SessionMail::Attach { .. }))
+        matches!(self, Self::Join { .. } | Self::Session(.., SessionMail::Attach { .. }))
     }
 
     /// Whether its sender sends it again until it has had its effect, so that it may be dropped.
