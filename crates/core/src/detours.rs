@@ -33,7 +33,10 @@ impl Detours {
             let doubt = &cx.paths.doubts[&node];
             let (since, detour) = (doubt.since, doubt.working_detour(now));
             let has_detour = doubt.detour.is_some();
+            // One that died before this node started is neither listed nor known to be dead.
+            let is_unlisted = cx.view.reachable && cx.view.member(node).is_none();
             if cx.view.is_dead(node)
+                || is_unlisted
                 || (detour.is_none() && cx.is_past(doubt.needed_at + NO_WAY_FOR))
             {
                 cx.paths.doubts.remove(&node);

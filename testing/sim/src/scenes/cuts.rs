@@ -1,6 +1,7 @@
 //! A node has lost one peer, or the directory, for good. It reaches all else, and so isn't given up.
 
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use decant_core::api::door::DoorId;
 use decant_core::api::operator::{Command, Phase};
@@ -260,4 +261,31 @@ fn known_issue_moved_sockets_stall_if_their_source_dies_in_an_outage_of_the_dire
         ensure!(stalled == 0, Undisturbed, "{stalled} connections at a live node get no answer");
         Ok(())
     });
+}
+
+/// The newcomer has not seen the death, and tells the dead node when its sessions expire.
+#[test]
+fn mail_for_a_node_that_died_long_ago_is_no_problem() {
+    tell_with(
+        |plan| plan.config.session_timeout = Duration::from_secs(30),
+        |world| {
+            world.place(SAVED, 1)?;
+            for _ in 0..20 {
+                world.sit_at(0, SAVED)?;
+            }
+            world.sit_at(2, SAVED)?;
+            world.power_off(0)?;
+            world.run_for(5 * SECOND)?;
+            let newcomer = world.add_machine();
+            world.start(newcomer);
+            world.run_for(SECOND)?;
+            world.place(SAVED, newcomer)?;
+            for _ in 0..200 {
+                world.run_for(SECOND / 4)?;
+                let problems = world.all_problems()?;
+                ensure!(!problems.contains("its mail for"), Progress, "{problems}");
+            }
+            Ok(())
+        },
+    );
 }
