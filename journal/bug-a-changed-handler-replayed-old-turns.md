@@ -26,4 +26,4 @@ all nodes of a build, followed by a rebuilt program, now leaves replayed actors 
 **Second reading.** The first case was played with the changed handler in a program that has one more byte, and all 400 scores kept their 5 points.
 With the very same program for both releases all 400 had 10, so the case still sees the fault, and only the hash keeps it away. Its load and its
 demand are unchanged. Every use of the game's version was read, and none decides on a replay. A handler that reads its environment remains a known
-issue.
+issue, but [only for large states](bug-small-states-were-replayed.md).

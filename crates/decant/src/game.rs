@@ -168,6 +168,10 @@ impl protocol::Game for Kinds {
         self.0.get(address.kind()).is_some_and(|kind| kind.replays())
     }
 
+    fn replays_from_bytes(&self, address: &Address) -> usize {
+        self.0.get(address.kind()).map_or(0, |kind| kind.replays_from_bytes())
+    }
+
     fn foreign_version(&self, address: &Address, state: &[u8]) -> Option<u32> {
         let known = self.0.get(address.kind()).map(|kind| kind.version());
         version_of(state).filter(|saved| Some(*saved) > known)

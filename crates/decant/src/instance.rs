@@ -16,6 +16,7 @@ pub(crate) trait Kind: Send + Sync {
     fn load(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, String>;
 
     fn replays(&self) -> bool;
+    fn replays_from_bytes(&self) -> usize;
     fn is_real_time(&self) -> bool;
     fn watches_presence(&self) -> bool;
     fn version(&self) -> u32;
@@ -29,6 +30,10 @@ pub(crate) trait Kind: Send + Sync {
 impl<A: Actor> Kind for Inbox<A> {
     fn replays(&self) -> bool {
         A::REPLAY
+    }
+
+    fn replays_from_bytes(&self) -> usize {
+        A::REPLAY_FROM_BYTES
     }
 
     fn is_real_time(&self) -> bool {

@@ -84,6 +84,10 @@ impl Game for CheckedGame {
         self.game.replays(address)
     }
 
+    fn replays_from_bytes(&self, address: &Address) -> usize {
+        self.game.replays_from_bytes(address)
+    }
+
     fn is_real_time(&self, address: &Address) -> bool {
         self.game.is_real_time(address)
     }

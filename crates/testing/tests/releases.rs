@@ -100,6 +100,7 @@ struct Score<const WORTH: u32>(u32);
 impl<const WORTH: u32> Actor for Score<WORTH> {
     const KIND: &str = "score";
     const REPLAY: bool = true;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Promise>();
@@ -121,37 +122,63 @@ fn a_changed_handler_replays_no_turn_though_the_version_was_not_raised() {
     assert_eq!(world.state(&Score::<2>::at(1)).unwrap().0, 5);
 }
 
-/// It stands for a setting in a node's environment, which is no part of its build.
-static BONUS: AtomicU32 = AtomicU32::new(1);
+/// It stands for a setting in a node's environment, which is no part of its build. Each test has its own.
+static BONUS: [AtomicU32; 3] = [const { AtomicU32::new(1) }; 3];
 
 #[derive(Default, Serialize, Deserialize)]
-struct Flagged(u32);
+struct Flagged<const TEST: usize>(u32, String);
 
-impl Actor for Flagged {
+/// Gives the state this many bytes besides its score.
+#[derive(Serialize, Deserialize)]
+struct Pad(usize);
+message!(Pad, "pad");
+
+impl<const TEST: usize> Actor for Flagged<TEST> {
     const KIND: &str = "flagged";
     const REPLAY: bool = true;
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Promise>();
+        inbox.public::<Promise>().public::<Pad>();
     }
 }
 
-impl Handle<Promise> for Flagged {
+impl<const TEST: usize> Handle<Promise> for Flagged<TEST> {
     fn handle(&mut self, _: Promise, _: &mut Context<Self>) {
-        self.0 += BONUS.load(Ordering::Relaxed);
+        self.0 += BONUS[TEST].load(Ordering::Relaxed);
     }
+}
+
+impl<const TEST: usize> Handle<Pad> for Flagged<TEST> {
+    fn handle(&mut self, Pad(bytes): Pad, _: &mut Context<Self>) {
+        self.1 = "x".repeat(bytes);
+    }
+}
+
+fn change_a_setting<const TEST: usize>(padding: usize, leave: fn(&mut World, Game)) {
+    let game = Game::new(1).actor::<Flagged<TEST>>();
+    let (mut world, actor) = (World::new(game.clone()), Flagged::<TEST>::at(1));
+    let ann = world.join(&actor, "ann").unwrap();
+    world.ask(&ann, Pad(padding)).unwrap();
+    world.ask(&ann, Promise).unwrap();
+    BONUS[TEST].store(2, Ordering::Relaxed);
+    leave(&mut world, game);
+    assert_eq!(world.state(&actor).unwrap().0, 1, "the replay changed an acknowledged score");
+}
+
+#[test]
+fn a_handler_that_reads_a_setting_keeps_the_past_of_a_small_state_through_a_move() {
+    change_a_setting::<0>(0, |world, game| world.move_to(game).unwrap());
+}
+
+#[test]
+fn a_handler_that_reads_a_setting_keeps_the_past_of_a_small_state_through_a_crash() {
+    change_a_setting::<1>(60_000, |world, _| world.crash());
 }
 
 #[test]
 #[should_panic(expected = "the replay changed an acknowledged score")]
-fn known_issue_a_replayed_handler_that_reads_a_setting_changes_its_past_with_it() {
-    let mut world = World::new(Game::new(1).actor::<Flagged>());
-    let ann = world.join(&Flagged::at(1), "ann").unwrap();
-    world.ask(&ann, Promise).unwrap();
-    BONUS.store(2, Ordering::Relaxed);
-    world.move_to(Game::new(1).actor::<Flagged>()).unwrap();
-    let Flagged(score) = world.state(&Flagged::at(1)).unwrap();
-    assert_eq!(score, 1, "the replay changed an acknowledged score");
+fn known_issue_a_replayed_handler_that_reads_a_setting_changes_the_past_of_a_large_state() {
+    change_a_setting::<2>(70_000, |world, game| world.move_to(game).unwrap());
 }
 
 /// A name that is the same in capitals, if `FOLDS`.

@@ -43,6 +43,7 @@ message!(Shout, "shout");
 impl<const MENDED: bool> Actor for Farm<MENDED> {
     const KIND: &str = "farm";
     const REPLAY: bool = true;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Do>().internal::<Harvest>().undelivered::<Gift>();

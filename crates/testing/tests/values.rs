@@ -76,6 +76,7 @@ struct Chest<const REPLAY: bool> {
 impl<const REPLAY: bool> Actor for Chest<REPLAY> {
     const KIND: &str = "chest";
     const REPLAY: bool = REPLAY;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Make>().public::<Relay>();

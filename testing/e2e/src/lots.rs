@@ -133,6 +133,7 @@ impl<const R: bool, P: Purse, C: Closing, const V: u32> Actor for Lot<R, P, C, V
     const KIND: &str = if R { "replayed-lot" } else { "lot" };
     const VERSION: u32 = V;
     const REPLAY: bool = R;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Bid>().public::<CloseIn>().public::<IsClosed>().internal::<Timer<C>>();

@@ -63,6 +63,7 @@ message!(Show, "show" => Books);
 impl<const REPLAY: bool> Actor for Trader<REPLAY> {
     const KIND: &str = if REPLAY { "replayed-trader" } else { "trader" };
     const REPLAY: bool = REPLAY;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Mint>().public::<Trade>().public::<RingIn>().public::<Show>();

@@ -76,6 +76,7 @@ macro_rules! messages {
         impl<const R: bool> Actor for CounterOf<R> {
             const KIND: &str = if R { "replayed-counter" } else { "counter" };
             const REPLAY: bool = R;
+            const REPLAY_FROM_BYTES: usize = 0;
 
             fn register(inbox: &mut Inbox<Self>) {
                 $(inbox.public::<$type>();)*
@@ -236,6 +237,33 @@ messages! {
     FlakyEffect "flaky_effect" (()) |_, (), cx| _ = cx.effect(Work::FailOnce);
 }
 
+/// It sets `REPLAY` as a game would. The other replayed kinds of the tests stand for large states.
+#[derive(Default, Serialize, Deserialize)]
+struct SmallCounter(ReplayedCounter);
+
+impl Actor for SmallCounter {
+    const KIND: &str = "small-counter";
+    const REPLAY: bool = true;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Add>().public::<FailToSave>();
+    }
+}
+
+impl Handle<Add> for SmallCounter {
+    fn handle(&mut self, _: Add, _: &mut Context<Self>) -> u64 {
+        self.0.0 += 1;
+        self.0.0
+    }
+}
+
+impl Handle<FailToSave> for SmallCounter {
+    fn handle(&mut self, _: FailToSave, _: &mut Context<Self>) -> u64 {
+        self.0.0 = SAVE_FAILS;
+        self.0.0
+    }
+}
+
 #[derive(PartialEq, Serialize, Deserialize)]
 enum Work {
     /// Blocks its thread.
@@ -272,8 +300,8 @@ struct Novelty;
 message!(Novelty, "novelty" => Add);
 
 pub(crate) fn add_to(game: Game) -> Game {
-    let game = game.actor::<Counter>().actor::<ReplayedCounter>().effect(venture);
-    game.effect(|work: Work, _: Job| async move {
+    let game = game.actor::<Counter>().actor::<ReplayedCounter>().actor::<SmallCounter>();
+    game.effect(venture).effect(|work: Work, _: Job| async move {
         static FAILED_BEFORE: AtomicBool = AtomicBool::new(false);
         if work == Work::Block {
             thread::sleep(HOUR);

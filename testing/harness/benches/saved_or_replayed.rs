@@ -91,6 +91,7 @@ message!(Order, "order");
 impl<S: Shape, const REPLAY: bool> Actor for Room<S, REPLAY> {
     const KIND: &str = S::KINDS[REPLAY as usize];
     const REPLAY: bool = REPLAY;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Order>();

@@ -176,6 +176,7 @@ pub(crate) struct Witness {
     pub(crate) node: NodeId,
     pub(crate) version: u32,
     pub(crate) real_time: RealTime,
+    pub(crate) replay_from_bytes: usize,
     pub(crate) history: Arc<Mutex<History>>,
 }
 
@@ -188,6 +189,10 @@ impl Witness {
 impl Game for Witness {
     fn replays(&self, address: &Address) -> bool {
         is_deterministic(address) && !self.is_real_time(address) && !self.history().replay_is_off
+    }
+
+    fn replays_from_bytes(&self, _: &Address) -> usize {
+        self.replay_from_bytes
     }
 
     fn is_real_time(&self, address: &Address) -> bool {

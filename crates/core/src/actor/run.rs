@@ -2,8 +2,8 @@
 //!
 //! By default the state is saved after a turn, and the log gets the bytes that changed. If saving
 //! takes longer than a turn, the messages that are waiting run as a *group*, which is saved once.
-//! A kind that chose replay isn't saved here: the log gets each turn's input instead. Nor is an
-//! actor that runs ahead, which `real_time` saves later.
+//! A large state of a kind that chose replay isn't saved here: the log gets each turn's input instead.
+//! Nor is an actor that runs ahead, which `real_time` saves later.
 
 use std::sync::Arc;
 
@@ -46,13 +46,13 @@ impl Actor {
     /// Runs turns until none waits, or until `slice_end`.
     pub(super) fn run_turns(&mut self, run: &mut Run, slice_end: Instant) {
         let setup = run.runner.setup;
-        let replays = self.replays(setup) && !setup.saves_all && !setup.is_alone_in_build;
         let mut began = run.runner.worker.now();
         while began < run.deadline
             && self.state.halt().is_none()
             && !self.state.needs_replay()
             && let Some(input) = self.next_input(run.runner.setup, run.time, run.report)
         {
+            let replays = self.replays(setup) && !setup.saves_all && !setup.is_alone_in_build;
             if replays || self.unsaved.is_some() {
                 self.run_replayed(run, input)
             } else {

@@ -30,6 +30,11 @@ pub trait Game {
     /// after each turn, and no handler ever runs twice.
     fn replays(&self, address: &Address) -> bool;
 
+    /// While the state of such a kind has fewer bytes than this, it is saved after each turn anyway.
+    fn replays_from_bytes(&self, _address: &Address) -> usize {
+        0
+    }
+
     /// Whether the actor's kind shows its turns before they are saved. It then doesn't replay.
     fn is_real_time(&self, _address: &Address) -> bool {
         false

@@ -144,6 +144,7 @@ message!(Work, "work" => Cause);
 impl<const MODE: u8> Actor for Ledger<MODE> {
     const KIND: &str = ["ledger", "replayed", "match"][MODE as usize];
     const REPLAY: bool = MODE == REPLAYED;
+    const REPLAY_FROM_BYTES: usize = 0;
     const REAL_TIME: bool = MODE == REAL_TIME;
 
     fn register(inbox: &mut Inbox<Self>) {

@@ -27,6 +27,7 @@ message!(Count, "count");
 impl<const REPLAYED: bool> Actor for Sleeper<REPLAYED> {
     const KIND: &str = if REPLAYED { "replayed-sleeper" } else { "sleeper" };
     const REPLAY: bool = REPLAYED;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.internal::<Count>();

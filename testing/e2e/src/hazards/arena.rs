@@ -47,6 +47,7 @@ pub enum Mishap {
 impl<const R: bool> Actor for Arena<R> {
     const KIND: &str = if R { "replayed-arena" } else { "saved-arena" };
     const REPLAY: bool = R;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Play>();

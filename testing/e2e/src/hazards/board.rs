@@ -28,6 +28,7 @@ message!(Enrol, "enrol" => (usize, u64));
 impl<const R: bool> Actor for Board<R> {
     const KIND: &str = if R { "replayed-board" } else { "saved-board" };
     const REPLAY: bool = R;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Enrol>();

@@ -42,6 +42,7 @@ pub(super) async fn publish(work: Publish, job: Job) -> Published {
 impl<const R: bool> Actor for Contest<R> {
     const KIND: &str = if R { "replayed-contest" } else { "saved-contest" };
     const REPLAY: bool = R;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Finish>().public::<ResultsHeard>().internal::<Published>();

@@ -48,6 +48,7 @@ pub fn system_time() -> Duration {
 impl<const R: bool> Actor for Gambler<R> {
     const KIND: &str = if R { "replayed-gambler" } else { "saved-gambler" };
     const REPLAY: bool = R;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Act>().public::<Gamble>().public::<Show>();

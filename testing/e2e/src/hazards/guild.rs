@@ -36,6 +36,7 @@ message!(Say, "say" => Outbox);
 impl<const R: bool> Actor for Guild<R> {
     const KIND: &str = if R { "replayed-guild" } else { "saved-guild" };
     const REPLAY: bool = R;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Say>().undelivered::<Prompt>();
@@ -101,6 +102,7 @@ message!(Rumour, "rumour");
 impl Actor for Member {
     const KIND: &str = "member";
     const REPLAY: bool = true;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Prompt>();

@@ -44,6 +44,7 @@ impl<const R: bool> Hall<R> {
 impl<const R: bool> Actor for Hall<R> {
     const KIND: &str = if R { "replayed-hall" } else { "saved-hall" };
     const REPLAY: bool = R;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Speak>().public::<WhoLeft>();

@@ -30,6 +30,7 @@ message!(Spent, "spent" => u64);
 impl<const R: bool, const PRICE: u64> Actor for Purse<R, PRICE> {
     const KIND: &str = if R { "replayed-purse" } else { "saved-purse" };
     const REPLAY: bool = R;
+    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Use>().public::<Spent>();

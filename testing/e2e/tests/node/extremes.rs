@@ -42,8 +42,17 @@ fn a_turn_that_leaves_a_state_that_cannot_be_saved_fails_and_is_undone() {
 }
 
 #[test]
+fn a_replayed_kind_acknowledges_no_turn_whose_small_state_cannot_be_saved() {
+    let cluster = start(1, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", "small-counter/1");
+    assert_eq!(player.ask("add"), Ok(1));
+    assert!(player.ask("fail_to_save").is_err(), "it was acknowledged");
+    assert_eq!(player.ask("add"), Ok(2));
+}
+
+#[test]
 #[should_panic(expected = "it was acknowledged")]
-fn known_issue_a_replayed_kind_acknowledges_a_turn_whose_state_cannot_be_saved() {
+fn known_issue_a_replayed_kind_acknowledges_a_turn_whose_large_state_cannot_be_saved() {
     let cluster = start(1, &[]);
     let mut player = RawClient::joined(&cluster, "n1", &format!("{REPLAYED}/1"));
     assert!(player.ask("fail_to_save").is_err(), "it was acknowledged");

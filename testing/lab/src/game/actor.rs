@@ -46,6 +46,7 @@ struct Member {
 impl<const KIND: u8> Actor for TestActor<KIND> {
     const KIND: &str = ["test-player", "test-room", "test-match"][KIND as usize];
     const REPLAY: bool = KIND == Kind::Room as u8;
+    const REPLAY_FROM_BYTES: usize = 0;
     const REAL_TIME: bool = KIND == Kind::Match as u8;
 
     fn register(inbox: &mut Inbox<Self>) {

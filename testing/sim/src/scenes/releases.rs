@@ -98,25 +98,54 @@ fn a_sleeper_that_wakes_on_the_old_game_goes_to_a_node_that_reads_it() {
 }
 
 /// Each of the two counts on the other to replay its turns.
+fn lose_the_last_two_nodes_of_a_build(world: &mut World) -> Verdict {
+    [0, 3, 4].into_iter().try_for_each(|host| upgrade(world, host))?;
+    world.place(REPLAYED, 2)?;
+    let seat = world.sit_at(0, REPLAYED)?;
+    world.ask(seat, Deed::Nothing)?;
+    world.power_off(1)?;
+    world.power_off(2)?;
+    world.start(1);
+    world.start(2);
+
+    world.send_from(seat, Deed::Nothing)?;
+    world.run_for(30 * SECOND)?;
+    if !world.is_answered(seat) {
+        expect_waiting(world, &[REPLAYED])?;
+    }
+    ensure!(world.is_answered(seat), Progress, "it waits for a build of which no node is left");
+    Ok(())
+}
+
+#[test]
+fn a_small_replayed_actor_goes_on_if_the_last_two_nodes_of_its_build_die_together() {
+    tell_with(|plan| plan.replay_from_bytes = 64 << 10, lose_the_last_two_nodes_of_a_build);
+}
+
 #[test]
 #[should_panic(expected = "waits for a build of which no node is left")]
-fn known_issue_a_replayed_actor_waits_if_the_last_two_nodes_of_its_build_die_together() {
-    tell(|world| {
-        [0, 3, 4].into_iter().try_for_each(|host| upgrade(world, host))?;
-        world.place(REPLAYED, 2)?;
-        let seat = world.sit_at(0, REPLAYED)?;
-        world.ask(seat, Deed::Nothing)?;
-        world.power_off(1)?;
-        world.power_off(2)?;
-        world.start(1);
-        world.start(2);
+fn known_issue_a_large_replayed_actor_waits_if_the_last_two_nodes_of_its_build_die_together() {
+    tell(lose_the_last_two_nodes_of_a_build);
+}
 
-        world.send_from(seat, Deed::Nothing)?;
-        world.run_for(30 * SECOND)?;
-        if !world.is_answered(seat) {
-            expect_waiting(world, &[REPLAYED])?;
-        }
-        ensure!(world.is_answered(seat), Progress, "it waits for a build of which no node is left");
-        Ok(())
-    });
+#[test]
+fn a_state_outlives_a_crash_whenever_it_has_grown_into_replay_or_shrunk_out_of_it() {
+    for last in 0..5 {
+        tell_with(
+            |plan| plan.replay_from_bytes = 1000,
+            |world| {
+                let seat = sit_on_n1(world, REPLAYED)?;
+                // The bulk makes it due a snapshot, which finds that it is small again.
+                let (grow, shrink) = (Deed::Resize(2000), Deed::Resize(10));
+                for deed in
+                    [grow, Deed::Push, shrink, Deed::bulk(), Deed::Push].into_iter().take(last + 1)
+                {
+                    world.ask(seat, deed)?;
+                }
+                world.power_off(1)?;
+                world.start(1);
+                world.ask(seat, Deed::Nothing)
+            },
+        );
+    }
 }

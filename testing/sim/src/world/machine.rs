@@ -141,7 +141,8 @@ impl World {
             terms: (&self.plan.config).into(),
         };
         let (real_time, history) = (self.plan.real_time, self.history.clone());
-        let game = Arc::new(Witness { node: id, version, real_time, history });
+        let replay_from_bytes = self.plan.replay_from_bytes;
+        let game = Arc::new(Witness { node: id, version, real_time, replay_from_bytes, history });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND]);
         let (config, now) = (self.plan.config.clone(), self.clocks(host, uptime));
         let mut inventory = disk.inventory();
