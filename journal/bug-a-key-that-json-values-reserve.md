@@ -18,8 +18,9 @@ sent it second, and the saved map was sorted. No reader can get such a map into 
 
 **What it costs.** One search through each body from a client. Nobody can send that text in a chat line or a file.
 
-**What is left.** A replayed kind that builds the key itself, as by parsing a player's string with escapes as JSON, halts at its next snapshot.
+**What is left.** A replayed kind that builds the key itself, as by parsing a player's string with escapes as JSON, halts at its next snapshot
+if its state is [large](bug-small-states-were-replayed.md).
 
 **Second reading.** I looked for ways round the search, by reading. A JSON client's escapes are resolved before it, and bytes have the same text. I found none but the one above.
-For that I tried to check a replayed kind's state after each turn. It closes the gap: `known_issue_a_replayed_kind_acknowledges_a_turn_whose_state_cannot_be_saved` then no longer shows.
+For that I tried to check a replayed kind's state after each turn. It closes the gap: such a turn is then no longer acknowledged.
 But 300 turns of a guild of 32,000 units took 10 s in place of 0.01 s, in a development build, so a hot room would never catch up. I dropped it. Checking once for a group of turns is what a kind without `REPLAY` does.

@@ -15,11 +15,7 @@ That needs no shape for a list, so it sees into tagged types too. A game that wa
 `a_retired_field_merges_no_entries_unless_they_are_retired_too` in `crates/schema/tests/changes.rs` failed before.
 
 **What failed on the way.** At first a list that was also renamed by an alias slipped through, as its place had another name.
-Checking every load would need no names, but costs a save for each load, and was not tried.
-
-**What is left.** Under one `VERSION`, and with no opaque part, nothing is checked at a load. So a collection that merges under another
-name than `…Set`, or a key whose `Eq` has changed, still merges unseen, as
-`known_issue_keys_that_have_become_equal_are_merged_under_one_version` shows.
+A collection that merges under another name than `…Set`, or a key whose `Eq` has changed, is noticed since [every load is checked](bug-equal-keys-were-merged.md).
 
 **What it costs.** Shapes have a new format, `set`. A `Deserialize` that filters a list or a map now counts as a loss wherever the check runs.
 A value that is written again with other bytes is walked as often as before, with a hash for each element. This was not measured.

@@ -17,8 +17,7 @@ against false alarms.
 **What failed on the way.** Counting the paths isn't enough: a default that one element gains hides the field that another loses.
 Always comparing values is too strict, since a `Deserialize` may tidy what it reads, and its actor would then halt.
 
-**What is left.** A loss still hides if another element gains, in the same read, a field of the same name and the same value:
-`known_issue_a_lost_field_hides_if_another_element_gains_the_same_value`.
+A loss still hid if another element gained a field of the same name and value. [That was mended later](bug-a-lost-field-hid-behind-a-gained-one.md).
 
 **What it costs.** A value that is written again with other bytes is walked twice, as before, or four times if some field has
 changed its position. No format changed.

@@ -1,6 +1,6 @@
 //! No release drops or changes, unasked, what another build has acknowledged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
@@ -227,7 +227,40 @@ fn a_higher_version_alone_merges_no_entries_of_a_state() {
 }
 
 #[test]
-#[should_panic(expected = "has merged two members")]
-fn known_issue_keys_that_have_become_equal_are_merged_under_one_version() {
+fn keys_that_have_become_equal_are_not_merged_under_one_version() {
     fold_the_names_of_a_guild::<1>();
+}
+
+/// To a shape it is a list, and it reads equal elements as one if `MERGES`.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(from = "Vec<u8>")]
+struct Potions<const MERGES: bool>(Vec<u8>);
+
+impl<const MERGES: bool> From<Vec<u8>> for Potions<MERGES> {
+    fn from(all: Vec<u8>) -> Self {
+        Self(if MERGES { BTreeSet::from_iter(all).into_iter().collect() } else { all })
+    }
+}
+
+impl<const MERGES: bool> Actor for Potions<MERGES> {
+    const KIND: &str = "potions";
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Promise>();
+    }
+}
+
+impl<const MERGES: bool> Handle<Promise> for Potions<MERGES> {
+    fn handle(&mut self, _: Promise, _: &mut Context<Self>) {
+        self.0.extend([7, 7]);
+    }
+}
+
+#[test]
+fn a_list_is_not_merged_by_a_set_of_any_name() {
+    let mut world = World::new(Game::new(1).actor::<Potions<false>>());
+    world.allow_warnings();
+    world.ask_as_actor(&Potions::<false>::at(1), Promise).unwrap();
+    let why = world.move_to(Game::new(1).actor::<Potions<true>>()).expect_err("a potion is gone");
+    assert!(why.contains("drop or merge"), "{why}");
 }
