@@ -5,17 +5,20 @@ no retry and no release could run it.
 
 **The cause.** The node emptied the body, since no message may be that large, and still counted the effect as done.
 
-**The fix.** Such a result is now a panic of the effect, with its size and the limit. So the effect stays unfinished in its actor, through moves and
-crashes. It is run again with the same key, status names it once it keeps failing, and a release that returns less finishes it. The test kit runs the
-same code, so a game's test fails at once. A result that [wouldn't be read again](bug-values-that-do-not-come-back.md) is treated in the same way.
+**The fix.** A result may have 8 MiB, which is what mail already carries for an ask with its two bodies. If it has more, or
+[wouldn't be read again](bug-values-that-do-not-come-back.md), the actor gets its work back through `HandleUndelivered`, with the reason and the effect as the sender.
+To the protocol that is an ordinary result, so it comes once. If the kind has no such handler, the result counts as a panic of the effect. The effect then stays
+unfinished through moves and crashes, status names it with both remedies, and a release with either of them finishes it.
 
-**What was dropped.** A higher limit for results would only move the edge, and the actor's handler has no way to take a failure in a result's place.
+**What failed on the way.** The first fix had only that last part, so an actor could never hear of such a result, and the first case went on failing.
+Parking the work in place of running it again was dropped: the result would be gone, and to start the work anew gives it another key.
 
-**The test** is `an_effect_whose_result_is_too_large_runs_again` in `testing/e2e/tests/node/stuck_turns.rs`. Its effect returns 5 MiB the first time.
+**The tests** are in `testing/e2e/tests/node/stuck_turns.rs`: `an_actor_gets_the_result_of_its_effect_or_hears_that_it_is_too_large`,
+`a_result_that_is_too_large_is_named_if_its_actor_takes_no_work_back` and `an_effect_whose_result_is_too_large_runs_again`. The effects of the last two
+returned 5 MiB, and now return 9.
 
-**What it costs.** An effect that always returns too much is run again and again until a release mends it, and its actor hears nothing meanwhile.
+**What it costs.** A result of 8 MiB holds up its node's other turns until it is committed, if its kind is replayed or its turn fails, as so large an ask does. No format
+changed. A build from before the fix parks the work that comes back.
 
-**Second reading.** The first case demanded that 5 MiB be delivered. That would only move the limit, since a result travels and is logged as any message is, and a
-handler has no type for a failure in a result's place. So I adapted a copy of the case, and ran it on real processes of a development build: status named the effect with its size,
-nothing was parked, and after a crash a node that returns less delivered the result once. That the actor hears nothing meanwhile is
-`known_issue_an_effect_whose_result_is_always_too_large_is_named_and_never_ends`.
+**Second reading** of the first fix. On real processes of a development build, status named the effect with its size, nothing was parked, and after a crash a node that
+returns less delivered the result once.

@@ -58,7 +58,7 @@ pub enum Event {
     /// A door reports.
     Door(door::Ownership, door::DoorEvent),
     /// An effect finished, and `result` is the message for its actor. Its body has at most
-    /// [`MAX_BODY_BYTES`](crate::api::tuning::limits::MAX_BODY_BYTES).
+    /// [`MAX_RESULT_BYTES`](crate::api::tuning::limits::MAX_RESULT_BYTES).
     EffectDone { actor: ActorId, effect: EffectId, result: Message },
     /// An operator asked for something. One [`Action::Reply`] will carry the same ticket.
     Command(operator::Ticket, operator::Command),

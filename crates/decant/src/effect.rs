@@ -2,13 +2,16 @@
 
 use std::{any::TypeId, collections::BTreeMap, pin::Pin, sync::Arc};
 
-use decant_core::api::tuning::limits::MAX_BODY_BYTES;
+use bytes::Bytes;
+use decant_core::api::tuning::limits::MAX_RESULT_BYTES;
 use decant_node::EffectRunner;
 use decant_schema::{Part, Reader, Schema};
+use decant_wire::typed;
+use serde::{Deserialize, Serialize};
 
-use crate::context::pack;
+use crate::game::Kinds;
 use crate::shapes::read_whole;
-use crate::{Address, EffectId, Message};
+use crate::{Address, Code, EffectId, Failure, Message};
 
 /// Which piece of outside work this is.
 #[derive(Debug, Clone)]
@@ -21,7 +24,17 @@ pub struct Job {
     pub id: EffectId,
 }
 
-type Attempt = Pin<Box<dyn Future<Output = decant_wire::Message> + Send>>;
+/// What an actor gets in place of a result that can't be delivered: its work, and the reason.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Returned {
+    pub(crate) name: String,
+    pub(crate) work: Bytes,
+    pub(crate) why: Failure,
+}
+crate::message!(Returned, "(undelivered)");
+
+type Running<T> = Pin<Box<dyn Future<Output = T> + Send>>;
+type Attempt = Running<Result<decant_wire::Message, Failure>>;
 type Worker = Arc<dyn Fn(&Reader, &[u8], Job) -> Result<Attempt, String> + Send + Sync>;
 
 /// The game's functions for outside work, by the name of the work.
@@ -56,32 +69,49 @@ impl Effects {
     }
 }
 
-/// A result that is too large is a panic too. So the work stays unfinished and is named, until a
-/// release gives a smaller one.
-fn pack_result<M: Message>(result: &M) -> decant_wire::Message {
-    let message = pack(result);
-    let (name, bytes) = (M::NAME, message.body.len());
-    assert!(
-        bytes <= MAX_BODY_BYTES,
-        "the effect's result {name:?} has {bytes} bytes; return {MAX_BODY_BYTES} at most"
-    );
-    message
+fn pack_result<M: Message>(result: &M) -> Result<decant_wire::Message, Failure> {
+    let (name, mut body) = (M::NAME, Vec::with_capacity(128));
+    typed::keep(&mut body, result, MAX_RESULT_BYTES).map_err(|error| {
+        Failure::new(Code::Malformed, format!("{name:?} can't be serialized: {error:.1000}"))
+    })?;
+    let bytes = body.len();
+    if bytes > MAX_RESULT_BYTES {
+        let reason = format!(
+            "the effect's result {name:?} has {bytes} bytes; return {MAX_RESULT_BYTES} at most"
+        );
+        return Err(Failure::new(Code::TooLarge, reason));
+    }
+    Ok(decant_wire::Message { name: name.into(), body: body.into() })
 }
 
-impl EffectRunner for Effects {
-    /// Runs the work once. Every failure is a panic inside the future, which a node answers by
-    /// running it again: giving up would leave its actor waiting for ever.
-    fn run(&self, actor: Address, id: EffectId, work: decant_wire::Message) -> Attempt {
-        let worker = self.0.get(&*work.name).cloned();
+/// The game's effects, and the kinds that their results go to.
+pub(crate) struct Runner(pub(crate) Effects, pub(crate) Arc<Kinds>);
+
+impl EffectRunner for Runner {
+    /// Runs the work once. Every failure that its actor can't be told of is a panic inside the future,
+    /// which a node answers by running it again: giving up would leave the actor waiting for ever.
+    fn run(
+        &self,
+        actor: Address,
+        id: EffectId,
+        work: decant_wire::Message,
+    ) -> Running<decant_wire::Message> {
+        let (worker, kinds) = (self.0.0.get(&*work.name).cloned(), self.1.clone());
         Box::pin(async move {
             let name = work.name;
             let Some((worker, _, reader)) = worker else {
                 panic!("the game has no effect {name:?}; add it with `Game::effect`");
             };
-            let running = worker(&reader, &work.body, Job { actor, id });
-            running
-                .unwrap_or_else(|error| panic!("the effect {name:?} can't be read: {error}"))
-                .await
+            let running = worker(&reader, &work.body, Job { actor: actor.clone(), id });
+            let running = running
+                .unwrap_or_else(|error| panic!("the effect {name:?} can't be read: {error}"));
+            let result = running.await.or_else(|why| match kinds.takes_back(&actor, &name) {
+                true => pack_result(&Returned { name: name.clone(), work: work.body, why }),
+                false => Err(why),
+            });
+            result.unwrap_or_else(|why| {
+                panic!("{}, or take {name:?} back with `inbox.undelivered`", why.reason)
+            })
         })
     }
 }

@@ -7,7 +7,7 @@ use decant_core::api::game::{self as protocol, Instance, catching};
 use decant_node::{App, Config};
 use decant_schema::{Reader, Schema};
 
-use crate::effect::Effects;
+use crate::effect::{Effects, Runner};
 use crate::instance::Kind;
 use crate::state::{HEADER_BYTES, version_of};
 use crate::{Actor, Address, Code, Failure, Inbox, Job, Message, NodeError};
@@ -55,8 +55,12 @@ impl Game {
     /// Adds the function that carries out [`Context::effect`](crate::Context::effect) for one type
     /// of work. It runs on Tokio, away from the turns.
     ///
-    /// If it panics it is run again, after ever longer pauses, until it returns. So it is if its
-    /// reply has over 4 MiB. Put a failure that the actor should know about in the reply.
+    /// If it panics it is run again, after ever longer pauses, until it returns. Put a failure that
+    /// the actor should know about in the reply.
+    ///
+    /// A reply may have 8 MiB. If it has more, or wouldn't be read again as it is, the actor gets its
+    /// work back as [undelivered](crate::HandleUndelivered). If the actor doesn't take that, the reply
+    /// counts as a panic, so that a release can still deliver it.
     ///
     /// ```
     /// # use decant::{Game, Job, message};
@@ -148,15 +152,22 @@ impl From<Game> for App {
     fn from(game: Game) -> Self {
         let (schema, Game { version, kinds, effects }) = (game.schema(), game);
         let types = kinds.0.values().map(|kind| kind.type_name()).collect();
-        Self { game: Arc::new(kinds), version, types, schema, effects: Arc::new(effects) }
+        let kinds = Arc::new(kinds);
+        let effects = Arc::new(Runner(effects, kinds.clone()));
+        Self { game: kinds, version, types, schema, effects }
     }
 }
 
 /// The game's kinds of actor, by name.
 #[derive(Clone, Default)]
-struct Kinds(BTreeMap<&'static str, Arc<dyn Kind>>);
+pub(crate) struct Kinds(BTreeMap<&'static str, Arc<dyn Kind>>);
 
 impl Kinds {
+    /// Whether this actor has a handler for an undelivered message of this name.
+    pub(crate) fn takes_back(&self, address: &Address, name: &str) -> bool {
+        self.0.get(address.kind()).is_some_and(|kind| kind.takes_back(name))
+    }
+
     fn of(&self, address: &Address) -> Result<Arc<dyn Kind>, String> {
         let kind = address.kind();
         self.0.get(kind).cloned().ok_or_else(|| format!("the game has no actors of kind {kind:?}"))

@@ -84,7 +84,8 @@ impl<A: Actor> Inbox<A> {
         self
     }
 
-    /// Takes back this actor's [tells](Context::tell) of `M` that didn't run at their receivers.
+    /// Takes back this actor's [tells](Context::tell) of `M` that didn't run at their receivers,
+    /// and its [effects](Context::effect) of `M` whose results can't be delivered.
     #[track_caller]
     pub fn undelivered<M: Message>(&mut self) -> &mut Self
     where

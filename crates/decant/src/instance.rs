@@ -5,10 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use decant_core::api::game::{Call, Instance, Turn};
 use decant_schema::Schema;
+use decant_wire::typed;
 
-use crate::shapes::Shapes;
+use crate::effect::Returned;
+use crate::shapes::{Role, Shapes};
 use crate::state::State;
-use crate::{Actor, Code, Context, Failure, Inbox, Sender};
+use crate::{Actor, Code, Context, Failure, Inbox, Message, Sender};
 
 /// Makes and loads the actors of one kind.
 pub(crate) trait Kind: Send + Sync {
@@ -19,6 +21,7 @@ pub(crate) trait Kind: Send + Sync {
     fn replays_from_bytes(&self) -> usize;
     fn is_real_time(&self) -> bool;
     fn watches_presence(&self) -> bool;
+    fn takes_back(&self, name: &str) -> bool;
     fn version(&self) -> u32;
     fn type_name(&self) -> &'static str;
     fn describe(&self, schema: &mut Schema);
@@ -43,6 +46,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn watches_presence(&self) -> bool {
         A::PRESENCE
+    }
+
+    fn takes_back(&self, name: &str) -> bool {
+        self.undelivered_handler(name).is_ok()
     }
 
     fn version(&self) -> u32 {
@@ -80,9 +87,16 @@ struct Typed<A: Actor> {
 
 impl<A: Actor> Instance for Typed<A> {
     fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
-        let Self { state, inbox } = self;
+        let (Self { state, inbox }, address) = (self, turn.address);
         let cx = &mut Context::new(turn, inbox, sender_of(call));
         match call {
+            Call::Message { from: Sender::Effect(_), message, .. }
+                if message.name == Returned::NAME =>
+            {
+                let Returned { name, work, why } = typed::read(&message.body)
+                    .map_err(|why| Role::Undelivered.malformed(&message.name, &why.to_string()))?;
+                inbox.undelivered_handler(&name)?(&mut state.actor, &work, address, &why, cx)?;
+            }
             Call::Message { from, message, ask } => {
                 return inbox.handler(&message.name, from)?(state, &message.body, ask, cx);
             }

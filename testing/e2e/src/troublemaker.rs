@@ -10,7 +10,8 @@ use std::{
     time::Duration,
 };
 
-use decant::{Actor, Client, Context, Failure, Game, Handle, Inbox, Job, SessionId, message};
+use decant::{Actor, Address, Client, Code, Context, Failure, Game, Handle, HandleUndelivered};
+use decant::{Inbox, Job, SessionId, message};
 use decant_harness::clock::burn;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
 
@@ -80,6 +81,7 @@ macro_rules! messages {
 
             fn register(inbox: &mut Inbox<Self>) {
                 $(inbox.public::<$type>();)*
+                inbox.undelivered::<Fetch>();
             }
 
             fn on_leave(&mut self, _: SessionId, client: &Client, _: &Failure, _: &mut Context<Self>) {
@@ -234,6 +236,7 @@ messages! {
     UnknownEffect "unknown_effect" (()) |_, (), cx| _ = cx.effect(Novelty);
     BloatedEffect "bloated_effect" (()) |_, (), cx| _ = cx.effect(Work::BloatOnce);
     HugeEffect "huge_effect" (()) |_, (), cx| _ = cx.effect(Work::Bloat);
+    Order "order" (usize) |_, bytes, cx| _ = cx.effect(Fetch(bytes));
     FlakyEffect "flaky_effect" (()) |_, (), cx| _ = cx.effect(Work::FailOnce);
 }
 
@@ -277,6 +280,18 @@ enum Work {
 }
 message!(Work, "work" => Add);
 
+/// Work whose result has this many bytes. If it comes back, the counter gains as many.
+#[derive(Serialize, Deserialize)]
+struct Fetch(usize);
+message!(Fetch, "fetch" => Add);
+
+impl<const R: bool> HandleUndelivered<Fetch> for CounterOf<R> {
+    fn on_undelivered(&mut self, work: Fetch, _: &Address, why: &Failure, _: &mut Context<Self>) {
+        assert_eq!(why.code, Code::TooLarge);
+        self.0 += work.0 as u64;
+    }
+}
+
 /// Work that counts, unless its peril happens.
 #[derive(Serialize, Deserialize)]
 struct Venture {
@@ -301,17 +316,18 @@ message!(Novelty, "novelty" => Add);
 
 pub(crate) fn add_to(game: Game) -> Game {
     let game = game.actor::<Counter>().actor::<ReplayedCounter>().actor::<SmallCounter>();
+    let game = game.effect(|Fetch(bytes), _: Job| async move { padded_add(bytes) });
     game.effect(venture).effect(|work: Work, _: Job| async move {
         static FAILED_BEFORE: AtomicBool = AtomicBool::new(false);
         if work == Work::Block {
             thread::sleep(HOUR);
         }
         if work == Work::Bloat {
-            return padded_add(5 << 20);
+            return padded_add(9 << 20);
         }
         if !FAILED_BEFORE.swap(true, Ordering::Relaxed) {
             assert!(work == Work::BloatOnce, "the first attempt fails");
-            return padded_add(5 << 20);
+            return padded_add(9 << 20);
         }
         Add(None)
     })

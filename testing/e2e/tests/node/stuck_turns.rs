@@ -260,16 +260,25 @@ fn an_effect_whose_result_is_too_large_runs_again() {
 }
 
 #[test]
-#[should_panic(expected = "its actor has heard nothing")]
-fn known_issue_an_effect_whose_result_is_always_too_large_is_named_and_never_ends() {
+fn an_actor_gets_the_result_of_its_effect_or_hears_that_it_is_too_large() {
+    let cluster = start(3, &["protocol.rebalance=false"]);
+    let mut player = RawClient::joined(&cluster, "n1", "counter/1");
+    for (bytes, count) in [((8 << 20) - 8, 1), (9 << 20, 1 + (9 << 20))] {
+        player.post(None, "order", bytes);
+        player.answer().unwrap();
+        eventually("its actor hears of it", || (player.ask("read") == Ok(count)).then_some(()));
+    }
+}
+
+#[test]
+fn a_result_that_is_too_large_is_named_if_its_actor_takes_no_work_back() {
     let cluster = start(1, &[]);
     let mut player = RawClient::joined(&cluster, "n1", "counter/1");
     player.ask("huge_effect").unwrap();
     eventually("the status names it", || {
         let problems = cluster.status("n1").ok()?.problems;
-        problems.into_iter().find(|it| it.contains("return 4194304 at most"))
+        problems.into_iter().find(|it| it.contains("return 8388608 at most, or take"))
     });
-    assert!(player.ask("read").unwrap() > 0, "its actor has heard nothing");
 }
 
 /// Enough to make a replayed actor due a snapshot.

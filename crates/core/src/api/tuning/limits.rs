@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use super::{ms, secs};
 
-/// The largest body of a message that a turn or an effect may make. A turn that makes a larger one
-/// is undone, and fails as too large.
+/// The largest body of a message that a turn may make. A turn that makes a larger one is undone, and
+/// fails as too large.
 pub const MAX_BODY_BYTES: usize = 4 << 20;
+/// The largest result of an effect. Its work is done by then and can't be undone, so it gets all that
+/// mail can hold: as much as an ask, which has two bodies.
+pub const MAX_RESULT_BYTES: usize = 2 * MAX_BODY_BYTES;
 /// The largest state that an actor may have, as saved. A turn that makes a larger one is undone. A
 /// replayed actor isn't saved after each turn, so it halts instead, at its next snapshot.
 pub const MAX_STATE_BYTES: usize = 512 << 20;
