@@ -13,13 +13,21 @@ A pong was sent at some time between the ping and its arrival. The clock is over
 slow pongs never set a right clock back. Pongs carry the raw clock, or one wrong correction could keep itself alive. A median was rejected: two
 neighbours whose clocks are behind would then make a right node accept tokens that have expired.
 
-**What stays.** A clock that is ahead together with a neighbour's is believed, and so is that of a node with fewer than two peers. No node can
-tell such clocks from right ones.
+That left two ways. A timer that was set by a clock that is *behind* fired early once its actor moved, so such a clock is now overruled too. And all clocks could
+jump together. Nobody can tell whether they were wrong before or after, but the monotonic clock shows that no time has passed. So an actor whose time has jumped postpones its
+timers by as much, and logs that. After a jump of over a second a node visits every actor that has a timer, and wakes the sleepers among them, so that none moves with
+its old timers. Holding the actors' time back instead was rejected: after a right correction, `cx.now()` would stay wrong for weeks.
 
-**Tests.** The story `no_timer_fires_early_because_one_nodes_clock_is_ahead`, and the unit tests in `core/src/cluster/clocks.rs`. The story of a
+**What stays, and why.** No monotonic clock spans a change of nodes. If the clocks jump while an actor's node is dead, the next owner sees just what it would see after a long
+outage, when the timers *are* due. The same holds for a move from nodes that agree on one time to nodes that agree on a later one: a sleeper's row says only when it is due.
+`known_issue_no_timer_fires_early_if_all_clocks_jump_ahead_while_its_node_is_dead` shows the first.
+
+**Tests.** The three stories whose names begin with `no_timer_fires_early_because`, and the unit tests in `core/src/cluster/clocks.rs`. The story of a
 sleeper's timer after such a clock now sets all clocks ahead, since one alone would no longer reach its case.
 
-**Cost.** A pong is some 8 bytes longer, in the peer protocol's new version. Each event costs one more comparison.
+**Cost.** A pong is some 8 bytes longer, in the peer protocol's new version. Each event costs a few more comparisons, and each pass of the loop one more reading of the
+monotonic clock. A machine that was suspended postpones its timers by that time. A node whose clock is right goes by its neighbours' if all of them are ahead.
 
 **Second reading.** Read only, but for the stories. A node that has once heard two peers goes by a single one if it hears no other for 10 s. If that one's clock
 is behind, the node's timers are late, and never early. The changed story of a sleeper still has its actor's time an hour ahead, and demands the same.
+That reading was before clocks that are behind were overruled, and before jumps postponed timers.

@@ -4,6 +4,8 @@ use std::time::{Instant, SystemTime};
 
 use decant_core::time::{self, Now, WallTime};
 
+use crate::tuning::event_loop::STALL_IN_A_READING;
+
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
     origin: Instant,
@@ -20,9 +22,14 @@ impl Clock {
         self.read_with(Self::wall)
     }
 
-    fn read_with(&self, read_wall: impl FnOnce() -> WallTime) -> Now {
-        let wall = read_wall();
-        Now { instant: self.instant(Instant::now()), wall }
+    /// A pair with a stall in it is read again, since the next one would look like a jump.
+    fn read_with(&self, mut read_wall: impl FnMut() -> WallTime) -> Now {
+        let before = Instant::now();
+        let (mut wall, mut after) = (read_wall(), Instant::now());
+        if after - before > STALL_IN_A_READING {
+            (wall, after) = (read_wall(), Instant::now());
+        }
+        Now { instant: self.instant(after), wall }
     }
 
     pub(crate) fn wall() -> WallTime {

@@ -245,6 +245,8 @@ pub(crate) mod event_loop {
 
     use super::{ms, secs, us};
 
+    /// The two clocks are read again if this much time passed between them.
+    pub(crate) const STALL_IN_A_READING: Duration = us(1000);
     /// How long the protocol may do bulk work before the sockets are looked at again.
     pub(crate) const BULK_TIME: Duration = us(500);
     /// How long it may run cheap turns itself in one pass. The rest go to the workers.

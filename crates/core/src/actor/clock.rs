@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::api::tuning::actors::SLEW;
+use crate::api::tuning::liveness::CLOCK_TOLERANCE;
 use crate::stored::Sleep;
 use crate::time::{Instant, Now, WallTime};
 
@@ -14,25 +15,38 @@ pub(crate) struct Clock {
     /// The actor's time at `since`.
     was: WallTime,
     since: Instant,
+    /// A reading on this node, with which the actor's timers agree.
+    pub(super) checked: Option<Now>,
 }
 
 impl Clock {
     /// The clock of an actor that sleeps. It runs on, as it would if the actor were awake.
     pub(crate) fn of_sleeper(sleep: Sleep, now: Now) -> Self {
-        let at_the_start = Self { was: sleep.own_time, since: Instant(0) };
+        let at_the_start = Self { was: sleep.own_time, since: Instant(0), checked: None };
         let slept = Instant(0) + now.wall.since(sleep.wall_time);
-        Self { was: at_the_start.own(slept), since: now.instant }
+        let mut clock = Self { was: at_the_start.own(slept), since: now.instant, checked: None };
+        clock.take_jump(now);
+        clock
     }
 
     /// Never reads less than `time` from now on.
     pub(crate) fn reach(&mut self, time: WallTime, now: Instant) {
         if time > self.own(now) {
-            *self = Self { was: time, since: now };
+            (self.was, self.since) = (time, now);
         }
     }
 
     pub(crate) fn read(&self, now: Now) -> WallTime {
         now.wall.max(self.own(now.instant))
+    }
+
+    /// How far it has jumped ahead of the monotonic clock since this was last asked. Whether the wall
+    /// clock was wrong before or is wrong now, that much time hasn't passed for a timer.
+    pub(super) fn take_jump(&mut self, now: Now) -> Option<Duration> {
+        let time = self.read(now);
+        let last = self.checked.replace(Now { wall: time, ..now })?;
+        Some(time.since(last.wall + now.instant.since(last.instant)))
+            .filter(|it| *it > CLOCK_TOLERANCE)
     }
 
     /// When it will read `time`, if the wall clock isn't set meanwhile.

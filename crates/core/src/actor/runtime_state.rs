@@ -414,6 +414,23 @@ impl RuntimeState {
         for timer in self.timers.values_mut().filter(|timer| timer.every.is_some()) {
             timer.due = timer.due.max(now);
         }
+        self.reschedule();
+    }
+
+    pub(super) fn has_timers(&self) -> bool {
+        !self.schedule.is_empty()
+    }
+
+    /// Has every timer, and the deadline of every deferred ask, come this much later.
+    pub(super) fn postpone(&mut self, now: WallTime, by: Duration) {
+        // If the clocks are set back again, the timers mustn't wait for them.
+        self.time = self.time.max(now);
+        self.timers.values_mut().for_each(|timer| timer.due = timer.due + by);
+        self.deferred.values_mut().for_each(|ask| ask.0 = ask.0 + by);
+        self.reschedule();
+    }
+
+    fn reschedule(&mut self) {
         self.schedule = self.timers.iter().map(|(id, timer)| (timer.due, *id)).collect();
         self.schedule.extend(self.deferred.iter().map(|(ask, it)| (it.0, TimerId(ask.0))));
     }

@@ -1,6 +1,7 @@
 //! A turn: what goes in, what comes out, and what the log keeps of it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use decant_wire::{Address, Failure, Message};
@@ -102,6 +103,8 @@ pub(crate) enum Entry<'a> {
     Runtime(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Another token holds the session now.
     Bearer(SessionId, Arc<Bearer>),
+    /// The actor's time has jumped ahead to this time, by this much, and so have its timers.
+    Postponed(WallTime, Duration),
 }
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.

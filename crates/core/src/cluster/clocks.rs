@@ -1,12 +1,14 @@
-//! Keeps a node whose wall clock is ahead from firing timers early.
+//! Keeps a node whose wall clock is wrong from firing timers early.
 //!
 //! Each pong says what its sender's wall clock reads. That is noted against this node's monotonic
-//! clock, so a jump of its own wall clock shows at once. A clock that is behind only makes timers
-//! late, and is left alone.
+//! clock, so a jump of its own wall clock shows at once. A clock that is behind is overruled
+//! too, or the timers that were set by it would fire early on another node.
 
 use std::collections::BTreeMap;
 
-use crate::api::tuning::liveness::{CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, READING_COUNTS_FOR};
+use crate::api::tuning::liveness::{
+    CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, LARGE_JUMP, READING_COUNTS_FOR,
+};
 use crate::ids::NodeId;
 use crate::time::{Instant, Now, WallTime};
 
@@ -24,20 +26,31 @@ pub(crate) struct Clocks {
     peers: BTreeMap<NodeId, (Lead, Instant)>,
     /// That of the peer whose clock is furthest ahead, if enough peers are known.
     furthest: Option<Lead>,
+    /// The least that any peer's can be, if enough peers are known.
+    lowest: Option<i128>,
+    /// That of the time which the node last went by.
+    followed: Option<i128>,
+    has_jumped: bool,
 }
 
 impl Clocks {
-    /// The time to go by: this node's own, unless that is ahead of every peer's.
+    /// The time to go by: this node's own, unless that is ahead of every peer's, or behind them all.
     pub(crate) fn correct(&mut self, now: Now) -> Now {
         self.own = now.wall;
-        let tolerated = |peers: &Lead| peers.most + CLOCK_TOLERANCE.as_micros() as i128;
-        match self.furthest.filter(|peers| lead(now.wall, now.instant) > tolerated(peers)) {
-            Some(peers) => {
-                let wall = (i128::from(now.instant.0) + peers.least).max(0);
-                Now { wall: WallTime(wall as u64), ..now }
-            }
-            None => now,
-        }
+        let (own, tolerance) = (lead(now.wall, now.instant), CLOCK_TOLERANCE.as_micros() as i128);
+        let followed = match (self.furthest, self.lowest) {
+            (Some(furthest), _) if own > furthest.most + tolerance => furthest.least,
+            (_, Some(lowest)) if own < lowest - tolerance => lowest,
+            _ => own,
+        };
+        let rise = followed - self.followed.replace(followed).unwrap_or(followed);
+        self.has_jumped |= rise > LARGE_JUMP.as_micros() as i128;
+        Now { wall: WallTime((i128::from(now.instant.0) + followed).max(0) as u64), ..now }
+    }
+
+    /// Whether the time to go by has jumped far ahead since this was last asked.
+    pub(crate) fn take_jump(&mut self) -> bool {
+        std::mem::take(&mut self.has_jumped)
     }
 
     /// Notes that the peer's clock read `wall` at some moment between `asked` and `now`.
@@ -51,10 +64,12 @@ impl Clocks {
         self.peers.insert(peer, (both.filter(|it| it.least <= it.most).unwrap_or(new), now));
         self.peers.retain(|_, (_, heard)| now.since(*heard) < READING_COUNTS_FOR);
         let leads = self.peers.values().map(|(lead, _)| *lead);
+        let are_enough = self.peers.len() >= CLOCKS_TO_OVERRULE;
+        self.lowest = leads.clone().map(|it| it.least).min().filter(|_| are_enough);
         let furthest =
             leads.reduce(|a, b| Lead { least: a.least.max(b.least), most: a.most.max(b.most) });
         // After a freeze all readings are old, and the first new one must do for a moment.
-        if self.peers.len() >= CLOCKS_TO_OVERRULE || self.furthest.is_some() {
+        if are_enough || self.furthest.is_some() {
             self.furthest = furthest;
         }
     }
@@ -87,9 +102,11 @@ mod tests {
     }
 
     #[test]
-    fn only_a_clock_that_is_ahead_of_all_others_is_overruled() {
+    fn only_a_clock_that_is_ahead_of_all_others_or_behind_them_all_is_overruled() {
         assert_eq!(time(NOON + HOUR, &[NOON, NOON], 0), NOON);
-        assert_eq!(time(NOON - HOUR, &[NOON, NOON], 0), NOON - HOUR);
+        assert_eq!(time(NOON - HOUR, &[NOON, NOON], 0), NOON);
+        assert_eq!(time(NOON, &[NOON + HOUR, NOON + HOUR, NOON], 0), NOON);
+        assert_eq!(time(NOON, &[NOON + HOUR], 0), NOON);
         assert_eq!(time(NOON, &[NOON - HOUR, NOON - HOUR, NOON], 0), NOON);
         assert_eq!(time(NOON, &[NOON - HOUR], 0), NOON);
     }

@@ -142,16 +142,73 @@ fn no_timer_fires_early_because_one_nodes_clock_is_ahead() {
     }
 }
 
+fn set_all_clocks_ahead(world: &mut World) {
+    world.machines.iter_mut().for_each(|it| it.wall_offset = 3600 * SECOND as i64);
+}
+
+/// Sets a timer on node 1, lets `meanwhile` happen, and expects the timer after its true time.
+fn expect_timer_on_time(
+    world: &mut World,
+    meanwhile: impl FnOnce(&mut World) -> Verdict,
+) -> Verdict {
+    world.place(SAVED, 1)?;
+    let (seat, began) = (world.sit(SAVED)?, world.now());
+    world.ask(seat, Deed::Timer { ms: 20_000, repeats: false })?;
+    world.stand_up(seat)?;
+    meanwhile(world)?;
+    world.until("the timer", |world| world.has_run(is_timer))?;
+    let took = world.now() - began;
+    ensure!(took > 19_800 * MILLISECOND, Timers, "it fired early, after {took} µs");
+    ensure!(took < 21 * SECOND, Timers, "it fired late, after {took} µs");
+    // The story's end sets the clocks back and kills all nodes. A timer whose turn that took back
+    // would wait anew, from the last time that the log has.
+    world.run_for(SECOND)
+}
+
+#[test]
+fn no_timer_fires_early_because_all_clocks_jump_ahead() {
+    for (sleeps, then) in [false, true].into_iter().flat_map(|it| [0, 1, 2].map(|then| (it, then)))
+    {
+        tell_with(
+            |_| {},
+            |world| {
+                expect_timer_on_time(world, |world| {
+                    if sleeps {
+                        world.until_asleep(SAVED)?;
+                    }
+                    set_all_clocks_ahead(world);
+                    world.run_for(2 * SECOND)?;
+                    match then {
+                        0 => {}
+                        1 => world.place(SAVED, 2)?,
+                        _ => world.crash(1, 60 * SECOND)?,
+                    }
+                    Ok(())
+                })
+            },
+        );
+    }
+}
+
+#[test]
+fn no_timer_fires_early_because_it_was_set_by_a_clock_that_is_behind() {
+    tell(|world| {
+        world.machines[1].wall_offset = -3600 * SECOND as i64;
+        world.run_for(SECOND)?;
+        expect_timer_on_time(world, |world| world.place(SAVED, 2))
+    });
+}
+
+/// Nothing tells the next owner that an hour hasn't passed.
 #[test]
 #[should_panic(expected = "it fired early")]
-fn known_issue_clocks_that_are_ahead_together_fire_timers_early() {
+fn known_issue_no_timer_fires_early_if_all_clocks_jump_ahead_while_its_node_is_dead() {
     tell(|world| {
-        let (seat, began) = (world.sit(SAVED)?, world.now());
-        world.ask(seat, Deed::Timer { ms: 10_000, repeats: false })?;
-        world.machines.iter_mut().for_each(|it| it.wall_offset = 3600 * SECOND as i64);
-        world.until("the timer", |world| world.has_run(is_timer))?;
-        ensure!(world.now() - began > 9 * SECOND, Timers, "it fired early");
-        Ok(())
+        expect_timer_on_time(world, |world| {
+            world.crash(1, 60 * SECOND)?;
+            set_all_clocks_ahead(world);
+            Ok(())
+        })
     });
 }
 

@@ -29,8 +29,12 @@ pub(crate) const TIMEOUTS_STARTING: u32 = 4;
 pub(crate) const ROUND_TRIPS_PER_TIMEOUT: u32 = 4;
 /// The most times as long that a timeout gets.
 pub(crate) const MOST_TIMEOUT_STRETCH: u32 = 10;
-/// A node goes by its peers' wall clocks if its own is ahead of them all by more than this.
+/// A node goes by its peers' wall clocks if its own is ahead of them all, or behind them all, by more
+/// than this. A greater jump of the time postpones an actor's timers.
 pub(crate) const CLOCK_TOLERANCE: Duration = ms(100);
+/// After a jump of more than this, every actor that has a timer is woken to postpone it. Otherwise it
+/// would do so only at its next visit, and might move before that.
+pub(crate) const LARGE_JUMP: Duration = ms(1000);
 /// How many peers that takes, since one alone may as well be the one that is wrong.
 pub(crate) const CLOCKS_TO_OVERRULE: usize = 2;
 /// How long a peer's reading of its wall clock counts.
