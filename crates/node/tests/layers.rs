@@ -9,7 +9,7 @@ const LAYERS: &[&[&str]] = &[
     &["error", "logging", "peers"],
     &["process", "inbox"],
     &["files", "health", "sleeper", "workers", "backups"],
-    &["admission", "checkup", "clients", "effects", "shutdown"],
+    &["admission", "checkup", "clients", "cordon", "effects", "shutdown"],
     &["services", "event_loop"],
     &["credentials", "relay"],
     &["start"],
