@@ -25,7 +25,7 @@ in place of 0.4 µs at 800 bytes (the best of 40 runs, with the system's allocat
 Ids in a game's values are hexadecimal strings, for clients too, so their shape is that of any string. That is a new `LOG_FORMAT`.
 
 **What is left.** A [large](bug-small-states-were-replayed.md) state of a replayed kind is checked only at its snapshots, so it halts there, with its turns kept. Two variants of an untagged enum with the
-same fields of the same types tell serde the same, and the first comes back. Each has a `known_issue_` test.
+same fields of the same types tell serde the same, and [in some places](bug-untagged-variants-that-look-alike.md) the first comes back. Each has a `known_issue_` test.
 
 **Second reading.** I gave the new reader and rmp-serde 200,000 drawn bodies for each of 29 types. The new one is stricter about a few senseless bodies, such as
 a negative `u128` or too many bytes for an array, and no body was read as two different values. Three things were wrong, and each has a test that failed before.

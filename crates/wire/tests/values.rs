@@ -278,17 +278,48 @@ fn exactly_those_values_are_refused_that_would_not_come_back() {
     }
 }
 
-/// The two tell serde exactly the same, so only a `PartialEq` could tell them apart.
+/// Each pair tells serde exactly the same.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Lot {
+    Offered { price: u64 },
+    Sold { price: u64 },
+    Seller(String),
+    Buyer(String),
+}
+
 #[test]
-#[should_panic(expected = "Sold { price: 5 }: Ok(Offered { price: 5 }), None")]
-fn known_issue_an_untagged_variant_that_looks_like_an_earlier_one_comes_back_as_that() {
+fn an_untagged_variant_that_looks_like_an_earlier_one_is_refused() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
-    #[serde(untagged)]
-    enum Lot {
-        Offered { price: u64 },
-        Sold { price: u64 },
+    struct Auction {
+        lot: Lot,
+        before: Option<Lot>,
     }
-    refusal(&Lot::Sold { price: 5 });
+    let (offered, seller) = (Lot::Offered { price: 5 }, Lot::Seller("ann".into()));
+    for lot in [offered.clone(), Lot::Sold { price: 5 }, seller.clone(), Lot::Buyer("bob".into())] {
+        let it = || lot.clone();
+        let refusals = [
+            refusal(&lot),
+            refusal(&Auction { lot: it(), before: None }),
+            refusal(&Auction { lot: offered.clone(), before: Some(it()) }),
+            refusal(&Some(vec![seller.clone(), it()])),
+            refusal(&(1, [it()])),
+            refusal(&HashMap::from([(1, it()), (2, seller.clone()), (3, offered.clone())])),
+            refusal(&BTreeMap::from([(it(), 1)])),
+            refusal(&Ok::<_, ()>(it())),
+        ];
+        let comes_back = lot == offered || lot == seller;
+        assert!(refusals.iter().all(|it| it.is_none() == comes_back), "{lot:?}: {refusals:?}");
+    }
+    static BORROWED: Lot = Lot::Offered { price: 5 };
+    assert_eq!(refusal(&vec![std::borrow::Cow::Borrowed(&BORROWED)]), None);
+}
+
+/// Serde shows the enum's type to neither a reader nor, as a sized one, a writer.
+#[test]
+#[should_panic(expected = "Some(Sold { price: 5 }): Ok(Some(Offered { price: 5 })), None")]
+fn known_issue_a_wrapped_untagged_variant_that_looks_like_an_earlier_one_comes_back_as_that() {
+    refusal(&Some(Lot::Sold { price: 5 }));
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! reads it back at once, so that nothing is acknowledged that can't be loaded.
 
 mod reader;
+mod variants;
 mod writer;
 
 use std::{fmt::Display, marker::PhantomData};
@@ -115,8 +116,9 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BodyError> {
 
 /// Appends what the game will read again, and fails unless that gives the same value.
 ///
-/// The same is what says the same to serde. So this can't notice a field with `#[serde(skip)]`, or
-/// tell apart two variants of an untagged enum that have the same fields of the same types.
+/// The same is what says the same to serde, so this can't notice a field with `#[serde(skip)]`. The
+/// variants of an untagged enum are compared too, if it is the value, a field or an element. They aren't
+/// always if it is in an `Option`, a `Box` or a newtype, or within a tagged, untagged or flattened type.
 ///
 /// It isn't read back if `out` then has over `most_bytes`, which the caller must refuse.
 pub fn keep<T>(out: &mut Vec<u8>, value: &T, most_bytes: usize) -> Result<(), BodyError>
@@ -128,12 +130,16 @@ where
     if out.len() > most_bytes {
         return Ok(());
     }
-    let copy = T::deserialize(&mut Reader::sparing(&out[start..]))
+    let mut reader = Reader::sparing(&out[start..]);
+    let copy = reader
+        .part(PhantomData::<T>)
         .map_err(|why| BodyError(format!("it couldn't be read again: {why}").into()))?;
+    let untagged = &reader.into_untagged();
+    let exactly = |it: &T| Writer::comparing(untagged).part(it);
+    let loosely = |it: &T| Writer::loose(untagged).part(it);
+    let written = if untagged.is_empty() { written } else { exactly(value)? };
     // A type may make a text or bytes of a hashed collection. That is rare, and slower to compare.
-    if copy.serialize(&mut Writer::new(None, For::Game))? != written
-        && copy.serialize(&mut Writer::loose())? != value.serialize(&mut Writer::loose())?
-    {
+    if exactly(&copy)? != written && loosely(&copy)? != loosely(value)? {
         let why = "it would be read again as another value; look for `skip_deserializing`, or for \
                    an earlier variant of an `untagged` enum that fits it too";
         return Err(BodyError(why.into()));

@@ -1,10 +1,12 @@
 //! Reads what the `writer` writes, and any other MessagePack.
 
+use std::any::TypeId;
+
 use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
 use serde::de::value::SeqDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, Error, Unexpected, Visitor};
-use serde::forward_to_deserialize_any;
 
+use super::variants::Untagged;
 use super::{BodyError, MAX_LEVELS, STACK_BYTES, too_deep};
 use crate::item::{self, Item};
 
@@ -20,17 +22,53 @@ pub(super) struct Reader<'de> {
     wrappers: u8,
     /// Where the stack was at the start, if its use is limited.
     stack_base: Option<usize>,
+    /// The untagged enums that were read, if they are wanted.
+    untagged: Option<Untagged>,
+    /// How many bytes were left when serde began the last buffer for such an enum, and that buffer's type.
+    buffered: Option<(usize, TypeId)>,
 }
 
 impl<'de> Reader<'de> {
     pub(super) fn new(bytes: &'de [u8]) -> Self {
-        Self { rest: bytes, held: None, levels: 0, wrappers: 0, stack_base: None }
+        Self {
+            rest: bytes,
+            held: None,
+            levels: 0,
+            wrappers: 0,
+            stack_base: None,
+            untagged: None,
+            buffered: None,
+        }
     }
 
     /// One that fails before it has used half of the stack. A level takes several times the size of
-    /// its type, so the number of levels doesn't bound that.
+    /// its type, so the number of levels doesn't bound that. It also notes the untagged enums.
     pub(super) fn sparing(bytes: &'de [u8]) -> Self {
-        Self { stack_base: Some(stack_position()), ..Self::new(bytes) }
+        let (stack_base, untagged) = (Some(stack_position()), Some(Untagged::default()));
+        Self { stack_base, untagged, ..Self::new(bytes) }
+    }
+
+    pub(super) fn into_untagged(self) -> Untagged {
+        self.untagged.unwrap_or_default()
+    }
+
+    /// Reads a value, or any part of one.
+    #[inline]
+    pub(super) fn part<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, BodyError> {
+        let start = self.rest.len();
+        let value = seed.deserialize(&mut *self);
+        if let (Some((at, buffer)), Some(untagged)) = (self.buffered, &mut self.untagged)
+            && at == start
+            && buffer != typeid::of::<S::Value>()
+        {
+            untagged.note::<S::Value>();
+        }
+        value
+    }
+
+    fn any<V: Visitor<'de>>(&mut self, to: V) -> Result<V::Value, BodyError> {
+        let item = self.take()?;
+        self.visit(item, to)
     }
 
     #[inline]
@@ -126,8 +164,17 @@ macro_rules! integers {
                     (self.rest, self.wrappers) = (rest, 0);
                     to.visit_u8(*number)
                 }
-                _ => self.deserialize_any(to),
+                _ => self.any(to),
             }
+        }
+    )*};
+}
+
+macro_rules! as_they_come {
+    ($($method:ident)*) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
+            self.any(to)
         }
     )*};
 }
@@ -151,8 +198,10 @@ macro_rules! wide {
 impl<'de> Deserializer<'de> for &mut Reader<'de> {
     type Error = BodyError;
 
-    forward_to_deserialize_any! {
-        bool f32 f64 char str string bytes byte_buf unit map identifier ignored_any
+    as_they_come! {
+        deserialize_bool deserialize_f32 deserialize_f64 deserialize_char deserialize_str
+        deserialize_string deserialize_bytes deserialize_byte_buf deserialize_unit deserialize_map
+        deserialize_identifier deserialize_ignored_any
     }
 
     integers! {
@@ -166,8 +215,12 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
-        let item = self.take()?;
-        self.visit(item, to)
+        let start = self.rest.len();
+        let value = self.any(to);
+        if self.untagged.is_some() && Untagged::is_read_by::<V>() {
+            self.buffered = Some((start, typeid::of::<V::Value>()));
+        }
+        value
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
@@ -227,7 +280,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         _: Names,
         to: V,
     ) -> Result<V::Value, BodyError> {
-        self.deserialize_any(to)
+        self.any(to)
     }
 
     fn deserialize_enum<V: Visitor<'de>>(
@@ -258,7 +311,7 @@ impl<'de> de::SeqAccess<'de> for Entries<'_, 'de> {
     ) -> Result<Option<S::Value>, BodyError> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
-        seed.deserialize(&mut *self.reader).map(Some)
+        self.reader.part(seed).map(Some)
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -277,7 +330,7 @@ impl<'de> de::MapAccess<'de> for Entries<'_, 'de> {
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, BodyError> {
-        seed.deserialize(&mut *self.reader)
+        self.reader.part(seed)
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -312,7 +365,7 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
     }
 
     fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, BodyError> {
-        seed.deserialize(self.contents()?)
+        self.contents()?.part(seed)
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, _: usize, to: V) -> Result<V::Value, BodyError> {
@@ -320,6 +373,6 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
     }
 
     fn struct_variant<V: Visitor<'de>>(self, _: Names, to: V) -> Result<V::Value, BodyError> {
-        self.contents()?.deserialize_any(to)
+        self.contents()?.any(to)
     }
 }

@@ -14,6 +14,7 @@ use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
 use serde::ser::{self, Error, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::variants::Untagged;
 use super::{BodyError, MAX_LEVELS, too_deep};
 use crate::item::SOME_NIL;
 
@@ -83,16 +84,31 @@ pub(super) struct Writer<'a> {
     somes: u8,
     /// Whether the order within a text or bytes counts for nothing.
     is_loose: bool,
+    /// The enums whose variants count, though they don't tell serde.
+    untagged: Option<&'a Untagged>,
 }
 
 impl<'a> Writer<'a> {
     pub(super) fn new(out: Option<&'a mut Vec<u8>>, reader: For) -> Self {
-        Self { out, reader, levels: 0, somes: 0, is_loose: false }
+        Self { out, reader, levels: 0, somes: 0, is_loose: false, untagged: None }
     }
 
-    /// One that only takes a fingerprint, which is the same however a text or bytes are ordered.
-    pub(super) fn loose() -> Self {
-        Self { is_loose: true, ..Self::new(None, For::Game) }
+    /// One that only takes a fingerprint.
+    pub(super) fn comparing(untagged: &'a Untagged) -> Self {
+        Self { untagged: Some(untagged).filter(|it| !it.is_empty()), ..Self::new(None, For::Game) }
+    }
+
+    /// One whose fingerprint is the same however a text or bytes are ordered.
+    pub(super) fn loose(untagged: &'a Untagged) -> Self {
+        Self { is_loose: true, ..Self::comparing(untagged) }
+    }
+
+    /// Writes a value, or any part of one.
+    #[inline]
+    pub(super) fn part<T: Serialize + ?Sized>(&mut self, value: &T) -> Written {
+        let variant = self.untagged.and_then(|it| it.variant_of(value));
+        let fingerprint = value.serialize(self)?;
+        Ok(variant.map_or(fingerprint, |it| fingerprint.and(it)))
     }
 
     #[inline]
@@ -262,7 +278,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
 
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Written {
         self.somes = self.somes.checked_add(1).ok_or_else(too_deep)?;
-        Ok(Fingerprint::of(Term::Some).and(value.serialize(self)?.0))
+        Ok(Fingerprint::of(Term::Some).and(self.part(value)?.0))
     }
 
     fn serialize_unit(self) -> Written {
@@ -285,7 +301,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
                 self.put(|out| io::Write::write_all(out, extension.get_ref()));
                 xxh3_64(extension.get_ref())
             }
-            _ => value.serialize(self)?.0,
+            _ => self.part(value)?.0,
         };
         Ok(Fingerprint::of_name(name).and(contents))
     }
@@ -297,7 +313,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
         variant: Name,
         value: &T,
     ) -> Written {
-        let fingerprint = self.variant(name, variant)?.and(value.serialize(&mut *self)?.0);
+        let fingerprint = self.variant(name, variant)?.and(self.part(value)?.0);
         self.levels -= 1;
         Ok(fingerprint)
     }
@@ -367,7 +383,7 @@ impl Container<'_, '_> {
     #[inline]
     fn push<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), BodyError> {
         self.count += 1;
-        self.fingerprint = self.fingerprint.and(value.serialize(&mut *self.writer)?.0);
+        self.fingerprint = self.fingerprint.and(self.writer.part(value)?.0);
         Ok(())
     }
 
@@ -445,7 +461,7 @@ impl ser::SerializeMap for Container<'_, '_> {
     type Error = BodyError;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), BodyError> {
-        self.fingerprint = self.fingerprint.and(key.serialize(&mut *self.writer)?.0);
+        self.fingerprint = self.fingerprint.and(self.writer.part(key)?.0);
         Ok(())
     }
 
