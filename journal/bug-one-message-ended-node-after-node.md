@@ -18,7 +18,7 @@ That first failed for an overflow, since such a thread's stack for signals has n
 `an_effect_that_overflows_its_stack_is_held_back_until_its_quarantine_is_lifted` and `an_effect_that_has_ended_three_nodes_is_held_back_at_every_actor`.
 All failed before the fix. `a_crash_on_a_thread_of_the_games_own_is_laid_to_the_turn_that_waits_for_it` covers the game's threads.
 
-**What is left.** A kill for memory leaves no trace of its cause, nor does a thread of the game's own that calls `exit`, or that no turn waits for.
+**What is left.** A thread of the game's own that no turn waits for leaves no trace. Its `exit`, and a kill for memory, were [mended later](bug-killed-for-memory.md).
 For a task that an effect has spawned, the effect that ran last is blamed, which may be the wrong one.
 Aborts in loads, replays and saves that several callers share close nothing, since that would halt every actor of the kind.
 

@@ -24,6 +24,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("clients/mod.rs", &["SOCKET_TOKENS"]),
     ("clients/translator.rs", &["STRANGER", "SPEAKS_BINARY", "SPEAKS_JSON", "WELCOMED", "RESUMES"]),
     ("peers/frames.rs", &["HEADER_BYTES"]),
+    ("workers/thread_state.rs", &["FAULT_BYTES"]),
     ("workers/watchdog.rs", &["LOWEST_PRIORITY"]),
 ];
 

@@ -40,7 +40,7 @@ use crate::{
     logging, process,
     shutdown::{self, Signals},
     workers::{
-        Roster,
+        self, Gluttons, Roster,
         watchdog::{self, Report, Watchdog},
     },
 };
@@ -73,7 +73,8 @@ impl Leave {
             abandon(reason)
         }
         // The loop may learn that the node was given up while the watchdog still writes of an abort.
-        crate::workers::cancel_alarm();
+        workers::cancel_alarm();
+        workers::claim_thread();
         process::restart(reason)
     }
 }
@@ -81,6 +82,7 @@ impl Leave {
 fn abandon(reason: &str) -> ! {
     tracing::error!("exiting before the drain is done, because {reason}");
     logging::finish();
+    workers::claim_thread();
     std::process::exit(1)
 }
 
@@ -94,6 +96,7 @@ impl Services {
         health: &Health,
         kept_cordon: Option<KeptCordon>,
     ) -> Result<(Self, Admission), Error> {
+        workers::claim_thread();
         let (runtime, stop) = spawn_runtime("services")?;
         let (admin_runtime, stop_admin) = spawn_runtime("admin")?;
         runtime.block_on(async {
@@ -140,6 +143,7 @@ impl Services {
                 report,
                 directory: directory.clone(),
                 outcomes,
+                gluttons: Gluttons::new(&config.data_dir),
             };
             let after_watchdog = leave.clone();
             tokio::spawn(async move { after_watchdog.or_restart(&watchdog.run().await) });

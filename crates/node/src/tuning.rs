@@ -300,6 +300,10 @@ pub(crate) mod workers {
     /// If none has been found after this long, the abort ends the process.
     #[cfg(linux)]
     pub(crate) const STRAY_WAITS_SECONDS: u32 = 3;
+    /// A handler or an effect that has taken this much memory is blamed if its process is killed.
+    pub(crate) const GLUTTON_BYTES: u64 = 128 << 20;
+    /// The watchdog looks this often while the process grows fast.
+    pub(crate) const GAP_WHILE_GROWING: Duration = ms(20);
     /// A node restarts to be rid of this many abandoned threads.
     pub(crate) const MOST_ABANDONED: usize = 2048;
     /// From here on nobody can call a handler that has hung, so players can never restart a node.

@@ -111,7 +111,10 @@ pub enum Peril {
     /// An abort on a thread that the game has started itself.
     AbortOnOwnThread,
     OverflowOnOwnThread,
-    /// As the kernel does to a process that takes too much memory.
+    ExitOnOwnThread,
+    /// Takes memory until it is killed for that.
+    Devour,
+    /// As the kernel does to a process that has next to no memory left.
     Kill,
 }
 
@@ -134,6 +137,15 @@ impl Peril {
             },
             Self::Exit => std::process::exit(1),
             Self::OverflowOnOwnThread => _ = thread::spawn(|| descend(0)).join(),
+            Self::ExitOnOwnThread => _ = thread::spawn(|| Self::Exit.happen()).join(),
+            Self::Devour => {
+                let bite = |_| {
+                    thread::sleep(Duration::from_millis(100));
+                    hint::black_box(vec![1_u8; 16 << 20])
+                };
+                let _kept = Vec::from_iter((0..32).map(bite));
+                Self::Kill.happen();
+            }
             Self::Kill => {
                 _ = std::process::Command::new("sh").args(["-c", "kill -KILL $PPID"]).status();
             }

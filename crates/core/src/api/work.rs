@@ -129,6 +129,11 @@ const EFFECT: &str = "(effect ";
 /// In a quarantine, this stands for every task of the actor.
 pub const EVERY_TASK: &str = "*";
 
+/// Whether this is [`LOAD`], [`SAVE`] or [`REPLAY`].
+pub fn is_state_task(task: &str) -> bool {
+    [LOAD, SAVE, REPLAY].contains(&task)
+}
+
 /// The task of running the effect with this name.
 pub fn effect_task(name: &str) -> String {
     format!("{EFFECT}{name})")

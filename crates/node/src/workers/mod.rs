@@ -6,6 +6,7 @@
 #[cfg(linux)]
 mod aborts;
 mod effects;
+mod gluttons;
 mod pool;
 #[cfg(not(linux))]
 mod portable;
@@ -24,7 +25,11 @@ use portable::{aborts, thread_state};
 pub(crate) use thread::{Roster, Runner, quieten_panics_in_turns};
 
 use self::pool::Pool;
-pub(crate) use self::{aborts::cancel_alarm, effects::EffectWatch};
+pub(crate) use self::{
+    aborts::{cancel_alarm, claim_thread},
+    effects::EffectWatch,
+    gluttons::Gluttons,
+};
 use crate::tuning::workers::{CHEAP, LOOK_GAP};
 use crate::{clock::Clock, inbox::Inbox};
 

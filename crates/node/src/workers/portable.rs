@@ -23,6 +23,8 @@ pub(super) mod aborts {
     }
 
     pub(crate) fn cancel_alarm() {}
+
+    pub(crate) fn claim_thread() {}
 }
 
 /// Nothing is known of the thread, so a turn is judged by the clock alone.
@@ -35,6 +37,11 @@ pub(super) mod thread_state {
     pub(crate) struct ThreadState {
         pub(crate) waiting: bool,
         pub(crate) cpu: Duration,
+        pub(crate) touched_bytes: u64,
+    }
+
+    pub(crate) fn resident_bytes() -> u64 {
+        0
     }
 
     impl Thread {
@@ -47,7 +54,7 @@ pub(super) mod thread_state {
         }
 
         pub(crate) fn state(self) -> Option<ThreadState> {
-            Some(ThreadState { waiting: true, cpu: Duration::ZERO })
+            Some(ThreadState { waiting: true, cpu: Duration::ZERO, touched_bytes: 0 })
         }
     }
 }

@@ -13,6 +13,7 @@ use std::{
 };
 
 use decant_core::{
+    api::aborts::Abort,
     api::work::{Admission, Caller, JobId, Lane, Worker},
     driver::{Done, Job},
     time::Instant,
@@ -71,6 +72,15 @@ impl Call {
     pub(super) fn set_caller(&mut self, caller: Caller) {
         caller.player().unwrap_or_default().clone_into(&mut self.player);
         (self.sender, self.is_direct) = (caller.sender().cloned(), caller.is_direct());
+    }
+
+    /// What is recorded if it ends the process now.
+    pub(super) fn abort(&self) -> Abort {
+        Abort {
+            task: self.culprit().into(),
+            player: self.player().map(Into::into),
+            at: Clock::wall(),
+        }
     }
 
     pub(super) fn handler(&self) -> Option<Handler> {

@@ -1,6 +1,6 @@
 //! What the kernel knows of a worker's thread.
 
-use std::{fs, time::Duration};
+use std::{fs, sync::LazyLock, time::Duration};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -11,6 +11,24 @@ pub(super) struct ThreadState {
     /// It sleeps, or waits for a lock or a socket.
     pub(super) waiting: bool,
     pub(super) cpu: Duration,
+    /// The most memory that its page faults can have brought in.
+    pub(super) touched_bytes: u64,
+}
+
+/// The most that one page fault brings in.
+static FAULT_BYTES: LazyLock<u64> = LazyLock::new(|| {
+    let read =
+        |name| fs::read_to_string(format!("/sys/kernel/mm/transparent_hugepage/{name}")).ok();
+    let huge =
+        read("enabled").filter(|it| it.contains("[always]")).and_then(|_| read("hpage_pmd_size"));
+    huge.and_then(|it| it.trim().parse().ok()).unwrap_or(rustix::param::page_size() as u64)
+});
+
+/// The memory of the whole process. See proc_pid_statm(5).
+pub(super) fn resident_bytes() -> u64 {
+    let text = fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages = text.split_whitespace().nth(1).and_then(|it| it.parse().ok());
+    pages.unwrap_or(0) * rustix::param::page_size() as u64
 }
 
 impl Thread {
@@ -42,10 +60,15 @@ impl Thread {
         let (_name, rest) = stat.rsplit_once(')')?;
         let mut fields = rest.split_whitespace();
         let waiting = fields.next()? == "S";
-        let user: u64 = fields.nth(10)?.parse().ok()?;
+        let faults: u64 = fields.nth(6)?.parse().ok()?;
+        let user: u64 = fields.nth(3)?.parse().ok()?;
         let kernel: u64 = fields.next()?.parse().ok()?;
         let millis = (user + kernel) * 1000 / rustix::param::clock_ticks_per_second();
-        Some(ThreadState { waiting, cpu: Duration::from_millis(millis) })
+        Some(ThreadState {
+            waiting,
+            cpu: Duration::from_millis(millis),
+            touched_bytes: faults * *FAULT_BYTES,
+        })
     }
 }
 

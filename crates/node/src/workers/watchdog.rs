@@ -20,18 +20,19 @@ use decant_core::{
     driver::Event,
 };
 use decant_directory::Directory;
+use decant_wire::Address;
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{
-    Roster, aborts,
+    Gluttons, Roster, aborts,
     rationing::Handler,
     thread::{Call, Notes, Owner, Permits},
     thread_state::Thread,
 };
-use crate::clock::Clock;
 use crate::inbox::{Inbox, Input};
+use crate::tuning::startup::LOOK_GAP;
 use crate::tuning::workers::{
-    LONGEST_GAP, LOOKS_PER_LIMIT, MOST_ABANDONED, SIEGE_HASTE, WAITS_FOR_STRAY,
+    GAP_WHILE_GROWING, LONGEST_GAP, LOOKS_PER_LIMIT, MOST_ABANDONED, SIEGE_HASTE, WAITS_FOR_STRAY,
 };
 
 /// The watchdog's transactions. The protocol counts its own from zero.
@@ -57,6 +58,7 @@ pub(crate) struct Watchdog {
     pub(crate) inbox: Inbox,
     pub(crate) directory: Directory,
     pub(crate) outcomes: mpsc::UnboundedReceiver<Outcome>,
+    pub(crate) gluttons: Gluttons,
 }
 
 /// A call since the watchdog first saw it.
@@ -113,12 +115,13 @@ impl Watchdog {
     /// Returns only if the node must restart, with the reason.
     pub(crate) async fn run(mut self) -> String {
         let mut suspects = HashMap::<Thread, Suspect>::new();
-        let mut has_sought = false;
+        let (mut has_sought, mut longest_gap) = (false, LONGEST_GAP);
+        self.handle_last_run().await;
         loop {
             let before = Instant::now();
             let haste =
                 if self.roster.rationing(|it| it.has_siege(before)) { SIEGE_HASTE } else { 1 };
-            let gap = (self.limit / haste / LOOKS_PER_LIMIT).min(LONGEST_GAP);
+            let gap = (self.limit / haste / LOOKS_PER_LIMIT).min(longest_gap);
             sleep(gap).await;
             // A process that was stopped must not condemn whichever actor happened to be running.
             let passed = before.elapsed().min(gap * 2);
@@ -137,7 +140,25 @@ impl Watchdog {
             self.roster.hung_effects().retain(|_, (_, until)| until.is_none_or(|it| before < it));
             suspects.retain(|thread, _| threads.iter().any(|notes| notes.thread == *thread));
             self.look_at(&threads, &mut suspects, passed);
+            let grows_fast = self.gluttons.look_at(threads.iter().map(|it| &**it));
+            longest_gap = if grows_fast { GAP_WHILE_GROWING } else { LONGEST_GAP };
         }
+    }
+
+    /// None of the game's code runs meanwhile, since the node can't join without the directory either.
+    async fn handle_last_run(&mut self) {
+        if let Some((actor, abort)) = self.gluttons.of_last_run() {
+            let task = &abort.task;
+            tracing::error!(
+                "the last run was killed while {task:?} of {actor} took much memory, so that goes \
+                 into quarantine; fix it, and then run `decant quarantine lift {actor}`"
+            );
+            while self.directory.cluster().is_none() {
+                sleep(LOOK_GAP).await;
+            }
+            self.record(&actor, &abort).await;
+        }
+        self.gluttons.forget();
     }
 
     fn look_at(
@@ -228,8 +249,14 @@ impl Watchdog {
         );
         tracing::error!(%actor, "{text}");
         *self.report.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(text);
-        let (player, at) = (call.player().map(Into::into), Clock::wall());
-        let (abort, mut found) = (Abort { task: task.into(), player, at }, Vec::new());
+        self.record(actor, &call.abort()).await;
+        format!(
+            "{task:?} is in quarantine for {actor}; fix the handler, and then run `decant quarantine lift {actor}`"
+        )
+    }
+
+    async fn record(&mut self, actor: &Address, abort: &Abort) {
+        let mut found = Vec::new();
         while let Some(txn) = abort.write(actor, &found) {
             self.directory.submit(TXN, txn);
             match self.outcomes.recv().await {
@@ -238,8 +265,5 @@ impl Watchdog {
                 Some(Outcome::Won) | None => break,
             }
         }
-        format!(
-            "{task:?} is in quarantine for {actor}; fix the handler, and then run `decant quarantine lift {actor}`"
-        )
     }
 }

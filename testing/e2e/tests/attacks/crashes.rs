@@ -1,5 +1,7 @@
 //! The game's code ends its process on some input, and players have found out.
 
+use std::{thread, time::Duration};
+
 use anyhow::{Result, ensure};
 use decant_e2e::troublemaker::{Add, Detour, Peril, Read, Risk, RiskBy};
 use decant_harness::{
@@ -164,10 +166,63 @@ fn a_crash_on_a_thread_of_the_games_own_is_laid_to_the_turn_that_waits_for_it() 
     Ok(())
 }
 
-/// A process that is killed can't say what it was running.
+#[test]
+fn an_exit_on_a_thread_of_the_games_own_is_laid_to_the_turn_that_waits_for_it() -> Result<()> {
+    let cluster = start()?;
+    let (mut eve, _) = player(&cluster, "eve", 0)?;
+    is_refused(eve.call(&Risk(Peril::ExitOnOwnThread)), Code::Halted, "quarantined")?;
+    settles_after(&cluster, 1)
+}
+
+/// No turn is given up in these tests, however busy the machine is.
+fn start_patient() -> Result<Stage> {
+    Stage::start(plan(&["protocol.rebalance=false", "limits.stuck_turn_ms=600000"]))
+}
+
+#[test]
+fn a_turn_that_is_killed_for_its_memory_is_quarantined_and_its_player_barred() -> Result<()> {
+    let cluster = start_patient()?;
+    let (mut eve, actor) = player(&cluster, "eve", 0)?;
+    send_all(&mut eve, [frame(CHANNEL.0, false, &Risk(Peril::Devour))]);
+    let mut deaths = 0;
+    // This is all that a supervisor does.
+    let mut supervise = || {
+        let Err(why) = cluster.check_processes() else { return Ok(()) };
+        let node = why.to_string().split(' ').next().unwrap_or_default().to_owned();
+        deaths += 1;
+        cluster.kill(&node).and_then(|()| cluster.restart(&node))
+    };
+    let words = format!("quarantined {actor}: \"risk\"");
+    eventually(|| supervise().and_then(|()| has(&cluster.problems()?.join("\n"), &words)))?;
+    // A node that had taken the actor over meanwhile goes the same way.
+    eventually(|| {
+        supervise()?;
+        let mut ada = log_in(&cluster, TARGET, &cluster.token("ada", &["*"], false))?;
+        ada.join(&actor)?;
+        send_all(&mut ada, [frame(CHANNEL.0, true, &Risk(Peril::None))]);
+        check!(ada.answer().is_ok(), "an honest player has lost the handler")
+    })?;
+    ensure!((1..=3).contains(&deaths), "{deaths} processes were killed");
+    has(&decant(&cluster, "bans").exits_with(0)?, "eve")
+}
+
+#[test]
+fn a_kill_in_the_middle_of_a_long_turn_quarantines_nobody() -> Result<()> {
+    let cluster = start_patient()?;
+    let (mut ada, _) = player(&cluster, "ada", 0)?;
+    send_all(&mut ada, [frame(CHANNEL.0, false, &Risk(Peril::Hang))]);
+    thread::sleep(Duration::from_secs(1));
+    cluster.kill(TARGET)?;
+    cluster.restart(TARGET)?;
+    eventually(|| check!(cluster.status(TARGET)?.ready, "it isn't back"))?;
+    has(&decant(&cluster, "quarantine").exits_with(0)?, "No actor")?;
+    has(&decant(&cluster, "bans").exits_with(0)?, "Nobody is banned")
+}
+
+/// Nothing tells that from an operator's kill.
 #[test]
 #[should_panic(expected = "the process has ended, and nothing is in quarantine")]
-fn known_issue_a_turn_that_is_killed_for_its_memory_is_quarantined() {
+fn known_issue_a_turn_that_is_killed_before_it_has_taken_much_memory_is_quarantined() {
     let cluster = start().unwrap();
     let (mut eve, _) = player(&cluster, "eve", 0).unwrap();
     send_all(&mut eve, [frame(CHANNEL.0, false, &Risk(Peril::Kill))]);
