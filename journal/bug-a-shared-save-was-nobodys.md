@@ -11,6 +11,6 @@ right one runs without it. Saves that several callers share stay nobody's. So tu
 **Test.** `a_player_who_hangs_saves_with_two_messages_at_once_is_barred`, in `attacks/hung_turns.rs`, failed with "some actors are stopped for everybody". The bound for
 several callers has no test.
 
-**What is left.** A shared save that aborts, like a load, bars nobody and closes nothing: `known_issue_aborts_in_loads_and_shared_saves_come_to_an_end`.
+**What is left.** A shared save that aborts, like a load, barred nobody and closed nothing. That was [mended later](bug-aborts-in-saves-never-ended.md).
 
 **Cost.** Two looks at a flag for each group of turns, and two locks while eight turns are overdue.

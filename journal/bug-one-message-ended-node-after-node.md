@@ -20,7 +20,7 @@ All failed before the fix. `a_crash_on_a_thread_of_the_games_own_is_laid_to_the_
 
 **What is left.** A thread of the game's own that no turn waits for leaves no trace. Its `exit`, and a kill for memory, were [mended later](bug-killed-for-memory.md).
 For a task that an effect has spawned, the effect that ran last is blamed, which may be the wrong one.
-Aborts in loads, replays and saves that several callers share close nothing, since that would halt every actor of the kind.
+Aborts in loads, replays and saves that several callers share close nothing, since that would halt every actor of the kind. They [make it wary](bug-aborts-in-saves-never-ended.md).
 
 **What it costs.** Two locks for each poll of an effect. A closed handler is lost to honest users until an operator acts.
 A lift starts the actor's other unfinished effects again too, with their keys. The directory has a new sort of key.

@@ -25,6 +25,7 @@ pub type ReplayedCounter = CounterOf<true>;
 const SAVE_FAILS: u64 = 1 << 40;
 const SAVE_HANGS: u64 = 1 << 41;
 const LOAD_HANGS: u64 = 1 << 42;
+const SAVE_ABORTS: u64 = 1 << 43;
 
 thread_local! {
     /// A save writes the state, reads it back and writes the copy. Only a later load is to hang.
@@ -38,6 +39,7 @@ impl<const R: bool> Serialize for CounterOf<R> {
         match self.0 {
             SAVE_FAILS => Err(S::Error::custom("as requested")),
             SAVE_HANGS => hang(),
+            SAVE_ABORTS => std::process::abort(),
             LOAD_HANGS => {
                 IS_SAVING.set(!IS_SAVING.get());
                 LOAD_HANGS.serialize(serializer)
@@ -207,6 +209,7 @@ messages! {
     };
     FailToSave "fail_to_save" (()) |count, (), _| *count = SAVE_FAILS;
     HangInSave "hang_in_save" (()) |count, (), _| *count = SAVE_HANGS;
+    AbortInSave "abort_in_save" (()) |count, (), _| *count = SAVE_ABORTS;
     HangInLoad "hang_in_load" (()) |count, (), _| *count = LOAD_HANGS;
     // A letter that no link can carry.
     Bloat "bloat" (()) |count, (), cx| {

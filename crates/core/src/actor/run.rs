@@ -52,7 +52,10 @@ impl Actor {
             && !self.state.needs_replay()
             && let Some(input) = self.next_input(run.runner.setup, run.time, run.report)
         {
-            let replays = self.replays(setup) && !setup.saves_all && !setup.is_alone_in_build;
+            let replays = self.replays(setup)
+                && !setup.saves_all
+                && !setup.is_alone_in_build
+                && !setup.is_wary_of(self.address());
             if replays || self.unsaved.is_some() {
                 self.run_replayed(run, input)
             } else {
@@ -125,12 +128,14 @@ impl Actor {
         change.iter().for_each(|it| encode_into(&mut run.report.entries, &Entry::State(it)));
     }
 
-    /// A save that several callers share is nobody's, so players' rations don't bound how many hang.
+    /// A save that several callers share is nobody's, so players' rations don't bound how many hang, nor
+    /// their bars how many abort.
     fn may_share_a_save(&self, run: &mut Run, first: &TurnRecord) -> bool {
         let handler = self.runtime.call_for(&first.input).map(Call::name);
         let (worker, actor) = (&mut run.runner.worker, &self.runtime.address);
         let mut culprits = handler.into_iter().chain([SAVE]);
-        culprits.all(|task| worker.admit(actor, task, Caller::Other) == Admission::Now)
+        !run.runner.setup.closures.iter().any(|it| it.is_at(actor))
+            && culprits.all(|task| worker.admit(actor, task, Caller::Other) == Admission::Now)
     }
 
     /// Saves the state, and returns how it changed.

@@ -4,6 +4,10 @@
 //! restarts. That stops one actor and one player. But others may follow, each at the price of a
 //! restart. So code that has ended a few nodes is *closed*: no actor of its kind runs it, until an
 //! operator lifts those quarantines.
+//!
+//! No kind can do without loading and saving, and an abort there is nobody's if the state came from
+//! several turns. So that kind becomes *wary* instead: each turn is saved and read back by itself, and
+//! the next such abort names a handler and a player.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +17,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::access::Ban;
 use super::directory::{ABORT, BAN, Entry, LAST_LIFT, QUARANTINE, Txn};
 use super::tuning::operator::ABORTS_TO_CLOSE;
-use super::work::{Caller, LOAD, Quarantine, REPLAY, SAVE};
+use super::work::{Caller, Quarantine, is_state_task};
 use crate::time::WallTime;
 
 /// One end of a process.
@@ -65,7 +69,7 @@ fn replace((key, _): &Entry, value: &impl Serialize) -> Entry {
     (key.clone(), Some(serde_json::to_string(value).expect("it is plain data")))
 }
 
-/// A task that no actor of a kind runs.
+/// A task that no actor of a kind runs, or else one that makes the kind wary.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Closure {
     /// The first actor at which it aborted.
@@ -80,8 +84,7 @@ impl Closure {
     pub(crate) fn all(aborts: &BTreeMap<Address, Vec<Abort>>) -> Vec<Self> {
         let mut by_task = BTreeMap::<_, Vec<_>>::new();
         for (actor, all) in aborts {
-            // Without these tasks, every actor of the kind would halt.
-            for abort in all.iter().filter(|it| ![LOAD, SAVE, REPLAY].contains(&&*it.task)) {
+            for abort in all {
                 let cause = abort.player.as_deref().unwrap_or(actor.as_str());
                 let task = (actor.kind(), &abort.task, abort.player.is_some());
                 by_task.entry(task).or_default().push((abort.at, cause, actor));
@@ -103,7 +106,18 @@ impl Closure {
     }
 
     pub(crate) fn stops(&self, actor: &Address, task: &str, is_players: bool) -> bool {
-        self.task == task && self.is_for_players == is_players && self.actor.kind() == actor.kind()
+        self.task == task
+            && self.is_for_players == is_players
+            && self.is_at(actor)
+            && !self.makes_wary()
+    }
+
+    pub(crate) fn is_at(&self, actor: &Address) -> bool {
+        self.actor.kind() == actor.kind()
+    }
+
+    pub(crate) fn makes_wary(&self) -> bool {
+        is_state_task(&self.task)
     }
 }
 
@@ -112,6 +126,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+    use crate::api::work::{LOAD, SAVE};
 
     fn abort(task: &str, player: Option<&str>, minutes: u64) -> Abort {
         let at = WallTime(0) + Duration::from_secs(60 * minutes);
@@ -119,8 +134,13 @@ mod tests {
     }
 
     fn closes<const N: usize>(aborts: [Abort; N]) -> bool {
+        let actor = "room/other".parse().unwrap();
+        closures(aborts).iter().any(|it| it.stops(&actor, &it.task, it.is_for_players))
+    }
+
+    fn closures<const N: usize>(aborts: [Abort; N]) -> Vec<Closure> {
         let at_a_room = |(key, abort)| (format!("room/{key}").parse().unwrap(), vec![abort]);
-        !Closure::all(&aborts.into_iter().enumerate().map(at_a_room).collect()).is_empty()
+        Closure::all(&aborts.into_iter().enumerate().map(at_a_room).collect())
     }
 
     #[test]
@@ -140,10 +160,17 @@ mod tests {
         assert!(closes(every(6)) && !closes(every(6 * 60)));
     }
 
-    /// Nothing says who has left the state that can't be loaded or saved.
+    #[test]
+    fn aborts_in_loads_and_shared_saves_make_their_kind_wary() {
+        for task in [LOAD, SAVE] {
+            assert!(closures([0; 3].map(|minutes| abort(task, None, minutes)))[0].makes_wary());
+        }
+    }
+
+    /// To stop them, no actor of the kind could wake any more.
     #[test]
     #[should_panic(expected = "each further actor ends a node")]
-    fn known_issue_aborts_in_loads_and_shared_saves_come_to_an_end() {
+    fn known_issue_aborts_on_states_that_are_bad_already_come_to_an_end() {
         let at_many = |task| closes([0; 100].map(|minutes| abort(task, None, minutes)));
         assert!(at_many(LOAD) || at_many(SAVE), "each further actor ends a node");
     }

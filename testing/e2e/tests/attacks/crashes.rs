@@ -3,7 +3,7 @@
 use std::{thread, time::Duration};
 
 use anyhow::{Result, ensure};
-use decant_e2e::troublemaker::{Add, Detour, Peril, Read, Risk, RiskBy};
+use decant_e2e::troublemaker::{AbortInSave, Add, Detour, Peril, Read, Risk, RiskBy};
 use decant_harness::{
     check,
     cluster::Cluster,
@@ -31,7 +31,10 @@ fn restarts(cluster: &Cluster) -> usize {
 
 /// A player, and the name of its actor, which is on [`TARGET`] and no other player's.
 fn player(cluster: &Cluster, subject: &str, number: usize) -> Result<(RawClient, String)> {
-    let actor = format!("counter/{number}");
+    player_at(cluster, subject, format!("counter/{number}"))
+}
+
+fn player_at(cluster: &Cluster, subject: &str, actor: String) -> Result<(RawClient, String)> {
     let mut client = log_in(cluster, "n1", &cluster.token(subject, &["*"], false))?;
     client.join(&actor)?;
     eventually(|| cluster.move_actor(&actor.parse()?, TARGET, Default::default()))?;
@@ -172,6 +175,28 @@ fn an_exit_on_a_thread_of_the_games_own_is_laid_to_the_turn_that_waits_for_it() 
     let (mut eve, _) = player(&cluster, "eve", 0)?;
     is_refused(eve.call(&Risk(Peril::ExitOnOwnThread)), Code::Halted, "quarantined")?;
     settles_after(&cluster, 1)
+}
+
+#[test]
+fn a_player_whose_states_abort_at_their_snapshots_is_barred_after_three() -> Result<()> {
+    let cluster = start()?;
+    let at = |subject, number| player_at(&cluster, subject, format!("replayed-counter/{number}"));
+    for number in 1..=3 {
+        let (mut eve, _) = at("eve", number)?;
+        eve.call(&AbortInSave(()))?;
+        // So long a message makes a snapshot due. The actor may halt before it answers.
+        eventually(|| {
+            _ = eve.call(&Read(Some("x".repeat(64 << 10))));
+            check!(restarts(&cluster) == number, "no snapshot was taken")
+        })?;
+        settles_after(&cluster, number)?;
+    }
+    is_refused(at("eve", 4)?.0.call(&AbortInSave(())), Code::Halted, "quarantined")?;
+    settles_after(&cluster, 4)?;
+    is_named(&cluster, "every replayed-counter is saved after each turn")?;
+    is_refused(at("eve", 5)?.0.call(&AbortInSave(())), Code::Halted, "barred")?;
+    ensure!(at("ada", 4)?.0.call(&Add(None))? == 1, "the actor goes on");
+    settles_after(&cluster, 4)
 }
 
 /// No turn is given up in these tests, however busy the machine is.
