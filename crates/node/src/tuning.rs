@@ -306,8 +306,12 @@ pub(crate) mod workers {
     pub(crate) const GAP_WHILE_GROWING: Duration = ms(20);
     /// A node restarts to be rid of this many abandoned threads.
     pub(crate) const MOST_ABANDONED: usize = 2048;
-    /// From here on nobody can call a handler that has hung, so players can never restart a node.
+    /// From here on only regulars can call a handler that has hung.
     pub(crate) const MOST_ABANDONED_BY_PLAYERS: usize = MOST_ABANDONED * 3 / 4;
+    /// From here on nobody can, so players can never restart a node.
+    pub(crate) const MOST_ABANDONED_BY_ANYBODY: usize = MOST_ABANDONED_BY_PLAYERS + 128;
+    /// How many regulars a node remembers. Each takes some 16 bytes.
+    pub(crate) const MOST_REGULARS: usize = 1 << 20;
     /// How many overdue turns one player may have.
     pub(crate) const OVERDUE_PER_PLAYER: usize = 4;
     /// A handler may have two overdue turns for each core, and this many more.

@@ -7,17 +7,21 @@
 //! that has hung for several players is *under siege*: a call of it is given up once it has taken much
 //! longer than any that ended, and one such call bars its player. All handlers under siege share one ration.
 //!
+//! Each account can still cost a thread. The last threads are kept for *regulars*: players who have
+//! made nothing hang, and one of whose messages has run well on this node since its first hang.
+//!
 //! Letters and timers have wider rations of their own, since many that are slow are no attack. Once
 //! their handler has hung, those that a player has set off count as that player's messages do. If it
 //! keeps hanging for the rest, it is stopped for the actor that writes to it, and in the end for all of them.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use decant_core::api::{
+    access::SubjectId,
     tuning::operator::HANGS_TO_BAR,
     work::{Admission, Caller},
 };
@@ -25,9 +29,9 @@ use decant_wire::Address;
 
 use super::thread::{Call, Notes};
 use crate::tuning::workers::{
-    HANGS_TO_STOP_OTHERS, HANGS_TO_STOP_SENDER, MOST_ABANDONED_BY_PLAYERS, MOST_OVERDUE_OF_OTHERS,
-    OVERDUE_BEFORE_A_HANG, OVERDUE_PER_PLAYER, PLAYERS_TO_BESIEGE, SIEGE_HASTE, SIEGE_LASTS,
-    SPARE_OVERDUE_PER_HANDLER,
+    HANGS_TO_STOP_OTHERS, HANGS_TO_STOP_SENDER, MOST_ABANDONED_BY_ANYBODY,
+    MOST_ABANDONED_BY_PLAYERS, MOST_OVERDUE_OF_OTHERS, MOST_REGULARS, OVERDUE_BEFORE_A_HANG,
+    OVERDUE_PER_PLAYER, PLAYERS_TO_BESIEGE, SIEGE_HASTE, SIEGE_LASTS, SPARE_OVERDUE_PER_HANDLER,
 };
 
 /// A kind of actor, and the name of one of its handlers.
@@ -42,6 +46,7 @@ pub(super) struct Rationing {
     handlers: HashMap<Handler, Hangs>,
     /// How many turns of each player have.
     players: HashMap<String, u32>,
+    regulars: HashSet<SubjectId>,
     /// The longest call of each handler that was overdue, and ended after all.
     longest: HashMap<Handler, Duration>,
     /// Whether some handler is stopped for a caller that is no player.
@@ -103,9 +108,22 @@ impl Rationing {
 
     pub(super) fn is_stopped(&self, handler: &Handler, caller: Caller) -> bool {
         self.handlers.get(handler).is_some_and(|hangs| {
-            self.abandoned >= MOST_ABANDONED_BY_PLAYERS
+            self.abandoned >= MOST_ABANDONED_BY_ANYBODY
+                || (self.abandoned >= MOST_ABANDONED_BY_PLAYERS && !self.is_regular(caller))
                 || (caller.player().is_none() && hangs.stops(caller.sender()))
         })
+    }
+
+    fn is_regular(&self, caller: Caller) -> bool {
+        let is_known = |player| self.regulars.contains(&SubjectId::of(player));
+        caller.player().is_some_and(|it| !self.players.contains_key(it) && is_known(it))
+    }
+
+    /// Notes that a player's own message has run to its end.
+    pub(super) fn note_good_turn(&mut self, player: SubjectId) {
+        if self.regulars.len() < MOST_REGULARS {
+            self.regulars.insert(player);
+        }
     }
 
     fn has_room_for_player(
@@ -274,6 +292,24 @@ mod tests {
         (0..2 + SPARE_OVERDUE_PER_HANDLER).for_each(|_| add_overdue(&mut rationing, "say"));
         let admit = |name| rationing.admit(&handler(name), Caller::Player("ada"), 1, now);
         assert_eq!(["kick", "step"].map(admit), [Admission::Later, Admission::Now]);
+    }
+
+    #[test]
+    fn regulars_keep_a_handler_that_thousands_of_accounts_have_hung_while_there_are_threads() {
+        let (mut rationing, now) = (Rationing::default(), Instant::now());
+        for player in ["ada", "eve-0"] {
+            rationing.note_good_turn(SubjectId::of(player));
+        }
+        for number in 0..MOST_ABANDONED_BY_PLAYERS {
+            rationing.note_hang(handler("say"), Caller::Player(&format!("eve-{number}")), now);
+            rationing.abandoned += 1;
+        }
+        let admit =
+            |it: &Rationing, player| it.admit(&handler("say"), Caller::Player(player), 1, now);
+        assert_eq!(admit(&rationing, "ada"), Admission::Now);
+        assert_eq!(["eve-0", "new"].map(|it| admit(&rationing, it)), [Admission::Never; 2]);
+        rationing.abandoned = MOST_ABANDONED_BY_ANYBODY;
+        assert_eq!(admit(&rationing, "ada"), Admission::Never);
     }
 
     /// Nothing tells one more attacker from an honest player, and a thread that hangs never comes back.

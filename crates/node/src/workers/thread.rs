@@ -13,8 +13,8 @@ use std::{
 };
 
 use decant_core::{
-    api::aborts::Abort,
     api::work::{Admission, Caller, JobId, Lane, Worker},
+    api::{aborts::Abort, access::SubjectId},
     driver::{Done, Job},
     time::Instant,
 };
@@ -152,6 +152,8 @@ struct Lists {
     rations: AtomicBool,
     /// The same for turns that no player has caused, while little is.
     rations_others: AtomicBool,
+    /// Whether any thread is abandoned. Only then are regulars noted.
+    has_abandoned: AtomicBool,
     /// The effect that ran last.
     last_effect: Mutex<Call>,
     hung_effects: Mutex<HungEffects>,
@@ -166,6 +168,7 @@ impl Roster {
         let mut rationing = self.0.rationing.lock().unwrap_or_else(PoisonError::into_inner);
         let result = with(&mut rationing);
         self.0.rations.store(!rationing.is_calm(), Relaxed);
+        self.0.has_abandoned.store(rationing.abandoned > 0, Relaxed);
         self.0.rations_others.store(!rationing.is_calm_for_others(), Relaxed);
         result
     }
@@ -314,10 +317,18 @@ impl Worker for Runner {
         IN_TURN.set(false);
         let mut call = self.notes.call();
         let late = call.is_overdue.then(|| call.handler()).flatten();
+        // Every attacker has joined.
+        let counts = self.roster.0.has_abandoned.load(Relaxed)
+            && call.is_direct
+            && !call.culprit().starts_with("on_");
+        let regular = counts.then(|| SubjectId::of(&call.player));
         call.actor = None;
         call.blamed.clear();
         call.set_caller(Caller::Other);
         drop(call);
+        if let Some(player) = regular {
+            self.roster.rationing(|it| it.note_good_turn(player));
+        }
         if let Some(handler) = late {
             let took = self.now().since(self.entered);
             self.roster.rationing(|it| it.note_late_end(handler, took));
