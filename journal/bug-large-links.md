@@ -14,6 +14,9 @@ load has no such limit, so a build whose levels take more stack still has the ot
 **What it costs.** One comparison for each list or map that is read back. The stack takes no memory until it is used, but a turn that recurses for ever
 now touches 32 MiB before it is caught.
 
-**What is left.** Inside a type with `tag`, `untagged` or `flatten`, serde reads from a buffer of its own, where nothing can measure. There a chain overflows
-if its levels take over 16 KiB each, which needs links of some kilobytes. That costs a restart and a quarantine, like any overflow, and a saved kind has not acknowledged the turn.
-A `known_issue_` test beside the other shows it.
+**Inside a type with `tag`, `untagged` or `flatten`,** serde reads from a buffer of its own, where nothing can measure. So the writer estimates: below the sixteenth level it adds up
+the size in memory of each level's largest struct, and a turn fails at 2 MiB, before anything is read back. That costs an addition for each field and a comparison for each
+list or map, and refuses some chains that would just have fitted. `a_chain_of_large_links_in_a_tagged_enum_takes_no_more_stack_than_a_node_has` failed before.
+
+**What is left.** The writer sees only the fields that are written. A link that is large by a skipped field, or by another variant of its own enum, can still overflow there. That costs
+a restart and a quarantine, like any overflow, and a saved kind has not acknowledged the turn. A `known_issue_` test beside the others shows it.

@@ -1,10 +1,10 @@
 //! What is kept comes back equal, and what wouldn't is refused. Values of many types are drawn, and
 //! each is put into every sort of place that serde has.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt::Debug;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -377,35 +377,53 @@ fn a_chain_of_large_links_is_refused_before_it_overflows_the_stack() {
 }
 
 /// Serde reads such a chain from a buffer of its own, where the reader can't measure the stack.
-#[test]
-#[should_panic(expected = "a node's stack would overflow")]
-fn known_issue_a_chain_of_large_links_in_a_tagged_enum_takes_more_stack_than_a_node_has() {
-    static DEEPEST: AtomicUsize = AtomicUsize::new(usize::MAX);
+fn assert_a_tagged_chain_fits<C, S>(links: usize)
+where
+    C: Default + Serialize + DeserializeOwned,
+    S: Default + Serialize + DeserializeOwned,
+{
+    thread_local!(static DEEPEST: Cell<usize> = const { Cell::new(usize::MAX) });
 
     fn note_depth() {
         let local = 0_u8;
-        DEEPEST.fetch_min(std::ptr::from_ref(std::hint::black_box(&local)).addr(), Relaxed);
+        DEEPEST.set(DEEPEST.get().min(std::ptr::from_ref(std::hint::black_box(&local)).addr()));
     }
 
     #[derive(Default, Serialize, Deserialize)]
-    struct Board {
-        cells: [[u64; 32]; 32],
-        before: Option<Box<Board>>,
+    struct Board<C, S> {
+        cells: C,
+        before: Option<Box<Board<C, S>>>,
+        #[serde(skip)]
+        _skipped: S,
         #[serde(skip, default = "note_depth")]
         _depth: (),
     }
 
-    let measure = || {
+    let measure = move || {
         note_depth();
-        let base = DEEPEST.load(Relaxed);
-        let link = |rest, _| Some(Box::new(Board { before: rest, ..Board::default() }));
-        let chain = Tagged::Fields { one: (0..2000).fold(None, link) };
+        let base = DEEPEST.get();
+        let link = |rest, _| Some(Box::new(Board::<C, S> { before: rest, ..Board::default() }));
+        let chain = Tagged::Fields { one: (0..links).fold(None, link) };
         _ = typed::keep(&mut Vec::new(), &chain, usize::MAX);
-        base - DEEPEST.load(Relaxed)
+        base - DEEPEST.get()
     };
     let bytes = std::thread::Builder::new().stack_size(1 << 30).spawn(measure).unwrap().join();
     let bytes = bytes.unwrap();
     assert!(bytes < typed::STACK_BYTES, "a node's stack would overflow: it took {bytes} bytes");
+}
+
+#[test]
+fn a_chain_of_large_links_in_a_tagged_enum_takes_no_more_stack_than_a_node_has() {
+    for links in [100, 250, 265, 500, 2000] {
+        assert_a_tagged_chain_fits::<[[u64; 32]; 32], ()>(links);
+    }
+}
+
+/// The writer sees only the fields that are written: no skipped ones, and no other variant's.
+#[test]
+#[should_panic(expected = "a node's stack would overflow")]
+fn known_issue_a_tagged_chain_whose_links_are_large_only_in_memory_fits_a_nodes_stack() {
+    assert_a_tagged_chain_fits::<(), [[u64; 32]; 32]>(2000);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use memchr::memmem;
 use serde::de::{self, DeserializeOwned, DeserializeSeed};
 use serde::{Serialize, ser};
 
-use self::reader::Reader;
+use self::reader::{Reader, too_much_stack};
 pub use self::writer::hash_in_any_order;
 use self::writer::{For, Writer};
 
@@ -25,6 +25,10 @@ pub const MAX_LEVELS: usize = 2048;
 /// The stack that a thread needs to read whatever [`keep`] lets through. Half of it is to spare, since
 /// another build may take more for each level.
 pub const STACK_BYTES: usize = 32 << 20;
+
+/// What the links of a chain may take in memory. Reading them takes several times as much stack, and
+/// inside a type with `tag`, `untagged` or `flatten` the reader can't measure that.
+const MAX_CHAIN_BYTES: usize = STACK_BYTES / 16;
 
 /// To `serde_json::Value`, a map whose first key begins with this is no map.
 pub(crate) const RESERVED_KEY: &str = "$serde_json::private::";
@@ -126,7 +130,11 @@ where
     T: Serialize + DeserializeOwned,
 {
     let start = out.len();
-    let written = value.serialize(&mut Writer::new(Some(out), For::Game))?;
+    let mut writer = Writer::new(Some(out), For::Game);
+    let written = value.serialize(&mut writer)?;
+    if writer.chain_bytes() > MAX_CHAIN_BYTES {
+        return Err(too_much_stack());
+    }
     if out.len() > most_bytes {
         return Ok(());
     }

@@ -127,7 +127,7 @@ fn stack_position() -> usize {
 }
 
 #[cold]
-fn too_much_stack() -> BodyError {
+pub(super) fn too_much_stack() -> BodyError {
     let most = STACK_BYTES / 2;
     Error::custom(format!("it takes over {most} bytes of stack; keep a long chain in a `Vec`"))
 }

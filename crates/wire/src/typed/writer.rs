@@ -86,11 +86,24 @@ pub(super) struct Writer<'a> {
     is_loose: bool,
     /// The enums whose variants count, though they don't tell serde.
     untagged: Option<&'a Untagged>,
+    /// For each level below the shallow ones, the bytes in memory of its largest struct or tuple.
+    widths: Vec<usize>,
 }
+
+/// So few levels make no chain, however large they are.
+const SHALLOW_LEVELS: usize = 16;
 
 impl<'a> Writer<'a> {
     pub(super) fn new(out: Option<&'a mut Vec<u8>>, reader: For) -> Self {
-        Self { out, reader, levels: 0, somes: 0, is_loose: false, untagged: None }
+        Self {
+            out,
+            reader,
+            levels: 0,
+            somes: 0,
+            is_loose: false,
+            untagged: None,
+            widths: Vec::new(),
+        }
     }
 
     /// One that only takes a fingerprint.
@@ -109,6 +122,18 @@ impl<'a> Writer<'a> {
         let variant = self.untagged.and_then(|it| it.variant_of(value));
         let fingerprint = value.serialize(self)?;
         Ok(variant.map_or(fingerprint, |it| fingerprint.and(it)))
+    }
+
+    /// The bytes in memory of the links of the longest chain in what was written, or more.
+    pub(super) fn chain_bytes(&self) -> usize {
+        self.widths.iter().sum()
+    }
+
+    #[cold]
+    fn note_width(&mut self, bytes: usize) {
+        let level = self.levels - SHALLOW_LEVELS;
+        self.widths.resize(self.widths.len().max(level + 1), 0);
+        self.widths[level] = self.widths[level].max(bytes);
     }
 
     #[inline]
@@ -177,7 +202,16 @@ impl<'a> Writer<'a> {
         let (start, announced) = (self.position(), length(count)?);
         self.put(|out| head(out, announced));
         let place = start..self.position();
-        Ok(Container { writer: self, head, place, announced, count: 0, fingerprint, sum: 0 })
+        Ok(Container {
+            writer: self,
+            head,
+            place,
+            announced,
+            count: 0,
+            fingerprint,
+            sum: 0,
+            width: 0,
+        })
     }
 }
 
@@ -377,6 +411,8 @@ pub(super) struct Container<'w, 'a> {
     fingerprint: Fingerprint,
     /// Of the entries whose order doesn't count.
     sum: u64,
+    /// The bytes in memory of its fields. A list's or a map's entries are elsewhere, and don't count.
+    width: usize,
 }
 
 impl Container<'_, '_> {
@@ -408,6 +444,9 @@ impl Container<'_, '_> {
             (self.head)(&mut head, count).map_err(BodyError::custom)?;
             out.splice(self.place, head);
         }
+        if self.writer.levels >= SHALLOW_LEVELS {
+            self.writer.note_width(self.width);
+        }
         self.writer.levels -= levels;
         Ok(self.fingerprint.and(self.sum))
     }
@@ -425,6 +464,7 @@ macro_rules! containers {
             where
                 T: Serialize + ?Sized,
             {
+                self.width += size_of_val(value);
                 self.$push($($name,)? value)
             }
 
