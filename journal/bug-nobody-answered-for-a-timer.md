@@ -14,8 +14,9 @@ Quarantines, bars and closures then treat it as that player's message, and so do
 - One player's effects of a name take their steps in turn, at whichever actors, and stop once it is barred.
 
 **The tests.** In `attacks/hung_turns.rs`, the three `a_player_whose_…_hang_is_barred_and_…` and `one_players_effects_that_hang_at_many_actors_…`. In `attacks/crashes.rs`,
-`one_player_ends_one_node_by_each_detour_and_closes_nothing`. Unit tests cover the fading, and the end of a bar by its time.
-Four older tests had one account cause several hangs or crashes by detours. They now use an account for each, or lift the bar.
+`one_player_ends_one_node_by_each_detour_and_closes_nothing`. On the old code they fail with "Nobody is banned" and "nodes restarted 2 times".
+Unit tests cover the fading, and the end of a bar by its time.
+Five older tests had accounts cause several hangs or crashes by detours. They now use an account for each, lift the bar, or expect it.
 
 **What is left.** Code that hangs over eight steps after a message is nobody's, as before: `known_issue_honest_letters_keep_a_handler_that_nobodys_timers_have_hung`.
 And the player who answers is the one whose input met the bug, who needn't be the one who left the state for it.

@@ -11,7 +11,9 @@ The view no longer keeps a second map of them. The writes wait in a queue, and 1
 
 **The test.** `thousands_of_quarantines_are_written_a_few_at_a_time`, in `node/quarantine.rs`, declares 3,000 and answers their
 writes one by one. It pins the number of open writes. It doesn't measure time, and it can't be run against the old code,
-whose functions were others. The run on real processes that first showed the bug, with 6,000 quarantines, now passes.
+whose functions were others. With the limit on open writes taken out of today's code, it fails with
+`assertion failed: open.len() < QUARANTINES_WRITTEN_AT_ONCE`. The other cause, the copying, is covered only by the run on real processes that first showed the bug,
+with 6,000 quarantines. That now passes.
 
 **What it costs.** Thousands of quarantines reach the directory in some hundred round trips, and no longer in one burst.
 

@@ -227,8 +227,8 @@ fn a_turn_that_is_killed_for_its_memory_is_quarantined_and_its_player_barred() -
         send_all(&mut ada, [frame(CHANNEL.0, true, &Risk(Peril::None))]);
         check!(ada.answer().is_ok(), "an honest player has lost the handler")
     })?;
-    ensure!((1..=3).contains(&deaths), "{deaths} processes were killed");
-    has(&decant(&cluster, "bans").exits_with(0)?, "eve")
+    eventually(|| supervise().and_then(|()| has(&decant(&cluster, "bans").exits_with(0)?, "eve")))?;
+    check!((1..=3).contains(&deaths), "{deaths} processes were killed")
 }
 
 #[test]
