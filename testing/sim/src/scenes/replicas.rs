@@ -447,18 +447,28 @@ fn one_lost_machine_and_a_stall_of_another_need_no_operator() {
     });
 }
 
+#[test]
+fn one_lost_machine_and_a_kill_of_another_need_no_operator() {
+    lose_one_machine_and_restart_another(Death::Killed);
+}
+
 /// Nothing can tell the new run that its disk is no older one, so the seal waits for the third.
 #[test]
 #[should_panic(expected = "too few replicas of its log answer")]
-fn known_issue_one_lost_machine_and_a_kill_of_another_need_an_operator() {
-    tell(|world| {
+fn known_issue_one_lost_machine_and_a_loss_of_power_of_another_need_an_operator() {
+    lose_one_machine_and_restart_another(Death::PowerLoss);
+}
+
+fn lose_one_machine_and_restart_another(death: Death) {
+    let story = |world: &mut World| {
         let Writer { replicas: [lost, _], .. } = world.writer()?;
         world.retire(lost)?;
-        world.stop(1, Death::Killed)?;
+        world.stop(1, death)?;
         world.start(1);
         world.run_for(20 * SECOND)?;
         let problems = world.all_problems()?;
         ensure!(world.unrecovered()?.is_none(), Progress, "{problems}");
         Ok(())
-    });
+    };
+    tell_with(|_| {}, story);
 }
