@@ -14,3 +14,7 @@ Giving the turn back at once was rejected. A player could queue hundreds of effe
 **Test.** `a_lift_runs_the_effect_that_hung_and_those_that_waited_behind_it`, in `attacks/hung_turns.rs`, failed with "an effect hasn't run".
 
 **Cost.** One more lock for each start of an effect. Those that waited run twice after a lift, with their keys, and their results count once.
+
+**Second reading.** "None is started while the quarantine holds" was untrue of an effect that runs again after a panic. Each such try gave the turn back, and the next effect in line hung too,
+whatever quarantine or bar there was. `effects_that_run_again_let_none_of_those_hang_that_wait_behind_a_hung_one` failed with "2 effects have hung". Now only a start by the protocol gives
+the turn back. One that was already on its way to a commit still does, which costs one more hang; that is by reading.

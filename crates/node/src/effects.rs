@@ -58,6 +58,7 @@ impl Effects {
         effect: EffectId,
         work: Message,
     ) -> io::Result<()> {
+        self.watch.note_start(&owner.0, owner.1.as_deref(), &work.name);
         let watch = self.watch.clone();
         let runtime = match &self.runtime {
             Some(runtime) => runtime,

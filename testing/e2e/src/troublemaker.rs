@@ -104,6 +104,7 @@ pub enum Peril {
     Hang,
     /// Only the first time in its process, as when another service is down for a while.
     HangOnce,
+    Panic,
     Spin,
     Overflow,
     Segfault,
@@ -129,6 +130,7 @@ impl Peril {
             Self::Hang => hang(),
             Self::HangOnce if !HAS_HUNG.swap(true, Ordering::Relaxed) => hang(),
             Self::HangOnce => {}
+            Self::Panic => panic!("as asked"),
             Self::Spin => loop {
                 hint::spin_loop();
             },

@@ -76,6 +76,12 @@ impl EffectWatch {
         drop(WATCHED.take().map(ManuallyDrop::into_inner));
     }
 
+    /// The protocol starts no effect while its quarantine or its bar holds, so that of any that hangs is
+    /// over. One that runs again after a panic shows nothing of the sort.
+    pub(crate) fn note_start(&self, actor: &Address, player: Option<&str>, name: &str) {
+        self.roster.hung_effects().remove(&(Owner::of(actor, player), effect_task(name)));
+    }
+
     /// Runs an effect. For each of its steps, the runtime goes on with another thread.
     pub(crate) async fn run<T>(
         &self,
@@ -88,8 +94,6 @@ impl EffectWatch {
         let [of_owner, of_name] =
             self.rations.lock().unwrap_or_else(PoisonError::into_inner).of(&owner, name);
         let (task, mut effect) = (effect_task(name), pin!(effect));
-        // No effect is started while its quarantine or its bar holds, so that of any that hangs is over.
-        self.roster.hung_effects().remove(&(owner, task.clone()));
         loop {
             let take = async |ration: &Arc<Semaphore>| {
                 ration.clone().acquire_owned().await.expect("it is never closed")
