@@ -19,3 +19,7 @@ A collection that merges under another name than `…Set`, or a key whose `Eq` h
 
 **What it costs.** Shapes have a new format, `set`. A `Deserialize` that filters a list or a map now counts as a loss wherever the check runs.
 A value that is written again with other bytes is walked as often as before, with a hash for each element. This was not measured.
+
+**Second reading.** A list that became a set was still merged unseen if its variant or its map's key was renamed too, if its tuple became a struct, or if it had been saved as bytes.
+`a_list_that_becomes_a_set_is_not_merged_whatever_else_changes_around_it` failed for all four. Places now have no names of variants or keys, so the lengths of like fields in different variants
+are added up. A second test shows that a retired list, or a tuple that gets names, raises no false alarm there. An alias inside a tagged type, and a flattened set, were noticed already.

@@ -16,3 +16,6 @@ connection, and that client's `renew` comes a round trip after its resumes. A ch
 
 **Cost.** An attach is one byte longer. A client whose last renewal never reached its actor, and who comes back only after that token has expired too,
 has to renew within 5 s or join again.
+
+**Second reading.** Read only, and nothing found. A resume notes the expiry at once, and so does a socket that has moved. A repeated join can still bring its claims to a session after the expiry,
+but only one that was sent while its token was good, when it could have opened that session anyway.

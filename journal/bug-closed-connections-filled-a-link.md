@@ -22,3 +22,6 @@ The bound alone left 53 MB, and by calculation over 100 if the link moves slowly
 
 **Cost.** A message that is dropped so waits half a second or more, and longer if many channels ask at once. A plain client that closes its connection
 before its message has run may lose that message, as it may at a full mailbox. No format changes.
+
+**Second reading.** Read only, apart from the unit tests of the links, and nothing found. A library's `leave` waits for its acknowledgements, so it can't overtake a message that was dropped. Each link may keep 4 MiB of clients' mail
+whatever the pool says, so the bound for a node grows with the number of its links that are behind.

@@ -16,3 +16,6 @@ broadcast as it did the last keyed push.
 
 **Cost.** Each keyed broadcast looks at all sessions once more. An open session that is behind may get such a spared message as well as the newer one, in order.
 No format changes.
+
+**Second reading.** It held. The unit test does fail without the fix. A trial with 3,000 random runs of several sessions, which joined, read and were closed among keyed and lasting broadcasts and pushes,
+found every due message under its number and in order. It also found each session's last delivery kept, which the removal of the final `Replaced` relies on. That trial is not in the project.

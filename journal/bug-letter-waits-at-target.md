@@ -16,3 +16,6 @@ The mail that the source sends on never overtakes the `Fence`. A recovery's targ
 **What failed on the way.** Nothing.
 
 **Cost.** None that is known. Mail that comes by a stale route is redirected at once, where it used to wait. No format changes.
+
+**Second reading.** It held. In a further story the letter was sent at the fence, while the target was mute for a second and its claim was held up. The actor then played on for three session timeouts
+and moved again, and the judge found nothing. By reading, mail that a detour brings ahead of the `Fence` is dropped, and its sender sends it again on hearing of the new generation.

@@ -15,3 +15,6 @@ all of the 30 s that the story looks.
 which brings a redirect while the old owner still runs. So the player now joins after the switch-off.
 
 **Cost.** Four messages for each lookup in an outage, and so at most 1,280 a second for a node whose mail gets no answer. No format changes.
+
+**Second reading.** It held, in three more trial stories. The gateway found an actor that had gone to a node which it had never heard of, in half a second, and one that was recovered after a death, in 2 s.
+With 8 of 12 nodes cut off, most players waited half a second, and one in ten waited 12 s, since lookups come only with resends.

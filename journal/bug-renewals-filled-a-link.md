@@ -15,3 +15,6 @@ way for each channel, and those in between cost nothing beyond the gateway. What
 **On the way.** Charging each attach as a resume was given up on paper: an actor hears nothing from a channel that hasn't paid, not even that it has left.
 
 **Cost.** A renewal that comes during an attach reaches the actor one round trip between the nodes later. No format changes.
+
+**Second reading.** Read only. The bound on what is on its way holds, and an unanswered attach is repeated under the newest token. If the owner answers at once, each renewal still costs an attach and an entry of the log
+for each channel. By the limits that is about 4 MB a second for a player with claims of 5 KB, where its messages may have 1 MB. It was not measured.

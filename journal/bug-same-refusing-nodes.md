@@ -17,3 +17,7 @@ no longer count as having room. Recoveries choose by the same function, and a dr
 
 **Cost.** While the emptiest nodes refuse, shards go to fuller ones, and are evened out later. In the story with busy nodes the drain takes about 30 s,
 with every node's event loop slowed to a pass in 60 ms. No format changes.
+
+**Second reading.** An offer that is taken ends the row of refusals, so two emptier nodes that accept and then fail looked like a way round the fix. Trial stories had two that can't write to the directory, or whose links
+were cut after each acceptance, also with a shard that takes 12 s to copy. Every drain ended within 23 s. A drain of doors beside seven nodes without the directory took 3 s.
+`a_recovery_passes_over_two_busy_nodes_whose_answers_take_over_50_ms` is new. It also passes without the choice of the least tried, so it shows only that a recovery has no such loop there.

@@ -16,3 +16,5 @@ A room that moved to a node that had just started also heard late of a death. Th
 **What failed on the way.** Nothing.
 
 **Cost.** A few bytes in a moved socket's image, which is part of the peer protocol.
+
+**Second reading.** Read only, as it was and in its present form, and nothing found. A ping that was unwritten moves with the output, and an answer that was held during the move counts as unread input.

@@ -11,3 +11,5 @@ And a node that was already in a short outage had saved before the test looked a
 what it did before.
 
 **Cost.** None.
+
+**Second reading.** Read only. The test still demands a file that is newer than the loss of each node. Only an outage that began by chance in those 20 ms could make it pass on an earlier save.

@@ -17,3 +17,5 @@ which is for at most a second, clients go only at the pace that the deadline dem
 
 **Cost.** A drain's clients may begin to leave up to a second later if a node is slow to report, unless the deadline needs them to go. A node that loses
 clients by itself during a drain looks fuller than it is, until it has been sent none for three seconds. No format changes.
+
+**Second reading.** Read only, and nothing found. A node that never reports is asked anew every 3 s, so clients leave at the deadline's pace for one second in three while it is silent.

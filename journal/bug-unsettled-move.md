@@ -15,3 +15,6 @@ If a move still hasn't settled after three seconds, as when the target's log doe
 
 **Cost.** One more message in the peer protocol. If the directory is slow for everybody, each move makes one write more. The target moves that shard no further
 until it reaches the directory again.
+
+**Second reading.** It held. In 480 runs of a trial story the source, the target or both lost power, at eight moments from the opening to 5 s after it, with the target's or the source's write held back until later.
+No acknowledged turn was lost and no shard had two owners. With both dead, and the target kept from the directory after its restart too, the actor waited, as it does for any two lost replicas.
