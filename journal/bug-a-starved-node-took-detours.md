@@ -15,3 +15,6 @@ apart, with none over the link. It begins to knock that way 200 ms sooner, so a 
 times again, and the drain takes 28 s.
 
 **Cost.** The peers' layout changes.
+
+**Second reading.** A trial story gave a node 600 ms on each link, resends, and passes of 100 to 700 ms. One of its 50 runs took a detour, for half a second, and that was with the slowest passes.
+By reading, a link that is itself seconds behind, while others are not, still starts and ends detours in turn. The simulator's links have no bandwidth, so that was not tried.
