@@ -1,6 +1,7 @@
 """Judges each ledger's history against what was sent to it, by clients and by other ledgers."""
 
 import collections
+import re
 import zlib
 
 from .record import LEAVE_NO_ENTRY, NOTABLE_S, STORE, Wait, is_match
@@ -16,6 +17,8 @@ CONSEQUENCES = {
     "snooze": [("number", False)],
 }
 FROM_CLIENTS = {"open", "close", "note", *CONSEQUENCES}
+# A ledger's state and each of its broadcasts have a turn's link in the field `chain`, and the store keeps both as MessagePack.
+STORED_LINK = re.compile(b"\xa5chain\xce(.{4})", re.DOTALL)
 
 
 def seconds(entry):
@@ -111,7 +114,7 @@ class Histories:
                 sent = channel and channel.sent[int(seq) - 1 : int(seq)]
                 if not sent or (sent[0].deed, sent[0].to) != (entry.kind, entry.to):
                     self.flag("invented", key, entry, "nobody sent this")
-                elif channel.is_refused:
+                elif channel.refused_for:
                     self.flag("invented", key, entry, "its channel was refused")
                 elif channel.key != key or entry.by != channel.client.name:
                     self.flag("misrouted", key, entry, f"{channel.client.name} sent this to {channel.key}")
@@ -119,6 +122,16 @@ class Histories:
                     ran[name].append((int(seq), entry))
         for name, channel in channels.items():
             self.check_channel(channel, ran[name])
+            if channel.refused_for and not self.is_stored_in(channel, channel.refused_for):
+                self.findings.add("closed", channel.asked_at, f"{name} to {channel.key} was refused for an object that held nothing of it")
+
+    def is_stored_in(self, channel, held):
+        """Whether these bytes have a state or a turn of the channel's ledger. Its address proves little: its correspondents keep that too."""
+        if channel.key not in self.ledgers:
+            # Nobody writes to an actor that was never opened.
+            return channel.actor.encode() in held
+        links = {int.from_bytes(link, "big") for link in STORED_LINK.findall(held)}
+        return any(entry.chain in links for entry in self.ledgers[channel.key])
 
     def check_channel(self, channel, ran):
         seen, highest = set(), 0

@@ -9,10 +9,13 @@ from dataclasses import dataclass, field
 Entry = collections.namedtuple("Entry", "n node generation at kind id by to value chain")
 # Something waited from `start` to `end`. `nodes` are those that it depended on when it began, None where unknown.
 Wait = collections.namedtuple("Wait", "start end what nodes")
-Break = collections.namedtuple("Break", "start end client plain node why")
+Break = collections.namedtuple("Break", "start end client plain node why details", defaults=[""])
 Sent = collections.namedtuple("Sent", "time ask deed to nodes")
-# The objects with these keys were missing or damaged from `start` on. At `end` no actor was stopped any more.
-Damage = collections.namedtuple("Damage", "start end keys")
+# These `objects`, which are keys with what they held, were missing or damaged from `start` until they were `put_back`.
+# At `end` no actor was stopped any more.
+Damage = collections.namedtuple("Damage", "start put_back end objects")
+# An actor goes on within this long of its object's return, as it does after a node's death.
+GOES_ON_S = 5
 # Shorter waits are only counted.
 NOTABLE_S = 0.1
 # Among the nodes of a wait that may have needed the object store.
@@ -48,7 +51,8 @@ class Channel:
     actor: str
     asked_at: float
     joined: bool = False
-    is_refused: bool = False
+    # What the spoiled object had held for which its join was refused.
+    refused_for: bytes = None
     leaving: bool = False
     closed: bool = False
     # Whether a rewind has come since its last broadcast.
@@ -92,7 +96,7 @@ class Record:
         client.broke = client.plain
         # A client that wasn't reading may not have heard where its socket went.
         node = client.node if client.timed else None
-        self.breaks.append(Break(client.heard, self.now, name, client.plain, node, data["why"]))
+        self.breaks.append(Break(client.heard, self.now, name, client.plain, node, data["why"], data.get("details", "")))
 
     def on_dropped(self, name, data):
         self.findings.checked["connections_dropped_on_purpose"] += 1
@@ -144,8 +148,8 @@ class Record:
             self.flag("protocol", channel, f"a ledger replaces nothing and takes nothing back: {frame}")
         elif kind == "closed":
             channel.closed = True
-            if self.is_refused_for_damage(channel, frame):
-                channel.is_refused = True
+            channel.refused_for = self.spoiled_object(channel, frame)
+            if channel.refused_for:
                 self.findings.checked["joins_refused_for_damage"] += 1
             # A leave that is sent again on a new connection may find the channel gone.
             elif not (channel.leaving and frame["code"] in ("left", "expired")):
@@ -153,14 +157,17 @@ class Record:
         elif kind != "ack":
             self.deliver(channel, kind, frame)
 
-    def is_refused_for_damage(self, channel, frame):
-        """Promise 18 stops an actor whose object can't be read. Its channels wait, and only a new one is refused."""
+    def spoiled_object(self, channel, frame):
+        """Promise 18 stops an actor whose object can't be read. Its channels wait, and only a new one is refused.
+
+        Returns what that object had held, if this close is such a refusal. Whose state that was is judged with the histories.
+        """
         pattern = f"{re.escape(channel.actor)}: the object (\\S+) (is missing from the store|in the store is damaged)"
         named = re.fullmatch(pattern, frame.get("reason", ""))
         if frame["code"] != "halted" or channel.joined or channel.ack or not named:
-            return False
-        meanwhile = (damage for damage in self.damages if damage.start <= self.now and channel.asked_at <= damage.end)
-        return any(key.endswith(f"/{named[1]}") for damage in meanwhile for key in damage.keys)
+            return None
+        meanwhile = (it for it in self.damages if it.start <= self.now <= it.put_back + GOES_ON_S and channel.asked_at <= it.end)
+        return next((held for it in meanwhile for key, held in it.objects.items() if key.endswith(f"/{named[1]}")), None)
 
     def acknowledge(self, channel, ack):
         if ack > len(channel.sent):

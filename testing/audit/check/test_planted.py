@@ -17,8 +17,11 @@ def lines_of(name):
     return lzma.decompress(Path(__file__).with_name(f"{name}.record.xz").read_bytes()).splitlines()
 
 
+def state_after(entry):
+    return b"\x8b\xa7entries\x01\xa5chain\xce" + entry["chain"].to_bytes(4, "big")
+
+
 LINES = lines_of("honest")
-DAMAGE = Damage(1, 9, ["snapshots/a-1"])
 
 
 class Planting(unittest.TestCase):
@@ -150,23 +153,48 @@ class Planted(Planting):
         self.got("answer", "player")[-1][3].update(type="closed", code="expired")
         self.expect("closed", "expired")
 
-    def refuse_a_join(self, before=(), **changes):
-        """Adds a client that joins a ledger and sends it a note at the time 5, and is refused at 6."""
-        key = self.history("note")[0]["actor"]
+    def damage(self, held=None):
+        """An object is spoiled from the time 1 to 7. By default it held a state of the ledger that `refuse_a_join` joins."""
+        return Damage(1, 7, 9, {"snapshots/a-1": held or state_after(self.history("note")[0])})
+
+    def refuse_a_join(self, before=(), at=6, key=None, **changes):
+        """Adds a client that joins a ledger and sends it a note at the time 5, and is refused."""
+        key = key or self.history("note")[0]["actor"]
         reason = f"ledger/{key}: the object a-1 is missing from the store"
         refusal = {"type": "closed", "channel": 0, "ack": 0, "code": "halted", "reason": reason, **changes}
         self.events[:0] = [
             [5, "late", "client", {"plain": True, "timed": True}],
             [5, "late", "join", {"channel": 0, "actor": f"ledger/{key}", "subscribe": False}],
             [5, "late", "sent", {"type": "ask", "channel": 0, "name": "note", "body": {"deed": "note", "to": ""}}],
-            *([6, "late", "got", frame] for frame in (*before, refusal)),
+            *([at, "late", "got", frame] for frame in (*before, refusal)),
         ]
 
     def test_a_join_is_refused_only_for_an_object_that_is_spoiled_just_then(self):
         self.refuse_a_join()
-        self.assertEqual(self.summary([DAMAGE]).findings.violations, {})
-        for damages in ([], *([DAMAGE._replace(**it)] for it in ({"start": 7}, {"end": 4}, {"keys": ["snapshots/aa-1"]}))):
+        damage = self.damage()
+        self.assertEqual(self.summary([damage]).findings.violations, {})
+        another_key = {"snapshots/aa-1": damage.objects["snapshots/a-1"]}
+        for damages in ([], *([damage._replace(**it)] for it in ({"start": 7}, {"end": 4}, {"objects": another_key}))):
             self.expect("closed", "halted", self.summary(damages))
+
+    def test_a_join_is_refused_long_after_its_object_is_back(self):
+        for at, violations in ((11.9, {}), (12.1, {"closed": 1})):
+            self.setUp()
+            self.refuse_a_join(at=at)
+            self.assertEqual(self.summary([self.damage()._replace(end=99)]).findings.violations, violations)
+
+    def test_a_join_is_refused_for_the_object_of_another_ledger(self):
+        here = self.history("note")[0]
+        there = next(body for body in self.bodies() if body["actor"] != here["actor"])
+        self.refuse_a_join()
+        # The other ledger has written to this one, and so keeps its address.
+        held = state_after(there) + f"ledger/{here['actor']}".encode()
+        self.expect("closed", "held nothing of it", self.summary([self.damage(held)]))
+
+    def test_a_join_of_a_new_actor_is_refused_only_for_an_object_that_names_it(self):
+        self.refuse_a_join(key="unopened")
+        self.assertEqual(self.summary([self.damage(b"\x0fledger/unopened\0")]).findings.violations, {})
+        self.expect("closed", "held nothing of it", self.summary([self.damage()]))
 
     def test_a_spoiled_object_excuses_no_other_close(self):
         of_another = "ledger/another: the object a-1 is missing from the store"
@@ -174,12 +202,12 @@ class Planted(Planting):
         for change in ({"code": "expired"}, {"reason": "it hangs"}, {"reason": of_another}, {"ack": 1}, {"before": [joined]}):
             self.setUp()
             self.refuse_a_join(**change)
-            self.expect("closed", "late.0", self.summary([DAMAGE]))
+            self.expect("closed", "late.0", self.summary([self.damage()]))
 
     def test_a_message_runs_though_its_channel_was_refused(self):
         self.refuse_a_join()
         self.rewrite(self.history("note")[0], id="late.0.1", by="late", to="")
-        self.expect("invented", "its channel was refused", self.summary([DAMAGE]))
+        self.expect("invented", "its channel was refused", self.summary([self.damage()]))
 
     def test_effects_and_secrets_in_the_logs(self):
         honest = "".join(f"audit-effect {cause} {key}\n" for cause, key in self.summary().effect_keys.items())

@@ -81,7 +81,7 @@ def judge_breaks(summary, episodes):
         if broken.why == "silent" and not broken.plain:
             victims.update(node for episode in during for node in episode.get("silenced", ()))
         if not (victims and broken.node in (None, *victims)):
-            summary.findings.add("connection_broke", broken.end, f"{broken.client} at {broken.node}: {broken.why}")
+            summary.findings.add("connection_broke", broken.end, f"{broken.client} at {broken.node}: {broken.why} {broken.details}".strip())
 
 
 def judge_rewinds(summary, episodes):

@@ -86,16 +86,19 @@ class Client:
     async def first_to_open(self, urls):
         """Dials the next of `urls` every 0.4 s while none has answered."""
         dials = set()
-        while True:
-            dials.add(asyncio.create_task(asyncio.wait_for(Socket.dial(next(urls), self.world.tls), DIAL_S)))
-            done, dials = await asyncio.wait(dials, timeout=NEXT_DIAL_S, return_when=asyncio.FIRST_COMPLETED)
-            if winner := next((dial for dial in done if not dial.exception()), None):
-                for rival in dials | done - {winner}:
-                    rival.add_done_callback(discard)
-                    rival.cancel()
-                return winner.result()
-            if done:
-                await asyncio.sleep(self.world.random.uniform(0.02, 0.1))
+        try:
+            while True:
+                dials.add(asyncio.create_task(asyncio.wait_for(Socket.dial(next(urls), self.world.tls), DIAL_S)))
+                done, dials = await asyncio.wait(dials, timeout=NEXT_DIAL_S, return_when=asyncio.FIRST_COMPLETED)
+                if winner := next((dial for dial in done if not dial.exception()), None):
+                    dials |= done - {winner}
+                    return winner.result()
+                if done:
+                    await asyncio.sleep(self.world.random.uniform(0.02, 0.1))
+        finally:
+            for rival in dials:
+                rival.add_done_callback(discard)
+                rival.cancel()
 
     async def log_in(self, urls):
         """A new connection, its welcome, and a queue of what it says next. A dial that runs out of time gives the next twice as much."""
@@ -303,19 +306,20 @@ class ResumingClient(Client):
         urls = itertools.cycle(self.doors_after(self.socket.url))
         while True:
             spare, welcome, heard = await self.log_in(urls)
+            answers = []
             try:
-                why = await self.probe(spare, heard)
+                why = await self.probe(spare, welcome, heard, answers)
             except asyncio.CancelledError:
                 spare.abort()
                 raise
             if why:
                 self.doubt = None
-                self.note("broke", {"why": why})
+                self.note("broke", {"why": why, "details": f"{welcome['node']} answered its probes with {answers}"})
                 return self.adopt(spare, welcome, heard, "resume")
             spare.abort()
 
-    async def probe(self, spare, heard):
-        """Why the old connection is given up, or None if the spare is of no use."""
+    async def probe(self, spare, welcome, heard, answers):
+        """Why the old connection is given up, or None if the spare is of no use. Notes each answer, with the silence so far."""
         pause_s, give_up_at = PROBE_S, self.heard + SILENCE_S
         while time.time() < give_up_at:
             spare.send({"type": "probe", "node": self.node})
@@ -325,10 +329,13 @@ class ResumingClient(Client):
                     # `wait_for` would swallow a cancellation that comes with a frame.
                     async with asyncio.timeout(min(again_at, give_up_at) - time.time()):
                         frame, _ = await heard.get()
+                    answers.append((frame["type"], round(time.time() - self.heard, 1)))
                     if frame["type"] == "gone":
                         return "gone"
                     if frame["type"] in ("lost", "error", "handover"):
                         return None
+                    if frame["type"] == "moved":
+                        welcome["node"] = frame["node"]
                     if frame["type"] == "flowing":
                         give_up_at = time.time() + SILENCE_S
                     if frame["type"] == "alive":

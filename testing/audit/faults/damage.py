@@ -39,9 +39,10 @@ def put_back(stage, originals, spoiled_at=None):
     stage.say("put the objects back")
     for key, body in originals.items():
         stage.cluster.store.call("PUT", f"/{BUCKET}/{key}", body=body)
+    put_back_at = time.time()
     expect_none_waiting(stage)
     if spoiled_at:
-        stage.damages.append(Damage(spoiled_at, time.time(), list(originals)))
+        stage.damages.append(Damage(spoiled_at, put_back_at, time.time(), originals))
     # A letter that has waited for a halted actor may take 4 s more.
     stage.promise(NODE_LOST_S)
     stage.sleep(LOST_FOR_S)
