@@ -15,15 +15,16 @@ from .client.load import Plan, address_of
 from .client.matches import MatchPlan
 from .cluster import network
 from .cluster.launcher import Cluster, wait_for
-from .faults import attacks, crowds, damage, episodes, forgeries, mishaps, parking, phases, pressure, probes, releases, rewinds
-from .faults import stores, values, writers
+from .faults import attacks, changes, crowds, damage, disks, episodes, forgeries, mishaps, mobs, parking, phases, pressure, probes
+from .faults import releases, rewinds, stores, values, writers
 from .faults.stage import Missed, Stage, Stuck
 
 FAMILIES = (episodes, phases, crowds, probes, writers, stores, attacks, releases, damage, pressure, parking, rewinds)
 CATALOGUE = {name: episode for family in FAMILIES for name, episode in family.CATALOGUE.items()}
 # Each of these aims at a bug that random faults had missed.
 # Starving several nodes comes last, since its backlog would count against the next episode's bound.
-AIMED = {**values.CATALOGUE, **forgeries.CATALOGUE, **mishaps.CATALOGUE, **releases.TOGETHER, **pressure.TOGETHER}
+AIMED = {**values.CATALOGUE, **forgeries.CATALOGUE, **mishaps.CATALOGUE, **releases.TOGETHER}
+AIMED.update({**changes.CATALOGUE, **disks.CATALOGUE, **mobs.CATALOGUE, **pressure.TOGETHER})
 CATALOGUE.update(AIMED)
 # A standard run draws one episode from the catalogue for each of these patterns.
 STANDARD = [
@@ -112,6 +113,10 @@ def audit(options, cluster):
         stores.expect_no_garbage(stage, first_bytes)
         probes.lone_tells(stage)
         damage.salvage(stage, lambda: probes.lose_too_much(stage))
+        try:
+            disks.salvage_from_a_slow_replica(stage)
+        except Missed as missed:
+            unfinished = f"the salvage from a slow replica could not be played: {missed}"
         if stage.last_backup:
             damage.restore(stage, [plan.record for plan in plans])
     cluster.kill(*cluster.processes)

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import time
 from contextlib import closing, contextmanager
+from pathlib import Path
 
 from . import machine
 from .admin import Admin
@@ -60,8 +61,10 @@ class Cluster:
         (folder / "store.key").write_text(os.urandom(16).hex())
         self.store = Store(s3_server, f"{network.prefix}.3.1", folder / "store.key")
         self.settings += self.store.settings()
-        # The version of the game with which each node starts.
-        self.versions = dict.fromkeys(self.names, 1)
+        # The version of the game with which each node starts, and the name of what that release changes, if anything.
+        self.versions, self.changes = dict.fromkeys(self.names, 1), dict.fromkeys(self.names, "")
+        source = Path(__file__).with_name("disk_faults.c")
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", source, "-ldl", "-o", folder / "disk_faults.so"], check=True)
 
     def urls(self):
         if self.doors:
@@ -73,6 +76,18 @@ class Cluster:
 
     def disk(self, name):
         return self.folder / "disks" / name
+
+    def disk_fault(self, name):
+        """The file that says what is wrong with a node's disk. See disk_faults.c."""
+        return self.folder / f"{name}.fault"
+
+    def program(self, change):
+        """Nodes tell builds apart by a hash of the program, so each change gets a copy that ends in its name."""
+        original, copy = self.programs / "audit-game", self.folder / "disks" / f"audit-game-{change}"
+        if change and not copy.exists():
+            copy.write_bytes(original.read_bytes() + change.encode())
+            copy.chmod(0o755)
+        return copy if change else original
 
     def log(self, name):
         return self.folder / "logs" / f"{name}.log"
@@ -98,7 +113,9 @@ class Cluster:
     def node_command(self, name, host, address, disk, settings):
         file, members = self.folder / f"{host}.toml", self.members.values()
         file.write_text(machine.node_configuration(name, address, members, disk, self.credentials, self.store.url(), settings))
-        return ["env", f"AUDIT_VERSION={self.versions[name]}", self.programs / "audit-game", "--config", file]
+        release = (f"AUDIT_VERSION={self.versions[name]}", f"AUDIT_CHANGE={self.changes[name]}")
+        disk_faults = (f"LD_PRELOAD={self.folder / 'disk_faults.so'}", f"AUDIT_DISK_FAULT={self.disk_fault(host)}")
+        return ["env", *release, *disk_faults, self.program(self.changes[name]), "--config", file]
 
     def spawn(self, name, host, addresses, command):
         self.network.plug(host, addresses)

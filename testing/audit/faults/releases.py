@@ -7,17 +7,17 @@ from ..cluster.launcher import wait_for
 from .stage import LOST_FOR_S, NODE_LOST_S, SETTLE_S, Missed
 
 
-def replace(stage, node, version):
+def replace(stage, node, version, change=""):
     """Drains a node, and starts it again with its disk and another version."""
     if stage.await_safe(node, stage.drain(node)):
         stage.cluster.kill(node)
         stage.replaced.add(node)
-        start(stage, node, version)
+        start(stage, node, version, change)
 
 
-def start(stage, node, version):
-    stage.say(f"{node} gets version {version}")
-    stage.cluster.versions[node] = version
+def start(stage, node, version, change=""):
+    stage.say(f"{node} gets version {version} {change}".strip())
+    stage.cluster.versions[node], stage.cluster.changes[node] = version, change
     stage.mend()
 
 

@@ -1,5 +1,6 @@
 """Values that are hard to save. A turn may refuse some of them, but what was acknowledged must come back as it was."""
 
+import itertools
 import json
 import re
 from functools import partial
@@ -12,15 +13,18 @@ HOSTILE = [{"a": 1, f"$serde_json::private::{name}": 2} for name in ("RawValue",
 # Around the depth at which the door refuses a body.
 DEPTHS = range(58, 66)
 FLOATS, TIMERS, TIMER_S = 200, 10, 2
+# The most actors that one `where` may name.
+PAGE = 2000
 
 
 def actors_on(stage, node, kind, count):
     """New actors whose place is on this node."""
     names = [f"{kind}/{len(stage.episodes)}-{index}" for index in range(40 * count + 100)]
-    found = [place["actor"] for place in stage.cluster.where(node, names) or () if place["node"] == node]
+    pages = (stage.cluster.where(node, names[first : first + PAGE]) or () for first in range(0, len(names), PAGE))
+    found = list(itertools.islice((place["actor"] for page in pages for place in page if place["node"] == node), count))
     if len(found) < count:
         raise Missed(f"{node} has too small a share")
-    return found[:count]
+    return found
 
 
 async def fill(prober, chest, filling, data=None, node=None, subject=None):

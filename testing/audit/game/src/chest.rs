@@ -84,6 +84,11 @@ message!(Ring, "ring");
 struct Grant {}
 message!(Grant, "grant" => u64);
 
+/// A turn that never ends. It has a handler of its own, since a node may stop running that.
+#[derive(Serialize, Deserialize)]
+struct Stall {}
+message!(Stall, "stall");
+
 const LINKS: usize = 1100;
 const LONG_TURN: Duration = Duration::from_secs(3);
 
@@ -91,7 +96,8 @@ impl Actor for Chest {
     const KIND: &str = "chest";
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Fill>().backend::<Grant>().internal::<Post>().internal::<Ring>();
+        inbox.public::<Fill>().public::<Stall>().backend::<Grant>();
+        inbox.internal::<Post>().internal::<Ring>();
     }
 }
 
@@ -135,6 +141,12 @@ impl Handle<Fill> for Chest {
             Filling::Exit => std::process::exit(3),
         }
         self.contents()
+    }
+}
+
+impl Handle<Stall> for Chest {
+    fn handle(&mut self, _: Stall, _: &mut Context<Self>) {
+        std::thread::sleep(Duration::MAX);
     }
 }
 

@@ -10,7 +10,7 @@ use decant::{
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::sleeper::{Count, Sleeper};
-use crate::{is_match, is_replayed, is_wild, version};
+use crate::{has_change, is_match, is_replayed, is_wild, version};
 
 const KEEPS_UP: &str = "the receiver keeps up";
 
@@ -201,12 +201,12 @@ pub(crate) fn post(to: &str, cause: Cause, cx: &mut Context<impl Actor>) {
 
 impl<const MODE: u8> Ledger<MODE> {
     /// A number that comes out otherwise if the turn is run again where it must not be: by any node
-    /// for a saved ledger or a wild match, and by another version of the game for a replayed one.
+    /// for a saved ledger or a wild match, and by another build of the game for a replayed one.
     fn draw(cx: &mut Context<Self>) -> u64 {
         let is_deterministic = MODE != SAVED && !is_wild(cx.key());
         let drawn =
             if is_deterministic { cx.random().u64(..) } else { RandomState::new().hash_one(()) };
-        1 + (drawn % 1999 + u64::from(version())) % 1999
+        1 + (drawn % 1999 + u64::from(version()) + u64::from(has_change("draws"))) % 1999
     }
 
     fn enter(&mut self, cause: Cause, cx: &mut Context<Self>) -> Entry {

@@ -3,6 +3,7 @@
 
 mod chest;
 mod courier;
+mod heirlooms;
 mod ledger;
 mod shelf;
 mod sleeper;
@@ -18,6 +19,13 @@ fn version() -> u32 {
             .map_or(1, |text| text.parse().expect("a version is a number"))
     });
     *VERSION
+}
+
+/// Whether this release has the change of this name.
+fn has_change(name: &str) -> bool {
+    static CHANGE: LazyLock<String> =
+        LazyLock::new(|| std::env::var("AUDIT_CHANGE").unwrap_or_default());
+    *CHANGE == name
 }
 
 /// The last letter of a ledger's or a sleeper's key says which kind it is.
@@ -36,7 +44,7 @@ fn is_wild(key: &str) -> bool {
 }
 
 fn main() -> std::process::ExitCode {
-    Game::new(version())
+    heirlooms::add_to(Game::new(version()))
         .actor::<ledger::Ledger<{ ledger::SAVED }>>()
         .actor::<ledger::Ledger<{ ledger::REPLAYED }>>()
         .actor::<ledger::Ledger<{ ledger::REAL_TIME }>>()
