@@ -13,8 +13,16 @@
 All four now pass with 50 seeds. No limit was changed.
 
 **Left as they are.** Two stories of damaged objects failed with one seed each. In the one that was traced, the simulated load balancer sent a
-new player to a dead machine three times in a row. `an_object_that_cannot_be_deleted…` kept five packs where it allows four, with three seeds, and
-that was not traced. `letters_between_two_full_nodes…` and `an_ask_that_a_crash_takes_back…` failed only with the shifted draws.
+new player to a dead machine three times in a row.
+
+**Three more,** which failed with 7, 1 and 2 of 120 seeds, were traced later. Each now passes with 200. `STORY_SEEDS=10..50` tells the stories
+with other seeds, and with those no further story failed.
+
+| story | cause | change |
+| --- | --- | --- |
+| `an_object_that_cannot_be_deleted…` | The story. It counted packs half a second after the last of four uploads a second, before a round had seen them. | It waits for a round, and then allows two packs in place of four. |
+| `letters_between_two_full_nodes…` | The system. A node's `backlog` counted the receipts for its actors' letters, which wait for no turn, and of which an actor can have several. | They no longer count, and the story's limit is lower by one for each actor. |
+| `an_ask_that_a_crash_takes_back…` | The story. A snapshot saved the turn in the millisecond before the crash, so nothing was taken back. | Checkpoints and rounds come at their usual times, after the crash. |
 
 **Second reading.** The three changed stories were read, and run with their usual seeds. Each has a new setting or a narrower comparison, and keeps its limits.
 That of the slow network still compares every segment with its replicas.

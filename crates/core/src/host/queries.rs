@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::ids::{ActorId, Generation, Range};
 use crate::load::Load;
 use crate::log::Log;
+use crate::mail::{Envelope, Mail};
 use crate::time::Instant;
 
 /// How many actors a node has, without those that another node counts.
@@ -104,7 +105,11 @@ impl Host {
     pub(crate) fn backlog(&self) -> u64 {
         let slots = self.scheduler.waiting().chain(self.actors.blocked_by(Obstacle::Log));
         let waiting = slots.filter_map(|id| self.actors.get(id)).map(|slot| {
-            slot.mail.envelopes().len() + slot.actor.as_ref().map_or(0, |actor| actor.waiting())
+            let is_receipt = |it: &&Envelope| {
+                matches!(it.mail, Mail::LettersRan { .. } | Mail::LettersWanted { .. })
+            };
+            let mail = slot.mail.envelopes().iter().filter(|it| !is_receipt(it));
+            mail.count() + slot.actor.as_ref().map_or(0, |actor| actor.waiting())
         });
         let fenced = self.shards().map(|shard| shard.queued().len());
         waiting.chain(fenced).sum::<usize>() as u64

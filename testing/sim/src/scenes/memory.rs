@@ -15,10 +15,10 @@ const EACH: u32 = 12;
 /// How many bulky messages each is sent. They fit into the window of one stream of letters.
 const MESSAGES: usize = 10;
 const MESSAGE_BYTES: usize = 20_000;
-/// The pool holds three of them, and six if it is overdrawn. A node's backlog also counts an
-/// acknowledgement and a call for each actor. Without the pool it is over 100.
+/// The pool holds three of them, and six if it is overdrawn. A node's backlog also counts a
+/// call for each actor. Without the pool it is over 100.
 const POOL_BYTES: usize = 3 * MESSAGE_BYTES;
-const MOST_WAITING: u64 = 6 + 2 * EACH as u64;
+const MOST_WAITING: u64 = 6 + EACH as u64;
 
 fn bulky() -> Deed {
     Deed::Bulk(vec![0; MESSAGE_BYTES].into())

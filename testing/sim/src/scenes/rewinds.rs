@@ -122,6 +122,9 @@ fn an_ask_that_a_crash_takes_back_is_answered_again_behind_the_rewind() {
     let adjust = |it: &mut Plan| {
         plan(it);
         it.config.tuning.credit.free_resend_bytes = 0;
+        // A snapshot would save the turn, and leave nothing to take back.
+        it.config.checkpoint_interval = Duration::from_secs(4);
+        it.config.garbage_interval = Duration::from_secs(20);
     };
     tell_with(adjust, |world| {
         let seat = world.sit_at_home(MATCH)?;
