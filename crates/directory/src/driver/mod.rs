@@ -56,6 +56,7 @@ impl Directory {
             trusted: watch::Sender::new(None),
             problem: Mutex::new(Some("the directory has not answered yet".into())),
             failures: Mutex::default(),
+            lag: Mutex::default(),
             answering: watch::Sender::new(false),
             probe_now: Notify::new(),
             reload: Notify::new(),
@@ -110,7 +111,10 @@ impl Directory {
     /// Why the directory can't be used just now, as a sentence for an operator.
     pub fn problem(&self) -> Option<String> {
         let unusable = lock(&self.shared.problem).clone();
-        unusable.or_else(|| lock(&self.shared.failures).problem())
+        unusable.or_else(|| lock(&self.shared.failures).problem()).or_else(|| {
+            let delivered = self.shared.memory().view.as_ref()?.count;
+            lock(&self.shared.lag).problem(delivered)
+        })
     }
 
     /// What this node knows, for [`recover`](crate::recover).
@@ -132,6 +136,7 @@ struct Shared {
     trusted: watch::Sender<Option<Mark>>,
     problem: Mutex<Option<String>>,
     failures: Mutex<commit::Failures>,
+    lag: Mutex<follow::Lag>,
     /// Whether the last probe got an answer. A failed watch or snapshot is retried only once it
     /// has.
     answering: watch::Sender<bool>,

@@ -102,6 +102,7 @@ fn trust(shared: &Shared, lineage: Lineage, count: u64) {
     let mut memory = shared.memory();
     memory.adopt(lineage, count);
     memory.first_hand = true;
+    lock(&shared.lag).note(count, memory.view.as_ref().map_or(0, |view| view.count));
     if *shared.trusted.borrow() != memory.mark {
         shared.trusted.send_replace(memory.mark.clone());
     }

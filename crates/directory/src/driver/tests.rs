@@ -135,7 +135,25 @@ async fn a_watch_that_falls_ever_further_behind_is_given_up_though_it_is_never_s
         sleep(Duration::from_millis(100)).await;
         let behind = count - 1 - directory.entries("").len() as u64;
         assert!(behind < 15, "the node lacks {behind} transactions");
+        assert_eq!(directory.problem(), None);
         *lock(&store.count) = count;
     }
     assert_eq!(*lock(&store.watches), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_view_that_lags_is_named_until_it_has_caught_up() {
+    let store = Faulty::new(Fault::FallsSilentAfter(0));
+    let directory = Directory::on(store.clone(), None, |_| {});
+    sleep(Duration::from_secs(1)).await;
+    *lock(&store.count) = 1;
+    for step in 0..1500 {
+        *lock(&store.stale_read) = Some(0);
+        sleep(Duration::from_millis(10)).await;
+        assert!(step > 990 || directory.problem().is_none(), "{:?}", directory.problem());
+    }
+    assert!(directory.problem().is_some_and(|it| it.contains("ten seconds behind")));
+
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(directory.problem(), None);
 }
