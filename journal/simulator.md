@@ -2,7 +2,7 @@
 
 `testing/sim` runs the production core and the production client library in one thread, with simulated links, disks,
 directory, object store, workers, doors and clocks. A seed picks the cluster (1 to 9 machines), its settings and a mix of the
-34 kinds of fault and order in `Fault`. After the storm everything heals, and the cluster must come to rest within 90 s.
+kinds of fault and order in `Fault`. After the storm everything heals, and the cluster must come to rest within 90 s.
 
 ```sh
 make simulate                                                  # 100,000 seeds; each takes about 0.1 s of one core
@@ -119,6 +119,29 @@ e4cd6ca changed the simulator's faults and one of its checks. Someone who didn't
 
 The case is rare, since a restart mends a disk: 33 starts on a failed disk in 10,000 seeds. With the failure kept through restarts
 until the healing there were 7,620, and all 10,000 seeds passed. That variant was run once, and is not in the tree.
+
+## Faults that last
+
+Every fault used to end with the storm, so a cluster that got on only once it was healed passed. A fifth of the seeds now draw one or two faults that outlast it
+(`lasting.rs`): a cut between two nodes, one way or both; one node without the store; one slow disk, or all; and a death with up to 7 MB of one actor's turns that only
+the log has. All else heals, and then the players must finish, each drain must end, each dead node must be recovered, and every actor must answer. Only then do they end.
+Half of these seeds have no other fault but orders and perhaps crashes. Without crashes or a long tail, they excuse no failover and no reconnect.
+
+`sweep --lasting` runs only such seeds. Of the first 1,110, eleven failed:
+
+| seeds | cause |
+| --- | --- |
+| 8 | [A node without the store couldn't empty itself](bug-one-place-for-two-sick-nodes.md), since one with a slow disk had, or too few were well. |
+| 1 | [Restarted nodes wait for the last proven one](bug-the-only-witness.md). That is a known issue, and the simulated operator now does what the runbook says. |
+| 2 | The judge. With disks of 250 ms and credit for one message, a backlog passed steadily and took over 90 s. It now demands an acknowledgement in every 90 s, until all have come. |
+
+A cut or a node without the store always has a spare node beside it, since a drain may wait if a log reaches no substitute replica.
+
+## Absences
+
+One harsh fault used to excuse every later `on_away`. Now something must have befallen that very client, or a machine that has had one of its sockets, and the excuse is
+spent once the actor has acknowledged a later message of that channel (`world/absences.rs`). Slow nodes, disks, the store and the deaths of other nodes excuse nothing.
+That found a false report after a recovery, in seed 402. A plain client doesn't know its session, so the excuse of any plain client of that actor counts for it.
 
 ## What it doesn't do
 

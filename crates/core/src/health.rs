@@ -169,11 +169,13 @@ fn lacks_the_store(mine: &Vitals, usual: &Vitals) -> bool {
     mine.store_refuses_for > STORE_AWAY_AFTER && usual.since_served < mine.store_refuses_for / 2
 }
 
-/// Whether one more node may empty itself.
-pub(crate) fn is_under_the_cap(view: &View) -> bool {
+/// Whether one more node may empty itself. Slow nodes can keep their places for ever, so there are as
+/// many again for those that lack the store, whose actors don't run at all.
+pub(crate) fn is_under_the_cap(view: &View, lacks_the_store: bool) -> bool {
     let living = || view.members().filter(|it| it.standing != Standing::Dead);
     let is_emptying = |it: &&Member| it.health == Health::Emptying;
-    living().filter(is_emptying).count() < (living().count() / NODES_PER_EMPTYING).max(1)
+    let cap = (living().count() / NODES_PER_EMPTYING).max(1);
+    living().filter(is_emptying).count() < if lacks_the_store { 2 * cap } else { cap }
 }
 
 #[cfg(test)]

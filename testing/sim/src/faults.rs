@@ -108,6 +108,14 @@ pub enum Fault {
     FailReads,
     /// A machine restarts, and its disk refuses to read some files until the next restart.
     UnreadDisk,
+    /// The packets between two machines are lost, one way or both, until well after the storm.
+    LastingCut,
+    /// One node doesn't reach the object store, for as long.
+    LastingStoreCut,
+    /// One disk is slow, or all are, for as long.
+    LastingSlowDisks,
+    /// A node dies with megabytes of one actor's turns that only its log has.
+    LongTail,
 }
 
 impl Fault {
@@ -159,6 +167,16 @@ impl Fault {
     /// Those that excuse waits, and no death. A plan draws them apart too.
     pub(crate) const OF_SLOWNESS: &[Self] = &[Self::SlowNode, Self::SlowLink];
 
+    /// Those in spite of which the cluster must make progress. A plan draws them apart too.
+    pub(crate) const LASTING: &[Self] =
+        &[Self::LastingCut, Self::LastingStoreCut, Self::LastingSlowDisks, Self::LongTail];
+
+    /// Whether it excuses waits, and no death.
+    pub(crate) fn only_delays(self) -> bool {
+        Self::OF_SLOWNESS.contains(&self)
+            || matches!(self, Self::LastingCut | Self::LastingSlowDisks)
+    }
+
     /// Whether it leaves all nodes, their links and their clients as they are.
     pub(crate) fn is_gentle(self) -> bool {
         let is_order = Self::ORDERS.contains(&self) || self == Self::Backup;
@@ -168,7 +186,7 @@ impl Fault {
     /// Whether it makes the object store slow or unavailable.
     pub(crate) fn is_of_store(self) -> bool {
         use Fault::*;
-        matches!(self, StoreSlow | StoreOutage | StoreCut | StoreFlaky)
+        matches!(self, StoreSlow | StoreOutage | StoreCut | StoreFlaky | LastingStoreCut)
     }
 
     pub(crate) fn is_of_directory(self) -> bool {
@@ -207,11 +225,16 @@ impl World {
         if self.totals.faults.values().sum::<u64>() > MOST_FAULTS {
             return Ok(());
         }
-        let victim =
-            peer.and_then(|peer| self.host_of(peer)).filter(|_| self.rng.bool()).unwrap_or(host);
+        let peer = peer.and_then(|peer| self.host_of(peer));
+        let victim = peer.filter(|_| self.rng.bool()).unwrap_or(host);
         let faults = self.plan.faults.iter().filter(|fault| !Fault::ORDERS.contains(fault));
         let faults: Vec<_> = faults.copied().collect();
-        self.rng.choice(faults).map_or(Ok(()), |fault| self.inflict(fault, victim))
+        match self.rng.choice(faults) {
+            Some(fault @ Fault::LastingCut) => {
+                self.begin_lasting(fault, host, peer.filter(|peer| *peer != host))
+            }
+            fault => fault.map_or(Ok(()), |fault| self.inflict(fault, victim)),
+        }
     }
 
     /// From a blink to well over the failure timeout.
@@ -225,7 +248,6 @@ impl World {
         let (until, all) = (self.now() + span, 0..self.machines.len());
         self.note(|| format!("FAULT {fault:?} on n{host} for {} ms", span / MILLISECOND));
         *self.totals.faults.entry(fault).or_default() += 1;
-        self.excuses_absences |= !fault.is_gentle();
         match fault {
             Fault::Move => self.move_actor(host),
             Fault::Drain => self.drain(host),
@@ -312,6 +334,10 @@ impl World {
             Fault::SlowWorkers => self.machines[host].slow_workers_until = until,
             Fault::SlowNode | Fault::SlowLink => self.slow_down(fault, host, 5 * span),
             Fault::Backup => self.begin_backup(span / 2),
+            Fault::LastingCut
+            | Fault::LastingStoreCut
+            | Fault::LastingSlowDisks
+            | Fault::LongTail => self.begin_lasting(fault, host, None)?,
             Fault::Hang => self.players.next_hangs = true,
             Fault::CleanUpgrade => {
                 self.operator.upgraded = true;
@@ -394,7 +420,7 @@ impl World {
     }
 
     fn destroy(&mut self, host: Host) -> Verdict {
-        if self.operator.disk_lost || self.staying().len() <= self.plan.config.replicas {
+        if self.operator.disk_lost || self.staying().len() <= self.plan.fewest_nodes() {
             return Ok(());
         }
         (self.operator.disk_lost, self.operator.destroyed) = (true, Some(host));
@@ -435,7 +461,7 @@ impl World {
         }
     }
 
-    /// Ends every fault. Nodes with a failed disk or the old game are restarted.
+    /// Ends every fault but the lasting ones. Nodes with a failed disk or the old game are restarted.
     pub(crate) fn heal(&mut self) -> Verdict {
         self.note(|| "HEAL".into());
         self.storming = false;
@@ -446,7 +472,8 @@ impl World {
         }
         self.objects.heal();
         for host in 0..self.machines.len() {
-            let machine = &mut self.machines[host];
+            let (now, machine) = (self.now(), &mut self.machines[host]);
+            machine.unheard_until = machine.unheard_until.min(now);
             (machine.no_directory_until, machine.watch_lags_until) = (0, 0);
             (machine.slow_disk_until, machine.doors_fail_until, machine.wall_offset) = (0, 0, 0);
             (machine.slow_workers_until, machine.no_store_until) = (0, 0);

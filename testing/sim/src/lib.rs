@@ -12,6 +12,7 @@ mod backups;
 mod check;
 mod faults;
 mod game;
+mod lasting;
 mod operator;
 mod parked;
 mod plan;

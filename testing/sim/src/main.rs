@@ -24,6 +24,9 @@ enum Command {
         /// Skip the seeds that have no real-time actor.
         #[arg(long)]
         real_time: bool,
+        /// Skip the seeds that have no lasting fault.
+        #[arg(long)]
+        lasting: bool,
     },
     /// Runs one seed, and prints what happens.
     Replay {
@@ -46,9 +49,12 @@ enum Command {
 
 fn main() -> ExitCode {
     let (totals, failures) = match Command::parse() {
-        Command::Sweep { count, from, threads, failures, real_time } => {
+        Command::Sweep { count, from, threads, failures, real_time, lasting } => {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            let is_wanted = |seed: &u64| !real_time || Plan::of(*seed).real_time.0 != 0;
+            let is_wanted = |seed: &u64| {
+                let plan = Plan::of(*seed);
+                (!real_time || plan.real_time.0 != 0) && (!lasting || !plan.lasting().is_empty())
+            };
             sweep(
                 (from..from + count).filter(is_wanted),
                 Plan::of,

@@ -39,6 +39,8 @@ pub(crate) struct Operator {
     /// The answer to the last question about an actor, or why there is none.
     pub(crate) shown: Option<Result<Reply, Refusal>>,
     routes: BTreeMap<(Option<NodeId>, Address), Generation>,
+    /// The first time that a status said of something that it makes no progress.
+    pub(crate) standstill: Option<String>,
     /// Whether a disk has lost synced data, which the promises allow one to do.
     pub(crate) disk_lost: bool,
     /// In a story, whether it has accepted the loss of turns.
@@ -87,7 +89,7 @@ impl World {
 
     pub(crate) fn drain(&mut self, host: Host) {
         let staying = self.staying();
-        if staying.len() > self.plan.config.replicas && staying.contains(&host) {
+        if staying.len() > self.plan.fewest_nodes() && staying.contains(&host) {
             self.operator.drains.insert(host, self.now());
             self.order(host, self.drain_order(host));
             self.agenda.after(0, Happening::PollDrain(host));
@@ -212,6 +214,10 @@ impl World {
             |it: &&String| it.contains("no replica can read") || it.contains("log are lost");
         let claim = status.problems.iter().find(tells_of_loss);
         ensure!(has_lost_data || claim.is_none(), Progress, "no disk lost anything: {claim:?}");
+        let mut said = status.problems.iter().chain(&status.warnings);
+        if let Some(alarm) = said.find(|it| it.contains("for ten seconds")) {
+            self.operator.standstill.get_or_insert_with(|| format!("n{host}: {alarm}"));
+        }
         if self.operator.stopping.contains_key(&status.id) && status.all_saved {
             return self.finish_clean_stop(host, status.id);
         }
@@ -291,6 +297,21 @@ impl World {
             }
         }
         self.run_for(MILLISECOND)
+    }
+
+    /// For whoever reads the trace of a run that is stuck.
+    pub(crate) fn show_statuses(&mut self) -> Verdict {
+        self.ask_for_statuses()?;
+        for (host, NodeStatus { health, drain, problems, warnings, .. }) in &self.operator.statuses
+        {
+            self.note(|| format!("STATUS n{host}: {problems:?} {warnings:?} {health:?} {drain:?}"));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn unfinished_drain(&mut self) -> Result<Option<String>, Violation> {
+        let Operator { drains, statuses, .. } = &self.operator;
+        Ok(drains.keys().next().map(|host| format!("{:?}", statuses.get(host))))
     }
 
     /// Asks the nodes, and names a dead one that still has shards.

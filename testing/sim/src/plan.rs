@@ -87,6 +87,10 @@ impl Plan {
         if rng.u8(..3) == 0 {
             plan.real_time = RealTime(rng.u16(..) | 1 << rng.u8(..2));
         }
+        let rng = &mut Rng::with_seed(seed ^ 0x6c61_7374);
+        if rng.u8(..5) == 0 && !plan.is_ruinous() && plan.config.replicas > 1 {
+            plan.add_lasting_faults(rng);
+        }
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds
             // two messages passes fewer than the players send, and no wait could be bounded.
@@ -178,6 +182,31 @@ impl Plan {
         }
     }
 
+    /// Half of these plans have little else go wrong, so that less is excused in them.
+    fn add_lasting_faults(&mut self, rng: &mut Rng) {
+        if rng.bool() {
+            let may_crash = rng.bool();
+            self.faults.retain(|it| Fault::ORDERS.contains(it));
+            self.faults.extend(may_crash.then_some(Fault::Crash));
+            self.early = false;
+        }
+        let (first, second) = (pick(rng, Fault::LASTING), pick(rng, Fault::LASTING));
+        self.faults.push(first);
+        self.faults.extend((second != first && rng.bool()).then_some(second));
+        self.nodes = self.nodes.max(self.fewest_nodes() + 1);
+    }
+
+    /// Those of its faults in spite of which the cluster must make progress.
+    pub fn lasting(&self) -> Vec<Fault> {
+        self.faults.iter().copied().filter(|it| Fault::LASTING.contains(it)).collect()
+    }
+
+    /// How many nodes must stay. One that has lost a peer or the store for good needs a stand-in.
+    pub(crate) fn fewest_nodes(&self) -> usize {
+        let needs_one = |it: &&Fault| matches!(it, Fault::LastingCut | Fault::LastingStoreCut);
+        self.config.replicas + self.faults.iter().filter(needs_one).count()
+    }
+
     fn add_flaws(&mut self, rng: &mut Rng) {
         let has_release =
             self.faults.iter().any(|it| matches!(it, Fault::Upgrade | Fault::CleanUpgrade));
@@ -189,12 +218,12 @@ impl Plan {
 
     /// Whether nothing in the plan excuses a failover or a reconnect.
     pub(crate) fn is_gentle(&self) -> bool {
-        self.spares_nodes() && !self.faults.iter().any(|it| Fault::OF_SLOWNESS.contains(it))
+        self.spares_nodes() && !self.faults.iter().any(|it| it.only_delays())
     }
 
     /// Whether nothing in it excuses a failover.
     pub(crate) fn spares_nodes(&self) -> bool {
-        self.faults.iter().all(|it| it.is_gentle() || Fault::OF_SLOWNESS.contains(it))
+        self.faults.iter().all(|it| it.is_gentle() || it.only_delays())
     }
 
     /// Whether nothing excuses a long wait either. An actor that `is_awake` needs no object store,

@@ -71,6 +71,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
     let redirects: u64 = counters().map(|counters| counters.redirects).sum();
     let lookups: u64 = counters().map(|counters| counters.lookups).sum();
     println!("\n{} turns, {redirects} redirects, {lookups} lookups", world.history().len());
+    world.check_for_false_alarms()?;
     world.count_actors()
 }
 

@@ -33,6 +33,7 @@ impl World {
             return self.judge(false);
         }
         self.come_forward_again()?;
+        self.endure()?;
         self.wait_until("the players can't finish", Self::players_left)?;
         self.wait_until("the cluster doesn't come to rest", Self::unrest)?;
         self.run_for(self.lingers_until.saturating_sub(self.now()))?;
@@ -51,8 +52,18 @@ impl World {
         }
         self.hear_from_every_actor()?;
         self.take_stock_of_parked()?;
+        self.check_for_false_alarms()?;
         self.judge(true)?;
         self.restore_backup()
+    }
+
+    /// Orders, a backup and a slow node make a cluster busy, and nothing in it stands still.
+    pub(crate) fn check_for_false_alarms(&self) -> Verdict {
+        let keeps_busy = [Fault::ORDERS, Fault::OF_SLOWNESS, &[Fault::Backup]].concat();
+        let is_only_busy = self.plan.faults.iter().all(|it| keeps_busy.contains(it));
+        let alarm = self.operator.standstill.as_ref().filter(|_| is_only_busy);
+        ensure!(alarm.is_none(), Undisturbed, "a false alarm: {alarm:?}");
+        Ok(())
     }
 
     /// When an actor was last kept from running by its worker, its object or its version.
@@ -73,7 +84,7 @@ impl World {
             return Ok(());
         }
         self.note(|| "the store stays away".into());
-        self.plan.faults = vec![Fault::Move, Fault::StoreCut];
+        self.plan.faults = [vec![Fault::Move, Fault::StoreCut], self.plan.lasting()].concat();
         self.objects.down_until = Micros::MAX;
         let host = self.rng.choice(self.staying()).expect("some node stays");
         self.drain(host);
@@ -84,14 +95,7 @@ impl World {
             self.close_plain_clients()?;
         }
         self.totals.count("drains without the store", self.operator.drains.len().min(1) as u64);
-        self.wait_until("a drain waits for the store", |world| {
-            Ok(world
-                .operator
-                .drains
-                .keys()
-                .next()
-                .map(|host| format!("{:?}", world.operator.statuses.get(host))))
-        })
+        self.wait_until("a drain waits for the store", Self::unfinished_drain)
     }
 
     /// Demands that the store comes to hold little more than is needed, if rounds are frequent
@@ -161,7 +165,9 @@ impl World {
             self.agenda
                 .after(if self.plan.early { 0 } else { 300 * MILLISECOND }, Happening::Fault);
         }
-        self.run_for(self.plan.storm)
+        self.run_for(self.plan.storm / 2)?;
+        self.begin_all_lasting()?;
+        self.run_for(self.plan.storm - self.plan.storm / 2)
     }
 
     pub(crate) fn wait_until(
@@ -174,6 +180,9 @@ impl World {
             self.replace_destroyed_machine();
             self.attend_to_waiting_actors()?;
             let waited = self.now() - since;
+            if waited >= PATIENCE {
+                self.show_statuses()?;
+            }
             ensure!(waited < PATIENCE, Progress, "{complaint}: {obstacle}");
             self.run_for(100 * MILLISECOND + waited / 10)?;
         }

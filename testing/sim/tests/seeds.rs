@@ -204,6 +204,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "backfills",
         "clean stops",
         "compactions",
+        "deaths with a long tail",
         "drains without the store",
         "early sleeps",
         "exports",
@@ -211,6 +212,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "fetches",
         "hung jobs",
         "inputs left parked",
+        "lasting faults endured",
         "letters held back",
         "nodes seen emptying themselves",
         "objects deleted",
@@ -225,6 +227,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "sleepers with parked inputs",
         "sleeps",
         "slow reads",
+        "stalls of nodes that were safe to switch off",
         "trims without the directory",
         "twin saves",
     ];

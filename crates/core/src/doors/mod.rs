@@ -92,6 +92,10 @@ impl Doors {
         moving || !self.writing.is_empty() || (!self.here.is_empty() && wanted())
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.here.len()
+    }
+
     /// Whether some of this node's sockets may be between two nodes.
     pub(crate) fn moves_sockets(&self) -> bool {
         self.departures().next().is_some()

@@ -67,6 +67,7 @@ pub(crate) struct Pace {
     is_draining: bool,
     /// How many ticks have passed since the pace last delayed work that somebody waits for.
     idle_ticks: u32,
+    pub(crate) copied_bytes: u64,
 }
 
 impl Pace {
@@ -83,6 +84,7 @@ impl Pace {
             sharers: 1.0,
             is_timed: false,
             is_draining: false,
+            copied_bytes: 0,
             idle_ticks: u32::MAX,
         }
     }
@@ -120,11 +122,17 @@ impl Pace {
         })
     }
 
+    /// Whether it has just delayed work that somebody waits for.
+    pub(crate) fn holds_back(&self) -> bool {
+        self.idle_ticks <= 1
+    }
+
     /// Takes work that was done from its budget. Work that came to nothing is given back.
     pub(crate) fn spend(&mut self, work: Work, amount: f64) {
         let bucket = &mut self.buckets[work as usize];
         bucket.credit -= amount;
         if work == Work::Bytes {
+            self.copied_bytes += amount as u64;
             // While players wait, bytes go regardless of the pace, and later ones needn't pay for that.
             bucket.credit = bucket.credit.max(-2.0 * BURST_BYTES);
         }

@@ -2,6 +2,7 @@
 
 mod instigator;
 pub(crate) mod resend;
+pub(crate) mod standstills;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;

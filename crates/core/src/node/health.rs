@@ -35,6 +35,7 @@ impl Node {
         }
         let health = self.checkup.health(self.checkup.is_sick() && self.may_empty_itself());
         self.placement.drain.health = health;
+        self.placement.drain.lacks_the_store = self.checkup.lacks_the_store();
         let is_granted = health == Health::Emptying && self.placement.drain.is_granted();
         if is_granted && !self.cx.is_cordoned() {
             self.cx.warn(Warning::EmptiesItself);

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::headway::{Headway, Reading};
 use super::takes_from;
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{DrainStatus, Health, Notice, Refusal, Standing};
@@ -17,7 +18,7 @@ use crate::api::tuning::placement::LONGEST_IN_VAIN;
 use crate::api::warning::Warning;
 use crate::cluster::records::{self, ShardRecord, StandingRecord};
 use crate::cluster::shares;
-use crate::cluster::view::Member;
+use crate::cluster::view::{Holding, Member};
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::driver::Action;
@@ -31,6 +32,7 @@ pub(crate) struct Remains {
     pub(crate) actors: u64,
     pub(crate) awake: u64,
     pub(crate) connections: u64,
+    pub(crate) doors: usize,
     /// Whether it still has a shard, a move, a door or a log of its own, or waits for a load balancer.
     pub(crate) working: bool,
     /// Whether it has doors that are to move.
@@ -49,6 +51,7 @@ struct Run {
     /// When it began to refuse new clients, and to ask its own to hand over.
     refusing_since: Option<Instant>,
     is_late: bool,
+    headway: Headway,
     safe_at: Option<Instant>,
     /// Whether it began before the node restarted itself.
     is_inherited: bool,
@@ -71,6 +74,7 @@ pub(crate) struct Drain {
     entrance: Entrance,
     /// What the directory should say of this node's health.
     pub(crate) health: Health,
+    pub(crate) lacks_the_store: bool,
     pub(crate) knows_old_checkpoint: bool,
     /// This node's standing as the directory records it.
     record: Option<StandingRecord>,
@@ -93,6 +97,7 @@ impl Drain {
                 subjects_cut: Vec::new(),
                 refusing_since: None,
                 is_late: false,
+                headway: Headway::new(cx.now.instant),
                 safe_at: None,
                 is_inherited: false,
             });
@@ -150,6 +155,38 @@ impl Drain {
             let Remains { actors, connections, .. } = remains;
             cx.warn(Warning::DrainIsLate { actors, connections });
         }
+    }
+
+    /// A wait for the load balancer, or for clients that have until the deadline, is no standstill. Nor
+    /// is the rest of a node that has emptied itself.
+    pub(crate) fn note_headway(&mut self, cx: &Context, remains: Remains, awaits_balancer: bool) {
+        let is_emptying = self.is_granted();
+        let Some(run) = &mut self.run else { return };
+        let Holding { share, owned, lent } = cx.view.holding(cx.me.id);
+        let replicas = replicas_kept(cx) - if is_emptying { own_segments(cx) } else { 0 };
+        let reading = Reading {
+            is_paced: cx.pace.holds_back(),
+            left: [
+                share,
+                owned as f64,
+                lent as f64,
+                remains.doors as f64,
+                remains.connections as f64,
+                replicas as f64,
+            ],
+            copied_bytes: cx.pace.copied_bytes,
+            undone: cx.counters.moves_aborted,
+        };
+        let awaits_clients =
+            awaits_balancer || (run.refusing_since.is_some() && remains.connections > 0);
+        let is_rested = is_emptying && !remains.moves_sockets;
+        let is_meant_to_wait = owned + lent == 0 && (awaits_clients || is_rested);
+        run.headway.note(reading, is_meant_to_wait, cx.now.instant);
+    }
+
+    pub(crate) fn stands_still(&self, cx: &Context) -> bool {
+        let run = self.run.as_ref().filter(|run| run.safe_at.is_none());
+        run.is_some_and(|run| run.headway.is_lacking(cx.now.instant))
     }
 
     /// Says whether new clients are to be refused, so that they try another node.
@@ -247,7 +284,7 @@ impl Drain {
         };
         let last = self.record.unwrap_or(first);
         let asks = self.health == Health::Emptying && last.health != Health::Emptying;
-        let is_denied = asks && !health::is_under_the_cap(&cx.view);
+        let is_denied = asks && !health::is_under_the_cap(&cx.view, self.lacks_the_store);
         let health = if is_denied { Health::Sick } else { self.health };
         let knows_old_checkpoint = self.knows_old_checkpoint;
         if (standing, health, knows_old_checkpoint)

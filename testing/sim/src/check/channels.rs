@@ -9,6 +9,7 @@ use decant_wire::{Address, Code};
 
 use super::rewinds::lasting;
 use super::{History, Input, Record, TurnId, Verdict, Violation, ensure, same_order};
+use crate::agenda::Micros;
 use crate::game::{Deed, Note, Stamp};
 
 /// A delivery, as a client keeps it.
@@ -30,6 +31,9 @@ impl Heard {
 #[derive(Debug)]
 pub(crate) struct ChannelLog {
     pub(crate) actor: Address,
+    pub(crate) player: usize,
+    /// When it sent the last message that was acknowledged, or else was opened.
+    pub(crate) present_at: Micros,
     /// Known from the start if the client names its session.
     pub(crate) session: Option<SessionId>,
     /// The number of the first message is `base + 1`, so that a message names its channel.

@@ -149,6 +149,11 @@ impl History {
         &self.turns[&id]
     }
 
+    /// The node that last ran a turn of the actor.
+    pub(crate) fn last_owner(&self, actor: &Address) -> Option<NodeId> {
+        self.actors.get(actor)?.owner.map(|(_, node)| node)
+    }
+
     #[cfg(test)]
     pub(crate) fn any_turn(&self, is_wanted: impl Fn(&Record) -> bool) -> bool {
         self.turns.values().any(is_wanted)

@@ -44,6 +44,8 @@ struct Player {
     away: bool,
     /// Whether a node has cut one of its connections.
     was_cut: bool,
+    /// When it last lost a connection, or was gone or didn't read.
+    troubled_at: Micros,
     /// When a message of any of its channels was last acknowledged.
     advanced_at: Micros,
     /// The last such time at which its node didn't read its socket, so that all channels waited.
@@ -76,11 +78,12 @@ impl Players {
         self.all[player].was_cut = true;
     }
 
-    /// A plain client doesn't know its session, so any that no library has may be its.
-    pub(crate) fn was_cut(&self, session: SessionId) -> bool {
-        let named = Some(session.with_channel(Channel(0)));
-        let holder = named.filter(|_| self.all.iter().any(|it| it.session == named));
-        self.all.iter().any(|it| it.was_cut && it.session == holder)
+    pub(crate) fn was_cut(&self, player: usize) -> bool {
+        self.all[player].was_cut
+    }
+
+    pub(crate) fn was_troubled_since(&self, player: usize, since: Micros) -> bool {
+        self.all[player].away || self.all[player].troubled_at >= since
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -143,6 +146,7 @@ impl World {
             timeout_at,
             away: false,
             was_cut: false,
+            troubled_at: 0,
             advanced_at: 0,
             held_at: 0,
         }
@@ -151,11 +155,16 @@ impl World {
     /// Its channels are over without a word. While the storm lasts, the player dials anew.
     fn forget_plain_client(&mut self, number: usize) {
         // Its gateway tells their actors only once, and a move may lose that.
-        self.excuses_absences |= !self.players.all[number].channels.is_empty();
-        self.players.all[number].channels.clear();
+        for open in std::mem::take(&mut self.players.all[number].channels).into_values() {
+            self.players.logs[open.log].present_at = 0;
+        }
         if self.storming {
             self.players.all[number] = self.new_player(number, true);
         }
+    }
+
+    pub(crate) fn excuse_absence(&mut self, player: usize) {
+        self.players.all[player].troubled_at = self.now();
     }
 
     pub(crate) fn player_connected(&mut self, player: usize, link: Link) -> Verdict {
@@ -232,6 +241,7 @@ impl World {
                 }
             }
             Event::Disconnected { silent, .. } => {
+                self.excuse_absence(number);
                 let left_a_live_node = silent && self.plan.spares_nodes();
                 ensure!(!left_a_live_node, Undisturbed, "p{number} left a node for being slow");
                 ensure!(!self.plan.is_gentle(), Undisturbed, "p{number} lost its connection");
@@ -268,6 +278,7 @@ impl World {
         for (sent_at, was_awake) in
             open.waiting.drain(..ack.saturating_sub(log.acknowledged) as usize)
         {
+            log.present_at = log.present_at.max(sent_at);
             let waited = now - sent_at.max(queued_until).max(open.unblocked_at);
             (open.advanced_at, player.advanced_at) = (now, now);
             player.held_at = if is_held { now } else { player.held_at };
@@ -363,7 +374,7 @@ impl World {
     }
 
     pub(crate) fn player_hangs_up(&mut self, player: usize) -> Verdict {
-        self.excuses_absences = true;
+        self.excuse_absence(player);
         let links: Vec<_> = self.players.all[player].links.keys().copied().collect();
         links.into_iter().try_for_each(|link| self.player_lost(player, link))
     }

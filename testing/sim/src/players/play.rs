@@ -175,6 +175,8 @@ impl World {
         player.channels.insert(channel, open);
         logs.push(ChannelLog {
             actor,
+            player: number,
+            present_at: self.agenda.now(),
             session: player.session.map(|session| session.with_channel(channel)),
             base: logs.len() as u64 * CHANNEL_NUMBERS,
             sent: Vec::new(),
@@ -265,8 +267,9 @@ impl World {
 
     /// Its library loses the network without a word, until the player returns.
     pub(crate) fn player_vanishes(&mut self, number: usize) {
+        self.excuse_absence(number);
         let (now, player) = (self.instant(), &mut self.players.all[number]);
-        (player.away, self.excuses_absences) = (true, true);
+        player.away = true;
         player.client.library().into_iter().for_each(|session| session.set_online(now, false));
         std::mem::take(&mut player.links).into_values().for_each(|id| self.abandon(id));
     }
@@ -282,6 +285,7 @@ impl World {
         }
         let links: Vec<_> = player.links.values().copied().collect();
         links.into_iter().for_each(|id| self.congest(id, false));
+        self.excuse_absence(number);
         self.drive(number)
     }
 }

@@ -3,7 +3,7 @@
 use decant_core::api::operator::{Command, Health};
 
 use super::stage::{SAVED, Seat, tell, tell_with};
-use crate::agenda::{Micros, SECOND};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::Deed;
 use crate::world::{Machine, World};
@@ -112,9 +112,58 @@ fn one_of_three_nodes_gives_up_its_sleepers_if_it_cannot_reach_the_store() {
     );
 }
 
+/// The others can't tell this from an outage of the real store while they have all been started on a copy.
+#[test]
+#[should_panic(expected = "has not proved that it shares the store")]
+fn known_issue_restarted_nodes_wait_for_the_last_proven_one_though_it_cannot_reach_the_store() {
+    tell(restart_all_but_a_node_without_the_store);
+}
+
+#[test]
+fn they_go_on_once_that_node_is_restarted_too() {
+    tell(|world| {
+        _ = restart_all_but_a_node_without_the_store(world);
+        world.crash(2, 0)?;
+        world.run_for(15 * SECOND)?;
+        require_proofs(world)
+    });
+}
+
+fn restart_all_but_a_node_without_the_store(world: &mut World) -> Verdict {
+    world.place(SAVED, 2)?;
+    world.machines[2].no_store_until = u64::MAX;
+    [0, 1, 3, 4].into_iter().try_for_each(|host| world.crash(host, SECOND))?;
+    world.run_for(60 * SECOND)?;
+    require_proofs(world)
+}
+
+fn require_proofs(world: &mut World) -> Verdict {
+    let problems = world.status(0)?.problems.concat();
+    ensure!(!problems.contains("has not proved"), Progress, "{problems}");
+    let unrecovered = world.unrecovered()?;
+    ensure!(unrecovered.is_none(), Progress, "{unrecovered:?}");
+    Ok(())
+}
+
 #[test]
 fn a_node_that_can_write_to_the_store_and_not_read_it_gives_up_its_sleepers() {
     tell(|world| leave_a_sleeper_on_n2(world, |n2| n2.no_gets_until = u64::MAX));
+}
+
+/// A node that has emptied itself keeps its place among those that may, for as long as it is sick.
+#[test]
+fn a_node_without_the_store_gives_up_its_sleepers_though_a_slow_one_has_emptied_itself() {
+    tell_with(
+        |plan| plan.nodes = 6,
+        |world| {
+            world.machines[0].handicap.disk = 100 * MILLISECOND;
+            world.run_for(20 * SECOND)?;
+            assert_eq!(world.status(0)?.health.state, Health::Emptying);
+            leave_a_sleeper_on_n2(world, |n2| n2.no_store_until = u64::MAX)?;
+            world.machines[0].handicap.disk = 0;
+            Ok(())
+        },
+    );
 }
 
 fn leave_a_sleeper_on_n2(world: &mut World, trouble: fn(&mut Machine)) -> Verdict {

@@ -34,7 +34,7 @@ pub(super) enum Destination {
 }
 
 pub(super) struct Flow {
-    player: usize,
+    pub(super) player: usize,
     link: Link,
     pub(super) to: Destination,
     pub(super) sockets: Vec<ConnectionId>,
@@ -322,7 +322,7 @@ impl World {
 
     /// The player stops reading, or reads again.
     pub(crate) fn congest(&mut self, id: FlowId, congested: bool) {
-        self.excuses_absences = true;
+        self.excuse_absence(self.flows[id].player);
         let changed = std::mem::replace(&mut self.flows[id].congested, congested) != congested;
         if let Some((socket, _)) = self.live_socket(id).filter(|_| changed) {
             self.report_written(socket);

@@ -21,6 +21,7 @@ use super::{Disk, Happening, Host, Slowness, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Record, Verdict, ensure};
 use crate::game::{CHANGED_KIND, Note, Witness, is_deterministic};
+use crate::lasting::Handicap;
 use crate::plan::pick;
 
 /// The wall clock when a run begins.
@@ -48,6 +49,9 @@ pub(crate) struct Machine {
     /// In a story, until when it can write to the object store and not read it.
     pub(crate) no_gets_until: Micros,
     pub(crate) slowness: Slowness,
+    pub(crate) handicap: Handicap,
+    /// When it was last down or cut from a peer, so that its clients' actors may have missed them.
+    pub(crate) unheard_until: Micros,
     /// The share that its node is given, if that is a canary.
     pub(crate) canary_millionths: Option<u32>,
     /// In a story, how long the next job that runs a turn takes.
@@ -100,6 +104,8 @@ impl World {
             no_store_until: 0,
             no_gets_until: 0,
             slowness: Slowness::default(),
+            handicap: Handicap::default(),
+            unheard_until: 0,
             canary_millionths: None,
             next_turn_takes: None,
             turn_time: None,
@@ -184,7 +190,9 @@ impl World {
         self.operator.left_new_states |= process.upgraded && !(was_saved && machine.retired);
         machine.paused_until = 0;
         self.operator.restarted |= !machine.retired;
-        self.excuses_absences |= !machine.retired;
+        if !machine.retired || !was_saved {
+            machine.unheard_until = machine.unheard_until.max(self.agenda.now());
+        }
         machine.disk.interrupt(&mut self.rng)?;
         if !was_saved {
             self.history().excuses.note_failure(process.id);
@@ -274,12 +282,8 @@ impl World {
                 self.note(|| format!("n{host} runs {id:?} {:?}", history.get(id)));
             }
             if let Record { actor, input: Input::Away(session), .. } = history.get(id) {
-                let was_closed = self.has_closed_clients && self.players.was_cut(*session);
-                ensure!(
-                    self.excuses_absences || was_closed,
-                    Undisturbed,
-                    "{actor} took {session} for away"
-                );
+                let is_founded = self.may_seem_away(actor, *session);
+                ensure!(is_founded, Undisturbed, "{actor} took {session} for away");
             }
         }
         history.violation.take().map_or(Ok(()), Err)
@@ -411,7 +415,8 @@ impl World {
     fn spin_disk(&mut self, host: Host, id: NodeId) {
         let slow = self.machines[host].slow_disk_until.saturating_sub(self.now());
         let delay = self.plan.sync / 2 + self.rng.u64(..self.plan.sync) + self.rng.u64(..=slow);
-        self.agenda.after(delay + self.slowness_of(host).sync, Happening::Sync(id));
+        let added = self.slowness_of(host).sync + self.machines[host].handicap.disk;
+        self.agenda.after(delay + added, Happening::Sync(id));
     }
 
     pub(super) fn sync(&mut self, node: NodeId) -> Verdict {

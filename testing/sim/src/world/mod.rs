@@ -1,5 +1,6 @@
 //! The world around the nodes. It keeps the driver's contract in `decant_core::api`, and no more.
 
+mod absences;
 mod connections;
 mod directory;
 mod disk;
@@ -34,7 +35,7 @@ use crate::backups::Backups;
 use crate::check::{History, Verdict, Violation};
 use crate::operator::Operator;
 use crate::players::Players;
-use crate::{Plan, Totals};
+use crate::{Fault, Plan, Totals};
 
 /// The number of a machine.
 pub(crate) type Host = usize;
@@ -79,6 +80,11 @@ pub(crate) enum Happening {
     PollDrain(Host),
     PollStop(NodeId),
     PollBackup,
+    /// Looks whether this channel has written its long tail.
+    PollTail {
+        log: usize,
+        until: Micros,
+    },
 }
 
 pub(crate) struct World {
@@ -93,9 +99,9 @@ pub(crate) struct World {
     pub(crate) operator: Operator,
     pub(crate) backups: Backups,
     pub(crate) storming: bool,
-    /// Whether anything has happened that may make a client look as if it had dropped out.
-    pub(crate) excuses_absences: bool,
-    /// Whether a drain's deadline has, which excuses the absence of those that were cut.
+    /// The lasting faults that have struck.
+    pub(crate) lasting: Vec<Fault>,
+    /// Whether a drain's deadline has closed clients, which excuses the absence of those that were cut.
     pub(crate) has_closed_clients: bool,
     /// When the last slow job or request to the store ends, which may be after the storm.
     pub(crate) lingers_until: Micros,
@@ -132,7 +138,7 @@ impl World {
             operator: Operator::default(),
             backups: Backups::default(),
             storming: false,
-            excuses_absences: false,
+            lasting: Vec::new(),
             has_closed_clients: false,
             lingers_until: 0,
             last_mover: 0,
@@ -235,6 +241,7 @@ impl World {
             Happening::Unpark(host) => self.order(host, Command::Unpark),
             Happening::PollDrain(host) => self.poll_drain(host)?,
             Happening::PollBackup => self.poll_backup(),
+            Happening::PollTail { log, until } => self.poll_tail(log, until)?,
             Happening::PollStop(node) => self.poll_stop(node),
         }
         Ok(())

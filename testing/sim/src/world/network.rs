@@ -9,6 +9,8 @@ use decant_core::ids::NodeId;
 use super::{Happening, Host, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 
+const TIME_FOR_A_DETOUR: Micros = 3 * SECOND;
+
 /// One direction of a link.
 #[derive(Default)]
 struct Pipe {
@@ -25,6 +27,8 @@ pub(crate) struct Network {
     refused: BTreeSet<(NodeId, NodeId)>,
     /// Until when the packets from one machine to another are lost.
     cuts: BTreeMap<(Host, Host), Micros>,
+    /// Those that the end of the storm doesn't heal.
+    lasting_cuts: Vec<(Host, Host)>,
     /// In a story, whether links outlast every cut.
     keeps_links: bool,
 }
@@ -35,7 +39,8 @@ impl Network {
     }
 
     fn cut_until(&self, from: Host, to: Host) -> Micros {
-        self.cuts.get(&(from, to)).copied().unwrap_or(0)
+        let for_good = self.lasting_cuts.contains(&(from, to)).then_some(Micros::MAX);
+        for_good.or(self.cuts.get(&(from, to)).copied()).unwrap_or(0)
     }
 }
 
@@ -157,7 +162,14 @@ impl World {
     pub(crate) fn cut(&mut self, from: Host, to: Host, span: Micros) {
         let until = self.network.cut_until(from, to).max(self.now() + span);
         self.network.cuts.insert((from, to), until);
-        self.excuses_absences = true;
+        self.note_unheard([from, to], until);
+    }
+
+    /// These replace the last such cuts. They excuse an absence only until a detour is found.
+    pub(crate) fn cut_for_good(&mut self, ways: &[(Host, Host)]) {
+        self.network.lasting_cuts = ways.to_vec();
+        let until = self.now() + TIME_FOR_A_DETOUR;
+        ways.iter().for_each(|&(from, to)| self.note_unheard([from, to], until));
     }
 }
 

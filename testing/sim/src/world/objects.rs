@@ -170,6 +170,7 @@ impl World {
         let delay = self.store_delay() + least;
         let machine = &self.machines[self.hosts[&node]];
         let is_down = down_until.max(machine.no_store_until) > self.now()
+            || machine.handicap.lacks_store
             || (is_get && (fails_gets || machine.no_gets_until > self.now()));
         if !is_down && (flaky_until <= self.now() || self.rng.bool()) {
             return self.linger(delay, Happening::Request(Some((node, id)), request));

@@ -15,6 +15,8 @@ variable! {
 
 /// A node gives a command about actors up after this long.
 pub const ACTOR_COMMAND_TIMEOUT: Duration = secs(15);
+/// A status names a drain, a recovery or mail that has made no progress for this long.
+pub(crate) const STANDSTILL: Duration = secs(10);
 /// A larger state is not turned into JSON, which can take a hundred times its memory.
 pub const MAX_SHOWN_BYTES: usize = 4 << 20;
 /// How many of an actor's parked inputs are shown.

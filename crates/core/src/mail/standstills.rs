@@ -1,0 +1,33 @@
+//! Remembers for the status whose actors have long left this node's mail unacknowledged.
+//!
+//! The sender sees that whatever the cause is, even if the mail has never reached its actor.
+
+use std::collections::BTreeMap;
+
+use crate::api::tuning::liveness::TICK;
+use crate::api::tuning::operator::STANDSTILL;
+use crate::ids::NodeId;
+
+/// A sender that is with a worker misses some ticks, and must not drop out of the status for that.
+const TICKS_REMEMBERED: u32 = 10;
+
+/// Each owner, with the ticks since one of its actors was last found so.
+#[derive(Debug, Default)]
+pub(crate) struct Standstills(BTreeMap<NodeId, u32>);
+
+impl Standstills {
+    pub(crate) fn note(&mut self, silent_ticks: u32, owner: impl FnOnce() -> Option<NodeId>) {
+        if TICK * silent_ticks >= STANDSTILL {
+            self.0.extend(owner().map(|owner| (owner, 0)));
+        }
+    }
+
+    pub(crate) fn tick(&mut self) {
+        self.0.values_mut().for_each(|ticks| *ticks += 1);
+        self.0.retain(|_, ticks| *ticks <= TICKS_REMEMBERED);
+    }
+
+    pub(crate) fn owners(&self) -> impl Iterator<Item = NodeId> {
+        self.0.keys().copied()
+    }
+}

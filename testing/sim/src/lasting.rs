@@ -1,0 +1,148 @@
+//! Faults that outlast the storm. The cluster must get on with its work while they last.
+//!
+//! Each strikes at most once in a run, and they leave enough nodes that are well for every log.
+
+use decant_core::api::operator::NodeStatus;
+
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::Verdict;
+use crate::faults::Fault;
+use crate::game::{Deed, address};
+use crate::plan::pick;
+use crate::world::{Happening, Host, World};
+
+/// What lasts at one machine.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Handicap {
+    pub(crate) lacks_store: bool,
+    /// Added to each sync, and so to each read.
+    pub(crate) disk: Micros,
+}
+
+impl World {
+    /// A `peer` is the other end of a move that has just taken a step.
+    pub(crate) fn begin_lasting(
+        &mut self,
+        fault: Fault,
+        host: Host,
+        peer: Option<Host>,
+    ) -> Verdict {
+        if self.lasting.contains(&fault) {
+            return Ok(());
+        }
+        self.lasting.push(fault);
+        match fault {
+            Fault::LastingCut => {
+                let mut others = self.staying();
+                others.retain(|other| *other != host);
+                let other = peer.or(self.rng.choice(others)).expect("several nodes stay");
+                let both = [(host, other), (other, host)];
+                let ways = pick(&mut self.rng, &[&both[..1], &both[1..], &both, &both]);
+                self.note(|| format!("LASTING cut of {ways:?}"));
+                self.cut_for_good(ways);
+            }
+            Fault::LastingStoreCut => {
+                self.note(|| format!("LASTING n{host} lacks the store"));
+                self.machines[host].handicap.lacks_store = true;
+            }
+            Fault::LastingSlowDisks => {
+                let (time, are_all) = (pick(&mut self.rng, &[30, 100, 250]), self.rng.bool());
+                self.note(|| format!("LASTING {time} ms at n{host}'s disk; at all: {are_all}"));
+                for other in (0..self.machines.len()).filter(|other| are_all || *other == host) {
+                    self.machines[other].handicap.disk = time * MILLISECOND;
+                }
+            }
+            _ => return self.write_a_long_tail(),
+        }
+        Ok(())
+    }
+
+    /// No checkpoint covers what a player now writes to one actor, before its node dies.
+    fn write_a_long_tail(&mut self) -> Verdict {
+        let actor = self.rng.u32(..self.plan.actors);
+        let (turns, bytes) = pick(&mut self.rng, &[(150, 5_000), (40, 70_000), (12, 600_000)]);
+        self.note(|| format!("LASTING {turns} turns of {bytes} bytes at {}", address(actor)));
+        let (player, log) = (self.add_player(false), self.players.logs.len());
+        let channel = self.join(player, address(actor), false);
+        (0..turns).for_each(|_| self.say(player, channel, Deed::Resize(bytes), false));
+        self.say(player, channel, Deed::Resize(0), false);
+        self.agenda.after(0, Happening::PollTail { log, until: self.now() + 3 * SECOND });
+        self.drive(player)
+    }
+
+    pub(crate) fn poll_tail(&mut self, log: usize, until: Micros) -> Verdict {
+        let (now, channel) = (self.now(), &self.players.logs[log]);
+        if !self.storming {
+            return Ok(());
+        } else if channel.acknowledged < channel.sent.len() as u64 && now < until {
+            self.objects.down_until = self.objects.down_until.max(now + SECOND / 10);
+            self.agenda.after(SECOND / 20, Happening::PollTail { log, until });
+            return Ok(());
+        }
+        let owner = self.history().last_owner(&channel.actor);
+        let Some(host) = owner.and_then(|node| self.host_of(node)) else { return Ok(()) };
+        self.totals.count("deaths with a long tail", 1);
+        let span = self.rng.u64(..6 * SECOND);
+        self.crash(host, span)
+    }
+
+    /// Strikes with those that the storm has yet to draw, while there is some of it left.
+    pub(crate) fn begin_all_lasting(&mut self) -> Verdict {
+        for fault in self.plan.lasting() {
+            let host = self.rng.choice(self.staying()).expect("some node stays");
+            self.begin_lasting(fault, host, None)?;
+        }
+        Ok(())
+    }
+
+    /// With slow disks and little credit, a backlog may pass at one message for each commit. So only a
+    /// standstill counts.
+    fn let_players_finish(&mut self) -> Verdict {
+        let done = |world: &Self| world.players.logs.iter().map(|it| it.acknowledged).sum::<u64>();
+        while self.players_left()?.is_some() {
+            let (before, since) = (done(self), self.now());
+            self.wait_until("in a lasting fault, the players can't finish", |world| {
+                world.restart_the_only_witness(since)?;
+                Ok(world.players_left()?.filter(|_| done(world) == before))
+            })?;
+            self.run_for(SECOND / 2)?;
+        }
+        Ok(())
+    }
+
+    /// If only the node without the store has proved which store is the cluster's, the others must
+    /// wait for it. The runbook then has the operator restart it.
+    fn restart_the_only_witness(&mut self, since: Micros) -> Verdict {
+        let witness = self.running().into_iter().find(|it| self.machines[*it].handicap.lacks_store);
+        let Some(witness) = witness.filter(|_| self.now() > since + 60 * SECOND) else {
+            return Ok(());
+        };
+        self.ask_for_statuses()?;
+        let is_unproven =
+            |it: &NodeStatus| it.problems.iter().any(|it| it.contains("has not proved"));
+        let mut others = self.operator.statuses.iter().filter(|(host, _)| **host != witness);
+        if self.operator.restarted && others.any(|(_, status)| is_unproven(status)) {
+            self.totals.count("restarts of the only witness", 1);
+            self.crash(witness, 0)?;
+        }
+        Ok(())
+    }
+
+    /// With all else healed, demands that players finish, drains end, the dead are recovered and every
+    /// actor answers. Only then do these faults end.
+    pub(crate) fn endure(&mut self) -> Verdict {
+        if self.lasting.is_empty() {
+            return Ok(());
+        }
+        self.let_players_finish()?;
+        self.wait_until("in a lasting fault, a drain doesn't end", Self::unfinished_drain)?;
+        self.wait_until("in a lasting fault, a dead node isn't recovered", Self::unrecovered)?;
+        self.ask_all((0..self.plan.actors).map(address))?;
+        self.wait_until("in a lasting fault, the actors don't answer", Self::players_left)?;
+        self.note(|| "the lasting faults end".into());
+        self.totals.count("lasting faults endured", self.lasting.len() as u64);
+        self.machines.iter_mut().for_each(|machine| machine.handicap = Handicap::default());
+        self.cut_for_good(&[]);
+        Ok(())
+    }
+}

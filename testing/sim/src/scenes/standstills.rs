@@ -1,0 +1,105 @@
+//! Status names what makes no progress, even where no part of the node knows of anything wrong.
+
+use decant_core::api::operator::{Command, Phase};
+
+use super::stage::{REPLAYED, SAVED, tell, tell_with};
+use crate::agenda::{MILLISECOND, SECOND};
+use crate::check::{Verdict, ensure};
+use crate::game::Deed;
+use crate::world::{Machine, World};
+
+impl World {
+    fn require_alarm(&mut self, words: &str, is_due: bool) -> Verdict {
+        self.ask_for_statuses()?;
+        let statuses = self.operator.statuses.values();
+        let said = Vec::from_iter(statuses.flat_map(|it| it.problems.iter().chain(&it.warnings)));
+        let is_raised = said.iter().any(|it| it.contains(words));
+        ensure!(is_raised == is_due, Progress, "of {words:?}, the nodes say {said:?}");
+        Ok(())
+    }
+
+    /// What stands still from now on is named after ten seconds, and no longer once it is `freed`.
+    fn require_alarm_until(&mut self, words: &str, free: fn(&mut Self)) -> Verdict {
+        self.run_for(9 * SECOND)?;
+        self.require_alarm(words, false)?;
+        self.run_for(3 * SECOND)?;
+        self.require_alarm(words, true)?;
+        free(self);
+        self.run_for(3 * SECOND)?;
+        self.require_alarm(words, false)
+    }
+}
+
+#[test]
+fn a_drain_that_stands_still_is_named() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        (0..5).for_each(|host| world.order(host, Command::Park(Phase::Prepared)));
+        world.order_drain(1, Command::Drain);
+        world.require_alarm_until("its drain has made no progress", |world| {
+            (0..5).for_each(|host| world.order(host, Command::Unpark));
+        })
+    });
+}
+
+#[test]
+fn a_drain_that_gives_a_plain_client_its_time_is_not_named() {
+    tell(|world| {
+        world.sit_at(1, SAVED)?;
+        world.order_drain(1, Command::Drain);
+        world.until_safe(1, 90 * SECOND)?;
+        world.run_for(20 * SECOND)?;
+        world.ask_for_statuses()?;
+        ensure!(
+            world.operator.standstill.is_none(),
+            Undisturbed,
+            "{:?}",
+            world.operator.standstill
+        );
+        Ok(())
+    });
+}
+
+/// Each read is answered in time, so no replica is blamed.
+#[test]
+fn a_recovery_that_brings_no_actor_back_is_named() {
+    tell_with(
+        |plan| plan.config.tuning.log.page_bytes = 4 << 10,
+        |world| {
+            world.place(SAVED, 1)?;
+            let seat = world.sit_at(2, SAVED)?;
+            world.objects.down_until = u64::MAX;
+            (0..200).try_for_each(|_| world.ask(seat, Deed::Resize(4 << 10)))?;
+            let slow_down = |it: &mut Machine| it.reads.slow_down(u64::MAX, 400 * MILLISECOND);
+            world.machines.iter_mut().for_each(slow_down);
+            world.power_off(1)?;
+            world.objects.down_until = 0;
+            world.run_for(SECOND)?;
+            world.require_alarm_until("none has come back for ten seconds", |world| {
+                world.machines.iter_mut().for_each(|it| it.reads = Default::default());
+            })
+        },
+    );
+}
+
+#[test]
+fn messages_and_letters_that_stand_still_are_named() {
+    for deed in [Deed::Nothing, Deed::Tell(SAVED, Deed::Nothing.into())] {
+        tell_with(
+            |_| {},
+            |world| {
+                world.place(SAVED, 1)?;
+                world.place(REPLAYED, 3)?;
+                let seat = world.sit_at(2, if deed == Deed::Nothing { SAVED } else { REPLAYED })?;
+                world.sit_at(2, SAVED)?;
+                world.order(4, Command::Park(Phase::Claimed));
+                world.order_move(SAVED, 4)?;
+                world.run_for(SECOND)?;
+                world.send_from(seat, deed.clone())?;
+                world.require_alarm_until("some of its mail for actors on n", |world| {
+                    world.order(4, Command::Unpark);
+                })
+            },
+        );
+    }
+}
