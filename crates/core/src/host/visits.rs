@@ -103,6 +103,10 @@ impl Host {
         if visit.lease.is_some() {
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
             visit.remedy = slot.remedy;
+            // The last visit was discarded with its mail.
+            if visit.chores.reattach {
+                slot.note_dropped_mail(cx.now.instant);
+            }
             visit.awaits_holders =
                 !cx.is_past(slot.awaits_holders_until) || self.sweep.awaits_holders(id);
         } else {

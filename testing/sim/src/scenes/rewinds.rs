@@ -332,6 +332,31 @@ fn turns_that_cannot_be_replayed_are_taken_back_and_the_next_panic_only_fails() 
     });
 }
 
+/// The attach from the client's new node waits behind a long turn, and is in the visit that is discarded.
+#[test]
+fn turns_that_are_taken_back_leave_no_client_away_that_has_changed_nodes() {
+    let adjust = |it: &mut Plan| {
+        plan(it);
+        it.config.session_timeout = Duration::from_secs(4);
+    };
+    tell_with(adjust, |world| {
+        let seat = world.sit(FICKLE)?;
+        world.ask_for_statuses()?;
+        let mut hosts = world.running();
+        hosts.sort_by_key(|host| world.operator.statuses[host].connections);
+        let (owner, gateway) = (hosts[0], hosts[4]);
+        world.place(FICKLE, owner)?;
+        world.keep_asking(seat, SECOND / 10)?;
+        world.machines[owner].next_turn_takes = Some(7 * SECOND);
+        world.keep_asking(seat, SECOND / 10)?;
+        world.send_from(seat, Deed::Panic)?;
+        world.drain(gateway);
+        world.run_for(12 * SECOND)?;
+        assert_eq!((world.totals.drains, world.rewinds(seat)), (1, 1));
+        Ok(())
+    });
+}
+
 #[test]
 fn an_operator_is_shown_the_unsaved_turns_too() {
     tell(|world| {
