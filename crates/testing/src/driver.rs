@@ -292,7 +292,7 @@ impl Driver {
             Action::Client(connection, ClientAction::CheckOutflow) => {
                 self.say(
                     connection,
-                    ClientEvent::Checked { outflow: Outflow::Clear, taken_bytes: 0 },
+                    ClientEvent::Checked { outflow: Outflow::Clear, taken_bytes: 0, held_bytes: 0 },
                 );
             }
             // An actor's new owner starts its unfinished effects again.

@@ -19,6 +19,8 @@ pub(super) struct Stream {
     pub(super) output: BytesMut,
     /// How much was taken off its front, and still has memory.
     pub(super) written: usize,
+    /// How much of that memory its owner has other room for.
+    pub(super) set_aside: usize,
     pub(super) websocket: WebSocket,
     /// `None` without TLS, and until the client's first bytes.
     pub(super) tls: Option<Tls>,

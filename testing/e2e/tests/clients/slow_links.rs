@@ -1,6 +1,9 @@
 //! Clients whose links take many seconds for one delivery.
 
-use std::{thread, time::Duration};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use decant_client::{Client, Config};
@@ -62,6 +65,34 @@ fn clients_that_read_steadily_are_not_closed_while_their_node_has_no_room_for_mo
     thread::scope(|scope| {
         let readers = Vec::from_iter((0..3).map(|number| scope.spawn(move || fetch(number))));
         readers.into_iter().try_for_each(|it| it.join().unwrap())
+    })?;
+    ensure!(cluster.refusals("n1", "stalled")? == 0, "a reader was taken for stalled");
+    Ok(())
+}
+
+/// Together they hold more than the edge would allow by itself.
+#[test]
+fn eight_slow_downloads_hold_up_no_large_delivery_and_none_is_closed() -> Result<()> {
+    const BYTES: usize = 4_000_000;
+    let (cluster, balancer) = Balancer::start(Plan { nodes: 1, ..plan() })?;
+    balancer.throttle(150_000);
+    let fetch = |url: &str, number: usize| -> Result<()> {
+        let mut client = RawClient::stranger_at(&cluster, url);
+        client.hello(&cluster.token(&format!("reader-{number}"), &["*"], false), None)?;
+        client.subscribe(&format!("puppet/{number}").parse()?)?;
+        client.call(&Order::Shout(BYTES))?;
+        Ok(())
+    };
+    thread::scope(|scope| {
+        let (fetch, url) = (&fetch, &balancer.url);
+        let slow = Vec::from_iter((0..8).map(|number| scope.spawn(move || fetch(url, number))));
+        thread::sleep(Duration::from_secs(2));
+        let began = Instant::now();
+        fetch(&cluster.client_url("n1"), 8)?;
+        println!("the quick download took {:?}", began.elapsed());
+        ensure!(!slow.iter().any(|it| it.is_finished()), "it has waited for a slow download");
+        balancer.throttle(100_000_000);
+        slow.into_iter().try_for_each(|it| it.join().unwrap())
     })?;
     ensure!(cluster.refusals("n1", "stalled")? == 0, "a reader was taken for stalled");
     Ok(())

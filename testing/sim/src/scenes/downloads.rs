@@ -15,6 +15,8 @@ const ROOM: u32 = 3;
 const SCALE: usize = 64;
 const LARGE: usize = 4_000_000 / SCALE;
 const MEDIUM: usize = 1_000_000 / SCALE;
+/// This many large downloads fill the pool of downloads and then that of output.
+const FULL: usize = 16 + 3;
 
 /// A client that doesn't read stands for one that keeps the least rate, so it isn't closed.
 fn scaled_down(plan: &mut Plan) {
@@ -28,11 +30,14 @@ fn scaled_down(plan: &mut Plan) {
 }
 
 /// Has one connection of each subject begin two large downloads, and stop reading.
-fn begin_downloads(world: &mut World, subjects: [&str; 3]) -> Result<Vec<Seat>, Violation> {
+fn begin_downloads(
+    world: &mut World,
+    subjects: &[impl AsRef<str>],
+) -> Result<Vec<Seat>, Violation> {
     world.place(ROOM, 0)?;
     let mut seats = Vec::new();
     for subject in subjects {
-        let player = world.add_plain_player_as(subject.into(), 1);
+        let player = world.add_plain_player_as(subject.as_ref().into(), 1);
         let seat = world.try_to_sit(player, ROOM)?;
         world.ask(seat, Deed::Nothing)?;
         world.stop_reading(player, true);
@@ -42,6 +47,10 @@ fn begin_downloads(world: &mut World, subjects: [&str; 3]) -> Result<Vec<Seat>, 
         seats.push(seat);
     }
     Ok(seats)
+}
+
+fn players(count: usize) -> Vec<String> {
+    (0..count).map(|number| format!("slow-{number}")).collect()
 }
 
 fn fetch(world: &mut World, bytes: usize) -> Result<Seat, Violation> {
@@ -64,7 +73,7 @@ fn finish(world: &mut World, other: Seat, slow: &[Seat]) -> Verdict {
 #[test]
 fn slow_downloads_that_fill_the_pool_hold_up_no_smaller_delivery() {
     tell_with(scaled_down, |world| {
-        let slow = begin_downloads(world, ["a", "b", "c"])?;
+        let slow = begin_downloads(world, &players(FULL))?;
         let other = fetch(world, MEDIUM)?;
         finish(world, other, &slow)
     });
@@ -73,7 +82,7 @@ fn slow_downloads_that_fill_the_pool_hold_up_no_smaller_delivery() {
 #[test]
 fn one_players_slow_downloads_hold_up_nobody_else() {
     tell_with(scaled_down, |world| {
-        let slow = begin_downloads(world, ["a", "a", "a"])?;
+        let slow = begin_downloads(world, &["a"; 16])?;
         let other = fetch(world, LARGE)?;
         finish(world, other, &slow)
     });
@@ -82,10 +91,29 @@ fn one_players_slow_downloads_hold_up_nobody_else() {
 #[test]
 fn the_room_that_a_download_frees_goes_to_a_player_who_has_waited() {
     tell_with(scaled_down, |world| {
-        let slow = begin_downloads(world, ["a", "b", "c"])?;
+        let slow = begin_downloads(world, &players(FULL))?;
         let other = fetch(world, LARGE)?;
-        [false, true].into_iter().for_each(|stops| world.stop_reading(slow[0].player, stops));
+        let last = slow[FULL - 1].player;
+        [false, true].into_iter().for_each(|stops| world.stop_reading(last, stops));
         world.run_for(SECOND / 2)?;
+        finish(world, other, &slow)
+    });
+}
+
+#[test]
+fn a_large_delivery_waits_for_no_slow_downloads_of_three_other_players() {
+    tell_with(scaled_down, |world| {
+        let slow = begin_downloads(world, &["a", "b", "c"])?;
+        let other = fetch(world, LARGE)?;
+        finish(world, other, &slow)
+    });
+}
+
+#[test]
+fn a_large_delivery_waits_for_no_slow_downloads_while_those_can_be_set_aside() {
+    tell_with(scaled_down, |world| {
+        let slow = begin_downloads(world, &players(FULL - 1))?;
+        let other = fetch(world, LARGE)?;
         finish(world, other, &slow)
     });
 }
@@ -93,9 +121,9 @@ fn the_room_that_a_download_frees_goes_to_a_player_who_has_waited() {
 /// A node holds each delivery whole, and closes nobody who keeps the least rate.
 #[test]
 #[should_panic(expected = "a player waits for others' downloads")]
-fn known_issue_a_large_delivery_waits_for_the_slow_downloads_of_three_other_players() {
+fn known_issue_a_large_delivery_waits_for_slow_downloads_that_fill_all_their_room() {
     tell_with(scaled_down, |world| {
-        let slow = begin_downloads(world, ["a", "b", "c"])?;
+        let slow = begin_downloads(world, &players(FULL))?;
         let other = fetch(world, LARGE)?;
         finish(world, other, &slow)
     });

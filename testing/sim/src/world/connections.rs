@@ -277,12 +277,13 @@ impl World {
             ClientAction::CheckOutflow => {
                 let Flow { congested, .. } = self.flows[flow];
                 let outflow = if congested { Outflow::Stuck } else { Outflow::Clear };
-                let (host, taken_bytes) = (self.socket(id).host, 0);
-                self.post(host, Event::Client(id, ClientEvent::Checked { outflow, taken_bytes }));
+                let checked = ClientEvent::Checked { outflow, taken_bytes: 0, held_bytes: 0 };
+                let host = self.socket(id).host;
+                self.post(host, Event::Client(id, checked));
             }
             ClientAction::PauseReading => self.socket(id).paused = true,
             ClientAction::ResumeReading => self.socket(id).paused = false,
-            ClientAction::Meter(_) | ClientAction::ChangePayer(_) => {}
+            ClientAction::Meter(_) | ClientAction::ChangePayer(_) | ClientAction::SetAside(_) => {}
             ClientAction::Watch { is_silent } => {
                 self.socket(id).watched = true;
                 if is_silent != self.flows[flow].congested {

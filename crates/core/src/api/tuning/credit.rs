@@ -53,6 +53,12 @@ pub(crate) const SUBJECTS_TO_FILL_POOL: usize = 8;
 /// While the pool of output is empty, a subject that has none of it may take one part in this many of
 /// what is left of the reserve.
 pub(crate) const RESERVE_PARTS: usize = 4;
+/// The pool for the downloads that are set aside is this many times the pool of output.
+pub(crate) const OUTPUT_POOLS_FOR_DOWNLOADS: usize = 8;
+/// A download is watched for this long before that, since any socket takes much at first.
+pub(crate) const WATCH_DOWNLOAD: Duration = ms(400);
+/// Its client may then be behind the least rate by one part in this many of `longest_stall`.
+pub(crate) const STALL_PARTS: u32 = 20;
 /// What a waiting message takes beyond its weight, since it is also mail and in a mailbox, or is kept by its key.
 pub(crate) const BOOKKEEPING_BYTES: usize = 512;
 /// The pool for the unacknowledged letters of a node's actors is this many times `letter_backlog_bytes`.

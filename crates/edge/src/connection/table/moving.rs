@@ -27,6 +27,7 @@ struct Image {
     tcp: TcpImage,
     input: BytesMut,
     output: BytesMut,
+    set_aside: usize,
     tls: Option<Vec<u8>>,
     websocket: WebSocket,
     tag: u32,
@@ -121,7 +122,7 @@ impl Table {
     }
 
     pub(crate) fn restore(&self, image: &[u8]) -> io::Result<Dormant> {
-        let Image { flow, tcp, input, output, tls, websocket, tag, silence } =
+        let Image { flow, tcp, input, output, set_aside, tls, websocket, tag, silence } =
             postcard::from_bytes(image).map_err(io::Error::other)?;
         let tls = match (tls, &self.reader.acceptor) {
             (Some(secrets), Some(acceptor)) => {
@@ -133,7 +134,7 @@ impl Table {
         let socket = SilentSocket::restore(tcp, flow.door, flow.client)?;
         Ok(Dormant {
             socket,
-            stream: Stream { input, output, written: 0, websocket, tls },
+            stream: Stream { input, output, written: 0, set_aside, websocket, tls },
             flow,
             tag,
             silence,
@@ -189,6 +190,7 @@ fn pack(connection: Connection) -> io::Result<Bytes> {
     let (tcp, mut output) = repair::freeze(socket)?;
     output.extend_from_slice(&stream.output);
     let (input, websocket) = (mem::take(&mut stream.input), stream.websocket);
-    let image = Image { flow, tcp, input, output, tls, websocket, tag, silence: presence.save() };
+    let (set_aside, silence) = (stream.set_aside, presence.save());
+    let image = Image { flow, tcp, input, output, set_aside, tls, websocket, tag, silence };
     Ok(postcard::to_stdvec(&image).map_err(io::Error::other)?.into())
 }

@@ -72,7 +72,13 @@ impl Table {
             let before = std::mem::replace(&mut connection.untaken_bytes, left);
             let (outflow, taken_bytes) =
                 (connection.outflow(&sending), before.saturating_sub(left));
-            self.events.push_back(EdgeEvent::Checked { connection: id, outflow, taken_bytes });
+            let held_bytes = connection.stream.output_memory();
+            self.events.push_back(EdgeEvent::Checked {
+                connection: id,
+                outflow,
+                taken_bytes,
+                held_bytes,
+            });
         }
     }
 }
