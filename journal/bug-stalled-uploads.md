@@ -14,8 +14,15 @@ read while that player's others have an eighth of the pool. They are all paused 
 
 **Cost.** A player with much waiting for a slow actor on one connection isn't read on its others at that node. Each message of a player costs a look into one more table.
 
-**Not covered.** Every 16 accounts that stall still cost the others 5 s, and twenty accounts with a slow actor still empty the pool. Nothing is lost then, and small messages go on.
-Two `known_issue_` tests beside the others show that.
+**Many accounts.** Every 16 accounts that stalled still cost the others 5 s, and twenty with a slow actor still emptied the pool. Now a message whose rest lies in the
+kernel's buffer takes a *shortcut* (`table/shortcuts.rs`), since reading it waits for nobody. There are 64, one for each subject, and each takes a message at most twice a second. While the pool is empty, a shortcut stays
+taken for as long as its connection is paused, so they add about 10 MB. TLS hides a message's exact end, so clients can come up short; once 32 have, the oldest is closed for the next.
+`hundreds_of_accounts_that_stall_hold_up_no_large_message` and `twenty_accounts_with_a_slow_actor_hold_up_no_large_message` were the known issues. Two new tests attack the shortcuts.
+The older tests now also send 200 KB, which no shortcut takes. At first all 64 could begin in one pass, which took the flood of small tells from about 83 MB to 97, so now one does.
+It costs a system call whenever a waiting connection has new input.
 
-**Second reading.** Read, and its tests were run. Nothing new was found, and the two known issues stay open. What the pool of input doesn't count, once its
+**Not covered.** A message that doesn't fit into the kernel's 128 KB still waits for both attacks, which two `known_issue_` tests show. Until it has been read, nothing tells
+it from one that will stall. By reading, 64 more accounts with a slow actor take all shortcuts too.
+
+**Second reading,** before the shortcuts. Read, and its tests were run. Nothing new was found. What the pool of input doesn't count, once its
 connection has closed, is in [another file](bug-closed-connections-filled-a-link.md).

@@ -62,6 +62,11 @@ pub(super) fn queued_bytes(socket: &impl AsRawFd, which: Queued) -> io::Result<u
     Ok(bytes as usize)
 }
 
+/// The bytes that have come for a socket, and that nobody has read.
+pub(crate) fn unread_bytes(socket: &impl AsRawFd) -> io::Result<usize> {
+    queued_bytes(socket, Queued::Unread)
+}
+
 /// The bytes that a TCP socket has yet to get across, how often it has sent the first of them again,
 /// and how often its timer has backed off, which it also does while the window is closed.
 pub(crate) fn sending(socket: &impl AsRawFd) -> io::Result<(usize, u8, u8)> {

@@ -42,7 +42,6 @@ pub(super) struct Frame {
 /// it is the only state. A data frame of more than `room` bytes is refused by its header.
 pub(super) fn take(input: &mut BytesMut, room: usize) -> Result<Option<Frame>, Violation> {
     let &[first, second, ref rest @ ..] = &input[..] else { return Ok(None) };
-    let mut rest = rest;
     let (opcode, is_final) = (Opcode::parse(first & 0x0f)?, first & FINAL != 0);
     if first & RESERVED != 0 {
         return Err(Violation::Protocol("no extension was agreed"));
@@ -50,12 +49,7 @@ pub(super) fn take(input: &mut BytesMut, room: usize) -> Result<Option<Frame>, V
     if second & MASKED == 0 {
         return Err(Violation::Protocol("a client must mask its frames"));
     }
-    let length = match second & !MASKED {
-        126 => rest.try_get_u16().map(u64::from),
-        127 => rest.try_get_u64(),
-        short => Ok(u64::from(short)),
-    };
-    let Ok(length) = length else { return Ok(None) };
+    let Some((length, rest)) = split_length(second, rest) else { return Ok(None) };
     if opcode.is_control() && (!is_final || length > MAX_CONTROL_BYTES) {
         return Err(Violation::Protocol("a control frame must be short and whole"));
     }
@@ -74,6 +68,25 @@ pub(super) fn take(input: &mut BytesMut, room: usize) -> Result<Option<Frame>, V
     }
     tail.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
     Ok(Some(Frame { opcode, is_final, payload }))
+}
+
+/// How much of the frame at the start of `input` has yet to come, if it is known to end a message.
+pub(super) fn missing_bytes(input: &[u8]) -> Option<usize> {
+    let &[first, second, ref rest @ ..] = input else { return None };
+    let (length, rest) = split_length(second, rest)?;
+    let (_mask, body) = rest.split_first_chunk::<4>()?;
+    let ends_message = first & FINAL != 0 && !Opcode::parse(first & 0x0f).ok()?.is_control();
+    ends_message.then(|| (length as usize).saturating_sub(body.len()))
+}
+
+/// A frame's length, from its `second` byte and the `rest`, and what follows that.
+fn split_length(second: u8, mut rest: &[u8]) -> Option<(u64, &[u8])> {
+    let length = match second & !MASKED {
+        126 => rest.try_get_u16().map(u64::from),
+        127 => rest.try_get_u64(),
+        short => Ok(u64::from(short)),
+    };
+    Some((length.ok()?, rest))
 }
 
 /// Appends one whole frame of the server's.

@@ -109,6 +109,11 @@ impl WebSocket {
         self.input.len() + self.unfinished.as_ref().map_or(0, |(_, bytes)| bytes.len())
     }
 
+    /// How much more input ends the message that has begun, if that is known.
+    pub(crate) fn missing_bytes(&self) -> Option<usize> {
+        frame::missing_bytes(&self.input)
+    }
+
     pub(crate) fn close(&mut self, code: u16) {
         self.end(code, "");
     }

@@ -267,24 +267,29 @@ fn a_client_that_hangs_up_while_its_large_message_has_to_wait_is_noticed() {
     let server = server();
     let (mut client, id) = server.connect();
     server.with(|edge| edge.hold_large_messages(true));
-    client.send(vec![0; 40_000].into()).unwrap();
+    let header = [&[0x82, 0xff][..], &1_000_000_u64.to_be_bytes(), &[0; 4]].concat();
+    client.get_mut().write_all(&[header, vec![0; 40_000]].concat()).unwrap();
     drop(client);
     assert!(matches!(server.next(), EdgeEvent::Closed(closed) if closed == id));
 }
 
-/// Seventeen clients begin large messages, so one waits for a permit. All end them during `trouble`.
+/// Seventeen clients begin large messages, so one waits for a permit. The others end theirs during `trouble`.
 fn gather_large_messages(trouble: fn(&Server, &[ConnectionId], &mut dyn FnMut())) {
     const BYTES: usize = 100_000;
     let server = server();
     let (mut clients, ids): (Vec<_>, Vec<_>) = (0..17).map(|_| server.connect()).unzip();
     let header = [&[0x82, 0xff][..], &(BYTES as u64).to_be_bytes(), &[0; 4]].concat();
-    let mut write = |bytes: &[u8]| {
-        clients.iter_mut().for_each(|client| client.get_mut().write_all(bytes).unwrap());
-    };
-    write(&[header, vec![0; 30_000]].concat());
+    let (start, rest) = ([header, vec![0; 30_000]].concat(), [0; BYTES - 30_000]);
+    clients.iter_mut().for_each(|client| client.get_mut().write_all(&start).unwrap());
     thread::sleep(Duration::from_millis(200));
-    trouble(&server, &ids, &mut || write(&[0; BYTES - 30_000]));
+    // With its message whole, the last would take a shortcut, and nobody would want a permit.
+    let mut last = clients.pop().unwrap();
+    trouble(&server, &ids, &mut || {
+        clients.iter_mut().for_each(|client| client.get_mut().write_all(&rest).unwrap());
+    });
     clients.iter_mut().for_each(|client| assert_eq!(client.read().unwrap().len(), BYTES));
+    last.get_mut().write_all(&rest).unwrap();
+    assert_eq!(last.read().unwrap().len(), BYTES);
 }
 
 #[test]

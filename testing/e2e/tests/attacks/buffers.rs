@@ -35,6 +35,9 @@ use crate::{
 
 const ACCOUNTS: usize = 1000;
 const LARGE: usize = 1_000_000;
+/// A message of this size fits into the kernel's buffer, and one of the other doesn't.
+const MEDIUM: usize = 50_000;
+const BEYOND_BUFFER: usize = 200_000;
 const BINARY: u8 = 0x82;
 const PING: u8 = 0x89;
 
@@ -142,18 +145,25 @@ fn large_messages_to_a_slow_actor_fill_no_node() -> Result<()> {
     flood_a_slow_actor(&tells([(CHANNEL, LARGE)]))
 }
 
-/// Fails unless a newcomer's message of 50 KB is answered within ten seconds.
-fn large_message_gets_through(cluster: &Cluster) -> Result<()> {
+/// Fails unless a newcomer's message of this size is answered within ten seconds.
+fn large_message_gets_through(cluster: &Cluster, bytes: usize) -> Result<()> {
     let mut ann = log_in(cluster, TARGET, &token_for(cluster, "ann", 600))?;
     ann.join("counter/ann")?;
     let MaybeTlsStream::Rustls(stream) = ann.socket.get_mut() else { unreachable!() };
     stream.sock.set_read_timeout(Some(Duration::from_secs(10)))?;
-    let answer = attempt(|| ann.call(&Add(Some("x".repeat(50_000)))));
+    stream.sock.set_write_timeout(Some(Duration::from_secs(10)))?;
+    let answer = attempt(|| ann.call(&Add(Some("x".repeat(bytes)))));
     check!(answer.is_some(), "a large message was held up")
 }
 
-/// So many accounts begin a large message on so many connections each, and send no more.
-fn stall_uploads(accounts: usize, connections: usize) -> Result<()> {
+/// So many accounts send this start of a message on so many connections each, and no more. Then a
+/// newcomer sends messages of these sizes.
+fn stall_uploads(
+    accounts: usize,
+    connections: usize,
+    start_of: &[u8],
+    sizes: &[usize],
+) -> Result<()> {
     allow_many_files();
     let cluster = start(&[])?;
     let member = |number: usize| {
@@ -161,23 +171,39 @@ fn stall_uploads(accounts: usize, connections: usize) -> Result<()> {
         log_in(&cluster, TARGET, &token_for(&cluster, &subject, 600))
     };
     let mut mob = (0..accounts * connections).map(member).collect::<Result<Vec<_>, _>>()?;
-    push(&mut mob, &tells([(CHANNEL, LARGE)])[..30_000])?;
-    large_message_gets_through(&cluster)
+    push(&mut mob, start_of)?;
+    sizes.iter().try_for_each(|bytes| large_message_gets_through(&cluster, *bytes))
+}
+
+fn start_of_large() -> Vec<u8> {
+    tells([(CHANNEL, LARGE)])[..30_000].to_vec()
 }
 
 #[test]
 fn ten_accounts_that_stall_on_all_their_connections_hold_up_no_large_message() -> Result<()> {
-    stall_uploads(10, 16)
+    stall_uploads(10, 16, &start_of_large(), &[MEDIUM, BEYOND_BUFFER])
+}
+
+#[test]
+fn hundreds_of_accounts_that_stall_hold_up_no_large_message() -> Result<()> {
+    stall_uploads(300, 1, &start_of_large(), &[MEDIUM])
+}
+
+/// With what TLS adds, each of these seems to have come in full.
+#[test]
+fn hundreds_of_accounts_that_keep_their_last_byte_back_hold_up_no_large_message() -> Result<()> {
+    let message = tells([(CHANNEL, MEDIUM)]);
+    stall_uploads(300, 1, &message[..message.len() - 1], &[MEDIUM])
 }
 
 #[test]
 #[should_panic(expected = "a large message was held up")]
-fn known_issue_hundreds_of_accounts_that_stall_hold_up_no_large_message() {
-    stall_uploads(300, 1).unwrap();
+fn known_issue_hundreds_of_accounts_that_stall_hold_up_no_message_beyond_the_kernels_buffer() {
+    stall_uploads(300, 1, &start_of_large(), &[BEYOND_BUFFER]).unwrap();
 }
 
 /// So many accounts send large messages to an actor that is busy, on so many connections each.
-fn queue_uploads(accounts: usize, connections: usize) -> Result<()> {
+fn queue_uploads(accounts: usize, connections: usize, sizes: &[usize]) -> Result<()> {
     let cluster = start(&["limits.player.bytes_per_second=100000000"])?;
     let (actor, mut accomplice) = slow_actor(&cluster)?;
     let member = |number: usize| -> Result<_> {
@@ -191,18 +217,28 @@ fn queue_uploads(accounts: usize, connections: usize) -> Result<()> {
     for client in mob.chunks_mut(4) {
         push(client, &tells([(CHANNEL, LARGE)]).repeat(3))?;
     }
-    large_message_gets_through(&cluster)
+    sizes.iter().try_for_each(|bytes| large_message_gets_through(&cluster, *bytes))
 }
 
 #[test]
 fn one_account_with_a_slow_actor_holds_up_no_large_message() -> Result<()> {
-    queue_uploads(1, 16)
+    queue_uploads(1, 16, &[MEDIUM, BEYOND_BUFFER])
+}
+
+#[test]
+fn twenty_accounts_with_a_slow_actor_hold_up_no_large_message() -> Result<()> {
+    queue_uploads(20, 1, &[MEDIUM])
+}
+
+#[test]
+fn messages_that_come_in_full_for_a_slow_actor_fill_no_node() -> Result<()> {
+    flood_a_slow_actor(&tells([(CHANNEL, 100_000)]))
 }
 
 /// On a slow machine the attack may give up before the pool is empty.
 #[test]
-fn known_issue_twenty_accounts_with_a_slow_actor_hold_up_no_large_message() {
-    match queue_uploads(20, 1) {
+fn known_issue_twenty_accounts_with_a_slow_actor_hold_up_no_message_beyond_the_kernels_buffer() {
+    match queue_uploads(20, 1, &[BEYOND_BUFFER]) {
         Ok(()) => println!("KNOWN ISSUE did not show: a large message got past twenty accounts"),
         Err(why) => assert!(why.to_string().contains("a large message was held up"), "{why:?}"),
     }

@@ -52,6 +52,9 @@ fn leave_messages_behind(
     ann.join("counter/ann")?;
     let answer = attempt(|| ann.call(&Read(Some("x".repeat(30_000)))));
     check!(answer.is_some(), "a message of 30 KB got no answer")?;
+    // This one is too large for a shortcut, so it shows that the pool has room.
+    let answer = attempt(|| ann.call(&Read(Some("x".repeat(200_000)))));
+    check!(answer.is_some(), "a message of 200 KB got no answer")?;
     drop((ann, held));
     siege.end()
 }
