@@ -15,8 +15,13 @@ has expired, and those are counted apart. `connections_that_outlived_their_token
 
 **Cost.** A message from a gateway is one byte longer. One hash of the subject for each message of a player, and one look into a table for each run of them in a visit. That was not measured.
 
-**Not covered.** Joins and bytes are still counted for each gateway.
+**Joins, bytes and sessions** were mended later, in the same way. A join counts as ten messages, and bytes have a second bucket. An actor refuses a join if its player has
+twice a gateway's sessions there, or had that many with all of the node's actors at the last sweep. A session stops counting within 40 s of its token's expiry.
+The tests are `a_players_sessions_are_limited_for_the_whole_cluster`, which was expected to fail, and the two after it. The price of a join has none.
+That costs a second look into a table for each run of messages, and a hash for each session in each sweep.
 
-**Second reading.** The new `messages_that_wait_for_their_owners_rate_run_once_and_in_order_across_a_move` drains the owner while a player is over its rate
+**Not covered.** Each of these limits holds for one owner, so that it needs no round trip. What a player can use of the whole cluster still grows with its nodes.
+
+**Second reading,** before that. The new `messages_that_wait_for_their_owners_rate_run_once_and_in_order_across_a_move` drains the owner while a player is over its rate
 through three gateways, and passed at once. So did 250 seeds of the simulator with messages postponed at random. Backends and other subjects never wait for a
 player's debt, by reading.

@@ -263,12 +263,13 @@ impl Actor {
         let (tuning, queue) = (&setup.tuning, &mut self.mailbox.from_clients);
         let sessions = &mut self.runtime.sessions;
         match mail {
-            SessionMail::Attach { epoch, delivered, received, wanted, bearer, .. } => {
+            SessionMail::Attach { epoch, delivered, received, wanted, bearer, expiry } => {
                 sessions.with(id, |session, feed| session.hear(feed, received));
                 let by = Holder { node: via, epoch };
                 sessions.with(id, |session, _| {
                     if epoch >= session.holder.epoch {
                         session.contact = Contact::Attached;
+                        session.rights.has_expired_token = !matches!(expiry, Expiry::Valid);
                     }
                 });
                 self.attach(setup, id, (Attachment { by, delivered, wanted }, bearer), report);

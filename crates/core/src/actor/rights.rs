@@ -26,7 +26,7 @@ pub(super) struct Rights {
     /// The key of the last token that had the claims which the actor admitted.
     vouched_by: KeyName,
     have_claims_changed: bool,
-    /// As its last message said. Such a session may be a thief's, and uses none of its subject's rates.
+    /// As its last message or attach said. Such a session may be a thief's, and uses none of its subject's limits.
     #[serde(skip)]
     pub(super) has_expired_token: bool,
 }

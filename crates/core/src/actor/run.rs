@@ -9,17 +9,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use decant_wire::{Code, Failure};
+use rustc_hash::FxHashSet;
 
 use super::fan_out::{deliveries_of, payer_of};
 use super::runtime_state::Sink;
+use super::sessions::Sessions;
 use super::state::{GameRunner, State};
 use super::turn::{Entry, Input, Setting, TurnRecord, TurnResult};
-use super::{Actor, Report, delta};
+use super::{Actor, Report, Used, delta};
 use crate::api::access::SubjectId;
 use crate::api::actors::{ParkedAction, ParkedOrder};
 use crate::api::errors::Halt;
-use crate::api::game::{Call, Output};
-use crate::api::tuning::credit::DELIVERIES_PER_VISIT;
+use crate::api::game::{Call, Client, Output};
+use crate::api::tuning::credit::{DELIVERIES_PER_VISIT, PRICE_OF_OPENING};
 use crate::api::work::{Admission, Caller, SAVE};
 use crate::encoding::encode_into;
 use crate::ids::{Generation, ParkedId};
@@ -40,6 +42,48 @@ pub(super) struct Run<'a, 'b> {
     pub(super) room_for_parked: usize,
     pub(super) is_outflow_short: bool,
     pub(super) slowed: Arc<Vec<SubjectId>>,
+    pub(super) crowding: Arc<FxHashSet<SubjectId>>,
+}
+
+impl Run<'_, '_> {
+    /// Why a join is refused, if its player has too many sessions on this node.
+    fn refusal_of(&mut self, input: &Input, sessions: &Sessions) -> Option<Failure> {
+        let Input::Join { client: Client { subject, backend: false, .. }, .. } = input else {
+            return None;
+        };
+        let most = self.runner.setup.sessions_per_player;
+        if !self.crowding.contains(&SubjectId::of(subject))
+            && !sessions.are_crowded_by(subject, most)
+        {
+            return None;
+        }
+        self.report.refused_joins += 1;
+        let reason = format!("a subject may have {most} sessions with the actors of one node");
+        Some(Failure::new(Code::Limited, reason))
+    }
+
+    fn charge(&mut self, player: SubjectId, used: Used) {
+        match self.report.players.last_mut() {
+            Some((last, sum)) if player == *last => {
+                *sum =
+                    Used { messages: sum.messages + used.messages, bytes: sum.bytes + used.bytes };
+            }
+            _ => self.report.players.push((player, used)),
+        }
+    }
+}
+
+/// The player whose rates an input counts against, and with what. A message has its `payer`.
+fn price_of(input: &Input, payer: Option<SubjectId>) -> Option<(SubjectId, Used)> {
+    match input {
+        Input::Send { message, .. } => {
+            Some((payer?, Used { messages: 1, bytes: message.body.len() as u64 }))
+        }
+        Input::Join { client, .. } if !client.backend => {
+            Some((SubjectId::of(&client.subject), Used { messages: PRICE_OF_OPENING, bytes: 0 }))
+        }
+        _ => None,
+    }
 }
 
 impl Actor {
@@ -185,15 +229,16 @@ impl Actor {
             state.stop(Halt::Broken(why.into()));
             return None;
         }
-        let obstacle = runtime.obstacle(&input);
+        let obstacle =
+            runtime.obstacle(&input).or_else(|| run.refusal_of(&input, &runtime.sessions));
         let Some(call) = runtime.call_for(&input).filter(|_| obstacle.is_none()) else {
             let result = obstacle.map_or(Ok(TurnResult::default()), Err);
             return Some(TurnRecord { time, seed, input, result, replay: None });
         };
         let payer = payer_of(&input, &runtime.sessions, run.is_outflow_short);
-        let player = payer.filter(|_| matches!(input, Input::Send { .. }));
+        let price = price_of(&input, payer);
         if payer.is_some_and(|it| fan_out.is_in_debt(&setup.tuning, it, run.now))
-            || player.is_some_and(|it| run.slowed.contains(&it))
+            || price.is_some_and(|(player, _)| run.slowed.contains(&player))
         {
             mailbox.postpone(input);
             return None;
@@ -241,10 +286,7 @@ impl Actor {
             payer.into_iter().for_each(|it| fan_out.charge(&setup.tuning, it, deliveries, run.now));
         }
         run.report.handlers += 1;
-        match (player, run.report.players.last_mut()) {
-            (Some(player), Some((last, count))) if player == *last => *count += 1,
-            _ => run.report.players.extend(player.map(|it| (it, 1))),
-        }
+        price.into_iter().for_each(|(player, used)| run.charge(player, used));
         Some(TurnRecord { time, seed, input, result, replay: Some(setting) })
     }
 

@@ -92,6 +92,7 @@ impl Host {
             room_for_letters,
             room_for_parked,
             slowed: self.rates.slowed.clone(),
+            crowding: self.rates.crowding.clone(),
             is_outflow_short: self.outflow.is_short(cx),
             lease: shard.map(|shard| (shard.record().generation, deadline)),
             slice: if lane == Lane::Quick { SLICE } else { LONG_SLICE },
@@ -134,7 +135,7 @@ impl Host {
         }
         cx.counters.rewinds += u64::from(report.was_rewound);
         cx.meter.mail += u64::from(report.turns);
-        self.rates.charge(cx, &report.players);
+        self.rates.charge(cx, &report);
         cx.meter.turn_cpu += report.cpu_time;
         cx.counters.turns += u64::from(report.turns);
         let slot = self.actors.get_mut(id).expect("it is visited");

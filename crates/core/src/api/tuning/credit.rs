@@ -71,7 +71,7 @@ pub(crate) const PARKED_BYTES: (usize, usize) = (256 << 10, 8 << 20);
 pub(crate) const RECEIVERS_TO_FILL_PARKING: usize = 4;
 /// The pool for what they keep for players is this many times a player's `kept_bytes`.
 pub(crate) const HOARDS_PER_NODE: usize = 32;
-/// One node's actors run as many of a player's messages as this many gateways let through.
+/// One node's actors take as many of a player's messages, bytes and sessions as this many gateways allow.
 pub(crate) const GATEWAYS_PER_PLAYER: u64 = 2;
 /// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.
 pub(crate) const PRICE_OF_OPENING: u64 = 10;
