@@ -6,7 +6,7 @@ use std::time::Duration;
 use decant::internals::App;
 use decant::{Address, Client, EffectId, Failure, Game};
 use decant_core::api::actors::{ActorContents, ActorName, ListRequest};
-use decant_core::api::client::{ClientAction, ClientEvent, Outflow};
+use decant_core::api::client::{Check, ClientAction, ClientEvent};
 use decant_core::api::config::{Config, Identity};
 use decant_core::api::operator::{Command, NodeStatus, Notice, Refusal, Reply, Ticket};
 use decant_core::driver::{Action, Event};
@@ -290,10 +290,7 @@ impl Driver {
                 self.say(connection, ClientEvent::Written);
             }
             Action::Client(connection, ClientAction::CheckOutflow) => {
-                self.say(
-                    connection,
-                    ClientEvent::Checked { outflow: Outflow::Clear, taken_bytes: 0, held_bytes: 0 },
-                );
+                self.say(connection, ClientEvent::Checked(Check::default()));
             }
             // An actor's new owner starts its unfinished effects again.
             Action::RunEffect { effect, .. } if self.effects.iter().any(|it| it.id == effect) => {}

@@ -12,4 +12,6 @@ pub(crate) mod sockets;
 mod syscalls;
 pub(crate) mod tap;
 
-pub(crate) use syscalls::{grow_file_table, quiet_for, sending, unread_bytes, wait_for_packets_in_flight};
+pub(crate) use syscalls::{
+    grow_file_table, quiet_for, sending, shut_time, unread_bytes, wait_for_packets_in_flight,
+};

@@ -325,3 +325,21 @@ fn an_earlier_stall_of_the_edge_does_not_count_against_a_slow_upload() {
     let took = began.elapsed();
     assert!(took > Duration::from_secs(9), "it was closed after {took:?}, with the edge's 4 s");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_check_says_for_how_long_a_client_has_not_read() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    let shut_for = || {
+        server.with(move |edge| edge.check_outflow(id));
+        let EdgeEvent::Checked(_, check) = server.next() else { panic!("it wasn't checked") };
+        check.shut_for
+    };
+    server.with(move |edge| edge.send(id, Kind::Binary, &vec![0; 4_000_000]));
+    thread::sleep(Duration::from_secs(2));
+    client.read().unwrap();
+    assert!(shut_for() > Duration::from_millis(500));
+    thread::sleep(Duration::from_millis(200));
+    assert!(shut_for() < Duration::from_millis(100));
+}

@@ -375,6 +375,13 @@ impl World {
         links.into_iter().for_each(|id| self.congest(id, stops));
     }
 
+    /// From now on, a player that has stopped reading still takes a little.
+    #[cfg(test)]
+    pub(crate) fn trickle(&mut self, player: usize) {
+        let links: Vec<_> = self.players.all[player].links.values().copied().collect();
+        links.into_iter().for_each(|id| self.let_trickle(id));
+    }
+
     pub(crate) fn player_hangs_up(&mut self, player: usize) -> Verdict {
         self.excuse_absence(player);
         let links: Vec<_> = self.players.all[player].links.keys().copied().collect();

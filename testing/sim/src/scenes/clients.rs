@@ -181,6 +181,29 @@ fn a_client_that_does_not_read_is_closed_though_its_node_was_slow() {
     });
 }
 
+/// It reads only while its backlog grows, which is when its actor asks who is slow.
+#[test]
+fn a_client_that_times_its_reading_collects_no_excuses() {
+    let adjust = |plan: &mut Plan| {
+        small_backlogs(plan);
+        little_credit(plan);
+        plan.config.tuning.credit.paid_resend_bytes = 256;
+    };
+    tell_with(adjust, |world| {
+        let (speaker, listener) = speaker_and_listener(world)?;
+        world.trickle(listener.player);
+        for _ in 0..20 {
+            world.stop_reading(listener.player, false);
+            broadcast(world, speaker, 100)?;
+            world.run_for(SECOND / 50)?;
+            world.stop_reading(listener.player, true);
+            world.run_for(SECOND)?;
+        }
+        world.stop_reading(listener.player, false);
+        world.until("the close", |world| world.closing_code(listener) == Some(Code::TooSlow))
+    });
+}
+
 #[test]
 fn what_a_client_is_not_yet_due_to_confirm_does_not_fill_its_actor() {
     let adjust = |plan: &mut Plan| plan.config.actor_backlog_bytes = 32 << 10;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use decant_client::session::Link;
-use decant_core::api::client::{ClientAction, ClientEvent, Grant, Outflow};
+use decant_core::api::client::{Check, ClientAction, ClientEvent, Grant, Outflow};
 use decant_core::api::door::DoorId;
 use decant_core::driver::Event;
 use decant_core::ids::ConnectionId;
@@ -48,12 +48,35 @@ pub(super) struct Flow {
     /// Whether the player doesn't read, and whether its node wants to hear when it does again.
     congested: bool,
     owes_report: bool,
+    /// Whether it then still takes a little, so that it isn't stuck.
+    trickles: bool,
+    /// For how long it has been congested since the last check, and up to when that is counted.
+    shut_for: Micros,
+    counted_until: Micros,
     up: Stream<ClientFrame>,
     down: Stream<DoorFrame>,
     /// How many frames nodes have written, which stands for the TLS nonce.
     pub(super) written: u64,
     /// The last delivery of each channel. The client library would hide a repeat.
     delivered: BTreeMap<Channel, u64>,
+}
+
+impl Flow {
+    fn count_time(&mut self, now: Micros) {
+        let span = now - std::mem::replace(&mut self.counted_until, now);
+        self.shut_for += if self.congested { span } else { 0 };
+    }
+
+    fn check(&mut self, now: Micros) -> Check {
+        self.count_time(now);
+        let outflow = match (self.congested, self.trickles) {
+            (false, _) => Outflow::Clear,
+            (true, true) => Outflow::Flowing,
+            (true, false) => Outflow::Stuck,
+        };
+        let shut_for = std::time::Duration::from_micros(std::mem::take(&mut self.shut_for));
+        Check { outflow, shut_for, ..Check::default() }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -125,6 +148,9 @@ impl World {
             messages: 0,
             resumes: false,
             congested: false,
+            trickles: false,
+            shut_for: 0,
+            counted_until: 0,
             owes_report: false,
             up: Stream::new(),
             down: Stream::new(),
@@ -275,9 +301,7 @@ impl World {
                 self.report_written(id);
             }
             ClientAction::CheckOutflow => {
-                let Flow { congested, .. } = self.flows[flow];
-                let outflow = if congested { Outflow::Stuck } else { Outflow::Clear };
-                let checked = ClientEvent::Checked { outflow, taken_bytes: 0, held_bytes: 0 };
+                let checked = ClientEvent::Checked(self.flows[flow].check(self.agenda.now()));
                 let host = self.socket(id).host;
                 self.post(host, Event::Client(id, checked));
             }
@@ -324,12 +348,18 @@ impl World {
     /// The player stops reading, or reads again.
     pub(crate) fn congest(&mut self, id: FlowId, congested: bool) {
         self.excuse_absence(self.flows[id].player);
+        self.flows[id].count_time(self.agenda.now());
         let changed = std::mem::replace(&mut self.flows[id].congested, congested) != congested;
         if let Some((socket, _)) = self.live_socket(id).filter(|_| changed) {
             self.report_written(socket);
             self.report_presence(socket);
         }
         self.agenda.after(0, Happening::Downstream(id));
+    }
+
+    #[cfg(test)]
+    pub(crate) fn let_trickle(&mut self, id: FlowId) {
+        self.flows[id].trickles = true;
     }
 
     fn report_written(&mut self, id: ConnectionId) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{ms, secs, variable};
+use crate::api::access::Rate;
 
 variable! {
     Credit:
@@ -41,6 +42,11 @@ variable! {
 
 /// That rate, in bytes a second. Without one, a few clients that read a trickle could hold the pool.
 pub(crate) const LEAST_READING_RATE: u64 = 32 << 10;
+/// A subject whose end is shut for more than half of the time is to blame for its backlog, until it
+/// has been open for as long again. This much of that is remembered.
+pub(crate) const LONGEST_BLAME: Duration = secs(8);
+/// The rate at which that is paid off. Half a second of being shut is free.
+pub(crate) const PASSING_MILLISECONDS: Rate = Rate { amount: 1000, per: secs(1) };
 /// How often the driver is asked about a connection whose output waits.
 pub(crate) const CHECK_READING_EVERY: Duration = ms(500);
 /// A connection isn't read while it has more messages unacknowledged than this.

@@ -2,7 +2,12 @@
 //!
 //! A kernel takes megabytes at once and sends them for many seconds, so only it can tell.
 
-use decant_core::{api::client::Outflow, ids::ConnectionId};
+use std::time::Duration;
+
+use decant_core::{
+    api::client::{Check, Outflow},
+    ids::ConnectionId,
+};
 
 use super::{Table, find};
 use crate::{
@@ -42,6 +47,15 @@ impl Connection {
         Sending { unacknowledged_bytes: 1, retransmits: 0, backoffs }
     }
 
+    /// For how long its client's window has been shut since this was last asked.
+    fn take_shut_time(&mut self) -> Duration {
+        #[cfg(linux)]
+        let all = crate::kernel::shut_time(&self.socket).unwrap_or(self.shut_time);
+        #[cfg(not(linux))]
+        let all = self.shut_time;
+        all.saturating_sub(std::mem::replace(&mut self.shut_time, all))
+    }
+
     fn outflow(&self, sending: &Sending) -> Outflow {
         let Sending { unacknowledged_bytes: bytes, retransmits, backoffs } = *sending;
         if bytes > 0 && (retransmits >= STUCK_RETRANSMITS || backoffs >= STUCK_BACKOFFS) {
@@ -73,12 +87,9 @@ impl Table {
             let (outflow, taken_bytes) =
                 (connection.outflow(&sending), before.saturating_sub(left));
             let held_bytes = connection.stream.output_memory();
-            self.events.push_back(EdgeEvent::Checked {
-                connection: id,
-                outflow,
-                taken_bytes,
-                held_bytes,
-            });
+            let shut_for = connection.take_shut_time();
+            let check = Check { outflow, held_bytes, taken_bytes, shut_for };
+            self.events.push_back(EdgeEvent::Checked(id, check));
         }
     }
 }
