@@ -17,11 +17,9 @@ With the limits taken out, each failed with "30 MB were taken, and nobody was to
 **On the way.** Counting these inputs in the pool of letters was the shorter way. But they stay until an operator acts, so a few accounts would have left all
 of a node's actors 8 KB for each receiver, for good.
 
-**Cost.** Two counters in an actor's runtime state. A player who can make a shared actor's letters or timers fail can now stop those of others there, until a release or
-`decant parked` clears them; status names the actor. Each such refusal undoes a turn, as a panic does.
+**Cost.** Two counters in an actor's runtime state. Each such refusal undoes a turn, as a panic does.
 
 **Not covered.** Each awake actor may still have 256 KiB and what was on its way. A failing `on_leave` can't be refused, and is bounded only by the rate of joins.
 
-**Second reading.** Read, and its tests were run twice; no node grew by over 39 MB. The bound counts only what is parked. Timers that aren't due yet, and by
-reading effects that haven't finished, are bounded only at 1 GiB for each actor: `known_issue_timers_that_a_player_has_set_fill_no_node`. The cost above now has
-a test too, `known_issue_what_one_player_has_parked_stops_no_timer_of_another`. Neither is mended.
+**Second reading.** Read, and its tests were run twice; no node grew by over 39 MB. The bound counts only what is parked. Timers that aren't due yet and
+effects weren't bounded, and one player could stop the others at a shared actor. [Both were mended later](bug-timers-filled-a-node.md).

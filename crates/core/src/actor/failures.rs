@@ -4,14 +4,12 @@
 //! The log has only the input and the failure, so the choice depends on nothing else. A limit that
 //! is passed becomes a failure of its own before the turn is logged.
 
-use decant_wire::{Address, Code, Delivery, Failure};
+use decant_wire::{Code, Delivery, Failure};
 
 use super::Setup;
 use super::parking::{Parked, Unrun, may_run_later};
 use super::runtime_state::{Asker, RuntimeState, Sink};
 use super::turn::Input;
-use crate::api::game::{Call, Output};
-use crate::api::tuning::credit::RECEIVERS_TO_FILL_PARKING;
 use crate::ids::ParkedId;
 use crate::mail::{Content, Letter};
 
@@ -55,45 +53,6 @@ impl RuntimeState {
             _ => matches!(input, Input::EffectDone { .. }),
         };
         would_stay && self.parking.stranded_bytes() >= setup.tuning.credit.stranded_bytes
-    }
-
-    /// The receivers that no more may be sent to: those that are behind, and those whose letters keep
-    /// coming back to be parked.
-    pub(super) fn backlogged(&self, for_letters: usize, for_parked: usize) -> Vec<Address> {
-        let mut all = self.letters.backlogged(for_letters);
-        all.extend(self.parking.backlogged(for_parked / RECEIVERS_TO_FILL_PARKING).cloned());
-        all
-    }
-
-    /// Fails a turn that starts what could be parked, if there is no room for more, and its sender can
-    /// be told so. A backend's is let through, so that it can help.
-    pub(super) fn check_parking(
-        &self,
-        room: usize,
-        (input, call): (&Input, Call),
-        outputs: &[Output],
-    ) -> Result<(), Failure> {
-        let may_be_parked = |it: &Output| {
-            use Output::{Ask, Effect, SetTimer, Tell};
-            matches!(it, Tell { .. } | Ask { .. } | SetTimer { .. } | Effect { .. })
-        };
-        let can_be_told = match input {
-            Input::Letter(letter) => letter.content.can_go_back(),
-            Input::Send { .. } | Input::Join { .. } => call.caller().player().is_some(),
-            _ => false,
-        };
-        if self.parking.stranded_bytes() < room
-            || !can_be_told
-            || !outputs.iter().any(may_be_parked)
-        {
-            return Ok(());
-        }
-        let reason = format!(
-            "{} has too many parked inputs to start a letter, a timer or an effect; \
-             `decant parked` shows them",
-            self.address
-        );
-        Err(Failure::new(Code::Limited, reason))
     }
 
     /// Applies a turn that has failed.

@@ -49,21 +49,13 @@ pub(super) struct Inputs {
 }
 
 impl Inputs {
-    fn weight(input: &Input) -> usize {
-        match input {
-            Input::Send { message, .. } => message_weight(message),
-            Input::Letter(letter) => letter.content.weight(),
-            _ => 0,
-        }
-    }
-
     pub(super) fn push_front(&mut self, input: Input) {
-        self.bytes += Self::weight(&input);
+        self.bytes += input.weight();
         self.all.push_front(input);
     }
 
     fn push_back(&mut self, input: Input) {
-        self.bytes += Self::weight(&input);
+        self.bytes += input.weight();
         self.all.push_back(input);
     }
 
@@ -88,7 +80,7 @@ impl Inputs {
     }
 
     fn pop_front(&mut self) -> Option<Input> {
-        self.all.pop_front().inspect(|input| self.bytes -= Self::weight(input))
+        self.all.pop_front().inspect(|input| self.bytes -= input.weight())
     }
 }
 

@@ -6,8 +6,8 @@
 //!
 //! A letter that this build can't run waits *in line*: later letters from its sender are parked
 //! behind it, so that they keep their order. A line is bounded in size and in time. All other parked
-//! inputs hold up nothing, and stay for as long as it takes. So they are bounded at their source: an
-//! actor that has too many may start nothing more that could end up here.
+//! inputs hold up nothing, and stay for as long as it takes. So they are bounded at their source, by
+//! [tabs](super::tabs).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,6 +15,7 @@ use std::time::Duration;
 use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 
+use super::tabs::Tabs;
 use super::turn::Input;
 use crate::api::actors::ParkedAction;
 use crate::api::game::Client;
@@ -69,6 +70,8 @@ pub(super) struct Parking {
     /// they came from.
     stranded_bytes: usize,
     stranded_from: BTreeMap<Address, usize>,
+    /// The same by the players who have set them off.
+    pub(super) tabs: Tabs,
     timers: BTreeMap<TimerId, ParkedId>,
     /// The inputs that are to be tried. After a load that is all of them, which `None` stands for.
     #[serde(skip)]
@@ -182,6 +185,7 @@ impl Parking {
         }
         if let Some(weight) = input.stranded_weight() {
             self.stranded_bytes += weight;
+            self.tabs.add(&instigator, weight);
             if let Unrun::Letter { from, .. } = &input {
                 *self.stranded_from.entry(from.clone()).or_default() += weight;
             }
@@ -217,6 +221,7 @@ impl Parking {
         }
         if let Some(weight) = parked.input.stranded_weight() {
             self.stranded_bytes -= weight;
+            self.tabs.remove(&parked.instigator, weight);
             if let Unrun::Letter { from, .. } = &parked.input {
                 let bytes = self.stranded_from.get_mut(from).expect("it was counted");
                 *bytes -= weight;

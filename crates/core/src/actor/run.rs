@@ -39,7 +39,7 @@ pub(super) struct Run<'a, 'b> {
     /// No turn starts from then on, because the node may no longer own the actor.
     pub(super) deadline: Instant,
     pub(super) room_for_letters: usize,
-    pub(super) room_for_parked: usize,
+    pub(super) room_to_linger: usize,
     pub(super) is_outflow_short: bool,
     pub(super) slowed: Arc<Vec<SubjectId>>,
     pub(super) crowding: Arc<FxHashSet<SubjectId>>,
@@ -269,13 +269,14 @@ impl Actor {
             build: setup.build,
             node: setup.node.clone(),
             generation: run.generation,
-            backlogged: runtime.backlogged(run.room_for_letters, run.room_for_parked),
+            backlogged: runtime
+                .backlogged(caller.player(), (run.room_for_letters, run.room_to_linger)),
         };
         let task = (&runtime.address, call.name());
         run.runner.worker.blame(call.name(), caller);
         let result = state.run_handler(run.runner, task, call, (time, seed, &setting));
         let result = result.and_then(|turn| {
-            let fits = runtime.check_parking(run.room_for_parked, (&input, call), &turn.outputs);
+            let fits = runtime.check_tabs(run.room_to_linger, (&input, call), &turn.outputs);
             let fits = fits.and_then(|()| room.take(runtime, &input, &turn));
             fits.inspect_err(|_| state.unload()).map(|()| turn)
         });

@@ -16,6 +16,7 @@ use super::parking::{Parking, Unrun};
 use super::rights::Rights;
 use super::session::{Contact, Session};
 use super::sessions::Sessions;
+use super::tabs::{Tabs, kept_weight};
 use super::turn::{Input, TurnRecord, TurnResult};
 use crate::api::game::{Output, ended_unanswered, never_answered};
 use crate::api::tuning::limits::SHORTEST_PERIOD;
@@ -63,6 +64,8 @@ pub(crate) struct RuntimeState {
     /// ask's number, so that it wakes the actor as a timer would.
     schedule: BTreeSet<(WallTime, TimerId)>,
     pub(super) effects: BTreeMap<EffectId, Effect>,
+    /// The weight of the timers and effects that players have set off.
+    pub(super) tabs: Tabs,
     /// Whether it has gone back to this state, and is yet to go on from it.
     pub(super) is_interrupted: bool,
     /// Whether its clients may have seen turns that the log lacks. See [`real_time`](super::real_time).
@@ -122,6 +125,7 @@ impl RuntimeState {
             timers: BTreeMap::new(),
             schedule: BTreeSet::new(),
             effects: BTreeMap::new(),
+            tabs: Tabs::default(),
             is_interrupted: false,
             runs_ahead: false,
             has_turns_to_replay: false,
@@ -270,7 +274,7 @@ impl RuntimeState {
                     self.set_timer(id, timer);
                 }
             }
-            Input::EffectDone { effect, .. } => _ = self.effects.remove(&effect),
+            Input::EffectDone { effect, .. } => self.forget_effect(effect),
             Input::CloseStream(to) => {
                 let (letters, mut post) = self.post(sink.key, out);
                 letters.close(&mut post, to);
@@ -317,6 +321,8 @@ impl RuntimeState {
             }
             Output::Effect { id: effect, work } => {
                 let instigator = sink.instigator.clone();
+                self.forget_effect(effect);
+                self.tabs.add(&instigator, kept_weight(&work));
                 self.effects.insert(
                     effect,
                     Effect { work: work.clone(), is_awaited: true, instigator: instigator.clone() },
@@ -330,6 +336,9 @@ impl RuntimeState {
                     self.answer_deferred(ask, || Err(ended_unanswered()), sink);
                 }
                 self.end_parking(sink);
+                while let Some((&id, _)) = self.timers.first_key_value() {
+                    self.take_timer(id);
+                }
                 (self.timers, self.schedule) = Default::default();
                 self.effects.values_mut().for_each(|effect| effect.is_awaited = false);
                 self.sessions.close_all(&Failure::new(Code::Ended, "the actor ended"), sink.out);
@@ -406,7 +415,7 @@ impl RuntimeState {
 
     pub(super) fn write(&mut self, to: Address, content: Content, sink: &mut Sink) {
         let (letters, mut post) = self.post(sink.key, sink.out);
-        letters.write(&mut post, to, (content, sink.instigator.clone()), &mut sink.random);
+        letters.write(&mut post, to, (content, sink.instigator.for_letter()), &mut sink.random);
     }
 
     /// Has each repeating timer that is overdue fire once, and not for every period since.
@@ -438,11 +447,21 @@ impl RuntimeState {
     fn set_timer(&mut self, id: TimerId, timer: Box<Timer>) {
         self.take_timer(id);
         self.schedule.insert((timer.due, id));
+        self.tabs.add(&timer.instigator, kept_weight(&timer.message));
         self.timers.insert(id, timer);
     }
 
     fn take_timer(&mut self, id: TimerId) -> Option<Box<Timer>> {
-        self.timers.remove(&id).inspect(|timer| _ = self.schedule.remove(&(timer.due, id)))
+        let timer = self.timers.remove(&id)?;
+        self.schedule.remove(&(timer.due, id));
+        self.tabs.remove(&timer.instigator, kept_weight(&timer.message));
+        Some(timer)
+    }
+
+    fn forget_effect(&mut self, id: EffectId) {
+        if let Some(Effect { work, instigator, .. }) = self.effects.remove(&id) {
+            self.tabs.remove(&instigator, kept_weight(&work));
+        }
     }
 }
 

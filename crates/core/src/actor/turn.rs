@@ -15,7 +15,7 @@ use crate::api::trust::KeyName;
 use crate::api::work::Caller;
 use crate::encoding::take;
 use crate::ids::{ActorId, BuildId, EffectId, Generation, ParkedId, SessionId, TimerId};
-use crate::mail::{Bearer, Content, Instigator, Letter, Origin};
+use crate::mail::{Bearer, Content, Instigator, Letter, Origin, message_weight};
 use crate::time::WallTime;
 
 /// The input of a turn. The mailbox has already dropped duplicates and messages that came out of
@@ -69,6 +69,15 @@ impl Input {
             Self::Send { session, .. } => Some(Origin::Session(*session)),
             Self::Letter(letter) => Some(Origin::Stream(letter.stream)),
             _ => None,
+        }
+    }
+
+    /// The weight of the message or the letter that it is, if it is one.
+    pub(super) fn weight(&self) -> usize {
+        match self {
+            Self::Send { message, .. } => message_weight(message),
+            Self::Letter(letter) => letter.content.weight(),
+            _ => 0,
         }
     }
 

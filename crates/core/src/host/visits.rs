@@ -75,7 +75,7 @@ impl Host {
         let shard = self.shards.get(id).filter(|_| runs_turns);
         let clock = self.actors.agenda.clock_of_sleeper(id);
         let room_for_letters = self.actors.room_for_letters(cx);
-        let room_for_parked = self.actors.room_for_parked();
+        let room_to_linger = self.actors.room_to_linger();
         let slot = self.actors.enter(id, State::Visited);
         let mut visit = Visit {
             setup: self.setup.clone(),
@@ -90,7 +90,7 @@ impl Host {
             replay: Replay::OwnBuild,
             mail: Vec::new(),
             room_for_letters,
-            room_for_parked,
+            room_to_linger,
             slowed: self.rates.slowed.clone(),
             crowding: self.rates.crowding.clone(),
             is_outflow_short: self.outflow.is_short(cx),

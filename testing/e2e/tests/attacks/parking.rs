@@ -1,12 +1,12 @@
-//! A player has its own actor start work that fails, and is parked with the player's text in it.
+//! A player has its own actor start work that stays, such as one that fails and is parked, with the player's text in it.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use decant::Actor;
 use decant_e2e::{
     gossip::{Gossip, Rumour},
-    puppet::{Order, Puppet},
+    puppet::{Chore, Order, Puppet},
 };
-use decant_harness::{check, eventually, raw::RawClient};
+use decant_harness::{check, cluster::Cluster, eventually, raw::RawClient};
 use decant_wire::Code;
 
 use crate::{
@@ -54,29 +54,61 @@ fn timers_that_fail_fill_no_node() -> Result<()> {
     check!(taken >= 80 && why == Some(Code::Limited), "{taken} were taken, and then came {why:?}")
 }
 
-#[test]
-#[should_panic(expected = "has too many parked inputs")]
-fn known_issue_what_one_player_has_parked_stops_no_timer_of_another() {
-    let cluster = start(&["limits.player.bytes_per_second=100000000"]).unwrap();
-    let [mut mallory, mut ann] = ["mallory", "ann"].map(|subject| {
-        let mut client = log_in(&cluster, "n1", &token_for(&cluster, subject, 600)).unwrap();
+fn share_an_actor(cluster: &Cluster) -> [RawClient; 2] {
+    ["mallory", "ann"].map(|subject| {
+        let mut client = log_in(cluster, "n1", &token_for(cluster, subject, 600)).unwrap();
         client.join("gossip/all").unwrap();
         client
-    });
+    })
+}
+
+#[test]
+fn what_one_player_has_parked_stops_no_timer_of_another() {
+    let cluster = start(&["limits.player.bytes_per_second=100000000"]).unwrap();
+    let [mut mallory, mut ann] = share_an_actor(&cluster);
     let _ = (0..300).all(|_| mallory.call(&Rumour::Later("x".repeat(100_000))).is_ok());
     ann.call(&Rumour::Later(String::new())).expect("another player's timer was refused");
 }
 
+/// Has a player give its puppet an order of 900 KB until it is refused.
+fn start_work(order: impl FnOnce(String) -> Order) -> Result<()> {
+    let cluster = start(&["limits.player.bytes_per_second=100000000"])?;
+    let mut mallory = RawClient::joined(&cluster, "n1", "puppet/mallory");
+    let order = order("x".repeat(900_000));
+    let why = (0..40).find_map(|_| mallory.call(&order).err());
+    let why = why.context("36 MB were taken, and nobody was told to stop")?;
+    ensure!(why.code == Code::Limited, "it was refused with {why:?}");
+    mallory.call(&Order::Count)?;
+    Ok(())
+}
+
+fn in_an_hour(ballast: String) -> Order {
+    Order::After(3_600_000, Order::Echo { other: Puppet::at(1), echoes: 0, ballast }.into())
+}
+
 /// Nothing is parked here. The timers are only not yet due.
 #[test]
-#[should_panic(expected = "nobody was told to stop")]
-fn known_issue_timers_that_a_player_has_set_fill_no_node() {
+fn timers_that_a_player_has_set_fill_no_node() -> Result<()> {
+    start_work(in_an_hour)
+}
+
+/// That is more steps than a player answers for the code that it sets off.
+#[test]
+fn timers_that_a_players_timers_have_set_fill_no_node() -> Result<()> {
+    start_work(|text| (0..10).fold(in_an_hour(text), |order, _| Order::After(0, order.into())))
+}
+
+#[test]
+fn effects_that_a_player_has_started_fill_no_node() -> Result<()> {
+    // With no journal, every attempt is the first, and fails.
+    start_work(|text| Order::Start(Chore { journal: "/dev/null".into(), gate: text.into() }))
+}
+
+#[test]
+fn what_has_come_back_for_one_player_stops_no_letter_of_another() {
     let cluster = start(&["limits.player.bytes_per_second=100000000"]).unwrap();
-    let mut mallory = RawClient::joined(&cluster, "n1", "puppet/mallory");
-    let text = Order::Echo { other: Puppet::at(1), echoes: 0, ballast: "x".repeat(900_000) };
-    let timer = Order::After(3_600_000, text.into());
-    assert!(
-        (0..40).any(|_| mallory.call(&timer).is_err()),
-        "36 MB were taken, and nobody was told to stop"
-    );
+    let [mut mallory, mut ann] = share_an_actor(&cluster);
+    let rumour = |bytes| Rumour::Pass(Gossip::at("friend"), "x".repeat(bytes));
+    let _ = (0..300).all(|_| mallory.call(&rumour(100_000)) == Ok(true));
+    assert!(ann.call(&rumour(0)) == Ok(true), "another player's letter was refused");
 }

@@ -69,10 +69,12 @@ pub(crate) const STALL_PARTS: u32 = 20;
 pub(crate) const BOOKKEEPING_BYTES: usize = 512;
 /// The pool for the unacknowledged letters of a node's actors is this many times `letter_backlog_bytes`.
 pub(crate) const LETTER_BACKLOGS_PER_NODE: usize = 16;
-/// What a node's awake actors share for parked inputs that have nowhere to go back to, and the least
-/// and the most that each may have of those.
-pub(crate) const PARKED_POOL_BYTES: usize = 32 << 20;
-pub(crate) const PARKED_BYTES: (usize, usize) = (256 << 10, 8 << 20);
+/// What a node's awake actors share for players' timers and effects, and for parked inputs that have
+/// nowhere to go back to, and the least and the most that each may have of those.
+pub(crate) const LINGERING_POOL_BYTES: usize = 32 << 20;
+pub(crate) const LINGERING_BYTES: (usize, usize) = (256 << 10, 8 << 20);
+/// What each player may still have of them at an actor that others have filled.
+pub(crate) const TAB_ALLOWANCE_BYTES: usize = 32 << 10;
 /// What has come back from one receiver may take one part in this many of that.
 pub(crate) const RECEIVERS_TO_FILL_PARKING: usize = 4;
 /// The pool for what they keep for players is this many times a player's `kept_bytes`.

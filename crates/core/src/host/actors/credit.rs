@@ -1,5 +1,5 @@
 //! What all of a node's actors may hold together, of mail that waits for their turns, of letters
-//! that they have written, and of inputs that they have parked.
+//! that they have written, and of work that lingers: parked inputs, and players' timers and effects.
 //!
 //! Each is a [`Pool`]. A message or a letter that finds no room is dropped here, waits at its sender,
 //! and is called back. A letter that has been written can't be dropped, so its handler is told
@@ -14,7 +14,7 @@ use super::Actors;
 use super::slot::Slot;
 use crate::actor::{Backlog, WaitingLine};
 use crate::api::tuning::credit::{
-    Credit as Tuning, LETTER_BACKLOGS_PER_NODE, PARKED_BYTES, PARKED_POOL_BYTES,
+    Credit as Tuning, LETTER_BACKLOGS_PER_NODE, LINGERING_BYTES, LINGERING_POOL_BYTES,
 };
 use crate::context::Context;
 use crate::host::shard::Shards;
@@ -27,7 +27,7 @@ use crate::pool::Pool;
 pub(super) struct Credit {
     mail: Pool,
     letters: Pool,
-    parked: Pool,
+    lingering: Pool,
     /// The actors that have turned senders away, which each tick looks at.
     listed: VecDeque<ActorId>,
 }
@@ -37,7 +37,7 @@ pub(super) struct Credit {
 pub(super) struct Account {
     /// What waits for its turns, in its slot and its mailbox together.
     held: [usize; Backlog::ALL.len()],
-    /// What it has drawn from the pools of mail, of letters and of parked inputs.
+    /// What it has drawn from the pools of mail, of letters and of lingering work.
     drawn: (usize, usize, usize),
     /// The sessions and streams whose mail counts as postponed.
     postponed: Box<[Origin]>,
@@ -90,7 +90,7 @@ impl Credit {
     pub(super) fn close(&mut self, account: &mut Account) {
         self.mail.draw(&mut account.drawn.0, 0);
         self.letters.draw(&mut account.drawn.1, 0);
-        self.parked.draw(&mut account.drawn.2, 0);
+        self.lingering.draw(&mut account.drawn.2, 0);
         *account = Account::default();
     }
 
@@ -105,7 +105,8 @@ impl Credit {
         self.draw_mail(tuning, account);
         let beyond = actor.letter_backlog_bytes().saturating_sub(tuning.allowance_bytes);
         self.letters.draw(&mut account.drawn.1, beyond);
-        self.parked.draw(&mut account.drawn.2, actor.stranded_bytes());
+        let lingering = actor.lingering_bytes().saturating_sub(tuning.allowance_bytes);
+        self.lingering.draw(&mut account.drawn.2, lingering);
     }
 
     /// Calls back those for whom the actor has room now. Returns its outputs for that.
@@ -187,9 +188,9 @@ impl Actors {
         (cx.config.tuning.credit.allowance_bytes + free).max(1).min(most)
     }
 
-    /// How much an actor may have parked that has nowhere to go back to.
-    pub(in crate::host) fn room_for_parked(&self) -> usize {
-        self.credit.parked.free(PARKED_POOL_BYTES).clamp(PARKED_BYTES.0, PARKED_BYTES.1)
+    /// How much lingering work an actor may have.
+    pub(in crate::host) fn room_to_linger(&self) -> usize {
+        self.credit.lingering.free(LINGERING_POOL_BYTES).clamp(LINGERING_BYTES.0, LINGERING_BYTES.1)
     }
 
     /// Calls back those who wait for room that other actors have made. A different actor goes first

@@ -1,0 +1,130 @@
+//! What an actor keeps of the work that each player has started: timers, effects and parked inputs.
+//!
+//! None of it may be dropped, so it is bounded at its source. A turn that would add to it fails while
+//! the actor has no room, unless its player has little on its *tab*. So whoever fills a shared actor
+//! stops nobody else.
+
+use std::collections::BTreeMap;
+
+use decant_wire::{Address, Code, Failure, Message};
+use serde::{Deserialize, Serialize};
+
+use super::runtime_state::RuntimeState;
+use super::turn::Input;
+use crate::api::game::{Call, Output};
+use crate::api::tuning::credit::{
+    BOOKKEEPING_BYTES, RECEIVERS_TO_FILL_PARKING, TAB_ALLOWANCE_BYTES,
+};
+use crate::mail::{Instigator, message_weight};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Tabs {
+    each: BTreeMap<Box<str>, usize>,
+    total: usize,
+}
+
+impl Tabs {
+    pub(super) fn add(&mut self, instigator: &Instigator, bytes: usize) {
+        let Some(player) = instigator.payer() else { return };
+        self.total += bytes;
+        match self.each.get_mut(player) {
+            Some(tab) => *tab += bytes,
+            None => _ = self.each.insert(player.into(), bytes),
+        }
+    }
+
+    pub(super) fn remove(&mut self, instigator: &Instigator, bytes: usize) {
+        let Some(player) = instigator.payer() else { return };
+        let tab = self.each.get_mut(player).expect("it was counted");
+        (*tab, self.total) = (*tab - bytes, self.total - bytes);
+        if self.total == 0 {
+            *self = Self::default();
+        } else if *tab == 0 {
+            self.each.remove(player);
+        }
+    }
+
+    fn of(&self, player: &str) -> usize {
+        self.each.get(player).copied().unwrap_or(0)
+    }
+}
+
+/// What a timer or an effect counts as.
+pub(super) fn kept_weight(message: &Message) -> usize {
+    message_weight(message) + BOOKKEEPING_BYTES
+}
+
+impl RuntimeState {
+    /// The weight of its players' timers and effects, and of all parked inputs that can't go back.
+    pub(super) fn lingering_bytes(&self) -> usize {
+        self.tabs.total + self.parking.stranded_bytes()
+    }
+
+    /// The receivers that a turn for this `player` may send no more to: those that are behind, and those
+    /// whose letters keep coming back to be parked, unless that is other players' doing.
+    pub(super) fn backlogged(
+        &self,
+        player: Option<&str>,
+        (for_letters, room): (usize, usize),
+    ) -> Vec<Address> {
+        let (mut all, limit) =
+            (self.letters.backlogged(for_letters), room / RECEIVERS_TO_FILL_PARKING);
+        if self.parked_for_nobody() >= limit
+            || player.is_some_and(|it| self.parking.tabs.of(it) > TAB_ALLOWANCE_BYTES)
+        {
+            all.extend(self.parking.backlogged(limit).cloned());
+        }
+        all
+    }
+
+    /// What is parked and on no tab, so that any turn may be its source.
+    fn parked_for_nobody(&self) -> usize {
+        self.parking.stranded_bytes() - self.parking.tabs.total
+    }
+
+    /// Fails a turn that starts work for which there is no `room`, if its sender can be told so. A
+    /// backend's is let through, so that it can help.
+    pub(super) fn check_tabs(
+        &self,
+        room: usize,
+        (input, call): (&Input, Call),
+        outputs: &[Output],
+    ) -> Result<(), Failure> {
+        let player = self.caller_of(input, call).player();
+        let can_be_told = match input {
+            Input::Letter(letter) => letter.content.can_go_back(),
+            Input::Send { .. } | Input::Join { .. } => player.is_some(),
+            _ => false,
+        };
+        let (stranded, parked) = (self.parking.stranded_bytes(), &self.parking.tabs);
+        let each = outputs.iter().map(|output| match output {
+            Output::SetTimer { message, .. } | Output::Effect { work: message, .. } => {
+                kept_weight(message)
+            }
+            // A letter stays only if it comes back, so it counts only once many have.
+            Output::Tell { message, .. } | Output::Ask { message, .. } if stranded >= room => {
+                kept_weight(message)
+            }
+            _ => 0,
+        });
+        let bytes: usize = each.sum();
+        // What a game makes of a small message is its own choice, and counts from the next turn on.
+        let is_full = self.lingering_bytes() + bytes.min(input.weight()) > room;
+        let is_over = |it| self.tabs.of(it) + parked.of(it) + bytes > TAB_ALLOWANCE_BYTES;
+        let what = if bytes == 0 || !can_be_told {
+            return Ok(());
+        } else if self.parked_for_nobody() >= room {
+            "parked inputs"
+        } else if is_full && player.is_some_and(is_over) {
+            "timers, effects and parked inputs of this player"
+        } else {
+            return Ok(());
+        };
+        let reason = format!(
+            "{} has too many {what} to start a letter, a timer or an effect; \
+             `decant parked` shows those that are parked",
+            self.address
+        );
+        Err(Failure::new(Code::Limited, reason))
+    }
+}
