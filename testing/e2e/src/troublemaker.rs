@@ -26,6 +26,7 @@ const SAVE_FAILS: u64 = 1 << 40;
 const SAVE_HANGS: u64 = 1 << 41;
 const LOAD_HANGS: u64 = 1 << 42;
 const SAVE_ABORTS: u64 = 1 << 43;
+const SAVE_IS_SLOW: u64 = 1 << 44;
 
 thread_local! {
     /// A save writes the state, reads it back and writes the copy. Only a later load is to hang.
@@ -40,6 +41,10 @@ impl<const R: bool> Serialize for CounterOf<R> {
             SAVE_FAILS => Err(S::Error::custom("as requested")),
             SAVE_HANGS => hang(),
             SAVE_ABORTS => std::process::abort(),
+            SAVE_IS_SLOW => {
+                burn(Duration::from_millis(20));
+                SAVE_IS_SLOW.serialize(serializer)
+            }
             LOAD_HANGS => {
                 IS_SAVING.set(!IS_SAVING.get());
                 LOAD_HANGS.serialize(serializer)
@@ -212,6 +217,7 @@ messages! {
     FailToSave "fail_to_save" (()) |count, (), _| *count = SAVE_FAILS;
     HangInSave "hang_in_save" (()) |count, (), _| *count = SAVE_HANGS;
     AbortInSave "abort_in_save" (()) |count, (), _| *count = SAVE_ABORTS;
+    SlowSaves "slow_saves" (()) |count, (), _| *count = SAVE_IS_SLOW;
     HangInLoad "hang_in_load" (()) |count, (), _| *count = LOAD_HANGS;
     // A letter that no link can carry.
     Bloat "bloat" (()) |count, (), cx| {

@@ -2,8 +2,8 @@
 
 use std::{thread, time::Duration};
 
-use anyhow::{Result, ensure};
-use decant_e2e::troublemaker::{AbortInSave, Add, Detour, Peril, Read, Risk, RiskBy};
+use anyhow::{Result, bail, ensure};
+use decant_e2e::troublemaker::{AbortInSave, Add, Detour, Peril, Read, Risk, RiskBy, SlowSaves};
 use decant_harness::{
     check,
     cluster::Cluster,
@@ -197,6 +197,29 @@ fn a_player_whose_states_abort_at_their_snapshots_is_barred_after_three() -> Res
     is_refused(at("eve", 5)?.0.call(&AbortInSave(())), Code::Halted, "barred")?;
     ensure!(at("ada", 4)?.0.call(&Add(None))? == 1, "the actor goes on");
     settles_after(&cluster, 4)
+}
+
+#[test]
+fn a_player_who_hides_behind_others_in_saves_that_abort_is_barred_after_three() -> Result<()> {
+    let cluster = start()?;
+    for number in 1..=4 {
+        let ((mut ada, _), (mut eve, _)) =
+            (player(&cluster, "ada", number)?, player(&cluster, "eve", number)?);
+        // Both wait for a long turn, and then share a save, since that is slow.
+        ada.call(&SlowSaves(()))?;
+        ada.post(None, "dawdle", "/dev/null");
+        thread::sleep(Duration::from_millis(100));
+        ada.post(None, "read", ());
+        ensure!(eve.call(&AbortInSave(())).is_err());
+        settles_after(&cluster, number)?;
+        if decant(&cluster, "bans").exits_with(0)?.contains("abort_in_save") {
+            return check!(
+                !decant(&cluster, "bans").exits_with(0)?.contains("ada"),
+                "Ada is barred"
+            );
+        }
+    }
+    bail!("nobody is barred")
 }
 
 /// No turn is given up in these tests, however busy the machine is.
