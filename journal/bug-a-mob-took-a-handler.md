@@ -8,7 +8,8 @@ failed as `halted`, until the nodes were restarted.
 **The fix.** From its first hang on, a node notes the players whose own messages run to their end, joins aside. If they have made nothing hang, they are *regulars*, and 128 further
 threads are kept for them (`workers/rationing.rs`). So accounts that only attack take the handler from nobody who plays. A newcomer becomes a regular by any other message.
 
-**The test** is `regulars_keep_a_handler_that_thousands_of_accounts_have_hung_while_there_are_threads`, beside the code.
+**The test** is `regulars_keep_a_handler_that_thousands_of_accounts_have_hung_while_there_are_threads`, beside the code. It can't run on the old code. The run with 7,000 accounts,
+unchanged, now has none of the honest player's 8 messages fail, and its longest wait was 0.25 s.
 
 **What is left.** An attacker who knows this has 128 accounts send a harmless message first, and the handler is lost to all as before. And a player whose first message to the node is
 for that handler is refused: `known_issue_honest_players_keep_a_handler_that_thousands_of_accounts_have_hung`.
