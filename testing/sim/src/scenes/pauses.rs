@@ -272,3 +272,30 @@ fn a_drain_ends_though_every_target_is_slow_to_claim() {
         world.ask(seat, Deed::Nothing)
     });
 }
+
+/// The target needs a minute for the image. The source's commits take half a second.
+#[test]
+fn a_source_under_pressure_waits_longer_for_its_target() {
+    tell_with(quick_game, |world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.order(1, Command::Park(Phase::Prepared));
+        world.order_move(SAVED, 2)?;
+        world.until_step("accepted")?;
+        let (until, sync) = (world.now() + 300 * SECOND, 500 * MILLISECOND);
+        world.machines[1].slowness = Slowness { until, sync, ..Slowness::default() };
+        world.run_for(3 * SECOND)?;
+        world.starve([2]);
+        world.machines[2].slowness.pass = 150 * MILLISECOND;
+        world.begin_a_turn_of(MILLISECOND, 1, seat, Deed::Resize(12 << 20))?;
+        world.order(1, Command::Unpark);
+        world.until_step("fenced")?;
+
+        let fenced_at = world.now();
+        world.until_step("aborted")?;
+        let pause = world.now() - fenced_at;
+        world.feed_all();
+        ensure!(pause > 9 * SECOND, Progress, "it was called off after {pause} µs");
+        world.ask(seat, Deed::Resize(0))
+    });
+}
