@@ -8,13 +8,12 @@ as `too_slow`.
 **The fix.** The actor asks, each time that a backlog has grown by a quarter of its limit (`actor/blame.rs`). The gateway has its driver look at the socket, and names the
 node, a slow client or a stuck one. What waits for the node is excused until it is delivered, and so is what was added while the question was on its way. A connected
 client is closed only by an answer, so a gateway that stands still closes nobody. What was written and not confirmed always counts, and a stuck client loses its excuses.
-A subject's `kept_bytes` leaves the excused bytes out while over half of the node's pool is free. No turn waits for any of this, so no client and no dead gateway holds up a room.
+A subject's `kept_bytes` leaves the excused bytes out while an eighth of the node's pool is free.
 
 **The tests.** `a_client_is_not_closed_for_what_its_node_is_slow_to_deliver` and `a_client_that_does_not_read_is_closed_though_its_node_was_slow`, in the simulator.
 The story of a rewind before `too_slow` relied on this bug, since its client did read. It now has one that doesn't.
 
-**What is left.** The actor's own limit of 64 MB and the node's pool still close those that are furthest behind, whoever is to blame
-(`known_issue_a_client_is_closed_if_its_slow_node_fills_the_whole_actor`). To mend that, the actor's turns would have to wait for the slow node, and all its other players with them.
+The actor's own limit and the node's pool still closed whoever was furthest behind. That has [its own file](bug-a-slow-node-filled-an-actor.md).
 
 **The cost.** Two messages between nodes for each MiB of a backlog, and a new layout of them. A client that doesn't read is closed a round trip later, and what came during its
 round trips is not counted while its socket still takes bytes.

@@ -105,6 +105,11 @@ impl Mailbox {
         }
     }
 
+    /// Whether a session is about to be closed for what it has left unread.
+    pub(super) fn sheds(&self) -> bool {
+        matches!(self.from_within.all.front(), Some(Input::Leave { .. }))
+    }
+
     pub(super) fn is_unused(&self) -> bool {
         self.len() == 0 && !self.has_postponed() && self.line.is_empty()
     }

@@ -41,6 +41,7 @@ pub(super) struct Run<'a, 'b> {
     pub(super) room_for_letters: usize,
     pub(super) room_to_linger: usize,
     pub(super) is_outflow_short: bool,
+    pub(super) is_short_of_room: bool,
     pub(super) slowed: Arc<Vec<SubjectId>>,
     pub(super) crowding: Arc<FxHashSet<SubjectId>>,
 }
@@ -94,6 +95,7 @@ impl Actor {
         while began < run.deadline
             && self.state.halt().is_none()
             && !self.state.needs_replay()
+            && !self.is_held()
             && let Some(input) = self.next_input(run.runner.setup, run.time, run.report)
         {
             let replays = self.replays(setup)
@@ -106,7 +108,7 @@ impl Actor {
                 self.run_group(run, input)
             }
             if self.runtime.sessions.is_due_a_look(run.runner.setup) {
-                self.shed_slow_clients(run.runner.setup, false, run.report);
+                self.shed_slow_clients(run, false);
             }
             let ended = run.runner.worker.now();
             run.report.longest_turn = run.report.longest_turn.max(ended.since(began));

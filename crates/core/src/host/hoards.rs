@@ -40,7 +40,7 @@ impl Hoards {
         }
         self.pool.draw(self.drawn.entry(id).or_default(), actor.hoarded_bytes());
         // A subject can't be blamed for its gateway, but the node's memory comes first.
-        let excused = !self.runs_low(cx);
+        let excused = self.pool.free(pool_bytes(cx)) > pool_bytes(cx) / 8;
         let hoards =
             actor.hoards(excused).into_iter().map(|(subject, it)| (subject.to_owned(), it));
         for (subject, hoard) in Vec::from_iter(hoards) {
@@ -74,7 +74,8 @@ impl Hoards {
         }
     }
 
-    fn runs_low(&self, cx: &Context) -> bool {
+    /// From then on an actor waits for a slow node sooner.
+    pub(super) fn runs_low(&self, cx: &Context) -> bool {
         self.pool.free(pool_bytes(cx)) < pool_bytes(cx) / 2
     }
 

@@ -221,12 +221,13 @@ fn what_a_client_is_not_yet_due_to_confirm_does_not_fill_its_actor() {
     });
 }
 
-/// An actor's own limit closes those that are furthest behind, whoever is to blame.
+fn small_actors(plan: &mut Plan) {
+    plan.config.actor_backlog_bytes = 32 << 10;
+}
+
 #[test]
-#[should_panic(expected = "was closed as Some(TooSlow)")]
-fn known_issue_a_client_is_closed_if_its_slow_node_fills_the_whole_actor() {
-    let adjust = |plan: &mut Plan| plan.config.actor_backlog_bytes = 32 << 10;
-    tell_with(adjust, |world| {
+fn a_client_is_not_closed_if_its_slow_node_fills_the_whole_actor() {
+    tell_with(small_actors, |world| {
         let (speaker, listener) = speaker_and_listener(world)?;
         world.delay_packets(0, 1, SECOND);
         (0..10).try_for_each(|_| broadcast(world, speaker, 100))?;
@@ -269,5 +270,73 @@ fn rooms_behind_a_full_link_take_turns() {
         world.post(owner, Event::SlowLinks(Vec::new()));
         ensure!(turns.iter().all(|it| *it >= 2), Progress, "the rooms have run {turns:?} turns");
         Ok(())
+    });
+}
+
+#[test]
+fn a_client_is_not_closed_if_its_slow_node_fills_the_pool_of_its_actors_node() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.session_backlog_bytes = 16 << 10;
+        plan.config.access.player.kept_bytes = 8 << 10;
+    };
+    tell_with(adjust, |world| {
+        let (speaker, listener) = speaker_and_listener(world)?;
+        world.delay_packets(0, 1, SECOND);
+        (0..40).try_for_each(|_| broadcast(world, speaker, 100))?;
+        world.run_for(2 * SECOND)?;
+        let log = world.log_of(listener);
+        ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_client_that_does_not_read_holds_up_no_full_actor() {
+    let adjust = |plan: &mut Plan| {
+        small_actors(plan);
+        little_credit(plan);
+    };
+    tell_with(adjust, |world| {
+        let (speaker, listener) = speaker_and_listener(world)?;
+        world.stop_reading(listener.player, true);
+        let began = world.now();
+        (0..10).try_for_each(|_| broadcast(world, speaker, 100))?;
+        let took = world.now() - began;
+        ensure!(took < SECOND, Undisturbed, "the speaker waited for {took} µs");
+        world.stop_reading(listener.player, false);
+        world.until("the close", |world| world.closing_code(listener) == Some(Code::TooSlow))
+    });
+}
+
+/// Without the directory, nobody declares that node dead.
+#[test]
+fn a_node_that_delivers_nothing_holds_up_a_full_actor_only_for_seconds() {
+    tell_with(small_actors, |world| {
+        let (speaker, _) = speaker_and_listener(world)?;
+        (0..5).for_each(|host| world.cut_directory(host, world.now() + 60 * SECOND));
+        world.power_off(1)?;
+        let began = world.now();
+        (0..10).try_for_each(|_| broadcast(world, speaker, 100))?;
+        let took = world.now() - began;
+        ensure!(took < 15 * SECOND, Undisturbed, "the speaker waited for {took} µs");
+        Ok(())
+    });
+}
+
+/// Each actor makes one delivery, so none of them could have waited.
+#[test]
+#[should_panic(expected = "was closed: TooSlow: one node kept")]
+fn known_issue_one_delivery_each_of_many_actors_to_a_slow_node_closes_nobody() {
+    let adjust = |plan: &mut Plan| plan.config.access.player.kept_bytes = 32 << 10;
+    tell_with(adjust, |world| {
+        let mut seats = Vec::new();
+        for actor in (0..80).map(|number| ROOM + 100 * number) {
+            world.place(actor, 0)?;
+            seats.push(world.sit_at(1, actor)?);
+            world.ask(seats[seats.len() - 1], Deed::Nothing)?;
+        }
+        world.delay_packets(0, 1, SECOND);
+        seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Shout(30 << 10)))?;
+        world.until("the answers", |world| seats.iter().all(|seat| world.is_answered(*seat)))
     });
 }
