@@ -16,11 +16,9 @@ For the same reason an actor with `PRESENCE` took a downloading client for away,
 
 **The tests.** `a_download_of_eight_seconds_costs_no_reconnect` in `e2e/tests/clients/slow_links.rs`, and two cases in `silence.script`.
 
-**What is left.** The node can't see what a proxy has buffered. If the rest of a message takes over 3 s from there, the client reconnects, with twice the patience each time
-(`known_issue_a_long_download_that_a_proxy_has_buffered_costs_a_reconnect`). The Rust and C# libraries could count the bytes of half a message, and don't yet. A browser can't.
+The node can't see what a proxy has buffered. That has [its own file](bug-a-proxy-hid-a-download.md).
 
 **The cost.** One more frame, a new layout of the peers' probes, and two system calls for each probe. A long download keeps a spare connection, which asks twice a second.
 A path whose window is closed is left up to a second later.
 
 **Second reading.** With the libraries' part taken out, both new cases of `silence.script` fail in TypeScript and in C#. The test with a real download passes. The rest I only read, and found nothing.
-That a downloading client isn't away still has no test.

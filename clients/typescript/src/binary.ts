@@ -11,7 +11,7 @@ type Field = number | string | Uint8Array;
 function fieldsOf(frame: ClientFrame): Field[] {
   switch (frame.type) {
     case "hello":
-      return [0x01, frame.token, frame.session ?? "", frame.epoch];
+      return [frame.pieces ? 0x0b : 0x01, frame.token, frame.session ?? "", frame.epoch];
     case "join":
       return [0x02, frame.channel, frame.actor, Number(frame.subscribe)];
     case "resume":
@@ -120,6 +120,8 @@ function readFrame(input: Reader): DoorFrame {
       return { type: "rewound", ...numbers(), ran: input.number() };
     case 0x96:
       return { type: "flowing" };
+    case 0x97:
+      return { type: "piece", last: input.number(1) === 1, bytes: input.bytes() };
     default:
       throw new RangeError(`no frame from a door starts with the byte ${tag}`);
   }

@@ -40,7 +40,7 @@ export const MAX_FRAMES_PER_MESSAGE = 16_384;
 export const MAX_TOKEN_BYTES = 8 << 10;
 
 export type ClientFrame =
-  | { type: "hello"; token: string; session?: string; epoch: number }
+  | { type: "hello"; token: string; session?: string; epoch: number; pieces?: boolean }
   | { type: "join"; channel: number; actor: string; subscribe: boolean }
   | {
       type: "resume";
@@ -79,6 +79,7 @@ export type DoorFrame =
   | { type: "gone" }
   | { type: "alive" }
   | { type: "flowing" }
+  | { type: "piece"; last: boolean; bytes: Uint8Array }
   | { type: "behind"; seconds: number }
   | ({ type: "error" } & Failure)
   | TokenNews;

@@ -15,10 +15,15 @@ const read = (name: string) => readFileSync(new URL(name, folder), "utf8");
 const bytes = (hex: string) => Uint8Array.from(Buffer.from(hex.replaceAll(" ", ""), "hex"));
 const frames = JSON.parse(read("frames.json"));
 
-const packed = (frame: Line): any =>
-  "body" in frame ? { ...frame, body: encode(frame.body) } : frame;
-const unpacked = (frame: Line) =>
-  "body" in frame ? { ...frame, body: decode(frame.body) } : frame;
+function packed(frame: Line): any {
+  if (frame.type === "piece") return { ...frame, bytes: Uint8Array.from(frame.bytes) };
+  return "body" in frame ? { ...frame, body: encode(frame.body) } : frame;
+}
+
+function unpacked(frame: Line): Line {
+  if (frame.type === "piece") return { ...frame, bytes: [...frame.bytes] };
+  return "body" in frame ? { ...frame, body: decode(frame.body) } : frame;
+}
 
 test("a client's frames are written as in frames.json", () => {
   for (const { hex, frame } of frames.client)

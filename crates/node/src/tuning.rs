@@ -149,6 +149,8 @@ pub(crate) mod clients {
     pub(crate) const COUNTED_FOR: Duration = ms(50);
     /// What a frame counts for beyond its bytes, since even the smallest takes some work.
     pub(crate) const FRAME_BYTES: usize = 64;
+    /// A link of 2 KB a second carries such a piece before a library gives it up. It fits in one TLS record.
+    pub(crate) const PIECE_BYTES: usize = 8000;
     /// How long a drained node waits for clients that are in their handshake. A stranger that says
     /// nothing can hold a drain up no longer than this.
     pub(crate) const LAST_HANDSHAKES: Duration = secs(1);

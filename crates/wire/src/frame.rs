@@ -34,8 +34,9 @@ pub struct Message {
 pub enum ClientFrame {
     /// The first frame. A client that means to resume names its `session` with a random string, and
     /// counts its connections in `epoch`. Without a name the session is *plain*: the door numbers
-    /// and acknowledges for it, and it ends with the connection.
-    Hello { token: String, session: Option<String>, epoch: u32 },
+    /// and acknowledges for it, and it ends with the connection. With `pieces`, a client that speaks
+    /// binary gets its large deliveries in pieces.
+    Hello { token: String, session: Option<String>, epoch: u32, pieces: bool },
     /// Opens a channel; with `subscribe` it also gets the actor's broadcasts. A client that means
     /// to resume sends nothing else on the channel until it has seen `Joined`, and repeats this
     /// frame on a new connection if it hasn't.
@@ -102,6 +103,9 @@ pub enum DoorFrame {
     /// The node that a `Probe` named is in the middle of writing much to the silent connection, and
     /// its path carries that.
     Flowing,
+    /// The next bytes of a large delivery's binary frame. A WebSocket shows nothing of a message until
+    /// its end, so without pieces a slow download would look like silence.
+    Piece { last: bool, bytes: Bytes },
     /// The node may not get to read this connection for so many seconds. Silence is no bad sign
     /// meanwhile.
     Behind { seconds: u32 },

@@ -92,7 +92,7 @@ impl RawClient {
         session: Option<String>,
         epoch: u32,
     ) -> Result<(), Failure> {
-        self.send(&ClientFrame::Hello { token, session, epoch });
+        self.send(&ClientFrame::Hello { token, session, epoch, pieces: false });
         self.wait_for(|frame| match frame {
             DoorFrame::Welcome { .. } => Some(()),
             other => panic!("{other:?} came instead of a welcome"),

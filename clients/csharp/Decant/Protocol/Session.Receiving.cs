@@ -12,7 +12,9 @@ namespace Decant.Protocol
         /// <summary>A frame arrived. Those of a link that was hung up are ignored, and will come again.</summary>
         public void HandleFrame(double now, long link, DoorFrame frame)
         {
-            if (current?.Link == link) HandleOnConnection(now, frame);
+            frame = Assemble(now, link, frame);
+            if (frame == null) HangUp(now, link);
+            else if (current?.Link == link) HandleOnConnection(now, frame);
             else if (spare?.Link == link) HandleAtSpare(now, frame);
             else if (dialer.Link == link) HandleGreeting(now, link, frame);
             else if (overlapping == link) HandleOverlapping(now, link, frame);
@@ -25,6 +27,7 @@ namespace Decant.Protocol
             // A resume brings small frames first, and then the large one that the last connection was given up for. So
             // only a connection that speaks after it would have been given up shows progress.
             if (now >= current.OpenedAt + timing.Patience.TotalMilliseconds * (3 << silences)) silences = 0;
+            if (frame is DoorFrame.Piece) return;
             if (frame is DoorFrame.Moved moved) current.Node = moved.Node;
             if (frame is DoorFrame.Renewed) tokens.NoteRenewed();
             if (frame is DoorFrame.RenewFailed refusal) tokens.NoteRefusedRenewal(IsFinal(refusal.Code));

@@ -134,7 +134,8 @@ namespace Decant.Protocol
             if (dialer.Link != link) return;
             dialer.ExpectAnswer(now);
             var showsPass = MustHandOver && !IsLost(now) && !string.IsNullOrEmpty(pass);
-            var hello = new ClientFrame.Hello { Token = tokens.ForHello(showsPass ? pass : null), Session = name, Epoch = link };
+            var token = tokens.ForHello(showsPass ? pass : null);
+            var hello = new ClientFrame.Hello { Token = token, Session = name, Epoch = link, Pieces = true };
             frames.Add(new Addressed { Link = link, Frame = hello });
         }
 

@@ -12,9 +12,10 @@ namespace Decant.Wire
         {
             public string Token, Session = "";
             public long Epoch;
+            public bool Pieces;
 
             public override void WriteTo(FrameWriter output) =>
-                output.Byte(0x01).Text(Token).Text(Session).Number(Epoch);
+                output.Byte(Pieces ? 0x0b : 0x01).Text(Token).Text(Session).Number(Epoch);
         }
 
         public sealed class Join : ClientFrame

@@ -106,6 +106,12 @@ namespace Decant.Wire
 
         public sealed class Flowing : DoorFrame { }
 
+        public sealed class Piece : DoorFrame
+        {
+            public bool Last;
+            public byte[] Bytes;
+        }
+
         public sealed class Behind : DoorFrame
         {
             public long Seconds;

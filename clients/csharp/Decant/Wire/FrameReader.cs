@@ -81,6 +81,8 @@ namespace Decant.Wire
                     return new DoorFrame.Rewound { Channel = Small(), Seq = Number(), Ack = Number(), Ran = Number() };
                 case 0x96:
                     return new DoorFrame.Flowing();
+                case 0x97:
+                    return new DoorFrame.Piece { Last = Flag(), Bytes = input.Bytes(Number()) };
                 default:
                     throw new FormatException($"no frame from a door starts with the byte {tag}");
             }
@@ -103,6 +105,12 @@ namespace Decant.Wire
         {
             var value = Number();
             return value <= uint.MaxValue ? value : throw new FormatException("a number is over 32 bits");
+        }
+
+        bool Flag()
+        {
+            var value = input.Byte();
+            return value <= 1 ? value == 1 : throw new FormatException("a flag is neither 0 nor 1");
         }
 
         string Text() => input.Text(Number());

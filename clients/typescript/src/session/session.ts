@@ -15,6 +15,7 @@ import { Queue } from "../queue.js";
 import type { ChannelState } from "./channel.js";
 import { Channels } from "./channels.js";
 import { Dialer } from "./dialer.js";
+import { Download } from "./download.js";
 import type { Cause, SessionEvent, SessionOptions } from "./api.js";
 import { Heartbeat } from "./heartbeat.js";
 import { Spare, type Welcome } from "./spare.js";
@@ -56,6 +57,7 @@ export class Session {
    * actors deliver to the new one.
    */
   #overlap: { link: number; until: number } | undefined;
+  readonly #downloads = new Map<number, Download>();
   #wasConnected = false;
   #failed = false;
   /**
@@ -134,7 +136,7 @@ export class Session {
     const session = this.options.name;
     const showsPass = this.#current?.mustHandOver && !this.#isLost(now);
     const token = this.#tokens.forHello(showsPass ? this.#pass : undefined);
-    this.#frames.push([link, { type: "hello", token, session, epoch: link }]);
+    this.#frames.push([link, { type: "hello", token, session, epoch: link, pieces: true }]);
   }
 
   /** A dial failed, or a socket broke or was closed. */
@@ -172,7 +174,9 @@ export class Session {
   }
 
   /** A frame arrived. Those of a link that was hung up are ignored, and will come again. */
-  handleFrame(now: number, link: number, frame: DoorFrame): void {
+  handleFrame(now: number, link: number, arrived: DoorFrame): void {
+    const frame = this.#assemble(now, link, arrived);
+    if (!frame) return this.#hangUp(now, link);
     if (this.#spare?.link === link) return this.#handleAtSpare(now, this.#spare, frame);
     if (this.#dialer.link === link) return this.#handleGreeting(now, link, frame);
     if (this.#overlap?.link === link) return this.#handleOverlapping(now, link, frame);
@@ -209,6 +213,8 @@ export class Session {
       case "behind":
         this.#heartbeat.behindUntil = now + frame.seconds * 1000;
         return;
+      case "piece":
+        return;
       // A late answer, from when this connection was the spare.
       case "gone":
       case "alive":
@@ -222,6 +228,25 @@ export class Session {
         this.#handleChannelFrame(now, link, frame, Infinity);
         if (!this.#channels.hasOverlap) this.#endOverlap();
     }
+  }
+
+  /**
+   * Gives the delivery for its last piece, and any other frame as it is. It gives nothing if the
+   * pieces make no delivery.
+   */
+  #assemble(now: number, link: number, frame: DoorFrame): DoorFrame | undefined {
+    const isRead = (link: number) => link === this.#current?.link || link === this.#overlap?.link;
+    for (const other of this.#downloads.keys()) if (!isRead(other)) this.#downloads.delete(other);
+    if (frame.type !== "piece" || !isRead(link)) return frame;
+    const download = this.#downloads.get(link) ?? new Download(now);
+    download.pieces.push(frame.bytes);
+    if (frame.last) {
+      this.#downloads.delete(link);
+      return download.finish();
+    }
+    if (download.takePing(now)) this.#frames.push([link, { type: "ping" }]);
+    this.#downloads.set(link, download);
+    return frame;
   }
 
   /** The frames to write now. */

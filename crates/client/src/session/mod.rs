@@ -9,6 +9,7 @@ mod channel;
 mod channels;
 mod dialer;
 mod heartbeat;
+mod pieces;
 mod receive;
 mod switching;
 mod tokens;
@@ -26,6 +27,7 @@ use self::{
     channels::Channels,
     dialer::Dialer,
     heartbeat::{Heartbeat, Verdict},
+    pieces::Download,
     switching::Spare,
     tokens::Tokens,
 };
@@ -62,6 +64,7 @@ pub struct Session {
     spare: Option<Spare>,
     /// The connection that a handover has left, and when it is closed at the latest.
     overlap: Option<(Link, Instant)>,
+    downloads: Vec<Download>,
     was_connected: bool,
     failed: bool,
     reading: bool,
@@ -91,6 +94,7 @@ impl Session {
             heartbeat: Heartbeat::new(now),
             spare: None,
             overlap: None,
+            downloads: Vec::new(),
             was_connected: false,
             failed: false,
             reading: true,
@@ -176,7 +180,8 @@ impl Session {
             let pass = self.pass.clone().filter(|_| shows_pass);
             let token = self.tokens.for_hello(pass);
             let session = Some(self.name.clone());
-            self.frames.push_back((link, ClientFrame::Hello { token, session, epoch: link.0 }));
+            let hello = ClientFrame::Hello { token, session, epoch: link.0, pieces: true };
+            self.frames.push_back((link, hello));
         }
     }
 

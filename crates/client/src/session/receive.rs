@@ -9,6 +9,7 @@ use super::{ACK_DELAY, Event, Link, Session, channel::ChannelState};
 impl Session {
     /// A frame arrived. Those of a link that was hung up are ignored, and will come again.
     pub fn handle_frame(&mut self, now: Instant, link: Link, frame: DoorFrame) {
+        let Some(frame) = self.assemble(now, link, frame) else { return self.hang_up(now, link) };
         if self.dialer.is_dialling(link) {
             return self.handle_greeting(now, link, frame);
         }
@@ -73,6 +74,7 @@ impl Session {
             DoorFrame::Behind { seconds } => {
                 self.heartbeat.hear_behind(now + Duration::from_secs(seconds.into()));
             }
+            DoorFrame::Piece { .. } => {}
             // A late answer, from when this connection was the spare.
             DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Flowing => {}
             DoorFrame::Expiring { seconds } => self.report_expiring(seconds),

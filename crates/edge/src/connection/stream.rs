@@ -11,6 +11,9 @@ use crate::{
     websocket::{Step, WebSocket},
 };
 
+/// A client can read nothing of a TLS record until its end, so on a slow link a long one is a silence.
+const RECORD_BYTES: usize = 8 << 10;
+
 #[derive(Default)]
 pub(super) struct Stream {
     /// As read from the socket.
@@ -63,7 +66,7 @@ impl Stream {
             Some(tls) => {
                 // Growing record by record would leave up to half of the buffer unused.
                 self.output.reserve(plaintext.len() + plaintext.len() / 32 + 64);
-                tls.seal(&plaintext, &mut self.output)?;
+                plaintext.chunks(RECORD_BYTES).try_for_each(|it| tls.seal(it, &mut self.output))?;
             }
             None => self.output.unsplit(plaintext),
         }

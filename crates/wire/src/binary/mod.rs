@@ -32,6 +32,7 @@ const LEAVE: u8 = 0x07;
 const PING: u8 = 0x08;
 const RENEW: u8 = 0x09;
 const PROBE: u8 = 0x0a;
+const HELLO_WITH_PIECES: u8 = 0x0b;
 
 const WELCOME: u8 = 0x81;
 const JOINED: u8 = 0x82;
@@ -55,13 +56,15 @@ const RESUMED: u8 = 0x93;
 const WINDOW: u8 = 0x94;
 const REWOUND: u8 = 0x95;
 const FLOWING: u8 = 0x96;
+const PIECE: u8 = 0x97;
 
 /// Appends a client's frame.
 pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
     let out = Writer(out);
     match frame {
-        ClientFrame::Hello { token, session, epoch } => {
-            out.byte(HELLO).text(token).text(session.as_deref().unwrap_or("")).number(*epoch)
+        ClientFrame::Hello { token, session, epoch, pieces } => {
+            let out = out.byte(if *pieces { HELLO_WITH_PIECES } else { HELLO });
+            out.text(token).text(session.as_deref().unwrap_or("")).number(*epoch)
         }
         ClientFrame::Join { channel, actor, subscribe } => {
             out.byte(JOIN).number(channel.0).text(actor.as_str()).byte(u8::from(*subscribe))
@@ -88,10 +91,11 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
 pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
     let mut input = Reader(input);
     Ok(match input.byte("tag")? {
-        HELLO => ClientFrame::Hello {
+        tag @ (HELLO | HELLO_WITH_PIECES) => ClientFrame::Hello {
             token: input.text("token")?,
             session: Some(input.text("session")?).filter(|name| !name.is_empty()),
             epoch: input.small_number("epoch")?,
+            pieces: tag == HELLO_WITH_PIECES,
         },
         JOIN => ClientFrame::Join {
             channel: input.channel()?,
@@ -159,6 +163,7 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
         DoorFrame::Gone => out.byte(GONE),
         DoorFrame::Alive => out.byte(ALIVE),
         DoorFrame::Flowing => out.byte(FLOWING),
+        DoorFrame::Piece { last, bytes } => out.byte(PIECE).byte(u8::from(*last)).bytes(bytes),
         DoorFrame::Behind { seconds } => out.byte(BEHIND).number(*seconds),
         DoorFrame::Resumed { channel } => out.byte(RESUMED).number(channel.0),
         DoorFrame::Window { channel, messages } => {
@@ -208,6 +213,7 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
         GONE => DoorFrame::Gone,
         ALIVE => DoorFrame::Alive,
         FLOWING => DoorFrame::Flowing,
+        PIECE => DoorFrame::Piece { last: input.flag("last")?, bytes: input.bytes("bytes")? },
         BEHIND => DoorFrame::Behind { seconds: input.small_number("seconds")? },
         RESUMED => DoorFrame::Resumed { channel: input.channel()? },
         WINDOW => DoorFrame::Window {

@@ -73,6 +73,8 @@ pub(super) enum Object {
         session: Option<String>,
         #[serde(default)]
         epoch: u32,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pieces: bool,
     },
     Join {
         #[serde(default)]
@@ -148,9 +150,12 @@ impl TryFrom<Object> for ClientFrame {
 
     fn try_from(object: Object) -> Result<Self, DecodeError> {
         Ok(match object {
-            Object::Hello { token, session, epoch } => {
-                Self::Hello { token, session: session.filter(|name| !name.is_empty()), epoch }
-            }
+            Object::Hello { token, session, epoch, pieces } => Self::Hello {
+                token,
+                session: session.filter(|name| !name.is_empty()),
+                epoch,
+                pieces,
+            },
             Object::Join { channel, actor, subscribe } => {
                 Self::Join { channel: Channel(channel), actor, subscribe }
             }
@@ -171,7 +176,9 @@ impl TryFrom<Object> for ClientFrame {
 impl From<ClientFrame> for Object {
     fn from(frame: ClientFrame) -> Self {
         match frame {
-            ClientFrame::Hello { token, session, epoch } => Self::Hello { token, session, epoch },
+            ClientFrame::Hello { token, session, epoch, pieces } => {
+                Self::Hello { token, session, epoch, pieces }
+            }
             ClientFrame::Join { channel, actor, subscribe } => {
                 Self::Join { channel: channel.0, actor, subscribe }
             }

@@ -84,6 +84,10 @@ pub(super) enum Object {
     Gone,
     Alive,
     Flowing,
+    Piece {
+        last: bool,
+        bytes: Vec<u8>,
+    },
     Behind {
         seconds: u32,
     },
@@ -130,6 +134,7 @@ impl From<DoorFrame> for Object {
             DoorFrame::Gone => Self::Gone,
             DoorFrame::Alive => Self::Alive,
             DoorFrame::Flowing => Self::Flowing,
+            DoorFrame::Piece { last, bytes } => Self::Piece { last, bytes: bytes.into() },
             DoorFrame::Behind { seconds } => Self::Behind { seconds },
             DoorFrame::Resumed { channel } => Self::Resumed { channel },
             DoorFrame::Window { channel, messages } => Self::Window { channel, messages },
@@ -178,6 +183,7 @@ impl TryFrom<Object> for DoorFrame {
             Object::Gone => Self::Gone,
             Object::Alive => Self::Alive,
             Object::Flowing => Self::Flowing,
+            Object::Piece { last, bytes } => Self::Piece { last, bytes: bytes.into() },
             Object::Behind { seconds } => Self::Behind { seconds },
             Object::Resumed { channel } => Self::Resumed { channel },
             Object::Window { channel, messages } => Self::Window { channel, messages },

@@ -108,7 +108,9 @@ async fn pass_on(
     mut piece: Piece,
     mut rule: watch::Receiver<Rule>,
 ) -> io::Result<()> {
-    let mut buffer = vec![0; 64 << 10];
+    // A slow link carries a little all the time, and not much after a long silence.
+    let rate = rule.borrow().bytes_per_second;
+    let mut buffer = vec![0; rate.map_or(64 << 10, |rate| (rate as usize / 4).min(64 << 10))];
     to.as_ref().set_nodelay(true)?;
     loop {
         let length = from.read(&mut buffer).await?;

@@ -39,11 +39,10 @@ fn a_download_of_eight_seconds_costs_no_reconnect() -> Result<()> {
     download(2_000_000, 250_000)
 }
 
-/// The node has nothing left to send, so it takes the silence for a broken path.
+/// The node has nothing left to send, so only the client can tell this from a broken path.
 #[test]
-#[should_panic(expected = "it has reconnected")]
-fn known_issue_a_long_download_that_a_proxy_has_buffered_costs_a_reconnect() {
-    download(100_000, 3000).unwrap();
+fn a_long_download_that_a_proxy_has_buffered_costs_no_reconnect() -> Result<()> {
+    download(100_000, 3000)
 }
 
 /// Each asks for more than the kernel buffers, so together they empty their node's pool of output.

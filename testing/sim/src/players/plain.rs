@@ -20,7 +20,7 @@ impl Plain {
     pub(super) fn new(token: String, url: &str) -> Self {
         Self {
             connected: false,
-            frames: [ClientFrame::Hello { token, session: None, epoch: 0 }].into(),
+            frames: [ClientFrame::Hello { token, session: None, epoch: 0, pieces: false }].into(),
             events: [Event::Dial { link: LINK, url: url.into() }].into(),
             channels: 0,
         }
@@ -55,6 +55,7 @@ impl Plain {
             | DoorFrame::Resumed { .. }
             | DoorFrame::Gone
             | DoorFrame::Flowing
+            | DoorFrame::Piece { .. }
             | DoorFrame::Alive => panic!("a plain client was sent {frame:?}"),
             DoorFrame::Welcome { .. } | DoorFrame::Moved { .. } | DoorFrame::Pong => {}
             DoorFrame::Skip { .. } => {}

@@ -240,7 +240,7 @@ impl World {
             let event = match frame {
                 None => return self.lose_socket(id),
                 Some(_) if paused => continue,
-                Some(ClientFrame::Hello { token, session, epoch }) => {
+                Some(ClientFrame::Hello { token, session, epoch, .. }) => {
                     (self.flows[flow].greeted, self.flows[flow].resumes) =
                         (true, session.is_some());
                     let grant = Grant::unrestricted(token);

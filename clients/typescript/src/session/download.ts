@@ -1,0 +1,34 @@
+// Putting a large delivery together from its pieces.
+
+import { concat, decodeFrames } from "../binary.js";
+import type { DoorFrame } from "../frames.js";
+
+/** The door's own ping waits behind a download, so a client says this often that it is still there. */
+const SIGN_OF_LIFE_MS = 1000;
+
+/** The pieces that have come on one connection. */
+export class Download {
+  readonly pieces: Uint8Array[] = [];
+  #pingAt: number;
+
+  constructor(now: number) {
+    this.#pingAt = now + SIGN_OF_LIFE_MS;
+  }
+
+  /** Whether to ping now. */
+  takePing(now: number): boolean {
+    if (now < this.#pingAt) return false;
+    this.#pingAt = now + SIGN_OF_LIFE_MS;
+    return true;
+  }
+
+  /** The delivery, if the pieces make one. */
+  finish(): DoorFrame | undefined {
+    try {
+      const [frame, more] = decodeFrames(concat(this.pieces));
+      return frame && !more && "seq" in frame && "ack" in frame ? frame : undefined;
+    } catch {
+      return undefined;
+    }
+  }
+}
