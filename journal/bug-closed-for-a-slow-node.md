@@ -15,6 +15,10 @@ The story of a rewind before `too_slow` relied on this bug, since its client did
 
 The actor's own limit and the node's pool still closed whoever was furthest behind. That has [its own file](bug-a-slow-node-filled-an-actor.md).
 
+**Two more ways,** found by reading after the first case had closed two clients again, in a run in which sockets and actors moved. A move of the actor lost the excuses, and a client that was catching up then answered for its whole backlog.
+Now all that comes with an image is excused until it is delivered. And a single answer of "stuck" ended all excuses, though a socket looks like that while a starved node holds its packets for a move. Now it must stay so for three sweeps.
+`what_has_waited_for_a_node_stays_excused_when_the_actor_moves` and `only_a_client_that_stays_stuck_loses_its_excuses` test the rules. Four further runs before these changes closed nobody, so it isn't known which of them, if either, was the cause.
+
 **The cost.** Two messages between nodes for each MiB of a backlog, and a new layout of them. A client that doesn't read is closed a round trip later, and what came during its
 round trips is not counted while its socket still takes bytes.
 

@@ -4,10 +4,10 @@
 //! grows it asks the gateway, and *excuses* what has waited for the node. Until it has an answer, the
 //! backlog counts as it did at the last one. A slow node is late with that answer too.
 
-use crate::api::tuning::actors::QUESTIONS_PER_BACKLOG;
+use crate::api::tuning::actors::{QUESTIONS_PER_BACKLOG, SWEEPS_TO_STAY_STUCK};
 use crate::mail::Culprit;
 
-/// All sizes are parts of a session's backlog. A move loses them, and the next owner asks anew.
+/// All sizes are parts of a session's backlog. A move loses them.
 #[derive(Debug, Default)]
 pub(super) struct Blame {
     excused: usize,
@@ -15,6 +15,8 @@ pub(super) struct Blame {
     judged: usize,
     /// What counted when the open question was asked.
     asked_at: Option<usize>,
+    /// For how many sweeps all answers have said that the client is stuck, if the last one has.
+    stuck_sweeps: Option<u32>,
 }
 
 impl Blame {
@@ -33,6 +35,7 @@ impl Blame {
     /// excuse may have ended.
     pub(super) fn asks(&mut self, backlog: usize, limit: usize, repeat: bool) -> bool {
         self.excused = self.excused.min(backlog);
+        self.stuck_sweeps = self.stuck_sweeps.map(|sweeps| sweeps + u32::from(repeat));
         let unexcused = self.unexcused(backlog);
         self.judged = self.judged.min(unexcused);
         let has_grown = unexcused > limit.min(self.judged + limit / QUESTIONS_PER_BACKLOG);
@@ -46,6 +49,10 @@ impl Blame {
         asks
     }
 
+    pub(super) fn excuse(&mut self, bytes: usize) {
+        self.excused += bytes;
+    }
+
     /// What the node has delivered no longer waits for it.
     pub(super) fn note_undelivered(&mut self, bytes: impl FnOnce() -> usize) {
         if self.excused > 0 {
@@ -56,10 +63,14 @@ impl Blame {
     /// Takes the gateway's answer, and returns what counts against the client now.
     pub(super) fn judge(&mut self, culprit: Culprit, backlog: usize, undelivered: usize) -> usize {
         let Some(asked_at) = self.asked_at.take() else { return 0 };
+        let is_stuck = matches!(culprit, Culprit::StuckClient);
+        self.stuck_sweeps = is_stuck.then(|| self.stuck_sweeps.unwrap_or(0));
         let excused = match culprit {
             Culprit::Node => backlog,
             // It is not to blame for the time that the question took.
             Culprit::SlowClient => backlog.saturating_sub(asked_at),
+            // A path can stall for a moment, and does while a slow node moves the socket.
+            Culprit::StuckClient if self.stuck_sweeps < Some(SWEEPS_TO_STAY_STUCK) => self.excused,
             Culprit::StuckClient => 0,
         };
         self.excused = excused.min(undelivered);
@@ -96,5 +107,18 @@ mod tests {
         blame.note_undelivered(|| 100);
         assert!(blame.asks(5000, LIMIT, false));
         assert_eq!(blame.judge(Culprit::Node, 5000, 100), 4900);
+    }
+
+    /// A socket that is being moved by a starved node looks stuck too.
+    #[test]
+    fn only_a_client_that_stays_stuck_loses_its_excuses() {
+        let mut blame = Blame::default();
+        let mut answer = |culprit| {
+            assert!(blame.asks(5000, LIMIT, true));
+            blame.judge(culprit, 5000, 5000)
+        };
+        let [node, stuck] = [Culprit::Node, Culprit::StuckClient];
+        let answers = [node, stuck, stuck, node, stuck, stuck, stuck, stuck];
+        assert_eq!(answers.map(&mut answer), [0, 0, 0, 0, 0, 0, 0, 5000]);
     }
 }

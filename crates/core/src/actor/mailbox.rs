@@ -12,7 +12,7 @@ use decant_wire::{Code, Failure};
 
 use super::interruption::{VOID, went_back};
 use super::rights::{outdated_claims, revoked};
-use super::session::{Attachment, Contact, Holder};
+use super::session::{Attachment, Holder};
 use super::sessions::{expired, left_unread};
 use super::turn::{Entry, Input, TurnRecord};
 use super::waiting_line::WaitingLine;
@@ -265,7 +265,7 @@ impl Actor {
                 let by = Holder { node: via, epoch };
                 sessions.with(id, |session, _| {
                     if epoch >= session.holder.epoch {
-                        session.contact = Contact::Attached;
+                        session.note_contact();
                         session.rights.has_expired_token = !matches!(expiry, Expiry::Valid);
                     }
                 });

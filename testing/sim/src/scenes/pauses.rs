@@ -283,7 +283,8 @@ fn a_source_under_pressure_waits_longer_for_its_target() {
         world.order_move(SAVED, 2)?;
         world.until_step("accepted")?;
         let (until, sync) = (world.now() + 300 * SECOND, 500 * MILLISECOND);
-        world.machines[1].slowness = Slowness { until, sync, ..Slowness::default() };
+        let slowness = Slowness { until, sync, ..Slowness::default() };
+        world.machines.iter_mut().for_each(|it| it.slowness = slowness);
         world.run_for(3 * SECOND)?;
         world.starve([2]);
         world.machines[2].slowness.pass = 150 * MILLISECOND;

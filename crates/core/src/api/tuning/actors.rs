@@ -21,6 +21,8 @@ pub(crate) const LETTER_WINDOW_BYTES: usize = 256 << 10;
 pub(crate) const DEFERRED_ASK_BYTES: usize = 1 << 10;
 /// A gateway is asked who is to blame this often, while a backlog grows to its limit.
 pub(crate) const QUESTIONS_PER_BACKLOG: usize = 4;
+/// A client whose socket takes nothing for so many sweeps has to answer for all of its backlog.
+pub(crate) const SWEEPS_TO_STAY_STUCK: u32 = 3;
 /// An actor goes this long without a turn, and until its next sweep, for nodes that are slow to deliver.
 pub(crate) const LONGEST_HOLD: Duration = secs(8);
 /// So much is kept for each session outside all shared limits. It covers what a library has read and
