@@ -4,12 +4,12 @@
 //! that its replica drains nor be able to act on it, and the drain would wait for the cut to heal.
 //! So the replica chooses the next replicas for it, and runs its writes. Each write is conditional
 //! on everything that it relies on, and could be delayed anyway, so it is safe for any node to send
-//! it.
+//! it. The source of a move asks any node in the same way for the write that takes its shard back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::choice::{self};
-use crate::api::directory::{Outcome, Txn, TxnId};
+use crate::api::directory::{Outcome, SHARD, Txn, TxnId};
 use crate::api::operator::Standing;
 use crate::cluster::records;
 use crate::cluster::view::Member;
@@ -24,8 +24,8 @@ use crate::time::Instant;
 #[derive(Default)]
 pub(crate) struct Proxy {
     next_offer: Instant,
-    /// For each writer, the id that it gave the write, and this node's handle for the same write.
-    running: BTreeMap<NodeId, (TxnId, Write)>,
+    /// For each writer and key, the id that it gave the write, and this node's handle for the same write.
+    running: BTreeMap<(NodeId, String), (TxnId, Write)>,
     /// Each writer, with each node that it has said it can't use.
     avoided: BTreeSet<(NodeId, NodeId)>,
 }
@@ -56,16 +56,19 @@ impl Proxy {
     }
 
     pub(crate) fn run(&mut self, cx: &mut Context, writer: NodeId, id: TxnId, txn: Txn) {
-        let is_its_own =
-            matches!(&txn.write[..], [(key, _)] if *key == records::member_key(writer));
-        if is_its_own && self.running.get(&writer).is_none_or(|(running, _)| *running != id) {
-            let replaced = self.running.insert(writer, (id, cx.submit_unguarded(txn)));
+        let [(key, _)] = &txn.write[..] else { return };
+        // A write that found no answer here would keep this node's own shards from being fenced.
+        let may_run =
+            *key == records::member_key(writer) || (key.starts_with(SHARD) && cx.view.reachable);
+        let place = (writer, key.clone());
+        if may_run && self.running.get(&place).is_none_or(|(running, _)| *running != id) {
+            let replaced = self.running.insert(place, (id, cx.submit_unguarded(txn)));
             replaced.into_iter().for_each(|(_, write)| cx.writes.abandon(write));
         }
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
-        self.running.retain(|&writer, &mut (id, write)| {
+        self.running.retain(|&(writer, _), &mut (id, write)| {
             let outcome = match cx.writes.verdict(write) {
                 None => return true,
                 Some(Verdict::Won) => Outcome::Won,

@@ -89,7 +89,8 @@ pub(crate) enum ProxyMessage {
     Offer(Option<Choice>),
     /// The writer can't use these of the proposed replicas.
     Avoid(Vec<NodeId>),
-    /// A writer that can't reach the directory asks the replica to run this change to its chain.
+    /// A writer that can't reach the directory asks the replica to run this change to its chain. Or a
+    /// source asks any node to take a shard back for it.
     Run(TxnId, Txn),
     Outcome(TxnId, Outcome),
 }

@@ -137,3 +137,30 @@ fn a_fenced_shard_runs_again_once_its_source_reaches_its_target_in_an_outage() {
 fn a_fenced_shard_runs_again_once_a_source_without_the_directory_reaches_its_target() {
     tell(|world| break_the_link_at_the_fence(world, &[1]));
 }
+
+/// n2 never gets the `Fence`, and n1 hears no more of it. The other nodes have the directory.
+#[test]
+fn a_source_without_the_directory_takes_its_shard_back_through_another_node() {
+    for target_dies in [false, true] {
+        tell_with(
+            |_| {},
+            |world| {
+                world.place(SAVED, 1)?;
+                let seat = world.sit_at(3, SAVED)?;
+                world.order_move(SAVED, 2)?;
+                world.until_step("fenced")?;
+                world.cut_directory(1, world.now() + HOUR);
+                world.directory.delays_writes_of = Some(1);
+                world.cut(1, 2, HOUR);
+                world.cut(2, 1, HOUR);
+                if target_dies {
+                    world.power_off(2)?;
+                }
+                let [waited] = world.longest_waits([seat], 10 * SECOND)?;
+                world.directory.delays_writes_of = None;
+                ensure!(waited < 5 * SECOND, Progress, "the player waited {waited} µs");
+                Ok(())
+            },
+        );
+    }
+}
