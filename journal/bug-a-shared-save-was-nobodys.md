@@ -14,3 +14,5 @@ several callers has no test.
 **What is left.** A shared save that aborts, like a load, barred nobody and closed nothing. That was [mended later](bug-aborts-in-saves-never-ended.md).
 
 **Cost.** Two looks at a flag for each group of turns, and two locks while eight turns are overdue.
+
+**Second reading.** Read only, of the fix as it first was, and nothing found. A turn that ran no handler isn't counted among a save's callers. The bound for several callers still has no test from this reading.

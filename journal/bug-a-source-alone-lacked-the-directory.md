@@ -11,6 +11,7 @@ The write is conditional on the record and on the source's life, and could be de
 **Test.** `a_source_without_the_directory_takes_its_shard_back_through_another_node`, in `sim/src/scenes/long_moves.rs`. Without the fix its player waits for all of the 10 s that it looks.
 
 **What is left.** If the target's claim has won, and the target dies before its log has the shard, the shard is handed back in the directory. The source hears of that only when
-it reaches the directory again. This is by reading.
+it reaches the directory again (`known_issue_a_source_without_the_directory_does_not_hear_that_its_shard_was_handed_back`). No fix for that was tried. A route from a peer
+would not do, since it doesn't say whether a salvage has interrupted the shard. The source would have to read both records through another node.
 
 **Cost.** One small message at each tick for such a move. No layout changes.

@@ -15,3 +15,6 @@ in `sim/src/scenes/long_moves.rs`. Both fail without the fix.
 **What failed on the way.** Nothing. Keeping renunciations only while the target itself lacks the directory would leave the second story, in which only the source does.
 
 **Cost.** The memory of those entries. No format changes.
+
+**Second reading.** It held through a cut of 400 s in a trial story, and so did a move whose `Opened` was lost. But a renunciation helps only a source that reaches its target again. If that stayed out of reach, died, or
+was drained and switched off, a source that alone lacked the directory kept its shard fenced. That is [mended](bug-a-source-alone-lacked-the-directory.md).

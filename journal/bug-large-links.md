@@ -20,3 +20,6 @@ list or map, and refuses some chains that would just have fitted. `a_chain_of_la
 
 **What is left.** The writer sees only the fields that are written. A link that is large by a skipped field, or by another variant of its own enum, can still overflow there. That costs
 a restart and a quarantine, like any overflow, and a saved kind has not acknowledged the turn. A `known_issue_` test beside the others shows it.
+
+**Second reading.** Of the first fix only, and read only, apart from running its tests. Nothing was found. The loop's threads, the workers and the threads of effects all have that stack,
+and each list, map and variant with contents passes the measure. The test kit runs on the test's own thread, which is far smaller.

@@ -164,3 +164,23 @@ fn a_source_without_the_directory_takes_its_shard_back_through_another_node() {
         );
     }
 }
+
+/// The target's coordinator hands the shard back in the directory, where alone the source could see that.
+#[test]
+#[should_panic(expected = "the player waited")]
+fn known_issue_a_source_without_the_directory_does_not_hear_that_its_shard_was_handed_back() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(3, SAVED)?;
+        world.order_move(SAVED, 2)?;
+        world.until_step("claiming")?;
+        // Its log then lacks the shard.
+        world.mute(2, SECOND);
+        world.cut_directory(1, world.now() + HOUR);
+        world.until_step("opened")?;
+        world.power_off(2)?;
+        let [waited] = world.longest_waits([seat], 20 * SECOND)?;
+        ensure!(waited < 10 * SECOND, Progress, "the player waited {waited} µs");
+        Ok(())
+    });
+}
