@@ -149,6 +149,12 @@ impl Requests {
         since.map_or(Duration::ZERO, |since| now.since(since))
     }
 
+    /// For how long it has been asked anything, and has answered nothing.
+    pub(crate) fn silent_for(&self, now: Instant) -> Duration {
+        let oldest = self.open.values().next();
+        oldest.map_or(Duration::ZERO, |open| now.since(open.since.max(self.answered_at)))
+    }
+
     pub(crate) fn abandon(&mut self, id: RequestId) {
         self.open.remove(&id);
         self.replies.remove(&id);

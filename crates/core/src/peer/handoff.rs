@@ -54,6 +54,8 @@ pub(crate) struct Offer {
     pub(crate) halted: BTreeSet<ActorId>,
     /// Whether the target gets the states that turns have led to, and so replays none.
     pub(crate) exports: bool,
+    /// How long ago the object store last answered the source.
+    pub(crate) since_store_answered: Duration,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]

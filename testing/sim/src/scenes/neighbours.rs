@@ -45,6 +45,39 @@ fn a_dead_node_is_recovered_though_its_coordinator_cannot_reach_the_other_replic
     });
 }
 
+/// n2 has noticed its trouble, and has yet to be called sick for it.
+#[test]
+fn a_recovery_gives_no_actor_to_a_node_that_has_just_lost_the_store() {
+    lose_the_store_before_a_death(true);
+}
+
+#[test]
+#[should_panic(expected = "of 12 actors don't answer")]
+fn known_issue_a_recovery_gives_actors_to_a_node_that_has_not_noticed_its_loss_of_the_store() {
+    lose_the_store_before_a_death(false);
+}
+
+fn lose_the_store_before_a_death(is_noticed: bool) {
+    tell_with(
+        |plan| plan.actors = 13,
+        |world| {
+            let seats =
+                (0..12).map(|actor| world.place(actor, 1).and_then(|()| world.sit_at(3, actor)));
+            let seats = seats.collect::<Result<Vec<_>, _>>()?;
+            world.place(12, 2)?;
+            let writer = world.sit_at(3, 12)?;
+            world.run_for(SECOND)?;
+            world.machines[2].no_store_until = world.now() + HOUR;
+            if is_noticed {
+                world.ask(writer, Deed::Nothing)?;
+            }
+            world.run_for(SECOND / 2)?;
+            world.power_off(1)?;
+            require_answers(world, &seats)
+        },
+    );
+}
+
 fn require_answers(world: &mut World, seats: &[Seat]) -> Verdict {
     seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
     world.run_for(10 * SECOND)?;
@@ -143,6 +176,23 @@ fn require_proofs(world: &mut World) -> Verdict {
     let unrecovered = world.unrecovered()?;
     ensure!(unrecovered.is_none(), Progress, "{unrecovered:?}");
     Ok(())
+}
+
+/// A node empties itself wholly or not at all, and the others' memory is nearly full.
+#[test]
+#[should_panic(expected = "1 of 1 actors don't answer")]
+fn known_issue_a_node_without_the_store_keeps_its_sleepers_if_the_others_are_crowded() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.max_state_bytes) = (3, 100_000),
+        |world| {
+            for (actor, host) in [(0, 0), (2, 1)] {
+                world.place(actor, host)?;
+                let seat = world.sit_at(host, actor)?;
+                world.ask(seat, Deed::Resize(80_000))?;
+            }
+            leave_a_sleeper_on_n2(world, |n2| n2.no_store_until = u64::MAX)
+        },
+    );
 }
 
 #[test]
