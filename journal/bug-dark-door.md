@@ -16,6 +16,12 @@ in `sim/src/scenes/cuts.rs`. Both fail without the fix.
 **What failed on the way.** Nothing.
 
 **What is left.** If no node reaches the directory, no death is declared, and the door's moved connections stall. `known_issue_moved_sockets_stall_if_their_source_dies_in_an_outage_of_the_directory` shows that.
+No fix was built, since none is safe. The target would have to take the address from a source that is only silent. It can't tell a dead source from one that is cut off from it and its neighbours, and
+still serves the sockets that haven't moved. Those would get resets, or hang if the target dropped their packets, so clients of a live node would pay for those of a dead one.
+
+Without an outage nothing is left. A test had seemed to show that 76 of 88 moved clients reconnect then. It took every client at the target for a moved one, some time after
+the kill. With a wait of 0.4 s there, it gave those very numbers, and all 76 had resumed by then: they were a quarter of the source's own, at the target's other doors. The batch of 12 that had moved
+kept its connections, in each of nine runs.
 
 **Cost.** One more message in the peer protocol, of which about thirty a second go to such an owner until it has written the record.
 

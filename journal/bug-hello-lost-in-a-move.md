@@ -10,9 +10,12 @@ for it no longer than for any handshake.
 
 **The test.** `a_client_whose_login_is_being_checked_moves_only_afterwards`, in `edge/tests/edge/handshakes.rs`. It plays the edge's owner, and has no provider.
 
-**What is left.** A socket that is picked in the very pass in which its `hello` was read can still lose it. So can a `renew` that waits for a key, but that
-client is reminded to renew again.
+**What is left.** A `renew` that waits for a key can be lost, but that client is reminded to renew again.
+
+It was thought that a socket could still lose its `hello` if it was picked in the very pass in which that was read. It can't. A door picks only at the first `poll` of a
+pass, before any socket is read, and the clients' thread has taken every event of the pass before. So a hello is either unread and moves with its socket, or has paused that.
+`a_hello_that_is_there_at_the_moment_of_a_pick_moves_with_its_socket` holds the edge to this order. It passed without a change.
 
 **The cost.** A door's move can wait up to 7 s for a provider that doesn't answer.
 
-**Second reading.** I only read this, and found nothing new. What is left still has no test.
+**Second reading.** I only read this, and found nothing new.

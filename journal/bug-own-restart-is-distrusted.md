@@ -14,11 +14,16 @@ coordinator then trusts it as it would have trusted them. It still takes no more
 `one_lost_machine_and_one_stall_need_no_operator`. The model of sealing has the step
 `RestartItself`, and the flaw `TrustOwnRestart`. The mutant is `bug-own-restart-is-distrusted`.
 
-**What is left.** After a kill or a loss of power nothing can say how far the disk had got. If one machine doesn't return from that, an
-operator must still start a node of its name.
+**After a kill.** A killed process hands nothing on. So the bookmark is also kept in a file in `/dev/shm`, named by the boot and the data folder, which the store brings up to
+date before it reports a sync. The next run reads and removes it. The tests are `one_lost_machine_and_a_kill_of_another_need_no_operator` in the simulator,
+`one_lost_machine_and_one_kill_need_no_operator` on real processes, and `the_copy_of_a_bookmark_has_each_sync…`. To the model such a kill is the step `RestartItself`.
 
-**What it costs.** One more field in the answer to a seal.
+**What is left.** After a loss of power, an operator must still start a node of the missing machine's name. No fix is possible while one disk may go back in time.
+Say that the returned disk and the one that never stopped both end at batch 10. Either that is all, or the first went back from 11, which it had committed with the silent one.
+The two cases look the same, and in the second, going on would lose an acknowledged turn.
+
+**What it costs.** One more field in the answer to a seal, and a seek and a write to memory for each sync.
 
 **Second reading.** The bookmark was read against a chain of restarts, a damaged or unread disk in between, and syncs that end while it is
 written down. Nothing was found. Denser storms than the seeds draw (600 of 12 s, in four mixes) broke no promise, and one mix was of stalls and
-isolation among lost, old and failing disks. What is left has the story `known_issue_one_lost_machine_and_a_kill_of_another_need_an_operator`.
+isolation among lost, old and failing disks. What is left has the story `known_issue_one_lost_machine_and_a_loss_of_power_of_another_need_an_operator`.

@@ -15,11 +15,14 @@ neighbours, who pass it on until one can say it in its standing. Such a node als
 
 **What failed on the way.** The first version missed a node that alone lacks the store. The second counted only a node that was called sick for it.
 
-**What is left.** If the store has lost the newer checkpoints too, a salvage takes one that may be older than `session_timeout`, and repeats its letters.
-Nobody can know that in time, so only receivers that never forgot a stream could prevent it. The story is
-`known_issue_a_salvage_repeats_a_letter_if_the_store_has_lost_the_newer_checkpoints`.
+**If the store has lost the newer checkpoints too,** a salvage takes an older one that the collector has yet to delete. So the collector also says in its standing when it has
+finished no round for half of `session_timeout`, and goes on saying so for an hour at most. The story is `…though_the_store_has_lost_the_newer_checkpoints`, which failed before.
 
-**What it costs.** A few bytes for each stream that closes during an outage or an unfinished recovery, and the tombstones of ended actors
+**What is left.** A store that is put back to an old copy has checkpoints that were deleted, and nobody can know that in time. A receiver that has forgotten a stream is the same as one
+that was halted and never got it. Running the letter is wrong for the first, and dropping it for the second, so only receivers that never forgot a stream could be right for both.
+Parking such a letter for an operator to decide would be honest, and was not built. The story is `known_issue_a_salvage_repeats_a_letter_if_the_store_is_back_at_an_old_copy`.
+
+**What it costs.** A few bytes for each stream that closes during an outage, an unfinished recovery or a late collection, and the tombstones of ended actors
 that have such a stream stay for that long. Two writes to the directory for each node in a long outage of the store, and a flag in each pong.
 
 **Second reading.** The story of a node without the directory passed by accident: the simulator's cut lets some writes through, and the node's own

@@ -4,8 +4,8 @@ use decant_layers::{faults, sources};
 
 /// From the bottom to the top. Modules of one layer may not use each other.
 const LAYERS: &[&[&str]] = &[
-    &["tuning", "clock", "allocator", "findings"],
-    &["config", "stalls"],
+    &["tuning", "allocator", "findings"],
+    &["clock", "config", "stalls"],
     &["error", "logging", "peers"],
     &["process", "inbox"],
     &["files", "health", "sleeper", "workers", "backups"],

@@ -1,9 +1,11 @@
-//! How far a disk has got, for a process that restarts itself to tell its next run.
+//! How far a disk has got, for a node to tell its next run.
 
 use std::{
     fmt,
+    fs::File,
+    io::{self, Seek, Write},
     sync::{
-        Arc,
+        Arc, Mutex, PoisonError,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -21,6 +23,8 @@ pub struct Bookmark {
     pub(crate) found: Option<u64>,
     pub(crate) frames: Arc<AtomicU64>,
     pub(crate) runs: Vec<NodeId>,
+    /// The file that is kept up with the syncs.
+    pub(crate) copy: Arc<Mutex<Option<File>>>,
 }
 
 impl Bookmark {
@@ -30,6 +34,30 @@ impl Bookmark {
         let earlier = self.vouch_for(last).unwrap_or_default();
         self.runs = [me].into_iter().chain(earlier.clone()).take(MOST_RUNS).collect();
         earlier
+    }
+
+    /// Writes the text into an empty file, and again before each sync is reported. So the file vouches
+    /// for the disk even if the process is killed. It must end with the machine's memory, since it is
+    /// never synced.
+    pub fn copy_to(&self, mut file: File) -> io::Result<()> {
+        let mut copy = self.copy.lock().unwrap_or_else(PoisonError::into_inner);
+        file.write_all(self.to_string().as_bytes())?;
+        *copy = Some(file);
+        Ok(())
+    }
+
+    /// If this fails, the sync must not be reported.
+    pub(crate) fn advance(&self, frames: u64) -> io::Result<()> {
+        let mut copy = self.copy.lock().unwrap_or_else(PoisonError::into_inner);
+        self.frames.store(frames, Relaxed);
+        let Some(file) = copy.as_mut() else { return Ok(()) };
+        file.rewind()?;
+        file.write_all(self.head().as_bytes())
+    }
+
+    /// Its length never changes.
+    fn head(&self) -> String {
+        format!("{:016x} {:016x}", self.disk.0, self.frames.load(Relaxed))
     }
 
     fn vouch_for(&self, last: &str) -> Option<Vec<NodeId>> {
@@ -42,7 +70,7 @@ impl Bookmark {
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:x} {:x}", self.disk.0, self.frames.load(Relaxed))?;
+        f.write_str(&self.head())?;
         self.runs.iter().try_for_each(|run| write!(f, " {:x}", run.0))
     }
 }

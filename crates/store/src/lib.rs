@@ -11,7 +11,7 @@
 //! | `catalog` | Where each batch is. |
 //! | `space` | Which file to write, reuse, empty or delete. |
 //! | `recovery` | Rebuilds the catalog at the start, and finds damage. |
-//! | `bookmark` | Tells the next run in this process how far the disk had got. |
+//! | `bookmark` | Tells the node's next run how far the disk had got. |
 //! | `writer` | The thread that takes requests in order, and syncs. |
 //! | `reader`, `janitor` | The threads that do what would delay a sync. |
 
@@ -134,6 +134,7 @@ impl Store {
             found: (!inventory.damaged && !inventory.unread).then_some(found.next_frame),
             frames: Arc::new(found.next_frame.into()),
             runs: Vec::new(),
+            copy: Arc::default(),
         };
         let shared = Arc::new(Shared {
             bookmark,

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::directory::Txn;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Standing;
-use crate::api::tuning::objects::ANSWERS_WITHIN;
+use crate::api::tuning::objects::{ANSWERS_WITHIN, LONGEST_WAIT_FOR_COLLECTION};
 use crate::cluster::records;
 use crate::cluster::writes::Write;
 use crate::context::Context;
@@ -127,6 +127,13 @@ impl Collector {
     pub(crate) fn overdue(&self, cx: &Context) -> Duration {
         let allowed = (cx.config.garbage_interval + ANSWERS_WITHIN) * 2;
         self.owes_since.map_or(Duration::ZERO, |since| cx.now.instant.since(since + allowed))
+    }
+
+    /// Whether the store may still have old checkpoints. A salvage would go back to one of those if the
+    /// newer ones were lost.
+    pub(crate) fn has_left_old_checkpoints(&self, cx: &Context) -> bool {
+        let owed_for = self.owes_since.map_or(Duration::ZERO, |since| cx.now.instant.since(since));
+        (cx.config.session_timeout / 2..LONGEST_WAIT_FOR_COLLECTION).contains(&owed_for)
     }
 
     pub(crate) fn problem(&self, cx: &Context) -> Option<String> {

@@ -8,13 +8,14 @@ use std::{
     time::{Duration, Instant},
 };
 
+use decant_core::api::door::{DoorAction, DoorEvent};
 use decant_edge::EdgeEvent;
 use rustls::version::TLS13;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use crate::{
     clients::{self, assert_echoes},
-    network::{DOOR, shell, two_hosts},
+    network::{DOOR, OWNERSHIP, shell, two_hosts},
 };
 
 /// Longer than a lost packet delays a TCP handshake, which is one second.
@@ -169,4 +170,32 @@ fn a_client_whose_login_is_being_checked_moves_only_afterwards() {
     a.0.with(move |edge| (edge.set_tag(connection, 1), edge.resume(connection)));
     assert_eq!(a.finish_move(&b), 1);
     assert_echoes(&mut player, "logged in");
+}
+
+/// A pass picks before it reads. Otherwise the owner would get a hello whose socket is already leaving.
+#[test]
+fn a_hello_that_is_there_at_the_moment_of_a_pick_moves_with_its_socket() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let mut player = clients::connect(DOOR);
+    assert_echoes(&mut player, "first");
+    let EdgeEvent::Message { connection, .. } = a.0.next() else { panic!("no message") };
+    a.0.with(move |edge| (edge.set_tag(connection, 0), edge.pause(connection)));
+    player.send("hello".into()).unwrap();
+    thread::sleep(Duration::from_millis(100));
+    a.divert_to(&b);
+    a.0.with(move |edge| (edge.resume(connection), edge.act(OWNERSHIP, DoorAction::Pick(12))));
+
+    // A pick passes over a socket that has just had a packet, and then the hello is read here.
+    let EdgeEvent::Door(_, DoorEvent::Picked { connections, .. }) = a.0.next() else {
+        panic!("the hello was read before the pick");
+    };
+    if connections.is_empty() {
+        a.act(DoorAction::Thaw);
+    } else {
+        let DoorEvent::Frozen(images) = a.ask(DoorAction::Freeze) else { panic!("no images") };
+        b.ask(DoorAction::Restore(images.into_iter().flatten().collect()));
+        a.release(&b);
+        assert!(matches!(b.0.next(), EdgeEvent::Message { tag: 0, .. }));
+    }
+    assert!(player.read().unwrap() == "hello".into(), "the hello was lost");
 }

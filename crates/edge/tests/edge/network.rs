@@ -27,7 +27,8 @@ use crate::{
 
 const ADDRESS: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 100), 443);
 pub(crate) const DOOR: SocketAddr = SocketAddr::V4(ADDRESS);
-const OWNERSHIP: Ownership = Ownership { door: DoorId(ADDRESS), generation: Generation(1) };
+pub(crate) const OWNERSHIP: Ownership =
+    Ownership { door: DoorId(ADDRESS), generation: Generation(1) };
 
 pub(crate) fn shell(script: &str) {
     assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success(), "{script}");

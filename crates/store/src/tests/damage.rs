@@ -112,6 +112,21 @@ fn a_bookmark_vouches_for_earlier_runs_only_while_the_disk_has_all_their_syncs()
 }
 
 #[test]
+fn the_copy_of_a_bookmark_has_each_sync_by_the_time_that_it_is_reported() {
+    let (folder, memory) = (tempdir().unwrap(), tempdir().unwrap());
+    let (mut disk, path) = (Disk::open(folder.path()), memory.path().join("copy"));
+    let mut bookmark = disk.store.bookmark();
+    bookmark.follow("", NodeId(7));
+    bookmark.copy_to(fs::File::create(&path).unwrap()).unwrap();
+    for index in FIRST..FIRST + 20 {
+        let before = fs::read_to_string(&path).unwrap();
+        assert!(disk.write(1, index, SIZE));
+        let after = fs::read_to_string(&path).unwrap();
+        assert!(after > before && after == bookmark.to_string(), "{before}, and then {after}");
+    }
+}
+
+#[test]
 fn a_folder_of_garbage_is_another_disk() {
     let folder = written(3);
     let id = Disk::open(folder.path()).id;

@@ -135,3 +135,19 @@ fn one_lost_machine_and_one_stall_need_no_operator() -> Result<()> {
     stage.resume(&owner)?;
     line.ask_within(decant_harness::PATIENCE, Order::Show).map(drop)
 }
+
+#[test]
+fn one_lost_machine_and_one_kill_need_no_operator() -> Result<()> {
+    let stage = Stage::start(plan(6, &[]))?;
+    let puppet = Puppet::at("killed");
+    let line = stage.player("ann", &puppet)?;
+    line.ask(Order::Count)?;
+    let owner = stage.location(&puppet)?.node;
+    let members = stage.overview()?.members;
+    let member = members.iter().find(|member| member.identity.name == owner).context("no owner")?;
+
+    stage.kill(&owner)?;
+    stage.switch_off(&member.replicas[1], Disk::Empty)?;
+    stage.restart(&owner)?;
+    line.ask_within(decant_harness::PATIENCE, Order::Show).map(drop)
+}

@@ -184,6 +184,8 @@ enum Lack {
     Occasion,
     /// It had some, and the store has lost them.
     Objects,
+    /// The same, and the store is back at a copy from before them, with all that was collected since.
+    RecentStore,
 }
 
 /// The store has the turn that wrote the letter, and not the goodbye. No acknowledgement is logged,
@@ -218,7 +220,7 @@ fn salvage_a_sender(lives_for: Micros, dead_for: Micros, lack: Lack) {
             }
             world.stand_up(seat)?;
             world.run_for(SECOND / 2)?;
-            let older = world.objects_of(id);
+            let (older, copy) = (world.objects_of(id), world.objects.stored.clone());
             if matches!(lack, Lack::Store | Lack::StoreAndDirectory) {
                 world.machines[1].no_store_until = u64::MAX;
             }
@@ -229,7 +231,10 @@ fn salvage_a_sender(lives_for: Micros, dead_for: Micros, lack: Lack) {
             }
             world.run_for(lives_for)?;
             world.directory.delays_writes_of = None;
-            if lack == Lack::Objects {
+            if lack == Lack::RecentStore {
+                world.objects.stored.extend(copy);
+            }
+            if matches!(lack, Lack::Objects | Lack::RecentStore) {
                 let newer = &world.objects_of(id) - &older;
                 world.objects.stored.retain(|key, _| !newer.contains(key));
             }
@@ -263,11 +268,16 @@ fn a_salvage_repeats_no_letter_though_checkpoints_are_rarer_than_the_session_tim
     salvage_a_sender(50 * SECOND, 10 * SECOND, Lack::Occasion);
 }
 
+#[test]
+fn a_salvage_repeats_no_letter_though_the_store_has_lost_the_newer_checkpoints() {
+    salvage_a_sender(50 * SECOND, 10 * SECOND, Lack::Objects);
+}
+
 /// Nobody could know in time that the salvage would go so far back.
 #[test]
 #[should_panic(expected = "letters from room/1 to room/3")]
-fn known_issue_a_salvage_repeats_a_letter_if_the_store_has_lost_the_newer_checkpoints() {
-    salvage_a_sender(50 * SECOND, 10 * SECOND, Lack::Objects);
+fn known_issue_a_salvage_repeats_a_letter_if_the_store_is_back_at_an_old_copy() {
+    salvage_a_sender(50 * SECOND, 10 * SECOND, Lack::RecentStore);
 }
 
 /// The target of a move loses its log, and a salvage hands the shard back. The source can't know
@@ -447,18 +457,28 @@ fn one_lost_machine_and_a_stall_of_another_need_no_operator() {
     });
 }
 
+#[test]
+fn one_lost_machine_and_a_kill_of_another_need_no_operator() {
+    lose_one_machine_and_restart_another(Death::Killed);
+}
+
 /// Nothing can tell the new run that its disk is no older one, so the seal waits for the third.
 #[test]
 #[should_panic(expected = "too few replicas of its log answer")]
-fn known_issue_one_lost_machine_and_a_kill_of_another_need_an_operator() {
-    tell(|world| {
+fn known_issue_one_lost_machine_and_a_loss_of_power_of_another_need_an_operator() {
+    lose_one_machine_and_restart_another(Death::PowerLoss);
+}
+
+fn lose_one_machine_and_restart_another(death: Death) {
+    let story = |world: &mut World| {
         let Writer { replicas: [lost, _], .. } = world.writer()?;
         world.retire(lost)?;
-        world.stop(1, Death::Killed)?;
+        world.stop(1, death)?;
         world.start(1);
         world.run_for(20 * SECOND)?;
         let problems = world.all_problems()?;
         ensure!(world.unrecovered()?.is_none(), Progress, "{problems}");
         Ok(())
-    });
+    };
+    tell_with(|_| {}, story);
 }

@@ -36,8 +36,6 @@ pub(crate) struct Machine {
     pub(crate) retired: bool,
     /// Whether its node has restarted itself while it was cordoned.
     inherits_cordon: bool,
-    /// The runs that have ended by restarting themselves, since any last ended in another way.
-    earlier_runs: Vec<NodeId>,
     pub(crate) wall_offset: i64,
     pub(crate) paused_until: Micros,
     pub(crate) slow_disk_until: Micros,
@@ -93,7 +91,6 @@ impl World {
             reads: Reads::default(),
             retired: false,
             inherits_cordon: false,
-            earlier_runs: Vec::new(),
             wall_offset: self.rng.i64(-20_000..20_000),
             paused_until: 0,
             slow_disk_until: 0,
@@ -151,10 +148,8 @@ impl World {
         let game = Arc::new(Witness { node: id, version, real_time, replay_from_bytes, history });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND]);
         let (config, now) = (self.plan.config.clone(), self.clocks(host, uptime));
-        let mut inventory = disk.inventory();
-        if !inventory.damaged && !inventory.unread {
-            inventory.earlier_runs.clone_from(&self.machines[host].earlier_runs);
-        }
+        let inventory = disk.inventory();
+        self.machines[host].disk.runs = [&inventory.earlier_runs[..], &[id]].concat();
         let mut node = Node::new(config, identity, game, inventory, self.rng.u64(..), now);
         if std::mem::take(&mut self.machines[host].inherits_cordon) {
             node.inherit_cordon();
@@ -182,7 +177,9 @@ impl World {
         self.operator.safe.remove(&host);
         let machine = &mut self.machines[host];
         machine.inherits_cordon = false;
-        machine.earlier_runs.clear();
+        if death != Death::Killed {
+            machine.disk.runs.clear();
+        }
         let Some(process) = machine.process.take() else { return Ok(()) };
         let was_saved = self.operator.saved.remove(&process.id);
         self.operator.left_turns |= !process.upgraded && !was_saved;
@@ -362,9 +359,7 @@ impl World {
                 let process = self.machines[host].process.as_ref().expect("it is running");
                 let is_cordoned = process.node.has_lasting_cordon();
                 let safe = self.operator.safe.remove_entry(&host);
-                let runs = [&self.machines[host].earlier_runs[..], &[id]].concat();
                 self.stop(host, Death::Killed)?;
-                self.machines[host].earlier_runs = runs;
                 self.operator.safe.extend(safe);
                 self.machines[host].inherits_cordon = is_cordoned;
                 self.agenda.after(10 * MILLISECOND, Happening::Start(host));

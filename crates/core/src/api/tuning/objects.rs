@@ -60,3 +60,6 @@ pub(crate) const PROVE_EVERY: Duration = secs(30);
 pub(crate) const PROVE_AGAIN_AFTER: Duration = secs(2);
 /// How many nodes' verdicts on the store count.
 pub(crate) const WITNESSES: usize = 5;
+/// Actors remember closed streams of letters until old checkpoints are collected, but for no longer than
+/// this. A collection that has stopped for good must not make them grow for ever.
+pub(crate) const LONGEST_WAIT_FOR_COLLECTION: Duration = secs(60 * 60);

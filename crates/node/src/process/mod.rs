@@ -1,10 +1,12 @@
 //! The process itself: its limits, and starting it anew.
 
+mod memo;
+
 use std::{
     env,
     fs::File,
     io::{self, BufReader},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -14,6 +16,7 @@ use std::{
 use decant_core::ids::NodeId;
 use decant_store::Bookmark;
 
+use self::memo::Memo;
 use crate::logging;
 use crate::tuning::clients::USUAL_FILE_LIMIT;
 
@@ -54,10 +57,15 @@ pub(crate) fn inherit_cordon(is_on_disk: bool) -> bool {
     is_cordoned()
 }
 
-/// Has the next run in this process told how far the disk has got. Returns the earlier runs whose
-/// every sync the disk has.
-pub(crate) fn inherit_disk(mut bookmark: Bookmark, me: NodeId) -> Vec<NodeId> {
-    let earlier = bookmark.follow(&env::var(BOOKMARK_VARIABLE).unwrap_or_default(), me);
+/// Has the next run told how far the disk in `folder` has got. Returns the earlier runs whose every
+/// sync that has.
+pub(crate) fn inherit_disk(mut bookmark: Bookmark, folder: &Path, me: NodeId) -> Vec<NodeId> {
+    let memo = Memo::of(folder);
+    let last = memo.as_ref().and_then(Memo::take).or_else(|| env::var(BOOKMARK_VARIABLE).ok());
+    let earlier = bookmark.follow(&last.unwrap_or_default(), me);
+    if let Some(Err(why)) = memo.map(|memo| memo.keep(&bookmark)) {
+        tracing::info!("after a kill, this node's disk won't count as the same: {why}");
+    }
     BOOKMARK.get_or_init(|| bookmark);
     earlier
 }

@@ -1,0 +1,75 @@
+//! A copy of the disk's bookmark in the machine's memory, which outlives a process that is killed.
+//!
+//! It can't be on the disk, since it would go back in time with that. Losing it is always safe: the
+//! next run then vouches for nothing.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use decant_store::Bookmark;
+
+const MEMORY: &str = "/dev/shm";
+const PREFIX: &str = "decant-bookmark-";
+const BOOKMARK: &str = "bookmark";
+/// The file that names the data folder, by which a later node sees that the memo is of no more use.
+const OWNER: &str = "folder";
+
+pub(super) struct Memo {
+    folder: PathBuf,
+    data: PathBuf,
+}
+
+impl Memo {
+    /// The memo of a data folder that this process has locked. Only Linux has a place for one.
+    pub(super) fn of(data: &Path) -> Option<Self> {
+        // A copy that has outlived a boot may lack the last syncs.
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+        let data = data.canonicalize().ok()?;
+        let hash =
+            xxhash_rust::xxh3::xxh3_128(&[&boot, data.as_os_str().as_encoded_bytes()].concat());
+        Some(Self { folder: Path::new(MEMORY).join(format!("{PREFIX}{hash:032x}")), data })
+    }
+
+    /// What the last run left. It must not be read twice, since it says nothing of what this run writes.
+    pub(super) fn take(&self) -> Option<String> {
+        let text = is_mine(&self.folder).then(|| fs::read_to_string(self.folder.join(BOOKMARK)))?;
+        fs::remove_dir_all(&self.folder).ok().and(text.ok())
+    }
+
+    pub(super) fn keep(&self, bookmark: &Bookmark) -> io::Result<()> {
+        remove_orphans();
+        fs::create_dir(&self.folder)?;
+        fs::write(self.folder.join(OWNER), self.data.as_os_str().as_encoded_bytes())?;
+        let kept = bookmark.copy_to(File::create_new(self.folder.join(BOOKMARK))?);
+        kept.inspect_err(|_| _ = fs::remove_dir_all(&self.folder))
+    }
+}
+
+/// Removes the memos of data folders that are gone.
+fn remove_orphans() {
+    let all = fs::read_dir(MEMORY).into_iter().flatten().flatten();
+    let memos = all.filter(|it| it.file_name().to_string_lossy().starts_with(PREFIX));
+    for memo in memos.map(|it| it.path()).filter(|it| is_mine(it)) {
+        let data = fs::read_to_string(memo.join(OWNER)).unwrap_or_default();
+        if !data.is_empty() && Path::new(&data).try_exists().is_ok_and(|exists| !exists) {
+            _ = fs::remove_dir_all(memo);
+        }
+    }
+}
+
+/// Any user can make a folder of that name.
+#[cfg(unix)]
+fn is_mine(folder: &Path) -> bool {
+    use std::os::unix::fs::MetadataExt;
+
+    let me = rustix::process::geteuid().as_raw();
+    fs::symlink_metadata(folder).is_ok_and(|it| it.is_dir() && it.uid() == me)
+}
+
+#[cfg(not(unix))]
+fn is_mine(_: &Path) -> bool {
+    false
+}
