@@ -16,3 +16,6 @@ says that the file is damaged.
 **What it costs.** Backups of an earlier commit can't be restored, which the new `LOG_FORMAT` had already ruled out. A manifest can't be edited by hand.
 
 **Second reading.** Read only. The checksum is of the very text, and both `manifest.json` and the attempt's own copy are checked. If either has rotted the backup is refused, though the other may be sound. Nothing wrong is restored, so I left that.
+
+**Without the fix.** With only the comparison of the manifest's checksum switched off, `no_flipped_bit_in_a_backup_is_restored` fails at byte 12 of `manifest.json`. The test with the
+proxy passed, though: it damaged only `manifest.json`, whose contents the attempt's own copy replaces. It now damages each of the two in turn, and fails too.

@@ -102,6 +102,8 @@ fn a_frozen_or_dead_server_fails_every_request_once_and_in_time() {
 struct Faults {
     /// The next time that this text passes, a bit of it is flipped.
     flips: Option<&'static str>,
+    /// But first it passes unharmed this often.
+    spares: usize,
     pause_per_64_kb: Duration,
 }
 
@@ -129,7 +131,10 @@ fn pass_on(mut from: TcpStream, mut to: TcpStream, faults: &Mutex<Faults>) {
         let mut faults = faults.lock().unwrap();
         let find = |text: &str| memchr::memmem::find(&bytes[..count], text.as_bytes());
         if let Some(place) = faults.flips.and_then(find) {
-            (bytes[place], faults.flips) = (bytes[place] ^ 1, None);
+            match faults.spares {
+                0 => (bytes[place], faults.flips) = (bytes[place] ^ 1, None),
+                _ => faults.spares -= 1,
+            }
         }
         let pause = faults.pause_per_64_kb * count as u32 / bytes.len() as u32;
         drop(faults);
@@ -158,9 +163,13 @@ fn a_restore_reads_again_what_was_damaged_on_its_way() {
     wait(old.objects.close_backup(place.clone(), Some(manifest.clone()))).unwrap();
 
     let (new, place) = (Client::founder(options(&cluster, "new")), by_way_of(&faults, place));
-    faults.lock().unwrap().flips = Some("777777");
-    assert_eq!(wait(new.objects.read_backup(place.clone())).as_ref(), Ok(&manifest));
-    assert_eq!(faults.lock().unwrap().flips.replace("treasure"), None);
+    // The manifest is read twice, and it is the attempt's own copy that counts.
+    for spares in [0, 1] {
+        *faults.lock().unwrap() = Faults { flips: Some("777777"), spares, ..Faults::default() };
+        assert_eq!(wait(new.objects.read_backup(place.clone())).as_ref(), Ok(&manifest));
+        assert_eq!(faults.lock().unwrap().flips, None);
+    }
+    faults.lock().unwrap().flips = Some("treasure");
     assert_eq!(backups::restore(&new, &place), Ok("treasure".into()));
     assert_eq!(faults.lock().unwrap().flips, None);
 }
