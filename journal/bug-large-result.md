@@ -15,7 +15,7 @@ Parking the work in place of running it again was dropped: the result would be g
 
 **The tests** are in `testing/e2e/tests/node/stuck_turns.rs`: `an_actor_gets_the_result_of_its_effect_or_hears_that_it_is_too_large`,
 `a_result_that_is_too_large_is_named_if_its_actor_takes_no_work_back` and `an_effect_whose_result_is_too_large_runs_again`. The effects of the last two
-returned 5 MiB, and now return 9.
+returned 5 MiB, and now return 9. The first case holds unchanged.
 
 **What it costs.** A result of 8 MiB holds up its node's other turns until it is committed, if its kind is replayed or its turn fails, as so large an ask does. No format
 changed. A build from before the fix parks the work that comes back.
