@@ -28,3 +28,5 @@ sick too: see `a_node_that_can_write_to_the_store_and_not_read_it_gives_up_its_s
 **Three nodes.** One of three kept its sleepers, since it didn't empty itself if that left too few nodes for three replicas. But such a node keeps its log open,
 and is still chosen as a replica where no other will do. So one that lacks the store now needs only one well peer. The story is
 `one_of_three_nodes_gives_up_its_sleepers_if_it_cannot_reach_the_store`, which failed before. The two others then carry all actors and clients.
+Such a node also stayed if the others were 70% full. They may now be filled to their limits for it, and may be slower for that. Beyond those limits it keeps its
+sleepers: `known_issue_a_node_without_the_store_keeps_its_sleepers_if_the_others_are_full`.

@@ -16,7 +16,7 @@ coordinator then trusts it as it would have trusted them. It still takes no more
 
 **After a kill.** A killed process hands nothing on. So the bookmark is also kept in a file in `/dev/shm`, named by the boot and the data folder, which the store brings up to
 date before it reports a sync. The next run reads and removes it. The tests are `one_lost_machine_and_a_kill_of_another_need_no_operator` in the simulator,
-`one_lost_machine_and_one_kill_need_no_operator` on real processes, and `the_copy_of_a_bookmark_has_each_sync…`. To the model such a kill is the step `RestartItself`.
+`one_lost_machine_and_one_kill_need_no_operator` on real processes, and `the_copy_of_a_bookmark_has_each_sync…`. The second fails if `/dev/shm` is read-only. To the model such a kill is the step `RestartItself`.
 
 **What is left.** After a loss of power, an operator must still start a node of the missing machine's name. No fix is possible while one disk may go back in time.
 Say that the returned disk and the one that never stopped both end at batch 10. Either that is all, or the first went back from 11, which it had committed with the silent one.

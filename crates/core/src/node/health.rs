@@ -80,14 +80,15 @@ impl Node {
     fn may_empty_itself(&self) -> bool {
         let (cx, has_begun) = (&self.cx, self.checkup.is_emptying());
         // It stays a replica where no other node will do. That slows nobody down if it only lacks the
-        // store, and its actors can't go on without that.
-        let needed = if self.checkup.lacks_the_store() { 1 } else { cx.config.replicas };
+        // store, and its actors can't go on without that. So they may also crowd the others.
+        let (needed, fullest) =
+            if self.checkup.lacks_the_store() { (1, 1.0) } else { (cx.config.replicas, CROWDED) };
         let refusal = Drain::refusal_unless(cx, self.host.awake_count(), needed);
         cx.config.self_emptying
             && (has_begun || !cx.is_cordoned())
             && well_peers(cx).count() >= needed
             && !matches!(refusal, Some(Refusal::NoRoom(_)))
-            && (has_begun || have_capacity_for(cx, self.host.load()))
+            && (has_begun || have_capacity_for(cx, self.host.load(), fullest))
     }
 
     /// Tells the driver which nodes are sick, if that has changed.
@@ -117,11 +118,11 @@ fn well_peers(cx: &Context) -> impl Iterator<Item = &Member> {
     cx.view.active().filter(|it| it.is_well() && it.id() != cx.me.id)
 }
 
-/// Whether they wouldn't be crowded with this much more. Those that have reported stand for all.
-fn have_capacity_for(cx: &Context, load: Load) -> bool {
+/// Whether they would stay below `fullest` with this much more. Those that have reported stand for all.
+fn have_capacity_for(cx: &Context, load: Load, fullest: f64) -> bool {
     let reports: Vec<_> = well_peers(cx).filter_map(|it| cx.peers.report(it.id())).collect();
     let count = well_peers(cx).count().max(1) as u64;
     let share = Load { cpu: load.cpu / count, bytes: load.bytes / count };
     let fullness: f64 = reports.iter().map(|report| report.fullness_with(share)).sum();
-    fullness < CROWDED * reports.len() as f64
+    fullness < fullest * reports.len() as f64
 }

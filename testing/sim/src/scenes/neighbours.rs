@@ -178,17 +178,26 @@ fn require_proofs(world: &mut World) -> Verdict {
     Ok(())
 }
 
-/// A node empties itself wholly or not at all, and the others' memory is nearly full.
+#[test]
+fn a_node_without_the_store_gives_up_its_sleepers_though_the_others_are_crowded() {
+    leave_a_sleeper_beside_actors_of(80_000);
+}
+
+/// A node empties itself wholly or not at all.
 #[test]
 #[should_panic(expected = "1 of 1 actors don't answer")]
-fn known_issue_a_node_without_the_store_keeps_its_sleepers_if_the_others_are_crowded() {
+fn known_issue_a_node_without_the_store_keeps_its_sleepers_if_the_others_are_full() {
+    leave_a_sleeper_beside_actors_of(110_000);
+}
+
+fn leave_a_sleeper_beside_actors_of(bytes: u32) {
     tell_with(
         |plan| (plan.nodes, plan.config.max_state_bytes) = (3, 100_000),
         |world| {
             for (actor, host) in [(0, 0), (2, 1)] {
                 world.place(actor, host)?;
                 let seat = world.sit_at(host, actor)?;
-                world.ask(seat, Deed::Resize(80_000))?;
+                world.ask(seat, Deed::Resize(bytes))?;
             }
             leave_a_sleeper_on_n2(world, |n2| n2.no_store_until = u64::MAX)
         },
