@@ -20,6 +20,7 @@ once it hears of the new owner, or within 4 s, and that came too late.
 **What failed on the way.** Sending the attaches on was tried first, by itself, and changed nothing. They follow the fence on the link, and the trace
 showed the claim winning half a millisecond before they arrived.
 
-**What is left.** A gateway that hears of a recovery more than 1 s late, as one without the directory may, can still be too late.
+**What is left.** A gateway that hears of a recovery more than 1 s late, as one without the directory may, can still be too late. A longer wait would put off the news of every
+dead node's clients. The story is `known_issue_a_recovery_reports_a_client_away_whose_new_node_hears_of_it_late`.
 
 **What it costs.** The clients of a dead node are reported up to 1 s later to the actors that are recovered from it. Each awake actor takes 8 bytes more.
