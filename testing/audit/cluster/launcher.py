@@ -8,7 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from . import machine
@@ -148,6 +148,15 @@ class Cluster:
         for name in names:
             self.network.unplug(name)
         self.kill(*names)
+        self.clear_memory(*names)
+
+    def clear_memory(self, *names):
+        """All nodes share this machine's /dev/shm. What one has left there for its next run must not outlast a loss of power."""
+        disks = {str(self.disk(name)) for name in names}
+        for note in Path("/dev/shm").glob("decant-bookmark-*/folder"):
+            with suppress(OSError):
+                if note.read_text() in disks:
+                    shutil.rmtree(note.parent)
 
     def pause(self, *names):
         self.signal(signal.SIGSTOP, *names)
@@ -241,5 +250,6 @@ class Cluster:
 
     def stop(self):
         self.kill(*self.processes)
+        self.clear_memory(*self.names)
         self.store.clean_up()
         shutil.rmtree(self.folder / "disks")

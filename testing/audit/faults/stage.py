@@ -118,6 +118,7 @@ class Stage:
     def kill_everything(self):
         self.harm("kill the directory and", *self.nodes)
         self.cluster.kill(*self.nodes, *self.cluster.members)
+        self.cluster.clear_memory(*self.nodes)
 
     def pause(self, *nodes):
         self.harm("pause", *nodes)
