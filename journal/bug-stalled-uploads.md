@@ -22,7 +22,7 @@ The older tests now also send 200 KB, which no shortcut takes. At first all 64 c
 It costs a system call whenever a waiting connection has new input.
 
 **Not covered.** A message that doesn't fit into the kernel's 128 KB still waits for both attacks, which two `known_issue_` tests show. Until it has been read, nothing tells
-it from one that will stall. By reading, 64 more accounts with a slow actor take all shortcuts too.
+it from one that will stall. A third shows that enough accounts with a slow actor take all shortcuts too; by the sizes that is about 80.
 
 **Second reading,** before the shortcuts. Read, and its tests were run. Nothing new was found. What the pool of input doesn't count, once its
 connection has closed, is in [another file](bug-closed-connections-filled-a-link.md).

@@ -13,7 +13,8 @@ connection doesn't help. The kernel's count doesn't grow while only the node is 
 
 **On the way.** Looking only at the time since the last question would have been shorter. But a client that makes its actor ask twice in quick succession needs to read only between the two.
 
-**Not covered,** by reading. A client's first burst at each gateway is still excused, since it has yet to be slow there. A client that delays its TCP acknowledgements,
+**Not covered.** A client's first burst at each gateway is still excused, since it has yet to be slow there (`known_issue_a_client_that_reads_only_during_one_burst_keeps_no_excuses`).
+Taking excuses back would also close an honest slow client after a stall of its node. By reading, a client that delays its TCP acknowledgements,
 and keeps its window open, is only seen at the instant of a question. Other systems than Linux have no such count.
 
 **Cost.** One more system call for each check. An honest client that has just finished a long download isn't excused for some seconds, should its node turn slow just then.

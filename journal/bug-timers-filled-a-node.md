@@ -19,5 +19,6 @@ that actor. The old check also looked only at what was there before the turn, wh
 **Cost.** The runtime state has a new layout, and a small table in each actor that has a player's timer. Once a player has rightly caused over 8 MiB of timers at one actor,
 or about 14,000 small ones, its turns that set more now fail. A node whose pool is used up allows 256 KiB. No speed was measured.
 
-**Not covered,** by reading. Each awake actor may have 256 KiB, what one turn makes of a small message, and 32 KiB for each of its players. The turn of a timer or a result can't be refused, so one that sets several
-timers still multiplies. So do timers at the end of a chain of over eight letters, which are nobody's.
+**Not covered.** Each awake actor may have 256 KiB, what one turn makes of a small message, and 32 KiB for each of its players. The turn of a timer or a result can't be refused, so one that sets several
+timers still multiplies. Timers at the end of a chain of over eight letters are nobody's (`known_issue_timers_at_the_end_of_a_long_chain_of_letters_fill_no_node`).
+Charging those too would have all that a matchmaker's tick sends refused for whoever came first.

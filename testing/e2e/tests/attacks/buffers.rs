@@ -244,6 +244,21 @@ fn known_issue_twenty_accounts_with_a_slow_actor_hold_up_no_message_beyond_the_k
     }
 }
 
+/// Some empty the pool, and the others take all shortcuts. This too depends on the machine's speed.
+#[test]
+fn known_issue_hundreds_of_accounts_with_a_slow_actor_hold_up_no_large_message() -> Result<()> {
+    let cluster = start(&[])?;
+    let (actor, mut accomplice) = slow_actor(&cluster)?;
+    let mut mob = mob(&cluster, &cluster.client_url(TARGET), &actor)?;
+    keep_busy(&mut accomplice);
+    push(&mut mob, &tells([(CHANNEL, 100_000)]))?;
+    match large_message_gets_through(&cluster, MEDIUM) {
+        Ok(()) => println!("KNOWN ISSUE did not show: a large message got past the mob"),
+        Err(why) => assert!(why.to_string().contains("a large message was held up"), "{why:?}"),
+    }
+    Ok(())
+}
+
 #[test]
 fn thousands_of_tells_in_one_message_fill_no_node() -> Result<()> {
     flood_a_slow_actor(&tells([(CHANNEL, 0); 2500]))

@@ -99,6 +99,27 @@ fn timers_that_a_players_timers_have_set_fill_no_node() -> Result<()> {
 }
 
 #[test]
+#[should_panic(expected = "nobody was told to stop")]
+fn known_issue_timers_at_the_end_of_a_long_chain_of_letters_fill_no_node() {
+    let cluster = start(&["limits.player.bytes_per_second=100000000"]).unwrap();
+    let mut mallory = RawClient::joined(&cluster, "n1", "puppet/mallory");
+    let last = Order::Ask(Puppet::at("mallory"), in_an_hour("x".repeat(500_000)).into());
+    let chain = (0..9).fold(last, |order, _| Order::Tell(Puppet::at("mallory"), order.into()));
+    for taken in 1..=30 {
+        let Ok(_) = mallory.call(&chain) else { return };
+        let wait = || {
+            let puppet = mallory.call(&Order::Show)?;
+            let is_refused = !puppet.failures.is_empty();
+            check!(is_refused || puppet.answers == taken, "it is on its way").map(|()| is_refused)
+        };
+        if eventually(wait).unwrap() {
+            return;
+        }
+    }
+    panic!("15 MB were taken, and nobody was told to stop");
+}
+
+#[test]
 fn effects_that_a_player_has_started_fill_no_node() -> Result<()> {
     // With no journal, every attempt is the first, and fails.
     start_work(|text| Order::Start(Chore { journal: "/dev/null".into(), gate: text.into() }))

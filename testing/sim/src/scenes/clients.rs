@@ -181,15 +181,34 @@ fn a_client_that_does_not_read_is_closed_though_its_node_was_slow() {
     });
 }
 
+fn slow_resends(plan: &mut Plan) {
+    small_backlogs(plan);
+    little_credit(plan);
+    plan.config.tuning.credit.paid_resend_bytes = 256;
+}
+
+/// Until it stops, nothing tells it from an honest client whose node is behind.
+#[test]
+#[should_panic(expected = "it keeps its excuses")]
+fn known_issue_a_client_that_reads_only_during_one_burst_keeps_no_excuses() {
+    tell_with(slow_resends, |world| {
+        let (speaker, listener) = speaker_and_listener(world)?;
+        world.trickle(listener.player);
+        broadcast(world, speaker, 1500)?;
+        world.run_for(SECOND / 50)?;
+        world.stop_reading(listener.player, true);
+        world.run_for(20 * SECOND)?;
+        world.stop_reading(listener.player, false);
+        world.run_for(5 * SECOND)?;
+        ensure!(world.closing_code(listener).is_some(), Progress, "it keeps its excuses");
+        Ok(())
+    });
+}
+
 /// It reads only while its backlog grows, which is when its actor asks who is slow.
 #[test]
 fn a_client_that_times_its_reading_collects_no_excuses() {
-    let adjust = |plan: &mut Plan| {
-        small_backlogs(plan);
-        little_credit(plan);
-        plan.config.tuning.credit.paid_resend_bytes = 256;
-    };
-    tell_with(adjust, |world| {
+    tell_with(slow_resends, |world| {
         let (speaker, listener) = speaker_and_listener(world)?;
         world.trickle(listener.player);
         for _ in 0..20 {
