@@ -14,6 +14,9 @@ Otherwise a node that has died in an outage of the directory would stop the room
 **The tests.** In the simulator's `scenes/clients.rs`, `a_client_is_not_closed_if_its_slow_node_fills_the_whole_actor` and `…_fills_the_pool_of_its_actors_node` failed before the fix.
 `a_client_that_does_not_read_holds_up_no_full_actor` and `a_node_that_delivers_nothing_holds_up_a_full_actor_only_for_seconds` guard the two traps.
 
+The run of 20 nodes was not repeated. Four nodes with one of them starved, and broadcasts of 1,500 bytes, closed nobody in two runs with the fix, nor in two without. That load was far too much for the busy machine:
+answers took over 100 s, and one run with the fix, the only one with its logs on a disk, was cut short with answers outstanding.
+
 **What failed on the way.** I first counted the hold in sweeps, which in the simulator are so short that it ended before the slow node's first answer.
 
 **What is left.** An actor learns the size of a turn's deliveries only by running it. So one turn each of very many actors can still use up their node's pool
