@@ -41,6 +41,8 @@ pub(crate) struct Operator {
     routes: BTreeMap<(Option<NodeId>, Address), Generation>,
     /// The first time that a status said of something that it makes no progress.
     pub(crate) standstill: Option<String>,
+    /// Why the last move was called off, if one was.
+    pub(crate) last_abort: Option<String>,
     /// Whether a disk has lost synced data, which the promises allow one to do.
     pub(crate) disk_lost: bool,
     /// In a story, whether it has accepted the loss of turns.

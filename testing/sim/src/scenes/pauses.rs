@@ -273,7 +273,7 @@ fn a_drain_ends_though_every_target_is_slow_to_claim() {
     });
 }
 
-/// The target needs a minute for the image. The source's commits take half a second.
+/// The target needs minutes for the image, and the source's own passes are late too.
 #[test]
 fn a_source_under_pressure_waits_longer_for_its_target() {
     tell_with(quick_game, |world| {
@@ -282,21 +282,21 @@ fn a_source_under_pressure_waits_longer_for_its_target() {
         world.order(1, Command::Park(Phase::Prepared));
         world.order_move(SAVED, 2)?;
         world.until_step("accepted")?;
-        let (until, sync) = (world.now() + 300 * SECOND, 500 * MILLISECOND);
-        let slowness = Slowness { until, sync, ..Slowness::default() };
-        world.machines.iter_mut().for_each(|it| it.slowness = slowness);
-        world.run_for(3 * SECOND)?;
+        let (until, pass) = (world.now() + 300 * SECOND, 200 * MILLISECOND);
+        world.machines[1].slowness = Slowness { until, pass, ..Slowness::default() };
+        world.run_for(SECOND)?;
         world.starve([2]);
-        world.machines[2].slowness.pass = 150 * MILLISECOND;
+        world.machines[2].slowness.pass = 600 * MILLISECOND;
         world.begin_a_turn_of(MILLISECOND, 1, seat, Deed::Resize(12 << 20))?;
         world.order(1, Command::Unpark);
-        world.until_step("fenced")?;
-
-        let fenced_at = world.now();
-        world.until_step("aborted")?;
-        let pause = world.now() - fenced_at;
+        while world.operator.last_abort.is_none() && world.now() < until {
+            world.run_for(SECOND)?;
+        }
         world.feed_all();
-        ensure!(pause > 9 * SECOND, Progress, "it was called off after {pause} µs");
+
+        let why = world.operator.last_abort.clone().unwrap_or_default();
+        let is_stretched = why.contains("didn't catch up within") && !why.contains("within 5s");
+        ensure!(is_stretched, Progress, "it was called off since {why}");
         world.ask(seat, Deed::Resize(0))
     });
 }

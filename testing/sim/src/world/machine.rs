@@ -374,6 +374,9 @@ impl World {
         // What only a deposed node points to is garbage.
         let is_deposed = self.node_on(host).is_some_and(|id| self.directory.has_given_up(id));
         let may_lack_objects = is_deposed || self.objects.was_damaged;
+        if let Warning::MoveAborted { why, .. } = warning {
+            self.operator.last_abort = Some(why.clone());
+        }
         match warning {
             Warning::Halted { why: Halt::Broken(why), .. } if self.plan.may_fill_parking(why) => {}
             Warning::Halted { actor, why } if why.is_wait() => {
