@@ -1,6 +1,7 @@
 //! What can be done to a node's machine: start it, kill it, freeze it, cut it off, switch it off.
 
 use std::{
+    fs,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::ExitStatus,
@@ -138,9 +139,10 @@ impl Cluster {
         Ok(())
     }
 
-    /// Kills the node and removes its network.
+    /// Kills the node, and removes its network and what its machine had in memory.
     pub fn switch_off(&self, node: &str, disk: Disk) -> Result<()> {
         self.kill(node)?;
+        forget_bookmark(&self.data_dir(node));
         self.degrade(node, None)?;
         let network = self.machine(node)?.lock().network.take();
         if network.is_some() {
@@ -316,5 +318,16 @@ impl Cluster {
     fn all_machines(&self) -> impl Iterator<Item = (String, Arc<Mutex<Machine>>)> + use<> {
         let machines = self.machines.lock().clone();
         (1..).map(name).zip(machines)
+    }
+}
+
+/// All nodes share this machine's memory. With its bookmark there, a loss of power would be a mere kill.
+fn forget_bookmark(data: &Path) {
+    let Ok(data) = data.canonicalize() else { return };
+    let all = fs::read_dir("/dev/shm").into_iter().flatten().flatten();
+    for memo in all.filter(|it| it.file_name().to_string_lossy().starts_with("decant-bookmark-")) {
+        if fs::read_to_string(memo.path().join("folder")).is_ok_and(|it| Path::new(&it) == data) {
+            _ = fs::remove_dir_all(memo.path());
+        }
     }
 }
