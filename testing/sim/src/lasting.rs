@@ -135,7 +135,11 @@ impl World {
             return Ok(());
         }
         self.let_players_finish()?;
-        self.wait_until("in a lasting fault, a drain doesn't end", Self::unfinished_drain)?;
+        self.wait_until("in a lasting fault, a drain doesn't end", |world| {
+            // That has the operator repeat an `uncordon` that was refused.
+            world.ask_for_statuses()?;
+            world.unfinished_drain()
+        })?;
         self.wait_until("in a lasting fault, a dead node isn't recovered", Self::unrecovered)?;
         self.ask_all((0..self.plan.actors).map(address))?;
         self.wait_until("in a lasting fault, the actors don't answer", Self::players_left)?;
