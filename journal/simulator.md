@@ -141,7 +141,8 @@ A cut or a node without the store always has a spare node beside it, since a dra
 
 One harsh fault used to excuse every later `on_away`. Now something must have befallen that very client, or a machine that has had one of its sockets, and the excuse is
 spent once the actor has acknowledged a later message of that channel (`world/absences.rs`). Slow nodes, disks, the store and the deaths of other nodes excuse nothing.
-That found a false report after a recovery, in seed 402, and one [after a discarded visit](bug-attach-in-a-discarded-visit.md). A plain client doesn't know its session, so the excuse of any plain client of that actor counts for it.
+That found a false report after a recovery, in seed 402, one [after a discarded visit](bug-attach-in-a-discarded-visit.md), and one
+[after a cancelled drain](bug-cancelled-handover-looked-like-a-drop.md). A plain client doesn't know its session, so the excuse of any plain client of that actor counts for it.
 
 ## What it doesn't do
 

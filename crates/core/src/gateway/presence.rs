@@ -24,7 +24,7 @@ pub(super) type HandedOver = VecDeque<(Instant, Box<Connection>)>;
 impl Gateway {
     /// Keeps a closed connection whose client has either handed over or dropped out.
     pub(super) fn doubt_handover(&mut self, cx: &Context, connection: Box<Connection>) {
-        if connection.asked > 0 && connection.silence.is_some() {
+        if connection.may_have_handed_over(cx) && connection.silence.is_some() {
             self.handed_over.push_back((cx.after(LONGEST_RESEND), connection));
         }
     }

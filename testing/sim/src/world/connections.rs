@@ -174,6 +174,11 @@ impl World {
     }
 
     #[cfg(test)]
+    pub(crate) fn dials(&self) -> usize {
+        self.flows.len()
+    }
+
+    #[cfg(test)]
     pub(crate) fn messages_written(&self, id: FlowId) -> u64 {
         self.flows[id].messages
     }

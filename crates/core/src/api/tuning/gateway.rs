@@ -24,6 +24,8 @@ pub(crate) const BACKEND_CHANNELS: usize = 16_384;
 /// An actor remembers a closed session for a while, so a player that joined and left at full speed
 /// would fill it up. This limit comes to 20 joins a second.
 pub(crate) const PLAYER_JOINS: Rate = Rate { amount: 256, per: ms(12_800) };
+/// A library takes up to 3 s for its dial, and keeps its old connection for as long again.
+pub(crate) const TIME_TO_HAND_OVER: Duration = secs(8);
 /// Each request brings a new pass, so this only has to cover a dial and the nodes' clocks.
 pub(crate) const PASS_LIFE: Duration = secs(120);
 /// Allows for a clock that is ahead of that of the token's issuer.
