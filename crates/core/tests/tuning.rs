@@ -22,7 +22,10 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("stored/pack.rs", &["CHECKSUM_BYTES"]),
     ("allocator.rs", &["SETTINGS"]),
     ("clients/mod.rs", &["SOCKET_TOKENS"]),
-    ("clients/translator.rs", &["STRANGER", "SPEAKS_BINARY", "SPEAKS_JSON", "WELCOMED", "RESUMES"]),
+    (
+        "clients/translator.rs",
+        &["STRANGER", "SPEAKS_BINARY", "SPEAKS_JSON", "WELCOMED", "RESUMES", "TAKES_PIECES"],
+    ),
     ("peers/frames.rs", &["HEADER_BYTES"]),
     ("workers/thread_state.rs", &["FAULT_BYTES"]),
     ("workers/watchdog.rs", &["LOWEST_PRIORITY"]),
