@@ -5,11 +5,8 @@
 use std::collections::BTreeMap;
 
 use crate::api::tuning::liveness::TICK;
-use crate::api::tuning::operator::STANDSTILL;
+use crate::api::tuning::operator::{STANDSTILL, TICKS_A_STANDSTILL_LASTS};
 use crate::ids::NodeId;
-
-/// A sender that is with a worker misses some ticks, and must not drop out of the status for that.
-const TICKS_REMEMBERED: u32 = 10;
 
 /// Each owner, with the ticks since one of its actors was last found so.
 #[derive(Debug, Default)]
@@ -24,7 +21,7 @@ impl Standstills {
 
     pub(crate) fn tick(&mut self) {
         self.0.values_mut().for_each(|ticks| *ticks += 1);
-        self.0.retain(|_, ticks| *ticks <= TICKS_REMEMBERED);
+        self.0.retain(|_, ticks| *ticks <= TICKS_A_STANDSTILL_LASTS);
     }
 
     pub(crate) fn owners(&self) -> impl Iterator<Item = NodeId> {

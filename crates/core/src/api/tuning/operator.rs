@@ -43,3 +43,5 @@ pub const BAR_LASTS: Duration = secs(3600);
 pub(crate) const MOVE_REQUEST_TIMEOUT: Duration = secs(20);
 /// What bars have held up is tried again when they end, but no more often than this.
 pub(crate) const RETRY_AFTER_BARS: Duration = secs(5);
+/// A sender that is with a worker misses some ticks, and must not drop out of the status for that.
+pub(crate) const TICKS_A_STANDSTILL_LASTS: u32 = 10;
