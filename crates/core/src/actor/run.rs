@@ -246,7 +246,7 @@ impl Actor {
             return None;
         }
         let caller = runtime.caller_of(&input, call);
-        match run.runner.admits(&runtime.address, call.name(), caller, time) {
+        match run.runner.admits(&runtime.address, call.name(), caller) {
             Ok(true) => {}
             Ok(false) if input.comes_from_the_actor() => {
                 mailbox.retries_parked = true;

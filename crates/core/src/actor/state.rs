@@ -34,7 +34,6 @@ impl GameRunner<'_> {
         actor: &Address,
         handler: &str,
         caller: Caller,
-        time: WallTime,
     ) -> Result<bool, Failure> {
         let player = caller.player();
         // A letter that is refused for its player goes back. If it were parked, the letters that others
@@ -51,7 +50,7 @@ impl GameRunner<'_> {
                 format!("{handler} is quarantined at every {kind}, since it keeps ending nodes");
             return Err(Failure::new(Code::Halted, reason));
         }
-        if let Some(ban) = self.setup.bar(caller, handler, time) {
+        if let Some(ban) = self.setup.bar(caller, handler) {
             return Err(Failure::new(for_the_player, format!("barred: {}", ban.reason)));
         }
         match self.worker.admit(actor, handler, caller) {

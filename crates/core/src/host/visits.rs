@@ -189,7 +189,7 @@ impl Host {
         report.outputs.retain(|output| {
             let Outgoing::Effect { address, work, instigator, .. } = output else { return true };
             let caller = Caller::Other.set_off_by(instigator.player());
-            let is_held_back = self.setup.holds_back(address, &work.name, caller, cx.now.wall);
+            let is_held_back = self.setup.holds_back(address, &work.name, caller);
             slot.holds_back_effects |= is_held_back;
             !is_held_back
         });
