@@ -345,6 +345,8 @@ pub(crate) mod effects {
     pub(crate) const THREADS: usize = 2;
     /// How many effects of one name may be in a step at once.
     pub(crate) const STEPS_AT_ONCE: usize = 4;
+    /// A step that takes longer than this is remembered, as an overdue turn is.
+    pub(crate) const SLOW_STEP: Duration = ms(10);
     /// Enough for those that hang, and for what effects ask for themselves.
     pub(crate) const MOST_THREADS: usize = 2 * super::workers::MOST_ABANDONED;
     /// The pause after an effect's first failure.

@@ -8,6 +8,7 @@ use std::{
     pin::pin,
     sync::{Arc, Mutex, PoisonError, Weak},
     task::Poll,
+    time::Instant,
 };
 
 use decant_core::api::work::{Caller, effect_task};
@@ -18,7 +19,7 @@ use super::{
     Roster, aborts,
     thread::{Call, Notes, Owner, Permits, Watched},
 };
-use crate::tuning::effects::STEPS_AT_ONCE;
+use crate::tuning::effects::{SLOW_STEP, STEPS_AT_ONCE};
 
 thread_local! {
     /// It has no destructor, since `exit` would run that before it can be caught.
@@ -122,11 +123,17 @@ impl EffectWatch {
         step: impl FnOnce() -> T,
     ) -> T {
         /// A step may panic.
-        struct Leave<'a>(&'a Roster);
+        struct Leave<'a>(&'a Roster, Instant);
 
         impl Drop for Leave<'_> {
             fn drop(&mut self) {
+                let took = self.1.elapsed();
                 note(|notes| {
+                    // A siege must leave it the time that it is known to need.
+                    let slow = (took > SLOW_STEP).then(|| notes.call().handler()).flatten();
+                    if let Some(handler) = slow {
+                        self.0.rationing(|it| it.note_late_end(handler, took));
+                    }
                     let mut call = notes.call();
                     notes.swap_permits(None);
                     let (actor, was_abandoned) =
@@ -153,7 +160,7 @@ impl EffectWatch {
         if !aborts::was_caught() {
             enter(&mut self.roster.last_effect());
         }
-        let _leave = Leave(&self.roster);
+        let _leave = Leave(&self.roster, Instant::now());
         step()
     }
 }
