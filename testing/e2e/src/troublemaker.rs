@@ -109,6 +109,8 @@ pub enum Peril {
     Hang,
     /// Only the first time in its process, as when another service is down for a while.
     HangOnce,
+    /// Blocks its thread for a second, as a slow service does.
+    Dawdle,
     Panic,
     Spin,
     Overflow,
@@ -135,6 +137,7 @@ impl Peril {
             Self::Hang => hang(),
             Self::HangOnce if !HAS_HUNG.swap(true, Ordering::Relaxed) => hang(),
             Self::HangOnce => {}
+            Self::Dawdle => thread::sleep(Duration::from_secs(1)),
             Self::Panic => panic!("as asked"),
             Self::Spin => loop {
                 hint::spin_loop();

@@ -16,7 +16,7 @@ use decant_wire::Code;
 use crate::{
     command::{Exits, decant, has},
     siege::TARGET,
-    support::{frame, is_refused, log_in, plan, send_all},
+    support::{BACKEND, frame, is_refused, log_in, plan, send_all, token_of},
 };
 
 /// Actors stay where they are put, so that no crash hits the players' gateway.
@@ -35,7 +35,7 @@ fn player(cluster: &Cluster, subject: &str, number: usize) -> Result<(RawClient,
 }
 
 fn player_at(cluster: &Cluster, subject: &str, actor: String) -> Result<(RawClient, String)> {
-    let mut client = log_in(cluster, "n1", &cluster.token(subject, &["*"], false))?;
+    let mut client = log_in(cluster, "n1", &token_of(cluster, subject))?;
     client.join(&actor)?;
     eventually(|| cluster.move_actor(&actor.parse()?, TARGET, Default::default()))?;
     Ok((client, actor))
@@ -61,7 +61,7 @@ fn a_message_or_timer_that_segfaults_or_exits_costs_one_restart() -> Result<()> 
     is_refused(eve.call(&Risk(Peril::Exit)), Code::Halted, "quarantined")?;
     settles_after(&cluster, 1)?;
 
-    let (mut eve, actor) = player(&cluster, "eve-1", 1)?;
+    let (mut eve, actor) = player(&cluster, BACKEND, 1)?;
     eve.call(&RiskBy((Detour::Timer, Peril::Segfault)))?;
     settles_after(&cluster, 2)?;
     is_named(&cluster, &format!("quarantined {actor}: \"risk\""))?;
@@ -83,6 +83,19 @@ fn one_player_ends_one_node_by_each_detour_and_closes_nothing() -> Result<()> {
         eventually(|| check!(ada.call(&Read(None))? == 1, "an honest player has lost the code"))?;
     }
     settles_after(&cluster, 2)
+}
+
+/// Eve's timers end a node, and she leaves more of them while she is barred.
+#[test]
+fn a_ban_sets_off_none_of_the_timers_that_a_bar_has_held_up() -> Result<()> {
+    let cluster = start()?;
+    for number in 0..4 {
+        player(&cluster, "eve", number)?.0.call(&RiskBy((Detour::Timer, Peril::Segfault)))?;
+        settles_after(&cluster, 1)?;
+    }
+    decant(&cluster, "ban eve").exits_with(0)?;
+    thread::sleep(Duration::from_secs(2));
+    settles_after(&cluster, 1)
 }
 
 #[test]
@@ -107,6 +120,15 @@ fn an_effect_that_overflows_its_stack_is_held_back_until_its_quarantine_is_lifte
 
 #[test]
 fn an_effect_that_has_ended_three_nodes_is_held_back_at_every_actor() -> Result<()> {
+    an_effect_ends_three_nodes(["eve-0", "eve-1", "eve-2"], "ada")
+}
+
+#[test]
+fn nobodys_effect_that_has_ended_three_nodes_is_held_back_at_every_actor() -> Result<()> {
+    an_effect_ends_three_nodes([BACKEND; 3], BACKEND)
+}
+
+fn an_effect_ends_three_nodes(culprits: [&str; 3], honest: &str) -> Result<()> {
     let cluster = start()?;
     let ways = [
         (Detour::Effect, Peril::Segfault),
@@ -115,13 +137,13 @@ fn an_effect_that_has_ended_three_nodes_is_held_back_at_every_actor() -> Result<
     ];
     let mut last = String::new();
     for (number, way) in ways.into_iter().enumerate() {
-        let (mut eve, actor) = player(&cluster, &format!("eve-{number}"), number)?;
+        let (mut eve, actor) = player(&cluster, culprits[number], number)?;
         eve.call(&RiskBy(way))?;
         settles_after(&cluster, number + 1)?;
         last = actor;
     }
     is_named(&cluster, "quarantined \"(effect venture)\" at every counter")?;
-    let (mut ada, _) = player(&cluster, "ada", 3)?;
+    let (mut ada, _) = player(&cluster, honest, 3)?;
     ada.call(&RiskBy((Detour::Effect, Peril::None)))?;
     settles_after(&cluster, 3)?;
     ensure!(ada.call(&Read(None))? == 0, "the effect ran");

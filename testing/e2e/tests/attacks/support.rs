@@ -32,6 +32,14 @@ pub(crate) fn token_for(cluster: &Cluster, subject: &str, seconds: i64) -> Strin
     cluster.credentials().mint(&Claims { expires, ..claims })
 }
 
+/// No player answers for what this subject sets off.
+pub(crate) const BACKEND: &str = "backend";
+
+/// A token for all actors. It is a player's, unless it is for [`BACKEND`].
+pub(crate) fn token_of(cluster: &Cluster, subject: &str) -> String {
+    cluster.token(subject, &["*"], subject == BACKEND)
+}
+
 /// A plain connection that has shown this token.
 pub(crate) fn log_in(cluster: &Cluster, node: &str, token: &str) -> Result<RawClient, Failure> {
     let mut client = RawClient::stranger(cluster, node);
