@@ -315,6 +315,32 @@ fn an_untagged_variant_that_looks_like_an_earlier_one_is_refused() {
     assert_eq!(refusal(&vec![std::borrow::Cow::Borrowed(&BORROWED)]), None);
 }
 
+/// Such an enum is how a small vector says where its elements are.
+#[test]
+fn an_enum_whose_variants_mean_the_same_is_not_refused_for_its_untagged_neighbour() {
+    #[derive(Debug, Clone, Serialize, Deserialize)]
+    #[serde(from = "u8", into = "u8")]
+    enum Small {
+        Inline(u8),
+        Spilled(Box<u8>),
+    }
+    impl From<u8> for Small {
+        fn from(number: u8) -> Self {
+            Self::Inline(number)
+        }
+    }
+    impl From<Small> for u8 {
+        fn from(small: Small) -> Self {
+            match small {
+                Small::Inline(number) => number,
+                Small::Spilled(number) => *number,
+            }
+        }
+    }
+    let value = (Some(Lot::Seller("ann".into())), Small::Spilled(Box::new(5)));
+    assert_eq!(typed::keep(&mut Vec::new(), &value, usize::MAX), Ok(()));
+}
+
 /// Serde shows the enum's type to neither a reader nor, as a sized one, a writer.
 #[test]
 #[should_panic(expected = "Some(Sold { price: 5 }): Ok(Some(Offered { price: 5 })), None")]

@@ -215,9 +215,10 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
-        let start = self.rest.len();
+        // An option or a newtype has taken the item, and so `start` may be that of the next part.
+        let (start, is_wrapped) = (self.rest.len(), self.held.is_some());
         let value = self.any(to);
-        if self.untagged.is_some() && Untagged::is_read_by::<V>() {
+        if self.untagged.is_some() && !is_wrapped && Untagged::is_read_by::<V>() {
             self.buffered = Some((start, typeid::of::<V::Value>()));
         }
         value
