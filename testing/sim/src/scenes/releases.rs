@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use decant_core::api::operator::{Command, Phase};
+
 use super::stage::{A_ROUND, REPLAYED, SAVED, Seat, tell, tell_with};
-use crate::agenda::SECOND;
+use crate::Plan;
+use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::{Deed, address};
 use crate::release::names_a_wait;
@@ -98,10 +101,14 @@ fn a_sleeper_that_wakes_on_the_old_game_goes_to_a_node_that_reads_it() {
 }
 
 /// Each of the two counts on the other to replay its turns.
-fn lose_the_last_two_nodes_of_a_build(world: &mut World) -> Verdict {
+fn lose_the_last_two_nodes_of_a_build(world: &mut World, deeds: &[Deed]) -> Verdict {
     [0, 3, 4].into_iter().try_for_each(|host| upgrade(world, host))?;
     world.place(REPLAYED, 2)?;
     let seat = world.sit_at(0, REPLAYED)?;
+    for deed in deeds {
+        world.ask(seat, deed.clone())?;
+        world.run_for(SECOND / 2)?;
+    }
     world.ask(seat, Deed::Nothing)?;
     world.power_off(1)?;
     world.power_off(2)?;
@@ -119,13 +126,28 @@ fn lose_the_last_two_nodes_of_a_build(world: &mut World) -> Verdict {
 
 #[test]
 fn a_small_replayed_actor_goes_on_if_the_last_two_nodes_of_its_build_die_together() {
-    tell_with(|plan| plan.replay_from_bytes = 64 << 10, lose_the_last_two_nodes_of_a_build);
+    tell_with(
+        |plan| plan.replay_from_bytes = 64 << 10,
+        |world| lose_the_last_two_nodes_of_a_build(world, &[]),
+    );
+}
+
+/// Only its twin makes its snapshots, and so only the twin sees that it has shrunk.
+#[test]
+fn an_actor_that_is_slow_to_save_is_saved_again_once_it_has_shrunk() {
+    let slow = |plan: &mut Plan| {
+        (plan.replay_from_bytes, plan.turn_time) = (1000, Some(5 * MILLISECOND));
+    };
+    tell_with(slow, |world| {
+        let deeds = [Deed::Resize(2000), Deed::Resize(10), Deed::bulk(), Deed::Nothing];
+        lose_the_last_two_nodes_of_a_build(world, &deeds)
+    });
 }
 
 #[test]
 #[should_panic(expected = "waits for a build of which no node is left")]
 fn known_issue_a_large_replayed_actor_waits_if_the_last_two_nodes_of_its_build_die_together() {
-    tell(lose_the_last_two_nodes_of_a_build);
+    tell(|world| lose_the_last_two_nodes_of_a_build(world, &[]));
 }
 
 #[test]
@@ -147,5 +169,39 @@ fn a_state_outlives_a_crash_whenever_it_has_grown_into_replay_or_shrunk_out_of_i
                 world.ask(seat, Deed::Nothing)
             },
         );
+    }
+}
+
+/// A move keeps snapshots out of the image, so the source must not take one for the base of its changes.
+#[test]
+fn a_state_may_grow_into_replay_or_shrink_out_of_it_while_it_moves() {
+    for (deeds_before, way) in
+        [0, 3, 4].into_iter().flat_map(|deeds| (0..4).map(move |way| (deeds, way)))
+    {
+        let (exports, is_slow) = (way & 1 != 0, way & 2 != 0);
+        let adjust = |plan: &mut Plan| {
+            plan.replay_from_bytes = 1000;
+            plan.turn_time = is_slow.then_some(5 * MILLISECOND);
+        };
+        tell_with(adjust, |world| {
+            if exports {
+                upgrade(world, 2)?;
+            }
+            let seat = sit_on_n1(world, REPLAYED)?;
+            let (grow, shrink) = (Deed::Resize(2000), Deed::Resize(10));
+            let mut deeds =
+                [grow, Deed::Push, shrink, Deed::bulk(), Deed::Push, Deed::Push].into_iter();
+            deeds.by_ref().take(deeds_before).try_for_each(|deed| world.ask(seat, deed))?;
+            world.order(1, Command::Park(Phase::Prepared));
+            world.order_move(REPLAYED, 2)?;
+            world.until_step("accepted")?;
+            deeds.try_for_each(|deed| world.ask(seat, deed))?;
+            world.order(1, Command::Unpark);
+            world.until_step("handed")?;
+            world.ask(seat, Deed::Push)?;
+            world.power_off(2)?;
+            world.start(2);
+            world.ask(seat, Deed::Nothing)
+        });
     }
 }

@@ -71,6 +71,7 @@ impl Storage {
     pub(in crate::host) fn take_twin(
         &mut self,
         Parts { cx, actors, shards, .. }: &mut Parts,
+        setup: &Setup,
         job: JobId,
         saved: TwinSaved,
     ) {
@@ -82,6 +83,9 @@ impl Storage {
         match state {
             Ok(state) if shards.is_at_home(id) => {
                 cx.counters.twin_saves += 1;
+                // Only a snapshot of its own ends the replay of an actor that has become small.
+                let least = slot.address.as_ref().map(|it| setup.game.replays_from_bytes(it));
+                slot.chores.snapshot |= Some(state.len()) < least;
                 self.rebase(cx, (id, slot), Snapshot { runtime, state }, covered)
             }
             Ok(state) => cx.discard(state),
