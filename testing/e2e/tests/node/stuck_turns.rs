@@ -19,6 +19,7 @@ for_both_kinds!(
     a_drain_waits_for_a_turn_and_says_so_while_a_neighbour_goes_on,
     a_turn_that_hangs_holds_up_a_drain_only_until_it_is_abandoned,
     a_load_that_hangs_is_quarantined_and_halts_the_actor,
+    large_results_and_work_that_comes_back_count_once_through_a_move_and_a_crash,
 );
 
 /// A turn gets a second here, and so a save or a load gets six.
@@ -268,6 +269,31 @@ fn an_actor_gets_the_result_of_its_effect_or_hears_that_it_is_too_large() {
         player.answer().unwrap();
         eventually("its actor hears of it", || (player.ask("read") == Ok(count)).then_some(()));
     }
+}
+
+fn large_results_and_work_that_comes_back_count_once_through_a_move_and_a_crash(kind: &str) {
+    const SIZES: [u64; 3] = [5 << 20, (8 << 20) - 8, 9 << 20];
+    let cluster = crate::start(4, &["protocol.rebalance=false"]);
+    let actor = format!("{kind}/1");
+    let mut player = RawClient::joined(&cluster, "n1", &actor);
+    let move_to = |node| cluster.move_actor(&actor.parse().unwrap(), node, Duration::ZERO).unwrap();
+    move_to("n2");
+    let order = |player: &mut RawClient| {
+        SIZES.iter().for_each(|bytes| player.post(None, "order", bytes));
+        SIZES.iter().for_each(|_| _ = player.answer().unwrap());
+    };
+    let hear = |player: &mut RawClient, rounds: u64| {
+        let expected = rounds * (2 + SIZES[2]);
+        let count =
+            eventually("all results come", || player.ask("read").ok().filter(|it| *it >= expected));
+        assert_eq!(count, expected);
+    };
+    order(&mut player);
+    move_to("n3");
+    hear(&mut player, 1);
+    order(&mut player);
+    cluster.kill("n3").unwrap();
+    hear(&mut player, 2);
 }
 
 #[test]
