@@ -19,3 +19,6 @@ that never refuses an honest player runs out of threads. It could drain and rest
 
 **What it costs.** While a node has an abandoned thread, each turn of a player's message takes a hash and a lock, and the node remembers up to a million regulars.
 The margin below the 2,048 threads at which a node restarts is 384, and was 512.
+
+**Second reading.** Read only, but for [attacks by a thousand accounts](attack-by-detours.md), which stay below these limits. A message that only starts a timer or an effect is a harmless one, so accounts that attack
+that way are regulars without trying.

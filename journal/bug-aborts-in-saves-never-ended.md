@@ -19,3 +19,5 @@ See `known_issue_aborts_on_states_that_are_bad_already_come_to_an_end`. The only
 
 **What it costs.** Until an operator lifts those quarantines, a wary kind is as slow as a saved one, and a real-time one answers only after its commit.
 Each visit looks at a list that is nearly always empty.
+
+**Second reading.** Read, and its tests were run. Nothing was found. The renamed known issue asks what it asked before: whether anything stops the task.

@@ -26,4 +26,5 @@ rightly move to another machine. `known_issue_a_clone_is_refused_though_it_can_h
 **Cost.** A node whose machine has rebooted waits up to a second before it joins, unless its peers have given it up by then.
 
 **Second reading.** Read only, with a slow directory and repeated calls in mind. An answer whose write is lost isn't repeated, as before, but the holder's
-watchers now answer too. That reading was before the admin ports were asked.
+watchers now answer too.
+The asking at admin ports was read only too. Only the holder's very run counts as an answer, so a node that has its old port back can't refuse itself. The changed tests make the same cut and demand the same.

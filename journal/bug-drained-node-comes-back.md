@@ -31,4 +31,6 @@ node and then reboots it.
 
 **Second reading.** Every way out of the process was read, and so were a restart in mid-drain, an uncordon before the join, and an order to a node that already
 drains by itself. The tests in `cordons.rs` were run. Nothing new was found but an alarm that could [kill a run after its
-restart](bug-one-message-ended-node-after-node.md). That reading was before `--supervised`.
+restart](bug-one-message-ended-node-after-node.md).
+`--supervised` was read only, with a hung disk, a roll and a restart by the node itself in mind. If the new run restarts itself before the roll has seen it, the roll times out and leaves it cordoned, which is safe.
+The runbook's steps that drain a node and start it again didn't say to uncordon it, and now do.

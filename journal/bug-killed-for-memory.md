@@ -22,3 +22,7 @@ game's own takes. A node that never comes back with its disk tells nobody.
 **What it costs.** Nothing in a turn. Five times a second the watchdog reads one file of `/proc`, and one for each call under way. A node that is killed for any reason during a call
 that has honestly taken 128 MiB quarantines it, and bars its player for an hour. Where the kernel always uses huge pages a fault counts as 2 MiB, so there the process's growth nearly decides alone.
 A deliberate `exit` on a thread of the game's own, other than the main one, ends the process 3 s later, or restarts it if a long turn is under way.
+
+**Second reading.** A `kill -9` during an honest large turn does bar its player, on real nodes: `known_issue_a_kill_in_the_middle_of_a_large_turn_bars_nobody`. That is less harm than the bug, so
+the fix stays. The kernel's count of its kills, `oom_kill` in `/proc/vmstat`, could tell the two apart. It wasn't tried: it misses killers in user space, and no test here can make it rise.
+The renamed known issue has its old body.

@@ -23,3 +23,5 @@ a restart and a quarantine, like any overflow, and a saved kind has not acknowle
 
 **Second reading.** Of the first fix only, and read only, apart from running its tests. Nothing was found. The loop's threads, the workers and the threads of effects all have that stack,
 and each list, map and variant with contents passes the measure. The test kit runs on the test's own thread, which is far smaller.
+
+**Second reading.** The writer's estimate was read only. It applies to all types, so a chain of over 2 MiB is refused also where the reader could have measured that it fits. The test keeps its old case and limit.

@@ -11,3 +11,5 @@ waited for the directory's next change.
 **Test.** `a_memory_whose_save_failed_is_saved_later_in_the_outage`, on both directories. A late answer and the mark have no test of their own.
 
 **Cost.** None.
+
+**Second reading.** Read only, with outages that come and go in mind. Nothing was found, but that a disk which keeps failing is now warned of each second.

@@ -23,3 +23,8 @@ And the player who answers is the one whose input met the bug, who needn't be th
 
 **What it costs.** New formats of the log and of peers' messages. A letter, timer or effect has one more byte, or a subject and three, which the limits on letters don't count.
 A turn that starts one copies its player's name. A bar stops its player's timers in that handler at all actors, also where others wait for them.
+
+**Second reading.** It was [attacked on real nodes](attack-by-detours.md). The fix had brought two bugs, both mended: [a ban ended a bar](bug-a-ban-ended-a-bar.md), and
+[a siege barred slow effects](bug-a-siege-barred-slow-effects.md). An honest player can be framed: `known_issue_a_player_isnt_barred_for_the_states_that_another_has_left`.
+By reading, a letter that is denied is neither lost nor run out of order. It goes back as after a panic, also from a line, and `on_undelivered` is another handler than the one that is barred.
+But no lift delivers it any more. The changed tests, and two that weren't changed, no longer reached the rations and quarantines for what is nobody's. A backend now takes them there, with the old limits.

@@ -5,7 +5,10 @@ use std::{
     fs, hint,
     path::PathBuf,
     ptr,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Barrier,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
     time::Duration,
 };
@@ -27,6 +30,8 @@ const SAVE_HANGS: u64 = 1 << 41;
 const LOAD_HANGS: u64 = 1 << 42;
 const SAVE_ABORTS: u64 = 1 << 43;
 const SAVE_IS_SLOW: u64 = 1 << 44;
+/// And one at which a handler does.
+const RISK_HANGS: u64 = 1 << 45;
 
 thread_local! {
     /// A save writes the state, reads it back and writes the copy. Only a later load is to hang.
@@ -115,6 +120,8 @@ pub enum Peril {
     Spin,
     Overflow,
     Segfault,
+    /// On many threads at once.
+    Segfaults,
     Exit,
     /// The same, but only in the process with this id.
     ExitIn(u32),
@@ -122,6 +129,8 @@ pub enum Peril {
     AbortOnOwnThread,
     OverflowOnOwnThread,
     ExitOnOwnThread,
+    /// Takes much memory, and then works with it for a minute.
+    Feast,
     /// Takes memory until it is killed for that.
     Devour,
     /// As the kernel does to a process that has next to no memory left.
@@ -147,15 +156,20 @@ impl Peril {
             Self::Segfault => unsafe {
                 hint::black_box(ptr::dangling_mut::<u64>()).write_volatile(1)
             },
+            Self::Segfaults => {
+                let all = Barrier::new(32);
+                let crash = || (all.wait(), Self::Segfault.happen());
+                thread::scope(|scope| (0..32).for_each(|_| _ = scope.spawn(crash)));
+            }
             Self::Exit => std::process::exit(1),
             Self::OverflowOnOwnThread => _ = thread::spawn(|| descend(0)).join(),
             Self::ExitOnOwnThread => _ = thread::spawn(|| Self::Exit.happen()).join(),
+            Self::Feast => {
+                let _kept = take_much_memory();
+                thread::sleep(Duration::from_secs(60));
+            }
             Self::Devour => {
-                let bite = |_| {
-                    thread::sleep(Duration::from_millis(100));
-                    hint::black_box(vec![1_u8; 16 << 20])
-                };
-                let _kept = Vec::from_iter((0..32).map(bite));
+                let _kept = take_much_memory();
                 Self::Kill.happen();
             }
             Self::Kill => {
@@ -193,8 +207,12 @@ messages! {
     // Counts, unless its peril happens.
     Risk "risk" (Peril) |count, peril, _| {
         peril.happen();
+        if *count == RISK_HANGS {
+            hang();
+        }
         *count += 1;
     };
+    SetTrap "set_trap" (()) |count, (), _| *count = RISK_HANGS;
     RiskBy "risk_by" ((Detour, Peril)) |_, (detour, peril), cx| match detour {
         Detour::Letter(key) => cx.tell(&Self::at(key), Risk(peril)).expect("the receiver keeps up"),
         Detour::Timer => _ = cx.after(Duration::ZERO, Risk(peril)),
@@ -357,6 +375,14 @@ pub(crate) fn add_to(game: Game) -> Game {
         }
         Add(None)
     })
+}
+
+fn take_much_memory() -> Vec<Vec<u8>> {
+    let bite = |_| {
+        thread::sleep(Duration::from_millis(100));
+        hint::black_box(vec![1_u8; 16 << 20])
+    };
+    (0..32).map(bite).collect()
 }
 
 fn padded_add(bytes: usize) -> Add {

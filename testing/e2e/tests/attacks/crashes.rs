@@ -1,6 +1,6 @@
 //! The game's code ends its process on some input, and players have found out.
 
-use std::{thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use decant_e2e::troublemaker::{AbortInSave, Add, Detour, Peril, Read, Risk, RiskBy, SlowSaves};
@@ -192,6 +192,14 @@ fn a_crash_on_a_thread_of_the_games_own_is_laid_to_the_turn_that_waits_for_it() 
 }
 
 #[test]
+fn many_threads_that_crash_at_once_cost_one_restart() -> Result<()> {
+    let cluster = start()?;
+    let (mut eve, _) = player(&cluster, "eve", 0)?;
+    is_refused(eve.call(&Risk(Peril::Segfaults)), Code::Halted, "quarantined")?;
+    settles_after(&cluster, 1)
+}
+
+#[test]
 fn an_exit_on_a_thread_of_the_games_own_is_laid_to_the_turn_that_waits_for_it() -> Result<()> {
     let cluster = start()?;
     let (mut eve, _) = player(&cluster, "eve", 0)?;
@@ -287,6 +295,20 @@ fn a_kill_in_the_middle_of_a_long_turn_quarantines_nobody() -> Result<()> {
     eventually(|| check!(cluster.status(TARGET)?.ready, "it isn't back"))?;
     has(&decant(&cluster, "quarantine").exits_with(0)?, "No actor")?;
     has(&decant(&cluster, "bans").exits_with(0)?, "Nobody is banned")
+}
+
+/// The next run can't tell who has killed the last.
+#[test]
+#[should_panic(expected = "an honest player is barred")]
+fn known_issue_a_kill_in_the_middle_of_a_large_turn_bars_nobody() {
+    let cluster = start_patient().unwrap();
+    let (mut ada, _) = player(&cluster, "ada", 0).unwrap();
+    send_all(&mut ada, [frame(CHANNEL.0, false, &Risk(Peril::Feast))]);
+    let note = cluster.data_dir(TARGET).join("glutton.json");
+    eventually(|| has(&fs::read_to_string(&note)?, "ada")).unwrap();
+    cluster.kill(TARGET).and_then(|()| cluster.restart(TARGET)).unwrap();
+    let is_barred = eventually(|| has(&decant(&cluster, "bans").exits_with(0)?, "ada")).is_ok();
+    assert!(!is_barred, "an honest player is barred");
 }
 
 /// Nothing tells that from an operator's kill.
