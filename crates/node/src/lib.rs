@@ -66,9 +66,13 @@ struct Arguments {
     /// The node's configuration
     #[arg(long, value_name = "FILE", group = "mode")]
     config: Option<PathBuf>,
+    // The same switch as `Config::supervised`, which says why it is off by default.
     /// Something starts this node by itself, so an operator's drain must outlast the process
     #[arg(long, conflicts_with = "dev")]
     supervised: bool,
+    // It needs no etcd, store or keys, which is a gain that wasn't measured. It is off by default
+    // because one lost disk loses all, and there is no TLS. Use it only while writing a game. See
+    // `journal/laptops.md`.
     /// Run alone on this machine, with keys of its own and one replica of the log
     #[arg(long, group = "mode")]
     dev: bool,

@@ -252,6 +252,9 @@ impl World {
 
     /// Lets the test go on when the node warns of something, so that it can see what becomes of
     /// [parked](Self::parked) inputs.
+    ///
+    /// It is off by default so that no test overlooks what would call an operator. Call it only in
+    /// a test of such a failure. There is no gain to measure. See `journal/test-kit.md`.
     pub fn allow_warnings(&mut self) {
         self.driver.get_mut().allows_warnings = true;
     }

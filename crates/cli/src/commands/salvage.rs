@@ -24,6 +24,9 @@ pub(crate) struct Salvage {
     /// The dead nodes that `decant status` names
     #[arg(required = true)]
     nodes: Vec<String>,
+    // It lets actors run again that would wait for ever, which wasn't measured. It is off by
+    // default because it gives their states up for good. Pass it only when no disk, copy of the
+    // store or backup will bring them back. See `journal/backups.md`.
     /// Also give up the actors of which nothing is left, so that they start empty
     #[arg(long)]
     start_empty: bool,

@@ -179,6 +179,10 @@ pub struct Config {
     /// Whether a node that stays sick gives away all that it has.
     pub self_emptying: bool,
     /// Whether tests may park moves with [`Command::Park`](super::operator::Command::Park).
+    ///
+    /// A fault then hits the very step that it aims at, however slow the machine is. The gain
+    /// wasn't measured. It is off by default because no deadline ends a parked move, so its players
+    /// may wait for ever. Turn it on only in a cluster for tests. See `journal/lab.md`.
     pub hold_points: bool,
     /// The cluster's doors.
     pub doors: DoorPool,

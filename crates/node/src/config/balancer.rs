@@ -22,8 +22,15 @@ pub(crate) struct Balancer {
     pub(super) notice_ms: u64,
     #[serde(default)]
     trusted: Vec<Network>,
+    /// Takes a client's real address from the PROXY protocol, so that the limits for each address
+    /// don't count all clients as one. It is off by default because a trusted address that sends no
+    /// such header is then refused. Turn it on if the balancer sends it. The gain wasn't measured.
+    /// See `journal/load-balancers.md`.
     #[serde(default)]
     proxy_protocol: bool,
+    /// Gains the same from an HTTP header, which wasn't measured either. It is off by default
+    /// because clients could write that header themselves. Name one only if the balancer ends TLS
+    /// and adds to it. See `journal/load-balancers.md`.
     header: Option<String>,
 }
 

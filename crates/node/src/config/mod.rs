@@ -64,9 +64,21 @@ pub struct Config {
     #[serde(default = "default_max_actors")]
     pub(crate) max_actors: u64,
     pub(crate) max_state_bytes: Option<std::num::NonZeroU64>,
+    /// Gives the node only this part of all actors, so that a bad release harms few. It is off by
+    /// default because such a node doesn't carry its share. Set it on the first node of a new
+    /// release. The gain wasn't measured. See `journal/releases.md`.
     pub(crate) canary_share: Option<f64>,
+    /// Lets a build join that can't read what a newer one has saved. It is off by default because
+    /// those actors stop with the last newer node. Turn it on only to go back from a release that
+    /// every node runs, if that is worse than stopping them. The gain wasn't measured. See
+    /// `journal/going-back.md`.
     #[serde(default)]
     pub(crate) allow_rollback: bool,
+    /// Keeps an operator's drain through a kill or a reboot, so that "safe to switch off" stays
+    /// true. When five drained nodes came back active and were then removed, 190 of 800 actors lost
+    /// a write. It is off by default because a start by hand is how an operator asks to have a node
+    /// back. Turn it on wherever systemd, Kubernetes or the like starts the node. See
+    /// `journal/bug-drained-node-comes-back.md`.
     #[serde(default)]
     pub(crate) supervised: bool,
     /// How long after SIGTERM the node may be killed.
@@ -77,7 +89,15 @@ pub struct Config {
     pub(crate) tls: bool,
     pub(crate) peers: Endpoint,
     pub(crate) clients: Clients,
+    /// Lets a drain move open connections, so that even a client without a library keeps its own.
+    /// It is off by default because it needs spare addresses, a network that lets them move, and
+    /// privileges. Turn it on wherever those can be had. A connection's move costs its two nodes 90
+    /// to 120 µs together. See `journal/doors.md`.
     pub(crate) doors: Option<doors::Doors>,
+    /// Has a drain wait until a load balancer has noticed it. Without that, a drain through HAProxy
+    /// broke 2 of 100 connections. It is off by default because it makes drains longer, and takes
+    /// the place of doors. Turn it on whenever clients come through a balancer. See
+    /// `journal/load-balancers.md`.
     pub(crate) balancer: Option<balancer::Balancer>,
     pub(crate) admin: Endpoint,
     pub(crate) directory: Directory,

@@ -13,6 +13,11 @@ pub(crate) struct Protocol {
     replicas: Option<usize>,
     commit_interval_us: Option<u64>,
     read_lead_us: Option<u64>,
+    /// Has an idle node sleep until the next multiple of this time, which saves wake-ups. On 200
+    /// nodes a message cost 324, 296 and 295 µs with 16, 8 and 4 steps in a commit interval; the
+    /// gain against no steps wasn't recorded. It is off by default because it adds delay, and comes
+    /// on by itself from an interval of 4 ms. Set it where many nodes are short of CPU time. See
+    /// `journal/two-hundred-nodes.md`.
     step_us: Option<u64>,
     ack_delay_us: Option<u64>,
     lease_ms: Option<u64>,
@@ -33,6 +38,7 @@ pub(crate) struct Protocol {
     log_trim_bytes: Option<u64>,
     rebalance: Option<bool>,
     self_emptying: Option<bool>,
+    /// Off by default, for the reasons at [`Config::hold_points`].
     hold_points: Option<bool>,
 }
 

@@ -21,6 +21,10 @@ pub(crate) struct Files {
     door_certificate: Option<PathBuf>,
     door_key: Option<PathBuf>,
     token_key: Option<PathBuf>,
+    /// Takes all of `token.key` for one HS256 secret, so that a login service can keep the secret
+    /// that it has. It is off by default because a raw public key looks the same, and anybody could
+    /// then sign tokens with it. Turn it on only for a secret that `decant credentials` didn't
+    /// make. There is no gain to measure. See `journal/access.md`.
     #[serde(default)]
     token_key_is_secret: bool,
     revoked_keys: Option<PathBuf>,
