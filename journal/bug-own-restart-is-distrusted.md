@@ -27,3 +27,8 @@ The two cases look the same, and in the second, going on would lose an acknowled
 **Second reading.** The bookmark was read against a chain of restarts, a damaged or unread disk in between, and syncs that end while it is
 written down. Nothing was found. Denser storms than the seeds draw (600 of 12 s, in four mixes) broke no promise, and one mix was of stalls and
 isolation among lost, old and failing disks. What is left has the story `known_issue_one_lost_machine_and_a_loss_of_power_of_another_need_an_operator`.
+
+The copy in `/dev/shm` was read against an old or copied folder, containers, another user, and failed syncs. A disk that went back has too few frames, and a failed sync is never counted.
+Another user's folder of that name is ignored, which only costs the trust. One hole was found by reading: a disk that went back, and then ran under another path or `/dev/shm` until it had
+more frames, was trusted. Now it must end where the copy does (`a_disk_that_has_run_elsewhere_since…`). A machine whose memory goes back with its disk, as from a snapshot of a
+running one, is still trusted, as it was before. Each data folder leaves 8 KB, until a node starts after the folder is gone.

@@ -36,6 +36,14 @@ impl Bookmark {
         earlier
     }
 
+    /// Whether the disk is just where a [copy](Self::copy_to) left off, or at the sync that was then under
+    /// way. One that is further on has had a run that the copy knows nothing of, and may have gone
+    /// back before that.
+    pub fn ends_at(&self, copy: &str) -> bool {
+        let frames = copy.split(' ').nth(1).and_then(|it| u64::from_str_radix(it, 16).ok());
+        self.found.zip(frames).is_some_and(|(found, frames)| found.wrapping_sub(frames) <= 1)
+    }
+
     /// Writes the text into an empty file, and again before each sync is reported. So the file vouches
     /// for the disk even if the process is killed. It must end with the machine's memory, since it is
     /// never synced.

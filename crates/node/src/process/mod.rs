@@ -61,7 +61,8 @@ pub(crate) fn inherit_cordon(is_on_disk: bool) -> bool {
 /// sync that has.
 pub(crate) fn inherit_disk(mut bookmark: Bookmark, folder: &Path, me: NodeId) -> Vec<NodeId> {
     let memo = Memo::of(folder);
-    let last = memo.as_ref().and_then(Memo::take).or_else(|| env::var(BOOKMARK_VARIABLE).ok());
+    let copy = memo.as_ref().and_then(Memo::take).filter(|it| bookmark.ends_at(it));
+    let last = copy.or_else(|| env::var(BOOKMARK_VARIABLE).ok());
     let earlier = bookmark.follow(&last.unwrap_or_default(), me);
     if let Some(Err(why)) = memo.map(|memo| memo.keep(&bookmark)) {
         tracing::info!("after a kill, this node's disk won't count as the same: {why}");

@@ -127,6 +127,21 @@ fn the_copy_of_a_bookmark_has_each_sync_by_the_time_that_it_is_reported() {
 }
 
 #[test]
+fn a_disk_that_has_run_elsewhere_since_does_not_end_at_the_copy_of_its_bookmark() {
+    let folder = tempdir().unwrap();
+    let mut disk = Disk::open(folder.path());
+    assert!(disk.write(1, FIRST, SIZE));
+    let bookmark = disk.store.bookmark();
+    drop(disk);
+
+    let (copy, mut elsewhere) = (bookmark.to_string(), Disk::open(folder.path()));
+    assert!(elsewhere.store.bookmark().ends_at(&copy));
+    assert!(elsewhere.write(2, FIRST, SIZE));
+    drop(elsewhere);
+    assert!(!Disk::open(folder.path()).store.bookmark().ends_at(&copy));
+}
+
+#[test]
 fn a_folder_of_garbage_is_another_disk() {
     let folder = written(3);
     let id = Disk::open(folder.path()).id;
