@@ -15,3 +15,5 @@ it reaches the directory again (`known_issue_a_source_without_the_directory_does
 would not do, since it doesn't say whether a salvage has interrupted the shard. The source would have to read both records through another node.
 
 **Cost.** One small message at each tick for such a move. No layout changes.
+
+**Second reading.** Read only, apart from its story. The write keeps its source's guard and its condition whoever sends it, a repeat that finds its own values counts as won, and a late one finds the record changed. I found no fault.

@@ -24,3 +24,6 @@ showed the claim winning half a millisecond before they arrived.
 dead node's clients. The story is `known_issue_a_recovery_reports_a_client_away_whose_new_node_hears_of_it_late`.
 
 **What it costs.** The clients of a dead node are reported up to 1 s later to the actors that are recovered from it. Each awake actor takes 8 bytes more.
+
+**Second reading.** Read only, for a true `on_away` that is now late or missing. None is lost: each finding that is put off is made again by the next sweep, and a gateway's own word is never put off.
+If the first second swallows a sweep, and the node never saw the holder die, the news takes one sweep more. After a stop it can take 5 s and a sweep.

@@ -26,3 +26,4 @@ kept its connections, in each of nine runs.
 **Cost.** One more message in the peer protocol, of which about thirty a second go to such an owner until it has written the record.
 
 **Second reading.** Read only, apart from its stories. The news of the death counts only for that very move, and the target announces a generation that any later claim outranks. I found no fault.
+The account of the 76 clients was not run again. It fits the numbers, and the test that gave them is not in the repository.

@@ -19,3 +19,4 @@ pass, before any socket is read, and the clients' thread has taken every event o
 **The cost.** A door's move can wait up to 7 s for a provider that doesn't answer.
 
 **Second reading.** I only read this, and found nothing new.
+The claim that no `hello` is lost at a pick was read against the clients' thread. It holds: each pass takes all events, and a pick is ordered only between passes.

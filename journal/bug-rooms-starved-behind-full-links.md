@@ -15,3 +15,5 @@ their ids. The fair queue tells them apart only by recent use, which it forgets 
 **On the way.** Letting every waiting room have one visit after each easing was given up on paper. Thousands of rooms would then overfill the link, and break it.
 
 **Cost.** A slow link may take one more pass of deliveries each time that the slowest has carried all it had. The waiting rooms are sorted. No format changes.
+
+**Second reading.** Read only. A link gets one more pass only after every link that was slow has eased, so none grows without bound. Rooms behind two links can wait for a third, slower one. I found no fault.

@@ -25,3 +25,6 @@ node. It then has three copies and is trimmed as usual, and the drain waits and 
 to store that log: it gives no copy then, and two such nodes could keep a log from ever being trimmed. The stories are
 `a_writer_finds_the_one_substitute_that_it_reaches_before_a_drain_is_safe` and `a_drain_waits_and_says_why_while_a_writer_reaches_no_substitute`, and both failed before.
 It costs a ping to every node each 3 s from such a writer. While it looks for a substitute, the log's newest batches have two copies, as after any replica's failure.
+
+**Second reading of the rest.** One draining node that the writer can't reach is never let go: the log returns to it, and is trimmed. The 45 s matter only if the log goes back and forth between two.
+`a_log_is_trimmed_though_its_writer_reaches_neither_of_two_draining_nodes` now shows that, and fails without that limit. The last of the two keeps waiting, so the log's third copy has a place once the cut heals.
