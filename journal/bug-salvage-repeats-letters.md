@@ -18,12 +18,18 @@ neighbours, who pass it on until one can say it in its standing. Such a node als
 **If the store has lost the newer checkpoints too,** a salvage takes an older one that the collector has yet to delete. So the collector also says in its standing when it has
 finished no round for half of `session_timeout`, and goes on saying so for an hour at most. The story is `…though_the_store_has_lost_the_newer_checkpoints`, which failed before.
 
-**What is left.** A store that is put back to an old copy has checkpoints that were deleted, and nobody can know that in time. A receiver that has forgotten a stream is the same as one
-that was halted and never got it. Running the letter is wrong for the first, and dropping it for the second, so only receivers that never forgot a stream could be right for both.
-Parking such a letter for an operator to decide would be honest, and was not built. The story is `known_issue_a_salvage_repeats_a_letter_if_the_store_is_back_at_an_old_copy`.
+**If the store is back at an old copy,** nobody can know that in time. A receiver that has forgotten a stream is then the same as one that never got it, so neither running
+nor dropping the letter is right, and it is parked for an operator. A salvage marks the letters that it brings back with the time of their sender's last turn. A receiver keeps the time at which it
+last forgot a stream, or was made. It parks a marked letter of an unknown stream if that was over half of `session_timeout` later. Such a letter is never tried or sent back by itself.
+The story `…though_the_store_is_back_at_an_old_copy` was the known issue. It has the same workload and judge, and now an operator who discards the letter. It and
+`nor_the_letters_of_a_receiver_that_has_ended_and_is_forgotten` fail without the fix. `a_letter_that_had_not_run_needs_no_operator…` shows the other side. None of this ran on real nodes.
+
+**What is left.** The comparison is of two actors' clocks, and misses a letter if its sender's was ahead by over half of `session_timeout`. A letter that had not run is parked too, if
+its receiver doesn't exist yet or has forgotten another stream since. If the operator retries it, it runs after later ones.
 
 **What it costs.** A few bytes for each stream that closes during an outage, an unfinished recovery or a late collection, and the tombstones of ended actors
 that have such a stream stay for that long. Two writes to the directory for each node in a long outage of the store, and a flag in each pong.
+The mark is one byte more in each letter, and the time about nine in each actor's image.
 
 **Second reading.** The story of a node without the directory passed by accident: the simulator's cut lets some writes through, and the node's own
 standing was one. With a cut that lets none through, the letter ran twice. So it did in a new story, whose checkpoints are a minute apart. Both

@@ -7,16 +7,22 @@
 use decant_wire::{Code, Delivery, Failure};
 
 use super::Setup;
-use super::parking::{Parked, Unrun, may_run_later};
+use super::parking::{Parked, Unrun, may_have_run, may_run_later};
 use super::runtime_state::{Asker, RuntimeState, Sink};
 use super::turn::Input;
 use crate::ids::ParkedId;
 use crate::mail::{Content, Letter};
+use crate::time::WallTime;
 
 impl RuntimeState {
     /// Why an input can't be given to its handler now, if that is so.
-    pub(super) fn obstacle(&self, input: &Input) -> Option<Failure> {
+    pub(super) fn obstacle(&self, setup: &Setup, input: &Input, now: WallTime) -> Option<Failure> {
         let content = match input {
+            Input::Letter(it) if self.letters.may_have_run(it, now, setup.session_timeout) => {
+                let reason = "it may have run already, since a salvage took its sender far back. \
+                              Discard it if it has, and retry it if not";
+                return Some(Failure::new(Code::Expired, reason));
+            }
             Input::Letter(Letter { from, content, .. }) => {
                 if content.keeps_order() && self.parking.has_line_of(from) {
                     let reason = format!("it waits behind an earlier letter from {from}");
@@ -71,6 +77,10 @@ impl RuntimeState {
                     self.send_back(parked.input, why, sink);
                 }
             }
+            (Input::Letter(letter), Some(unrun)) if may_have_run(&why) => {
+                self.letters.note_may_have_run(letter.stream);
+                self.parking.add(unrun, instigator, why, self.time);
+            }
             (_, Some(unrun)) if goes_back(&unrun) => self.send_back(unrun, why, sink),
             (_, Some(unrun)) => self.parking.add(unrun, instigator, why, self.time),
             // A later `on_away` or `on_back` says all that a late one would.
@@ -112,10 +122,12 @@ impl RuntimeState {
     }
 
     /// Parked letters go back when their actor ends, and what it was waiting for ends with it. A
-    /// letter that has come back stays, since it has reached nobody.
+    /// letter that has come back stays, since it has reached nobody. So does one that may have run.
     pub(super) fn end_parking(&mut self, sink: &mut Sink) {
-        let ends =
-            |it: &Unrun| !matches!(it, Unrun::Letter { content: Content::Undelivered { .. }, .. });
+        let ends = |it: &Parked| {
+            !matches!(it.input, Unrun::Letter { content: Content::Undelivered { .. }, .. })
+                && !it.may_have_run()
+        };
         for Parked { input, why, .. } in self.parking.remove_all(ends) {
             let reason = format!("its receiver ended while it was parked: {}", why.reason);
             self.send_back(input, Failure::new(Code::Ended, reason), sink);

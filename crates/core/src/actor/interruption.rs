@@ -26,6 +26,11 @@ pub(crate) fn interruption() -> Bytes {
     encode(&Entry::Interrupted)
 }
 
+/// The same for one that goes back without the others.
+pub(crate) fn salvage() -> Bytes {
+    [interruption(), encode(&Entry::Salvaged)].concat().into()
+}
+
 /// When these entries' first turn ran, if they begin with one.
 pub(crate) fn time_of(mut entries: &[u8]) -> Option<WallTime> {
     let Ok(Entry::Turn(turn)) = take(&mut entries) else { return None };

@@ -2,7 +2,8 @@
 //!
 //! An input leaves an actor only by running, by going back to its sender, or by an operator's word.
 //! Until then it is *parked* here, in the runtime state, and so goes wherever the actor goes. It is
-//! tried again whenever the actor is loaded, since that may be by another build of the game.
+//! tried again whenever the actor is loaded, since that may be by another build of the game. Only a
+//! letter that may have run already is not.
 //!
 //! A letter that this build can't run waits *in line*: later letters from its sender are parked
 //! behind it, so that they keep their order. A line is bounded in size and in time. All other parked
@@ -84,6 +85,18 @@ pub(super) struct Parking {
 /// Whether no handler ran, so that another build or a lifted quarantine may run the input.
 pub(super) fn may_run_later(why: &Failure) -> bool {
     matches!(why.code, Code::Unknown | Code::Malformed | Code::Halted)
+}
+
+/// Whether a letter's turn was refused because its receiver can't know if it has had one before.
+pub(super) fn may_have_run(why: &Failure) -> bool {
+    why.code == Code::Expired
+}
+
+impl Parked {
+    /// Such a letter neither runs nor goes back, until an operator says so.
+    pub(super) fn may_have_run(&self) -> bool {
+        matches!(self.input, Unrun::Letter { .. }) && may_have_run(&self.why)
+    }
 }
 
 impl Unrun {
@@ -238,8 +251,8 @@ impl Parking {
     }
 
     /// Takes out the inputs that `is_picked` picks, the oldest first.
-    pub(super) fn remove_all(&mut self, is_picked: impl Fn(&Unrun) -> bool) -> Vec<Parked> {
-        let picked = self.iter().filter(|(_, it)| is_picked(&it.input)).map(|(id, _)| id);
+    pub(super) fn remove_all(&mut self, is_picked: impl Fn(&Parked) -> bool) -> Vec<Parked> {
+        let picked = self.iter().filter(|(_, it)| is_picked(it)).map(|(id, _)| id);
         picked.collect::<Vec<_>>().into_iter().filter_map(|id| self.remove(id)).collect()
     }
 
@@ -260,17 +273,26 @@ impl Parking {
         self.to_try = None;
     }
 
+    pub(super) fn try_all_by_order(&mut self) {
+        self.to_try = Some(self.not_held_up().collect());
+    }
+
+    fn not_held_up(&self) -> impl Iterator<Item = ParkedId> {
+        let alone = self.inputs.keys().filter(|id| !self.in_line.contains(id));
+        alone.chain(self.lines.values().filter_map(BTreeSet::first)).copied()
+    }
+
     /// How many inputs are to be tried, at most.
     pub(super) fn untried(&self) -> usize {
         self.to_try.as_ref().map_or(self.inputs.len(), BTreeSet::len)
     }
 
     pub(super) fn next_to_try(&mut self) -> Option<ParkedId> {
-        let to_try = self.to_try.get_or_insert_with(|| {
-            let alone = self.inputs.keys().filter(|id| !self.in_line.contains(id));
-            alone.chain(self.lines.values().filter_map(BTreeSet::first)).copied().collect()
-        });
-        to_try.first().copied()
+        if self.to_try.is_none() {
+            let to_try = self.not_held_up().filter(|id| !self.inputs[id].may_have_run());
+            self.to_try = Some(to_try.collect());
+        }
+        self.to_try.as_ref()?.first().copied()
     }
 }
 
@@ -301,6 +323,17 @@ mod tests {
         assert_eq!(parking.next_to_try(), Some(ParkedId(2)));
         parking.finish(ParkedId(2));
         assert_eq!((parking.len(), parking.line_bytes(), parking.lines.len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn a_letter_that_may_have_run_holds_up_none_and_is_tried_only_by_order() {
+        let (parking, from) = (&mut Parking::default(), "hero/ann".parse().unwrap());
+        let letter = Unrun::Letter { from, content: Content::Tell(message()) };
+        parking.add(letter, Instigator::default(), Failure::new(Code::Expired, ""), WallTime(0));
+        parking.try_all_again();
+        assert_eq!((parking.next_to_try(), parking.lines.len()), (None, 0));
+        parking.try_all_by_order();
+        assert_eq!(parking.next_to_try(), Some(ParkedId(1)));
     }
 
     #[test]

@@ -231,8 +231,9 @@ impl Actor {
             state.stop(Halt::Broken(why.into()));
             return None;
         }
-        let obstacle =
-            runtime.obstacle(&input).or_else(|| run.refusal_of(&input, &runtime.sessions));
+        let obstacle = runtime
+            .obstacle(setup, &input, time)
+            .or_else(|| run.refusal_of(&input, &runtime.sessions));
         let Some(call) = runtime.call_for(&input).filter(|_| obstacle.is_none()) else {
             let result = obstacle.map_or(Ok(TurnResult::default()), Err);
             return Some(TurnRecord { time, seed, input, result, replay: None });
@@ -332,7 +333,7 @@ impl Actor {
     ) {
         let parking = &mut self.runtime.parking;
         let input: fn(ParkedId) -> Input = match action {
-            ParkedAction::Retry => return parking.try_all_again(),
+            ParkedAction::Retry => return parking.try_all_by_order(),
             ParkedAction::Return => Input::GiveUp,
             ParkedAction::Discard => Input::Discard,
         };

@@ -183,6 +183,7 @@ impl RuntimeState {
         // The turns of an actor that runs ahead reach the log as saved ones.
         self.has_turns_to_replay |= replay.is_some() && !self.runs_ahead;
         self.time = self.time.max(time);
+        self.letters.note_turn(self.time);
         sink.random.seed(!seed);
         // Most of clients' turns start nothing, and needn't copy a name.
         let is_idle = result.as_ref().is_ok_and(|it| !it.outputs.iter().any(Output::starts_work));
@@ -243,8 +244,9 @@ impl RuntimeState {
                 session.tell(&sessions.feed, session.attached(watches_presence), out);
                 sessions.all.insert(id, Box::new(session));
                 // The game must not hear that a session has left while that is open again.
-                self.parking
-                    .remove_all(|it| matches!(it, Unrun::Leave { session, .. } if *session == id));
+                self.parking.remove_all(
+                    |it| matches!(it.input, Unrun::Leave { session, .. } if session == id),
+                );
             }
             Input::Send { session, seq, .. } => {
                 sessions.with(session, |it, _| (it.ran, it.ran_at) = (seq, time))
@@ -284,7 +286,7 @@ impl RuntimeState {
             Input::Discard(id) => self.discard(id, sink),
             Input::Delete => {
                 sessions.erase_all(out);
-                self.parking.remove_all(|it| !it.can_go_back());
+                self.parking.remove_all(|it| !it.input.can_go_back() || it.may_have_run());
             }
         }
     }
@@ -488,7 +490,8 @@ mod tests {
         let runtime = &mut RuntimeState::new(from.clone());
         let instigator = Instigator::of(&Client { subject: "eve".into(), ..Client::default() });
         let (stream, content) = (StreamId(1), Content::Tell(message()));
-        let letter = Letter { from, stream, seq: 1, acked: 0, content, instigator };
+        let letter =
+            Letter { from, stream, seq: 1, acked: 0, content, instigator, salvaged_from: None };
         let (after, message) = (Duration::ZERO, message());
         let timer = Output::SetTimer { id, after, every: Some(after), message };
         run(runtime, Input::Letter(letter), Ok(vec![timer]));

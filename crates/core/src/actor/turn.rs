@@ -114,6 +114,8 @@ pub(crate) enum Entry<'a> {
     Bearer(SessionId, Arc<Bearer>),
     /// The actor's time has jumped ahead to this time, by this much, and so have its timers.
     Postponed(WallTime, Duration),
+    /// Other actors haven't gone back with it, and may long have forgotten its letters.
+    Salvaged,
 }
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.

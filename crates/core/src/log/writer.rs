@@ -428,6 +428,7 @@ mod tests {
             acked: 0,
             content: Content::Goodbye,
             instigator: Default::default(),
+            salvaged_from: None,
         };
         let batch = log.next_batch();
         log.hold(

@@ -18,6 +18,7 @@ use crate::api::trust::KeyName;
 use crate::api::tuning::actors::REWIND_NUMBERS;
 use crate::api::tuning::mail::OVERHEAD_BYTES;
 use crate::ids::{ActorId, ClaimsMark, EffectId, Generation, NodeId, SessionId, StreamId};
+use crate::time::WallTime;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -188,6 +189,8 @@ pub(crate) struct Letter {
     pub(crate) acked: u64,
     pub(crate) content: Content,
     pub(crate) instigator: Instigator,
+    /// The time that a salvage took its sender back to, if it was written by then.
+    pub(crate) salvaged_from: Option<WallTime>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

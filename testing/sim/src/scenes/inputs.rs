@@ -32,7 +32,7 @@ impl World {
         self.history().any_turn(|turn| is_wanted(&turn.input))
     }
 
-    fn parked_at(&mut self, actor: u32) -> Result<u32, Violation> {
+    pub(super) fn parked_at(&mut self, actor: u32) -> Result<u32, Violation> {
         Ok(self.show(address(actor))?.map_or(0, |it| it.summary.parked_inputs))
     }
 }

@@ -3,14 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use decant_core::api::actors::{ActorName, ParkedAction};
 use decant_core::api::operator::{Command, Phase};
 use decant_core::ids::NodeId;
 use decant_wire::Code;
 
 use super::stage::{A_ROUND, SAVED, Seat, tell, tell_with};
+use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
-use crate::check::{Verdict, Violation, ensure};
-use crate::game::Deed;
+use crate::check::{Input, Verdict, Violation, ensure};
+use crate::game::{Deed, address};
 use crate::world::{Death, Disk, Host, Slowness, World};
 
 /// n1, with a player's actor on it, and the other two machines that keep its log.
@@ -188,15 +190,20 @@ enum Lack {
     RecentStore,
 }
 
+const RECEIVER: u32 = 3;
+
+fn forget_soon(plan: &mut Plan) {
+    plan.config.session_timeout = Duration::from_secs(30);
+    plan.config.self_emptying = false;
+    plan.config.sleep_after = Duration::from_secs(1);
+}
+
 /// The store has the turn that wrote the letter, and not the goodbye. No acknowledgement is logged,
 /// so the sender comes back with the letter unsent.
 fn salvage_a_sender(lives_for: Micros, dead_for: Micros, lack: Lack) {
-    const RECEIVER: u32 = 3;
     tell_with(
         |plan| {
-            plan.config.session_timeout = Duration::from_secs(30);
-            plan.config.self_emptying = false;
-            plan.config.sleep_after = Duration::from_secs(1);
+            forget_soon(plan);
             if lack == Lack::Occasion {
                 plan.config.checkpoint_interval = Duration::from_secs(60);
             } else if lack == Lack::Objects {
@@ -242,9 +249,22 @@ fn salvage_a_sender(lives_for: Micros, dead_for: Micros, lack: Lack) {
             world.run_for(dead_for)?;
 
             dead.into_iter().for_each(|dead| world.order_salvage(dead));
-            world.run_for(5 * SECOND)
+            world.run_for(5 * SECOND)?;
+            discard_what_may_have_run(world, RECEIVER, u32::from(lack == Lack::RecentStore))
         },
     );
+}
+
+/// Demands that so many letters are parked at the receiver, and that a move doesn't run them.
+fn discard_what_may_have_run(world: &mut World, receiver: u32, letters: u32) -> Verdict {
+    if letters > 0 {
+        let other = (world.owner(receiver)? + 1) % world.machines.len();
+        world.place(receiver, other)?;
+        world.run_for(SECOND)?;
+    }
+    let parked = world.parked_at(receiver)?;
+    ensure!(parked == letters, OnceInOrder, "{parked} letters are parked, and not {letters}");
+    world.treat_parked(ActorName::Address(address(receiver)), ParkedAction::Discard)
 }
 
 #[test]
@@ -275,9 +295,68 @@ fn a_salvage_repeats_no_letter_though_the_store_has_lost_the_newer_checkpoints()
 
 /// Nobody could know in time that the salvage would go so far back.
 #[test]
-#[should_panic(expected = "letters from room/1 to room/3")]
-fn known_issue_a_salvage_repeats_a_letter_if_the_store_is_back_at_an_old_copy() {
+fn a_salvage_repeats_no_letter_though_the_store_is_back_at_an_old_copy() {
     salvage_a_sender(50 * SECOND, 10 * SECOND, Lack::RecentStore);
+}
+
+/// Nothing is left of the receiver, and each letter would start it anew.
+#[test]
+fn nor_the_letters_of_a_receiver_that_has_ended_and_is_forgotten() {
+    const MATCH: u32 = 2;
+    tell_with(forget_soon, |world| {
+        let Writer { id, seat, replicas: [one, other] } = world.writer()?;
+        let safe = (0..).find(|host| ![1, one, other].contains(host)).expect("five run");
+        world.place(MATCH, safe)?;
+        world.ask(seat, Deed::Resize(50_000))?;
+        world.run_for(SECOND / 2)?;
+        for deed in [Deed::Nothing, Deed::Nothing, Deed::End] {
+            world.ask(seat, Deed::Tell(MATCH, deed.into()))?;
+        }
+        world.stand_up(seat)?;
+        world.run_for(SECOND / 2)?;
+        let (older, copy) = (world.objects_of(id), world.objects.stored.clone());
+        world.run_for(50 * SECOND)?;
+        world.objects.stored.extend(copy);
+        let newer = &world.objects_of(id) - &older;
+        world.objects.stored.retain(|key, _| !newer.contains(key));
+        let dead = world.lose_disks(&[1, one, other])?;
+        world.run_for(10 * SECOND)?;
+        dead.into_iter().for_each(|dead| world.order_salvage(dead));
+        world.run_for(5 * SECOND)?;
+        discard_what_may_have_run(world, MATCH, 3)?;
+        let seat = world.sit(SAVED)?;
+        world.ask(seat, Deed::Tell(MATCH, Deed::Nothing.into()))
+    });
+}
+
+/// The receiver can't be read until after the salvage, so it has forgotten nothing meanwhile.
+#[test]
+fn a_letter_that_had_not_run_needs_no_operator_however_far_a_salvage_goes_back() {
+    tell_with(forget_soon, |world| {
+        let Writer { seat, replicas: [one, other], .. } = world.writer()?;
+        let safe = (0..).find(|host| ![1, one, other].contains(host)).expect("five run");
+        world.place(RECEIVER, safe)?;
+        world.put_to_bed(RECEIVER)?;
+        let receivers = world.objects_of(world.node_on(safe).expect("it runs"));
+        for key in world.packs().iter().filter(|key| receivers.contains(*key)) {
+            world.objects.damage(key, &mut world.rng);
+        }
+        world.ask(seat, Deed::Tell(RECEIVER, Deed::Nothing.into()))?;
+        world.stand_up(seat)?;
+        world.run_for(10 * SECOND)?;
+        let dead = world.lose_disks(&[1, one, other])?;
+        world.run_for(50 * SECOND)?;
+        dead.into_iter().for_each(|dead| world.order_salvage(dead));
+        world.run_for(5 * SECOND)?;
+        let letters = |world: &World| {
+            world.history().count_turns(|turn| matches!(turn.input, Input::Letter { .. }))
+        };
+        assert_eq!(letters(world), 0);
+        world.objects.heal();
+        world.run_for(30 * SECOND)?;
+        ensure!(letters(world) == 1, Progress, "the letter hasn't run");
+        Ok(())
+    });
 }
 
 /// The target of a move loses its log, and a salvage hands the shard back. The source can't know
@@ -422,6 +501,38 @@ fn a_drain_waits_and_says_why_while_a_writer_reaches_no_substitute() {
             world.heal()?;
             world.until_safe(draining, 100 * SECOND)?;
             require_three_replicas(world, id, draining)
+        },
+    );
+}
+
+/// The log would go back and forth between the two, and never reach either.
+#[test]
+fn a_log_is_trimmed_though_its_writer_reaches_neither_of_two_draining_nodes() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.failure_timeout) = (6, 2 * NOBODY_IS_GIVEN_UP),
+        |world| {
+            let (id, draining) = drain_a_replica_of_a_lonely_writer(world, 0)?;
+            let kept_at = |world: &World, host: Host| {
+                let segments = world.machines[host].disk.inventory().segments;
+                segments.iter().filter(|(segment, _)| segment.writer == id).count()
+            };
+            let other = world.ring_after(1).into_iter().rfind(|host| kept_at(world, *host) == 0);
+            let other = other.expect("six run");
+            world.order_drain(other, Command::Drain);
+            world.cut(1, draining, 3600 * SECOND);
+            for _ in 0..20 {
+                world.run_for(10 * SECOND)?;
+                let kept = kept_at(world, 1);
+                ensure!(
+                    kept <= 4,
+                    Progress,
+                    "the log of n1 isn't trimmed, and has {kept} segments"
+                );
+                let are_safe =
+                    world.drain_status(draining)?.safe && world.drain_status(other)?.safe;
+                ensure!(!are_safe, Progress, "both are safe, and the log of n1 has two copies");
+            }
+            Ok(())
         },
     );
 }
