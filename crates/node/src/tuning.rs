@@ -140,6 +140,9 @@ pub(crate) mod clients {
     /// No socket is read while the event loop has this much yet to take, so a busy node slows its
     /// clients down instead of queueing for them.
     pub(crate) const UNTAKEN_BYTES: usize = 4 << 20;
+    /// A pass reads no further socket once it has gathered this much. Small frames take many times their
+    /// size as events, so its time alone would let it go far beyond that limit.
+    pub(crate) const BATCH_BYTES: usize = UNTAKEN_BYTES / 4;
     /// How often the reader looks whether it may go on.
     pub(crate) const UNTAKEN_WAIT: Duration = us(500);
     /// With fewer sockets ready in an interval, waking for each is cheaper than waking for the next

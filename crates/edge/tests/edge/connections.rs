@@ -327,6 +327,23 @@ fn an_earlier_stall_of_the_edge_does_not_count_against_a_slow_upload() {
 }
 
 #[test]
+fn a_pass_that_is_cut_short_leaves_the_other_players_for_the_next() {
+    let server = server();
+    let (mut clients, ids): (Vec<_>, Vec<_>) = (0..3).map(|_| server.connect()).unzip();
+    let paused = ids.clone();
+    server.with(move |edge| paused.into_iter().for_each(|id| edge.pause(id)));
+    clients.iter_mut().for_each(|client| client.send("text".into()).unwrap());
+    thread::sleep(Duration::from_millis(200));
+    let has_read = server.with(move |edge| {
+        ids.into_iter().for_each(|id| edge.resume(id));
+        edge.read_no_more();
+        edge.poll().is_some()
+    });
+    assert!(!has_read);
+    clients.iter_mut().for_each(|client| assert_eq!(client.read().unwrap(), "text".into()));
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn a_check_says_for_how_long_a_client_has_not_read() {
     let server = server();

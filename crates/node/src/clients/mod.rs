@@ -40,7 +40,7 @@ pub(crate) use self::{
     translator::Translator,
 };
 use self::{pulse::Pulse, reading::Reading};
-use crate::tuning::clients::{UNTAKEN_BYTES, UNTAKEN_WAIT};
+use crate::tuning::clients::{BATCH_BYTES, UNTAKEN_BYTES, UNTAKEN_WAIT};
 use crate::{
     clock::Clock,
     config::Config,
@@ -186,6 +186,9 @@ impl ClientLoop {
         let (mut events, mut bytes) = (Vec::new(), 0);
         while let Some(size) = translator.poll(|event| events.push(event)) {
             bytes += size;
+            if bytes + size_of_val(&events[..]) > BATCH_BYTES {
+                translator.edge.read_no_more();
+            }
         }
         let commit_at = self.reading.take_cut();
         if !events.is_empty() {
