@@ -17,6 +17,8 @@ pub(super) struct Blame {
     asked_at: Option<usize>,
     /// For how many sweeps all answers have said that the client is stuck, if the last one has.
     stuck_sweeps: Option<u32>,
+    /// Whether the last answer has named the client.
+    is_client_slow: bool,
 }
 
 impl Blame {
@@ -29,6 +31,20 @@ impl Blame {
     pub(super) fn counted(&self, backlog: usize) -> usize {
         let most = if self.asked_at.is_some() { self.judged } else { usize::MAX };
         self.unexcused(backlog).min(most)
+    }
+
+    /// Whether it is the node that is waited for now, as far as is known. An excuse outlasts that.
+    pub(super) fn may_wait_for_node(&self) -> bool {
+        self.asked_at.is_some() || !self.is_client_slow
+    }
+
+    /// Whether to ask the gateway again because of an excuse.
+    pub(super) fn asks_again(&mut self, backlog: usize) -> bool {
+        let asks = self.excused > 0 && self.asked_at.is_none();
+        if asks {
+            self.asked_at = Some(self.unexcused(backlog));
+        }
+        asks
     }
 
     /// Whether to ask the gateway now. If it is time to `repeat`, a question may have been lost, and an
@@ -63,6 +79,7 @@ impl Blame {
     /// Takes the gateway's answer, and returns what counts against the client now.
     pub(super) fn judge(&mut self, culprit: Culprit, backlog: usize, undelivered: usize) -> usize {
         let Some(asked_at) = self.asked_at.take() else { return 0 };
+        self.is_client_slow = !matches!(culprit, Culprit::Node);
         let is_stuck = matches!(culprit, Culprit::StuckClient);
         self.stuck_sweeps = is_stuck.then(|| self.stuck_sweeps.unwrap_or(0));
         let excused = match culprit {

@@ -1,5 +1,7 @@
 //! What a client is told, and when its node gives it up.
 
+use std::time::Duration;
+
 use decant_core::api::config::Config;
 use decant_core::driver::Event;
 use decant_wire::Code;
@@ -325,6 +327,48 @@ fn a_client_that_does_not_read_holds_up_no_full_actor() {
         world.stop_reading(listener.player, false);
         world.until("the close", |world| world.closing_code(listener) == Some(Code::TooSlow))
     });
+}
+
+/// Three times a new client has the room make over half of all that it may keep, and then hardly reads.
+fn fill_a_room_in_one_burst(reads_during_burst: bool) {
+    let adjust = |plan: &mut Plan| {
+        little_credit(plan);
+        plan.config.tuning.credit.paid_resend_bytes = 256;
+        (plan.config.session_backlog_bytes, plan.config.actor_backlog_bytes) =
+            (32 << 10, 512 << 10);
+        // Sweeps are as rare as on a real node.
+        plan.config.sleep_after = Duration::from_secs(5);
+    };
+    tell_with(adjust, |world| {
+        world.place(ROOM, 0)?;
+        let bystander = world.sit_at(0, ROOM)?;
+        for host in 1..4 {
+            let hostile = world.sit_at(host, ROOM)?;
+            world.trickle(hostile.player);
+            world.stop_reading(hostile.player, !reads_during_burst);
+            (0..400).try_for_each(|_| world.send_from(hostile, Deed::Shout(1000)))?;
+            world.run_for(SECOND / 50)?;
+            world.stop_reading(hostile.player, true);
+
+            let began = world.now();
+            world.ask(bystander, Deed::Nothing)?;
+            let took = world.now() - began;
+            ensure!(took < SECOND, Undisturbed, "a bystander waited for {took} µs");
+            world.stop_reading(hostile.player, false);
+            world.run_for(3 * SECOND)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_client_that_hardly_reads_holds_up_no_room_with_what_came_during_one_question() {
+    fill_a_room_in_one_burst(false);
+}
+
+#[test]
+fn a_client_that_reads_only_during_one_burst_holds_up_no_room() {
+    fill_a_room_in_one_burst(true);
 }
 
 /// Without the directory, nobody declares that node dead.

@@ -25,6 +25,8 @@ pub(crate) const QUESTIONS_PER_BACKLOG: usize = 4;
 pub(crate) const SWEEPS_TO_STAY_STUCK: u32 = 3;
 /// An actor goes this long without a turn, and until its next sweep, for nodes that are slow to deliver.
 pub(crate) const LONGEST_HOLD: Duration = secs(8);
+/// Meanwhile it asks this often who is slow.
+pub(crate) const ASK_WHILE_HELD_EVERY: Duration = ms(250);
 /// So much is kept for each session outside all shared limits. It covers what a library has read and
 /// isn't yet due to acknowledge.
 pub(crate) const SESSION_ALLOWANCE_BYTES: usize = 16 << 10;
