@@ -20,8 +20,13 @@ once it hears of the new owner, or within 4 s, and that came too late.
 **What failed on the way.** Sending the attaches on was tried first, by itself, and changed nothing. They follow the fence on the link, and the trace
 showed the claim winning half a millisecond before they arrived.
 
-**What is left.** A gateway that hears of a recovery more than 1 s late, as one without the directory may, can still be too late. A longer wait would put off the news of every
-dead node's clients. The story is `known_issue_a_recovery_reports_a_client_away_whose_new_node_hears_of_it_late`.
+**A gateway that hears of it late.** One whose view lags by over 1 s, or that lacks the directory, was still too late. The fix's author found that, and it was a known issue. A longer wait would
+have put off the news of every dead node's clients, so the new owner now asks instead of waiting (`host/newcomers.rs`). It announces the shard's route to every member, and each attaches for its clients
+before it answers. A recovered shard is always announced. A moved one is if, after its second, some holder is gone or some actor isn't at hand. Nobody is taken for away until all have answered.
+The stories are `nor_one_whose_new_node_hears_of_the_recovery_late`, which was the known issue, and `nor_does_a_move_of_an_actor_that_has_dropped_the_attach`, which shows that a move had the same fault.
+Both failed before. This costs two small messages for each member and announced shard.
+
+**What is left.** A member that is alive and gets no mail through for 5 s is waited for no longer (`a_member_that_answers_no_announcement…`). Its clients have then been as silent to the actor as any that is reported.
 
 **What it costs.** The clients of a dead node are reported up to 1 s later to the actors that are recovered from it. Each awake actor takes 8 bytes more.
 

@@ -93,6 +93,7 @@ fn unpack(cx: &mut Context, from: NodeId, via: NodeId, freight: Freight) -> Opti
         Freight::ToGateway(dispatch) => return Some(Traffic::ToGateway(dispatch)),
         Freight::Redirect(route, mail) => return Some(Traffic::Redirect(route, mail)),
         Freight::Door(ownership, message) => return Some(Traffic::Door(ownership, message)),
+        Freight::Announcement(announcement) => return Some(Traffic::Announcement(announcement)),
         Freight::Knock { has_detour } => {
             cx.send(via, Freight::Answer.to(from));
             if has_detour {

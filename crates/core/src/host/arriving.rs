@@ -149,7 +149,7 @@ impl Host {
         self.shards.insert(Shard::new(record, hold, cx.now.instant));
         // This node's build may run what the last one couldn't.
         self.retry_parked(record.range);
-        self.sweep.put_off_roll_call(cx, record.range);
+        self.newcomers.add(cx, record);
         self.start(cx, log, record, queue);
     }
 

@@ -110,7 +110,7 @@ impl Host {
                 slot.note_dropped_mail(cx.now.instant);
             }
             visit.awaits_holders =
-                !cx.is_past(slot.awaits_holders_until) || self.sweep.awaits_holders(id);
+                !cx.is_past(slot.awaits_holders_until) || self.newcomers.contains(id);
         } else {
             visit.chores.export = std::mem::take(&mut slot.chores.export);
         }

@@ -4,13 +4,13 @@ use super::Node;
 use crate::api::directory::DirectoryEvent;
 use crate::detours;
 use crate::handoff::Parts;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, Range};
 use crate::load::{Load, LoadMessage, Report};
-use crate::peer::Traffic;
 use crate::peer::handoff::ToTarget;
 use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::ProxyMessage;
 use crate::peer::store::GarbageMessage;
+use crate::peer::{Announcement, Traffic};
 
 impl Node {
     /// Handles what the node sent to itself, and resends along the routes that have changed.
@@ -19,13 +19,17 @@ impl Node {
             if let Some(traffic) = self.cx.poll_loopback() {
                 self.handle_traffic(self.cx.me.id, traffic);
             } else if let Some(range) = self.cx.routes.poll_changed() {
-                self.gateway.reroute(&mut self.cx, range);
-                self.host.reroute(&mut self.cx, &mut self.log, range);
+                self.reroute(range);
             } else {
                 return;
             }
             self.cx.wake_now();
         }
+    }
+
+    fn reroute(&mut self, range: Range) {
+        self.gateway.reroute(&mut self.cx, range);
+        self.host.reroute(&mut self.cx, &mut self.log, range);
     }
 
     pub(super) fn handle_traffic(&mut self, from: NodeId, traffic: Traffic) {
@@ -46,6 +50,16 @@ impl Node {
                 let count = fingerprint.map_or(0, |it| cx.routes.count_redirect(it));
                 cx.counters.redirects += count.min(1);
                 cx.counters.max_redirects_per_move = cx.counters.max_redirects_per_move.max(count);
+            }
+            Traffic::Announcement(Announcement::Of(route)) => {
+                cx.routes.learn(route);
+                while let Some(range) = self.cx.routes.poll_changed() {
+                    self.reroute(range);
+                }
+                self.cx.send(from, Traffic::Announcement(Announcement::Heard(route)));
+            }
+            Traffic::Announcement(Announcement::Heard(route)) => {
+                host.take_answer_to_announcement(from, route)
             }
             Traffic::WhereIs(actor) => {
                 cx.routes

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Traffic;
 use super::door::DoorMessage;
+use super::{Announcement, Traffic};
 use crate::api::door::Ownership;
 use crate::cluster::routes::Route;
 use crate::ids::NodeId;
@@ -27,6 +27,7 @@ pub(crate) enum Freight {
     ToGateway(Dispatch),
     Redirect(Route, Option<u64>),
     Door(Ownership, DoorMessage),
+    Announcement(Announcement),
     /// The sender gets no answer over its link, and asks for one this way. If it has taken a detour
     /// already, the receiver does so too.
     Knock {
@@ -39,7 +40,14 @@ pub(crate) enum Freight {
 
 impl Traffic {
     pub(crate) fn may_take_a_detour(&self) -> bool {
-        matches!(self, Self::ToActor(_) | Self::ToGateway(_) | Self::Redirect(..) | Self::Door(..))
+        matches!(
+            self,
+            Self::ToActor(_)
+                | Self::ToGateway(_)
+                | Self::Redirect(..)
+                | Self::Door(..)
+                | Self::Announcement(_)
+        )
     }
 
     /// The same traffic, for a third node to send on.
@@ -49,6 +57,7 @@ impl Traffic {
             Self::ToGateway(dispatch) => Freight::ToGateway(dispatch),
             Self::Redirect(route, fingerprint) => Freight::Redirect(route, fingerprint),
             Self::Door(ownership, message) => Freight::Door(ownership, message),
+            Self::Announcement(announcement) => Freight::Announcement(announcement),
             other => unreachable!("{other:?} takes no detour"),
         };
         freight.to(to)
@@ -69,6 +78,6 @@ impl DetourMessage {
 
     pub(super) fn is_mail(&self) -> bool {
         let (Self::To(_, freight) | Self::From(_, freight)) = self else { return false };
-        matches!(**freight, Freight::ToActor(_) | Freight::ToGateway(_))
+        matches!(**freight, Freight::ToActor(_) | Freight::ToGateway(_) | Freight::Announcement(_))
     }
 }
