@@ -10,10 +10,12 @@ The write is conditional on the record and on the source's life, and could be de
 
 **Test.** `a_source_without_the_directory_takes_its_shard_back_through_another_node`, in `sim/src/scenes/long_moves.rs`. Without the fix its player waits for all of the 10 s that it looks.
 
-**What is left.** If the target's claim has won, and the target dies before its log has the shard, the shard is handed back in the directory. The source hears of that only when
-it reaches the directory again (`known_issue_a_source_without_the_directory_does_not_hear_that_its_shard_was_handed_back`). No fix for that was tried. A route from a peer
-would not do, since it doesn't say whether a salvage has interrupted the shard. The source would have to read both records through another node.
+**A shard that is handed back.** If the target's claim has won, and the target dies before its log has the shard, its coordinator hands the shard back in the directory. The source heard of that only
+when it reached the directory again, which the fix's author noted as a known issue. A route from a peer would not do, since it doesn't say whether a salvage has interrupted the shard.
+So from a second after the transfer, a source asks a random member at each tick whether its view has that record, and the answer says both. Any view is a state that the directory really had, so the
+source acts on it as on its own. It asks also if it believes that it has the directory, since its view may lag. `a_source_without_the_directory_hears_that_its_shard_was_handed_back` was the known issue.
+It failed before, as did `so_is_one_whose_source_hears_of_it_through_another_node`, in which a salvage hands the shard back.
 
-**Cost.** One small message at each tick for such a move. No layout changes.
+**Cost.** Up to two small messages at each tick for a move that is slow to settle. The peer protocol has two more messages.
 
-**Second reading.** Read only, apart from its story. The write keeps its source's guard and its condition whoever sends it, a repeat that finds its own values counts as won, and a late one finds the record changed. I found no fault.
+**Second reading of the first fix.** Read only, apart from its story. The write keeps its source's guard and its condition whoever sends it, a repeat that finds its own values counts as won, and a late one finds the record changed. I found no fault.

@@ -225,6 +225,11 @@ impl View {
         self.value(&records::interrupted(source)).unwrap_or_default()
     }
 
+    /// Whether a salvage has handed a shard back under this record. One write says both.
+    pub(crate) fn is_interrupted(&self, record: ShardRecord) -> bool {
+        self.interrupted(record.owner).contains(&(record.range, record.generation))
+    }
+
     pub(crate) fn is_dead(&self, node: NodeId) -> bool {
         self.dead.contains(&node)
     }

@@ -4,14 +4,15 @@
 //! that its replica drains nor be able to act on it, and the drain would wait for the cut to heal.
 //! So the replica chooses the next replicas for it, and runs its writes. Each write is conditional
 //! on everything that it relies on, and could be delayed anyway, so it is safe for any node to send
-//! it. The source of a move asks any node in the same way for the write that takes its shard back.
+//! it. The source of a move asks any node in the same way for the write that takes its shard back,
+//! and whether another's write has done that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::choice::{self};
 use crate::api::directory::{Outcome, SHARD, Txn, TxnId};
 use crate::api::operator::Standing;
-use crate::cluster::records;
+use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
@@ -64,6 +65,14 @@ impl Proxy {
         if may_run && self.running.get(&place).is_none_or(|(running, _)| *running != id) {
             let replaced = self.running.insert(place, (id, cx.submit_unguarded(txn)));
             replaced.into_iter().for_each(|(_, write)| cx.writes.abandon(write));
+        }
+    }
+
+    /// Any view is a state that the directory really had, so it serves the source as well as its own.
+    pub(crate) fn tell_if_back(cx: &mut Context, source: NodeId, record: ShardRecord) {
+        if cx.view.shard(record.range.first) == Some(record) {
+            let is_interrupted = cx.view.is_interrupted(record);
+            cx.send(source, Traffic::Proxy(ProxyMessage::Back { record, is_interrupted }));
         }
     }
 

@@ -6,6 +6,7 @@ use crate::detours;
 use crate::handoff::Parts;
 use crate::ids::{NodeId, Range};
 use crate::load::{Load, LoadMessage, Report};
+use crate::log::Proxy;
 use crate::peer::handoff::ToTarget;
 use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::ProxyMessage;
@@ -130,6 +131,10 @@ impl Node {
             }
             Traffic::Proxy(ProxyMessage::Avoid(nodes)) => self.proxy.avoid(from, nodes),
             Traffic::Proxy(ProxyMessage::Run(id, txn)) => self.proxy.run(cx, from, id, txn),
+            Traffic::Proxy(ProxyMessage::IsBack(record)) => Proxy::tell_if_back(cx, from, record),
+            Traffic::Proxy(ProxyMessage::Back { record, is_interrupted }) => {
+                self.handoffs.take_back(&mut Parts { cx, log, host }, record, is_interrupted)
+            }
             Traffic::Proxy(ProxyMessage::Outcome(id, outcome)) => {
                 self.handle_directory(DirectoryEvent::Outcome(id, outcome));
             }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::api::directory::{Entry, Outcome, Txn, TxnId};
-use crate::cluster::records::ReplicaRecord;
+use crate::cluster::records::{ReplicaRecord, ShardRecord};
 use crate::ids::{DiskId, Index, NodeId, SegmentId};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -93,6 +93,13 @@ pub(crate) enum ProxyMessage {
     /// source asks any node to take a shard back for it.
     Run(TxnId, Txn),
     Outcome(TxnId, Outcome),
+    /// A source asks whether the directory has this record, which would give it its shard back.
+    IsBack(ShardRecord),
+    /// The sender's view has had it.
+    Back {
+        record: ShardRecord,
+        is_interrupted: bool,
+    },
 }
 
 /// The replicas for a segment.

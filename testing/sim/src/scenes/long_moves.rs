@@ -165,10 +165,9 @@ fn a_source_without_the_directory_takes_its_shard_back_through_another_node() {
     }
 }
 
-/// The target's coordinator hands the shard back in the directory, where alone the source could see that.
+/// The target's coordinator hands the shard back in the directory, so only the others' views show that.
 #[test]
-#[should_panic(expected = "the player waited")]
-fn known_issue_a_source_without_the_directory_does_not_hear_that_its_shard_was_handed_back() {
+fn a_source_without_the_directory_hears_that_its_shard_was_handed_back() {
     tell(|world| {
         world.place(SAVED, 1)?;
         let seat = world.sit_at(3, SAVED)?;

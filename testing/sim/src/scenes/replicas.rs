@@ -192,6 +192,12 @@ enum Lack {
 
 const RECEIVER: u32 = 3;
 
+impl World {
+    fn letters_run(&self) -> usize {
+        self.history().count_turns(|turn| matches!(turn.input, Input::Letter { .. }))
+    }
+}
+
 fn forget_soon(plan: &mut Plan) {
     plan.config.session_timeout = Duration::from_secs(30);
     plan.config.self_emptying = false;
@@ -348,13 +354,10 @@ fn a_letter_that_had_not_run_needs_no_operator_however_far_a_salvage_goes_back()
         world.run_for(50 * SECOND)?;
         dead.into_iter().for_each(|dead| world.order_salvage(dead));
         world.run_for(5 * SECOND)?;
-        let letters = |world: &World| {
-            world.history().count_turns(|turn| matches!(turn.input, Input::Letter { .. }))
-        };
-        assert_eq!(letters(world), 0);
+        assert_eq!(world.letters_run(), 0);
         world.objects.heal();
         world.run_for(30 * SECOND)?;
-        ensure!(letters(world) == 1, Progress, "the letter hasn't run");
+        ensure!(world.letters_run() == 1, Progress, "the letter hasn't run");
         Ok(())
     });
 }
@@ -364,44 +367,57 @@ fn a_letter_that_had_not_run_needs_no_operator_however_far_a_salvage_goes_back()
 #[test]
 fn a_shard_that_a_salvage_hands_back_is_interrupted_though_its_source_dies() {
     for dies_after in [None, Some(0), Some(5 * MILLISECOND), Some(SECOND)] {
-        tell_with(
-            |plan| plan.nodes = 7,
-            |world| {
-                let Writer { seat, replicas: [one, other], .. } = world.writer()?;
-                world.stand_up(seat)?;
-                let mut safe = (0..7).filter(|host| ![1, one, other].contains(host));
-                let (source, gateway) =
-                    (safe.next().expect("seven run"), safe.next().expect("seven run"));
-                world.place(SAVED, source)?;
-                let seat = world.sit_at(gateway, SAVED)?;
-                world.run_for(SECOND)?;
-                world.machines[1].no_store_until = u64::MAX;
-                world.order(1, Command::Park(Phase::Claimed));
-                world.order_move(SAVED, 1)?;
-                world.run_for(SECOND / 2)?;
-                let dead = world.lose_disks(&[1, one, other])?;
-                world.run_for(10 * SECOND)?;
-
-                dead.iter().for_each(|dead| world.order_salvage(*dead));
-                world.operator.has_salvaged = true;
-                let is_back = |world: &World| {
-                    world.directory.keys.keys().any(|it| it.starts_with("interrupted/"))
-                };
-                world.until("the handing back", is_back)?;
-                if let Some(delay) = dies_after {
-                    world.run_for(delay)?;
-                    world.power_off(source)?;
-                    world.start(source);
-                }
-                world.run_for(10 * SECOND)?;
-                // The source may have been a coordinator, and the order has died with it.
-                dead.iter().for_each(|dead| world.order_salvage(*dead));
-                let code = world.closing_code(seat);
-                ensure!(code == Some(Code::Expired), Progress, "the old session went on: {code:?}");
-                Ok(())
-            },
-        );
+        salvage_the_target_of_a_move(dies_after, true);
     }
+}
+
+#[test]
+fn so_is_one_whose_source_hears_of_it_through_another_node() {
+    salvage_the_target_of_a_move(None, false);
+}
+
+fn salvage_the_target_of_a_move(dies_after: Option<Micros>, has_directory: bool) {
+    tell_with(
+        |plan| plan.nodes = 7,
+        |world| {
+            let Writer { seat, replicas: [one, other], .. } = world.writer()?;
+            world.stand_up(seat)?;
+            let mut safe = (0..7).filter(|host| ![1, one, other].contains(host));
+            let (source, gateway) =
+                (safe.next().expect("seven run"), safe.next().expect("seven run"));
+            world.place(SAVED, source)?;
+            let seat = world.sit_at(gateway, SAVED)?;
+            world.run_for(SECOND)?;
+            world.machines[1].no_store_until = u64::MAX;
+            world.order(1, Command::Park(Phase::Claimed));
+            world.order_move(SAVED, 1)?;
+            world.run_for(SECOND / 2)?;
+            let dead = world.lose_disks(&[1, one, other])?;
+            world.run_for(10 * SECOND)?;
+            if !has_directory {
+                world.cut_directory(source, u64::MAX);
+                world.run_for(2 * SECOND)?;
+            }
+
+            dead.iter().for_each(|dead| world.order_salvage(*dead));
+            world.operator.has_salvaged = true;
+            let is_back = |world: &World| {
+                world.directory.keys.keys().any(|it| it.starts_with("interrupted/"))
+            };
+            world.until("the handing back", is_back)?;
+            if let Some(delay) = dies_after {
+                world.run_for(delay)?;
+                world.power_off(source)?;
+                world.start(source);
+            }
+            world.run_for(10 * SECOND)?;
+            // The source may have been a coordinator, and the order has died with it.
+            dead.iter().for_each(|dead| world.order_salvage(*dead));
+            let code = world.closing_code(seat);
+            ensure!(code == Some(Code::Expired), Progress, "the old session went on: {code:?}");
+            Ok(())
+        },
+    );
 }
 
 /// Each other machine in turn is the one that n1 doesn't reach, so in one run it is the first choice.
