@@ -6,14 +6,19 @@ the node that was cut off. Their actors waited 7 s, until the store was back, an
 **The cause.** The placer passes over a node that is sick, and a node is called that only after it has lacked the store for some 9 s. A target takes a dead node's actors
 as pointers into the store, and claims them before it has read any.
 
-**The fix.** An offer says when the store last answered its sender. A target declines a recovery's offer if its own requests had by then gone without any answer for a second.
-The coordinator passes it over, as after any failure. In an outage of the whole store nobody declines, and the coordinator never declines its own offer.
+**The first fix** had a target decline if its own requests had gone unanswered for a second longer than the coordinator's. But an idle node asks the store only every 30 s, and one that
+hadn't noticed its loss still took shards. That was a known issue.
 
-**The test.** `a_recovery_gives_no_actor_to_a_node_that_has_just_lost_the_store`, in `sim/src/scenes/neighbours.rs`. It failed before. The audit's episode was not run again.
+**The fix.** A target *probes* the store when it takes a recovery's offer, by reading an object that never exists, and claims only once some read has been answered. If that takes 2 s, the coordinator
+gives it up, as any silent target. One whose store has been silent for a second declines at once. The coordinator probes too. Once its own probe has taken a second, the trouble is everybody's,
+and no more offers of that recovery ask for the store.
 
-**What failed on the way.** Nothing.
+**The tests.** In `sim/src/scenes/neighbours.rs`, `a_recovery_gives_no_actor_to_a_node_that_has_just_lost_the_store` and `nor_to_one_that_has_not_noticed_its_loss_of_the_store`, which was the
+known issue, failed before. `an_outage_of_the_whole_store_that_begins_in_a_recovery…` and `a_recovery_ends_though_the_store_takes_seconds_for_all` show the other side. The audit's episode was not run again.
 
-**What is left.** A node that has asked the store nothing since it lost it doesn't know, and takes shards. Their actors wait until it has emptied itself.
-An idle node asks every 30 s, and one with turns every 4 s. `known_issue_a_recovery_gives_actors_to_a_node_that_has_not_noticed_its_loss_of_the_store` shows it.
+**What failed on the way.** On paper, the coordinator first went by the age of its present probe. With a store that takes 3 s for all, each round of offers could then come just after a new probe had begun, and none would ever pass.
 
-**What it costs.** A field in each offer. A node whose only request is an upload of over a second is passed over for 2 s.
+**What is left.** A node that loses the store after its claim is like any other that loses it with sleepers.
+
+**What it costs.** Each recovered shard opens after a read of the store, which goes along with the target's commit. It opens 2 s later if its first target lacks the store, and up to 4 s later if the store
+fails or turns slow for all just then.

@@ -36,6 +36,8 @@ pub(crate) struct Requests {
     /// When a read of a proof first failed, if no read has been answered since. Any other read may
     /// fail for its object's sake.
     unreadable_since: Option<Instant>,
+    /// The last read that only asked whether the store answers.
+    pub(crate) probe: Option<RequestId>,
 }
 
 impl Requests {
@@ -79,7 +81,9 @@ impl Requests {
                     (self.read_at, self.unreadable_since) = (now, None);
                 }
                 self.open.remove(&id);
-                self.replies.insert(id, reply.ok());
+                if self.probe != Some(id) {
+                    self.replies.insert(id, reply.ok());
+                }
                 return;
             }
         };
@@ -129,6 +133,16 @@ impl Requests {
     /// When the store last answered any request.
     pub(crate) fn answered_at(&self) -> Instant {
         self.answered_at
+    }
+
+    /// The same for a read.
+    pub(crate) fn read_at(&self) -> Instant {
+        self.read_at
+    }
+
+    /// For how long a probe has had no answer, if one is under way.
+    pub(crate) fn probed_for(&self, now: Instant) -> Option<Duration> {
+        Some(now.since(self.open.get(&self.probe?)?.since))
     }
 
     /// A moment since which it has both stored an object and answered a read.

@@ -54,8 +54,9 @@ pub(crate) struct Offer {
     pub(crate) halted: BTreeSet<ActorId>,
     /// Whether the target gets the states that turns have led to, and so replays none.
     pub(crate) exports: bool,
-    /// How long ago the object store last answered the source.
-    pub(crate) since_store_answered: Duration,
+    /// Whether the target must have read from the object store before it claims. A dead node's actors
+    /// come as pointers into it. In an outage of the whole store, any node is better than none.
+    pub(crate) needs_store: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]

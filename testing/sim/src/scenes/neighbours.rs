@@ -1,5 +1,7 @@
 //! One node has lost its way to the object store or to a peer, and all others have theirs.
 
+use std::time::Duration;
+
 use decant_core::api::operator::{Command, Health};
 
 use super::stage::{SAVED, Seat, tell, tell_with};
@@ -52,9 +54,48 @@ fn a_recovery_gives_no_actor_to_a_node_that_has_just_lost_the_store() {
 }
 
 #[test]
-#[should_panic(expected = "of 12 actors don't answer")]
-fn known_issue_a_recovery_gives_actors_to_a_node_that_has_not_noticed_its_loss_of_the_store() {
+fn nor_to_one_that_has_not_noticed_its_loss_of_the_store() {
     lose_the_store_before_a_death(false);
+}
+
+/// The coordinator has read the log by then, and the log has all of the actor.
+#[test]
+fn an_outage_of_the_whole_store_that_begins_in_a_recovery_keeps_no_logged_actor_waiting() {
+    tell_with(
+        |plan| plan.config.checkpoint_interval = Duration::from_secs(3600),
+        |world| {
+            world.place(SAVED, 1)?;
+            world.run_for(SECOND)?;
+            let seat = world.sit_at(3, SAVED)?;
+            world.power_off(1)?;
+            world.until_step("offered")?;
+            world.objects.down_until = u64::MAX;
+            require_answers(world, &[seat])
+        },
+    );
+}
+
+#[test]
+fn a_recovery_ends_though_the_store_takes_seconds_for_all() {
+    tell_with(
+        |plan| plan.actors = 12,
+        |world| {
+            let seats =
+                (0..12).map(|actor| world.place(actor, 1).and_then(|()| world.sit_at(3, actor)));
+            let seats = seats.collect::<Result<Vec<_>, _>>()?;
+            world.power_off(1)?;
+            world.until_step("offered")?;
+            for _ in 0..80 {
+                world.objects.slow_until = world.now() + 30 * SECOND;
+                world.run_for(SECOND / 10)?;
+            }
+            let unrecovered = world.unrecovered()?;
+            ensure!(unrecovered.is_none(), Progress, "{unrecovered:?}");
+            world.objects.slow_until = 0;
+            world.run_for(60 * SECOND)?;
+            require_answers(world, &seats)
+        },
+    );
 }
 
 fn lose_the_store_before_a_death(is_noticed: bool) {

@@ -61,6 +61,5 @@ pub(crate) const LONGEST_PAUSE: Duration = secs(5);
 pub(crate) const MOST_QUARTERED_LAGS: u32 = 3;
 /// A turn or a settling that keeps a move waiting for this long is named as what holds a drain up.
 pub(crate) const SLOW_STEP: Duration = secs(3);
-/// A node takes no shard of a dead one if the object store has answered the coordinator this long after
-/// it fell silent here. In an outage of the whole store that is so for none.
+/// In a recovery, a node lacks the object store once that has been silent for this long.
 pub(crate) const STORE_LAG: Duration = secs(1);
