@@ -32,3 +32,6 @@ The copy in `/dev/shm` was read against an old or copied folder, containers, ano
 Another user's folder of that name is ignored, which only costs the trust. One hole was found by reading: a disk that went back, and then ran under another path or `/dev/shm` until it had
 more frames, was trusted. Now it must end where the copy does (`a_disk_that_has_run_elsewhere_since…`). A machine whose memory goes back with its disk, as from a snapshot of a
 running one, is still trusted, as it was before. Each data folder leaves 8 KB, until a node starts after the folder is gone.
+
+That rule had a reader of its own. Each sync is one frame, so a kill leaves at most one more than the copy has, and a disk that is further on only loses the trust. The test harness
+now removes the copy when it switches a machine off, which gives its losses of power their old meaning back. Nothing was found in either.

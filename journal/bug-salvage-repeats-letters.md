@@ -34,3 +34,7 @@ The mark is one byte more in each letter, and the time about nine in each actor'
 **Second reading.** The story of a node without the directory passed by accident: the simulator's cut lets some writes through, and the node's own
 standing was one. With a cut that lets none through, the letter ran twice. So it did in a new story, whose checkpoints are a minute apart. Both
 pass now that the standing goes by the checkpoint's age, and not by sickness.
+
+**Second reading of the parking.** It was read against a receiver that sleeps, crashes, ends or is salvaged too, a second salvage, and other failures with the same code. One way round it was found: a
+salvage that hands a shard back to its live source marked no letters, so one ran twice if the move had stayed unsettled for minutes. `nor_does_a_salvage_that_hands_the_sender_back_to_its_source` failed
+before that was mended. No story had the operator's retry, and `a_salvaged_letter_that_had_not_run_runs_once…` now has. `decant parked retry --all` runs such letters too, so look at the list first.

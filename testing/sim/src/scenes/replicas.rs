@@ -362,6 +362,74 @@ fn a_letter_that_had_not_run_needs_no_operator_however_far_a_salvage_goes_back()
     });
 }
 
+/// The move never settles, so its source keeps the sender as it was before the letter was acknowledged.
+#[test]
+fn nor_does_a_salvage_that_hands_the_sender_back_to_its_source() {
+    let adjust = |plan: &mut Plan| {
+        forget_soon(plan);
+        plan.nodes = 7;
+    };
+    tell_with(adjust, |world| {
+        let Writer { id, seat, replicas: [one, other] } = world.writer()?;
+        // A collector that is cut from n1 would finish no round, and have closed streams kept.
+        let (_, mut safe) = world.collector_and_others()?;
+        safe.retain(|host| ![1, one, other].contains(host));
+        let (source, receiver) = (safe[0], safe[1]);
+        world.place(SAVED, source)?;
+        world.place(RECEIVER, receiver)?;
+        // A sleeper forgets nothing.
+        world.sit_at(receiver, RECEIVER)?;
+        world.run_for(SECOND)?;
+        let (older, copy) = (world.objects_of(id), world.objects.stored.clone());
+        world.order(1, Command::Park(Phase::Claimed));
+        world.delay_packets(receiver, source, SECOND);
+        world.send_from(seat, Deed::Tell(RECEIVER, Deed::Nothing.into()))?;
+        world.until("the letter", |world| world.letters_run() == 1)?;
+        world.order_move(SAVED, 1)?;
+        world.run_for(SECOND / 4)?;
+        world.directory.delays_writes_of = Some(1);
+        world.order(1, Command::Unpark);
+        world.until_step("handed")?;
+        world.cut(1, source, 3600 * SECOND);
+        world.stand_up(seat)?;
+        world.run_for(50 * SECOND)?;
+        world.objects.stored.extend(copy);
+        let newer = &world.objects_of(id) - &older;
+        world.objects.stored.retain(|key, _| !newer.contains(key));
+        let dead = world.lose_disks(&[1, one, other])?;
+        world.directory.delays_writes_of = None;
+        world.run_for(10 * SECOND)?;
+        dead.into_iter().for_each(|dead| world.order_salvage(dead));
+        world.run_for(5 * SECOND)?;
+        ensure!(world.letters_run() == 1, OnceInOrder, "the letter has run again");
+        discard_what_may_have_run(world, RECEIVER, 1)
+    });
+}
+
+/// Its receiver has yet to be made, and so can't tell it from one that has run and was forgotten.
+#[test]
+fn a_salvaged_letter_that_had_not_run_runs_once_when_an_operator_retries_it() {
+    tell_with(forget_soon, |world| {
+        let Writer { seat, replicas: [one, other], .. } = world.writer()?;
+        world.place(RECEIVER, one)?;
+        world.run_for(SECOND)?;
+        world.machines[one].paused_until = u64::MAX;
+        world.ask(seat, Deed::Tell(RECEIVER, Deed::Nothing.into()))?;
+        world.stand_up(seat)?;
+        world.run_for(SECOND / 2)?;
+        let dead = world.lose_disks(&[1, one, other])?;
+        world.run_for(50 * SECOND)?;
+        dead.into_iter().for_each(|dead| world.order_salvage(dead));
+        world.run_for(10 * SECOND)?;
+        assert_eq!((world.letters_run(), world.parked_at(RECEIVER)?), (0, 1));
+
+        world.treat_parked(ActorName::Address(address(RECEIVER)), ParkedAction::Retry)?;
+        world.run_for(SECOND)?;
+        assert_eq!((world.letters_run(), world.parked_at(RECEIVER)?), (1, 0));
+        Ok(())
+    });
+}
+
 /// The target of a move loses its log, and a salvage hands the shard back. The source can't know
 /// whether the target had answered anybody, so its sessions must end, whenever it dies.
 #[test]
