@@ -144,6 +144,24 @@ spent once the actor has acknowledged a later message of that channel (`world/ab
 That found a false report after a recovery, in seed 402, one [after a discarded visit](bug-attach-in-a-discarded-visit.md), and one
 [after a cancelled drain](bug-cancelled-handover-looked-like-a-drop.md). A plain client doesn't know its session, so the excuse of any plain client of that actor counts for it.
 
+## Second reading of those changes
+
+Someone who wrote none of them read the lasting faults, the judge of absences, the alarms for standstills and the changed stories, and asked of each whether it is as strict as before.
+
+| change | finding |
+| --- | --- |
+| The judge demands an acknowledgement in every 90 s of a lasting fault, and not all within 90 s. | No channel can hide behind the others, since the storm is over and they run out of messages. The old limit still holds once the faults have ended. |
+| The operator repeats a refused `uncordon` in a lasting fault. | It does so in every other wait too. No limit changed. |
+| A rewind that closes a plain client's channel excuses its absence. | It is needed, and wide: all plain clients of that actor are excused from then on. Before the absences were judged one by one, the crash excused every client of every actor. |
+| An absence is excused by any machine that has had one of the client's sockets. | So the crash of a client's *old* node excuses a false report. Only a node that was switched off as safe doesn't. The stories of that bug therefore count the reports themselves. |
+| Three stories were freed of their draws. | Two have lower limits than before, and the third has the same judge. `backlog` still counts every letter. |
+| A view that lags is named. | Read only. One that stays 30 s behind is named for 20 s of every 30. |
+| The model of sealing forgets what no later step reads. | Each cleared field is read only while the writer runs, or only together with `restarted`, and neither comes back. The promise reads two fields, which are kept and can't change once the run is over. |
+| The story of a stretched pause reads the deadline from the reason. | It would have taken the 10 s of an earlier step, which need no stretch. It now demands 6 to 9 s. |
+| The test of a restore damages each copy of the manifest. | It has its old case and one more. |
+
+The seeds draw long tails, slow disks, lasting cuts, one node without the store, failed and slow reads, and a stall after "safe".
+
 ## What it doesn't do
 
 - The time that work takes is made up, so it says little about overload or delay, and a process is only ever paused between passes.

@@ -295,7 +295,8 @@ fn a_source_under_pressure_waits_longer_for_its_target() {
         world.feed_all();
 
         let why = world.operator.last_abort.clone().unwrap_or_default();
-        let is_stretched = why.contains("didn't catch up within") && !why.contains("within 5s");
+        // Actors that stop before the fence get 10 s without any stretch.
+        let is_stretched = (6..10).any(|it| why.contains(&format!("didn't catch up within {it}s")));
         ensure!(is_stretched, Progress, "it was called off since {why}");
         world.ask(seat, Deed::Resize(0))
     });
