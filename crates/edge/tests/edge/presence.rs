@@ -109,3 +109,26 @@ fn a_silence_counts_from_when_the_kernel_got_the_last_byte() {
     });
     assert!(matches!(server.next(), EdgeEvent::Silent(_)));
 }
+
+/// A busy edge can read a pong before the kernel has announced it, and then it never is.
+#[test]
+fn a_pong_that_is_read_unannounced_counts() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| edge.pause(id));
+    client.send("unread".into()).unwrap();
+    thread::sleep(Duration::from_millis(200));
+    let mut client = server.with(move |edge| {
+        edge.watch(id, false);
+        edge.resume(id);
+        edge.flush(Instant::now() + SILENCE / 3);
+        assert!(client.read().unwrap().is_ping());
+        client.flush().unwrap();
+        thread::sleep(Duration::from_millis(200));
+        while edge.poll().is_some() {}
+        edge.flush(Instant::now() + SILENCE * 2);
+        assert!(edge.poll().is_none(), "it was taken for silent");
+        client
+    });
+    assert!(client.read().unwrap().is_ping());
+}

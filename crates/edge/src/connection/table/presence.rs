@@ -64,13 +64,25 @@ pub(super) struct Silence {
 impl Presence {
     /// Notes that something came, and returns whether that ends a silence.
     pub(super) fn hear(&mut self) -> bool {
-        let anew = || Quiet { may_be_longer: true, ..Quiet::new(Instant::now()) };
-        self.quiet = self.is_watched.then(anew);
+        self.begin_anew();
         std::mem::take(&mut self.is_silent)
     }
 
+    /// What is read may include a pong that the kernel has yet to announce, and now never will.
+    pub(in crate::connection) fn note_read(&mut self) {
+        match self.quiet {
+            Some(Quiet { is_pinged: true, .. }) => self.begin_anew(),
+            _ => self.excuse(Instant::now),
+        }
+    }
+
+    fn begin_anew(&mut self) {
+        let anew = || Quiet { may_be_longer: true, ..Quiet::new(Instant::now()) };
+        self.quiet = self.is_watched.then(anew);
+    }
+
     /// Notes that something may have kept the client from answering until now.
-    pub(in crate::connection) fn excuse(&mut self, now: impl FnOnce() -> Instant) {
+    fn excuse(&mut self, now: impl FnOnce() -> Instant) {
         if let Some(quiet) = &mut self.quiet {
             quiet.free_since = quiet.free_since.max(now());
         }
