@@ -46,22 +46,31 @@ pub(super) struct Mailbox {
 pub(super) struct Inputs {
     all: VecDeque<Input>,
     pub(super) bytes: usize,
+    /// How many of them are news of a client's presence.
+    news: usize,
 }
 
 impl Inputs {
-    pub(super) fn push_front(&mut self, input: Input) {
+    fn insert(&mut self, place: usize, input: Input) {
         self.bytes += input.weight();
-        self.all.push_front(input);
+        self.news += usize::from(is_news(&input));
+        self.all.insert(place, input);
+    }
+
+    pub(super) fn push_front(&mut self, input: Input) {
+        self.insert(0, input);
     }
 
     fn push_back(&mut self, input: Input) {
-        self.bytes += input.weight();
-        self.all.push_back(input);
+        self.insert(self.all.len(), input);
     }
 
     /// News of a client's presence is due within seconds, however far behind its actor is. So it waits
     /// only for that client's own inputs, and leaves every other place to the rest.
     fn push_news(&mut self, id: SessionId, news: Input) {
+        if 2 * self.news >= self.all.len() {
+            return self.push_back(news);
+        }
         let is_own = |input: &Input| match *input {
             Input::Join { session, .. }
             | Input::Send { session, .. }
@@ -72,7 +81,7 @@ impl Inputs {
         };
         let first = self.all.iter().rposition(is_own).map_or(1, |last| last + 1);
         let is_free = |place: &usize| !is_news(&self.all[place - 1]) && !is_news(&self.all[*place]);
-        self.all.insert((first..self.all.len()).find(is_free).unwrap_or(self.all.len()), news);
+        self.insert((first..self.all.len()).find(is_free).unwrap_or(self.all.len()), news);
     }
 
     pub(super) fn extend(&mut self, inputs: impl IntoIterator<Item = Input>) {
@@ -80,7 +89,10 @@ impl Inputs {
     }
 
     fn pop_front(&mut self) -> Option<Input> {
-        self.all.pop_front().inspect(|input| self.bytes -= input.weight())
+        let input = self.all.pop_front()?;
+        self.bytes -= input.weight();
+        self.news -= usize::from(is_news(&input));
+        Some(input)
     }
 }
 
@@ -529,5 +541,13 @@ mod tests {
         });
         let expected = "1 away-3 1 away-4 1 back-3 1 2 away-2 1 1 1";
         assert_eq!(Vec::from_iter(order).join(" "), expected);
+    }
+
+    /// This would take hours if each looked at all before it.
+    #[test]
+    fn the_news_that_a_dead_nodes_many_clients_are_away_is_queued_in_no_time() {
+        let mut mailbox = Mailbox::default();
+        mailbox.take_findings(Vec::from_iter((0..500_000).map(|it| Input::Away(SessionId(it)))));
+        assert_eq!(std::iter::from_fn(|| mailbox.next_from_clients()).count(), 500_000);
     }
 }
