@@ -107,7 +107,8 @@ impl Actor {
             } else {
                 self.run_group(run, input)
             }
-            if self.runtime.sessions.is_due_a_look(run.runner.setup) {
+            // If it is held now, it has just closed sessions, and they may have been the reason.
+            if self.runtime.sessions.is_due_a_look(run.runner.setup) || self.is_held() {
                 self.shed_slow_clients(run, false);
             }
             let ended = run.runner.worker.now();

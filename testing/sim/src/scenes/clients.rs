@@ -403,3 +403,56 @@ fn known_issue_one_delivery_each_of_many_actors_to_a_slow_node_closes_nobody() {
         world.until("the answers", |world| seats.iter().all(|seat| world.is_answered(*seat)))
     });
 }
+
+/// So many broadcasts in one turn.
+fn burst_of(lines: usize) -> Deed {
+    match lines {
+        1 => Deed::Broadcast,
+        _ => Deed::Both(burst_of(lines / 2).into(), burst_of(lines - lines / 2).into()),
+    }
+}
+
+/// It is held only until it hears who is slow.
+#[test]
+fn an_actor_goes_on_as_soon_as_it_has_closed_the_client_that_held_it() {
+    let adjust = |plan: &mut Plan| {
+        small_backlogs(plan);
+        little_credit(plan);
+        plan.config.actor_backlog_bytes = 64 << 10;
+    };
+    tell_with(adjust, |world| {
+        let (speaker, listener) = speaker_and_listener(world)?;
+        world.stop_reading(listener.player, true);
+        world.ask(speaker, Deed::Nothing)?;
+        let began = world.now();
+        world.send_from(speaker, burst_of(300))?;
+        (0..5).try_for_each(|_| world.send_from(speaker, Deed::Refuse))?;
+        world.until("the answers", |world| world.is_answered(speaker))?;
+        let took = world.now() - began;
+        ensure!(took < SECOND / 20, Undisturbed, "the speaker waited for {took} µs");
+        world.stop_reading(listener.player, false);
+        world.until("the close", |world| world.closing_code(listener) == Some(Code::TooSlow))
+    });
+}
+
+#[test]
+fn a_held_actor_moves_at_once_and_closes_nobody() {
+    tell_with(small_actors, |world| {
+        let (speaker, listener) = speaker_and_listener(world)?;
+        world.delay_packets(0, 1, SECOND);
+        for _ in 0..10 {
+            world.send_from(speaker, burst_of(50))?;
+            world.run_for(SECOND / 100)?;
+        }
+        ensure!(!world.is_answered(speaker), Progress, "the actor is not held");
+        world.order_move(ROOM, 2)?;
+        world.run_for(SECOND / 2)?;
+        ensure!(world.owner(ROOM)? == 2, Progress, "the move waits for the hold");
+        world.run_for(2 * SECOND)?;
+
+        let log = world.log_of(listener);
+        ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
+        ensure!(log.heard.len() == 501, NothingLost, "{log} has {} lines", log.heard.len());
+        Ok(())
+    });
+}
