@@ -3,6 +3,10 @@
 //! An actor can't tell a client that doesn't read from a node that doesn't deliver. So as a backlog
 //! grows it asks the gateway, and *excuses* what has waited for the node. Until it has an answer, the
 //! backlog counts as it did at the last one. A slow node is late with that answer too.
+//!
+//! What has been written isn't the client's fault at once. A node that catches up fills the socket's
+//! buffers faster than any client reads, and one that is behind with reading doesn't see the
+//! confirmations. So an excuse is followed by a [`Grace`].
 
 use crate::api::tuning::actors::{QUESTIONS_PER_BACKLOG, SWEEPS_TO_STAY_STUCK};
 use crate::mail::Culprit;
@@ -54,15 +58,21 @@ impl Blame {
         self.stuck_sweeps = self.stuck_sweeps.map(|sweeps| sweeps + u32::from(repeat));
         let unexcused = self.unexcused(backlog);
         self.judged = self.judged.min(unexcused);
-        let has_grown = unexcused > limit.min(self.judged + limit / QUESTIONS_PER_BACKLOG);
+        // One that its grace has saved isn't asked about without end, since an open question can hold its actor.
+        let (step, is_saved) = (self.judged + limit / QUESTIONS_PER_BACKLOG, self.judged > limit);
+        let has_grown = unexcused > if is_saved { step } else { step.min(limit) };
         let asks = match self.asked_at {
             Some(_) => repeat,
-            None => has_grown || (repeat && self.excused > 0),
+            None => has_grown || (repeat && (self.excused > 0 || is_saved)),
         };
         if asks {
             self.asked_at.get_or_insert(unexcused);
         }
         asks
+    }
+
+    pub(super) fn excused(&self) -> usize {
+        self.excused
     }
 
     pub(super) fn excuse(&mut self, bytes: usize) {
@@ -93,6 +103,25 @@ impl Blame {
         self.excused = excused.min(undelivered);
         self.judged = self.unexcused(backlog);
         self.judged
+    }
+}
+
+/// The most that was the node's doing, in this sweep and in the last. No session is closed for that much.
+/// But no actor waits for it, since its own hold may be why the client isn't read.
+#[derive(Debug, Default)]
+pub(super) struct Grace([usize; 2]);
+
+impl Grace {
+    pub(super) fn grant(&mut self, bytes: usize) {
+        self.0[0] = self.0[0].max(bytes);
+    }
+
+    pub(super) fn note_sweep(&mut self) {
+        self.0 = [0, self.0[0]];
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.0[0].max(self.0[1])
     }
 }
 

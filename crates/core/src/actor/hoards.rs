@@ -30,7 +30,7 @@ impl Actor {
             let hoard = hoards.entry(session.client.subject.as_str()).or_default();
             let (own, broadcast) = session.kept_bytes(&sessions.feed);
             hoard.is_backend |= session.client.backend;
-            let spared = if excused { session.excused_bytes(&sessions.feed) } else { 0 };
+            let spared = if excused { session.spared_bytes(&sessions.feed) } else { 0 };
             hoard.own_bytes += own.saturating_sub(spared.saturating_sub(broadcast));
             hoard.broadcast_bytes = hoard.broadcast_bytes.max(broadcast.saturating_sub(spared));
         }

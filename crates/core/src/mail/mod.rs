@@ -107,12 +107,21 @@ pub(crate) enum SessionMail {
     /// The client of the holder with this epoch has dropped out, and may yet resume.
     Away(Epoch),
     Leave,
-    /// Answers [`News::WhoIsSlow`]. The deliveries after `written` have yet to reach the socket.
+    /// Answers [`News::WhoIsSlow`].
     Slow {
-        culprit: Culprit,
-        written: u64,
+        finding: Finding,
         received: u64,
     },
+}
+
+/// Why a gateway has no confirmation of a session's deliveries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Finding {
+    pub(crate) culprit: Culprit,
+    /// The deliveries after this one have yet to reach the socket.
+    pub(crate) written: u64,
+    /// Whether the node keeps the client's input waiting, and so perhaps its confirmations.
+    pub(crate) is_unread: bool,
 }
 
 /// Whom the deliveries wait for that a gateway has yet to write.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use decant_core::ids::ConnectionId;
-use decant_edge::{EdgeConfig, EdgeEvent, Kind, Limits};
+use decant_edge::{Edge, EdgeConfig, EdgeEvent, Kind, Limits};
 use rustls::{
     ClientConnection, HandshakeKind, NamedGroup,
     version::{TLS12, TLS13},
@@ -239,6 +239,81 @@ fn a_client_that_is_left_unread_is_told_to_wait_ever_more_rarely_and_a_quiet_one
         Vec::from_iter(rounds.flat_map(|now| edge.take_kept_waiting(now)))
     });
     assert_eq!(told, [2, 4, 8, 16, 16, 16].map(|seconds| (id, seconds)));
+}
+
+/// Its confirmations wait too. But one that is paused may have brought that about.
+#[test]
+fn a_check_says_that_the_edge_is_behind_with_a_clients_input_unless_that_is_paused() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| edge.pause(id));
+    client.send("unread".into()).unwrap();
+    std::thread::sleep(Duration::from_millis(200));
+    let findings = server.with(move |edge| {
+        let began = Instant::now();
+        for round in 1..=6 {
+            if round == 4 {
+                edge.resume(id);
+            }
+            edge.take_kept_waiting(began + Duration::from_millis(500) * round);
+            edge.check_outflow(id);
+        }
+        findings(edge)
+    });
+    assert_eq!(findings, [false, false, false, false, true, true]);
+}
+
+/// What the checks that are queued say of their clients' input.
+fn findings(edge: &mut Edge) -> Vec<bool> {
+    Vec::from_iter(std::iter::from_fn(|| match edge.poll()? {
+        EdgeEvent::Checked(_, check) => Some(check.is_behind_with_input),
+        _ => None,
+    }))
+}
+
+#[test]
+fn a_flood_of_control_frames_does_not_pass_for_an_edge_that_is_behind() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| edge.pause(id));
+    client.get_mut().write_all(&[0x8a, 0x80, 0, 0, 0, 0].repeat(8000)).unwrap();
+    thread::sleep(Duration::from_millis(200));
+    let findings = server.with(move |edge| {
+        let (began, mut all) = (Instant::now(), Vec::new());
+        edge.resume(id);
+        for (round, turns) in (1..).zip([40, 40, 40, 2, 2]) {
+            for _ in 0..turns {
+                edge.flush(began);
+                assert!(edge.poll().is_none());
+            }
+            edge.take_kept_waiting(began + Duration::from_millis(500) * round);
+            edge.check_outflow(id);
+            all.extend(findings(edge));
+        }
+        all
+    });
+    assert_eq!(findings, [false, false, false, false, true]);
+}
+
+#[test]
+fn a_check_says_that_the_edge_is_behind_with_a_client_whose_large_message_has_to_wait() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(|edge| edge.hold_large_messages(true));
+    let header = [&[0x82, 0xff][..], &1_000_000_u64.to_be_bytes(), &[0; 4]].concat();
+    client.get_mut().write_all(&[header, vec![0; 40_000]].concat()).unwrap();
+    thread::sleep(Duration::from_millis(200));
+    let findings = server.with(move |edge| {
+        for _ in 0..100 {
+            edge.flush(Instant::now());
+            assert!(edge.poll().is_none());
+        }
+        edge.check_outflow(id);
+        edge.pause(id);
+        edge.check_outflow(id);
+        findings(edge)
+    });
+    assert_eq!(findings, [true, false]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use decant_core::api::config::Config;
+use decant_core::api::operator::Command;
 use decant_core::driver::Event;
 use decant_wire::Code;
 
@@ -11,7 +12,7 @@ use crate::Plan;
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, check_backlogs, ensure};
 use crate::game::{Deed, address};
-use crate::world::World;
+use crate::world::{World, name};
 
 /// An actor none of whose deliveries replaces another.
 const ROOM: u32 = 3;
@@ -454,5 +455,76 @@ fn a_held_actor_moves_at_once_and_closes_nobody() {
         ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
         ensure!(log.heard.len() == 501, NothingLost, "{log} has {} lines", log.heard.len());
         Ok(())
+    });
+}
+
+/// A listener whose last message waits for a fenced actor, so that it isn't read any more.
+fn paused_listener(world: &mut World, messages: usize) -> Result<(Seat, Seat), Violation> {
+    world.place(ROOM, 0)?;
+    world.place(SAVED, 1)?;
+    let (speaker, elsewhere) = (world.sit_at(0, ROOM)?, world.sit(SAVED)?);
+    let player = elsewhere.player;
+    let (log, channel) = (world.players.logs.len(), world.join(player, address(ROOM), true));
+    let listener = Seat { player, channel, log };
+    world.ask(listener, Deed::Nothing)?;
+    world.order(1, Command::Move { actor: address(SAVED), to: name(2), hold_ms: 900 });
+    world.run_for(SECOND / 10)?;
+    (0..messages).try_for_each(|_| world.send_from(elsewhere, Deed::Nothing))?;
+    world.run_for(SECOND / 50)?;
+    ensure!(!world.is_answered(elsewhere), Progress, "its message has not had to wait");
+    Ok((speaker, listener))
+}
+
+fn no_room_for_input(plan: &mut Plan) {
+    let credit = &mut plan.config.tuning.credit;
+    (credit.allowance_bytes, credit.input_pool_bytes) = (0, 1);
+}
+
+#[test]
+fn a_client_is_not_closed_for_confirmations_that_its_node_leaves_unread() {
+    let adjust = |plan: &mut Plan| {
+        small_backlogs(plan);
+        no_room_for_input(plan);
+    };
+    tell_with(adjust, |world| {
+        let (speaker, listener) = paused_listener(world, 1)?;
+        (0..20).try_for_each(|_| world.ask(speaker, burst_of(50)))?;
+        world.run_for(2 * SECOND)?;
+
+        let log = world.log_of(listener);
+        ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
+        ensure!(log.heard.len() == 1001, NothingLost, "{log} has {} lines", log.heard.len());
+        Ok(())
+    });
+}
+
+/// If the actor waited for that, its own hold could be what keeps the pool of input empty.
+#[test]
+#[should_panic(expected = "was closed as too slow")]
+fn known_issue_confirmations_that_a_node_leaves_unread_do_not_fill_a_whole_actor() {
+    let adjust = |plan: &mut Plan| {
+        small_actors(plan);
+        no_room_for_input(plan);
+    };
+    tell_with(adjust, |world| {
+        let (speaker, listener) = paused_listener(world, 1)?;
+        (0..20).try_for_each(|_| world.ask(speaker, burst_of(50)))?;
+        world.run_for(2 * SECOND)?;
+        let log = world.log_of(listener);
+        ensure!(!log.was_too_slow, Undisturbed, "{log} was closed as too slow");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_client_that_is_left_unread_for_sending_too_much_has_no_excuse() {
+    let adjust = |plan: &mut Plan| {
+        small_backlogs(plan);
+        plan.config.access.player.messages_per_second = 100;
+    };
+    tell_with(adjust, |world| {
+        let (speaker, listener) = paused_listener(world, 400)?;
+        (0..20).try_for_each(|_| world.ask(speaker, burst_of(50)))?;
+        world.until("the close", |world| world.closing_code(listener) == Some(Code::TooSlow))
     });
 }

@@ -88,7 +88,9 @@ impl Table {
                 (connection.outflow(&sending), before.saturating_sub(left));
             let held_bytes = connection.stream.output_memory();
             let shut_for = connection.take_shut_time();
-            let check = Check { outflow, held_bytes, taken_bytes, shut_for };
+            let is_behind_with_input = (connection.backlog.is_lasting() && connection.may_read())
+                || self.buffers.keeps_waiting(connection);
+            let check = Check { outflow, held_bytes, taken_bytes, shut_for, is_behind_with_input };
             self.events.push_back(EdgeEvent::Checked(id, check));
         }
     }
