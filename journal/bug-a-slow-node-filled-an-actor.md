@@ -21,6 +21,8 @@ answers took over 100 s, and one run with the fix, the only one with its logs on
 
 **What is left.** An actor learns the size of a turn's deliveries only by running it. So one turn each of very many actors can still use up their node's pool
 (`known_issue_one_delivery_each_of_many_actors_to_a_slow_node_closes_nobody`). And clients whose own links are slow can together fill an actor, and then the furthest behind are closed.
-To wait for those would let anybody stop a room by reading slowly.
+To wait for those would let anybody stop a room by reading slowly (`known_issue_players_on_slow_links_who_fetch_much_from_one_actor_are_not_closed`).
+We also weighed postponing only the messages whose handler has lately made large deliveries, and didn't build it. With a hold's 8 s it saves no link that needs longer for its download. With more, nine accounts that read slowly
+could keep everybody from fetching the room's state, where today they harm only themselves.
 
 **The cost.** A room with 32 MB waiting for one node runs at that node's pace, for all its players, and can stand still for 12 s. An actor can keep 96 MB where it kept 64.

@@ -528,3 +528,25 @@ fn a_client_that_is_left_unread_for_sending_too_much_has_no_excuse() {
         world.until("the close", |world| world.closing_code(listener) == Some(Code::TooSlow))
     });
 }
+
+/// An actor would stop for anybody who reads slowly, if it waited for these.
+#[test]
+#[should_panic(expected = "was closed as too slow")]
+fn known_issue_players_on_slow_links_who_fetch_much_from_one_actor_are_not_closed() {
+    let adjust = |plan: &mut Plan| plan.config.actor_backlog_bytes = 256 << 10;
+    tell_with(adjust, |world| {
+        let seats = (0..20).map(|_| world.sit(ROOM)).collect::<Result<Vec<_>, _>>()?;
+        for seat in &seats {
+            world.trickle(seat.player);
+            world.stop_reading(seat.player, true);
+            world.send_from(*seat, Deed::Shout(40 << 10))?;
+        }
+        world.run_for(SECOND / 2)?;
+        seats.iter().for_each(|seat| world.stop_reading(seat.player, false));
+        world.run_for(SECOND)?;
+        for log in seats.iter().map(|seat| world.log_of(*seat)) {
+            ensure!(!log.was_too_slow, Undisturbed, "{log} was closed as too slow");
+        }
+        Ok(())
+    });
+}
