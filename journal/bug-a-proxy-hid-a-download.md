@@ -18,3 +18,7 @@ or should sit out. It now passes on a quarter of a second's bytes at a time. Wit
 **What stays.** A path that brings less than one piece in 5 s, or one record of a proxy's own TLS, is still left for the spare, with twice the patience each time.
 
 **The cost.** A new frame and a new form of `hello`. A large delivery is copied once more at each end, and is 0.3% longer. Bulk output has twice as many TLS records. None of this was measured.
+
+**Second reading.** It found nothing in the node or the three libraries. No test had real pieces meet a change of connection, so `e2e/tests/clients/pieces.rs` now has a handover, a broken path and a moving socket in the middle of a delivery.
+Those use Rust. For one run the lobby's lines were allowed 100 KB, and the libraries in Node, in a browser, in C# and in Rust all heard the same through four drains and a kill with moving sockets, and through four drains and a broken path on slow links.
+The test's proxy is as strict as before for the other tests, whose rates make its pieces 37 KB or more.

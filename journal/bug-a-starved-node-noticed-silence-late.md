@@ -20,3 +20,6 @@ In the mailbox, `on_away` and `on_back` wait only for their own client's inputs.
 
 **The cost.** A watched client that sends nothing is pinged every second, and not every other. Each read of a watched connection looks at the clock twice. A piece of news searches its
 actor's mailbox once. A moved socket's image has another layout.
+
+**Second reading.** It found [a pong that was read and not heard](bug-a-pong-was-read-and-not-heard.md), and [a search that took long](bug-news-of-many-absences-took-long.md). News overtakes no join, message, leave or news of its own session
+in the mailbox, and no order was promised between sessions. The test of the stalled upload now asserts the 9 s that it only printed.

@@ -14,3 +14,5 @@ report. But it closes the old one after 3 s, or at a further handover. In the se
 
 **Cost.** A client that really drops out in those 8 s is reported as in a drain: 4 s late if its actor watches presence, and else once its gateway's silence is
 noticed. No format changed.
+
+**Second reading.** Read only, and nothing found. A client that really drops out in those 8 s is treated as one that does so during a drain.

@@ -25,3 +25,6 @@ round trips is not counted while its socket still takes bytes.
 **Second reading.** I only read the rules, looking for ways to collect excuses. A client that empties its socket at each question, or changes nodes before the answer, can pass its own limits.
 But what it has been written always counts, and the actor's 64 MB and half of the node's pool still end it, as the one furthest behind. A wait for the player's own other connections now counts as
 its own doing. The rewritten story asserts all that the old one did.
+
+**A later reading** found that [what has been written isn't always the client's fault](bug-closed-for-unread-confirmations.md). The commit of the two more ways had also slowed all disks in
+`a_source_under_pressure_waits_longer_for_its_target`, without a word. That story has been rewritten since, and was seen to fail without its rule.

@@ -30,3 +30,6 @@ that was taken out together with the mark stays trusted until that is mended.
 
 **Second reading.** Read only. A node that starts, or restarts itself, has nothing to compare with, so it still takes an empty `revoked.keys` at its word. A
 revoked key should therefore also leave `token.key`.
+
+**Second reading of the mark.** Read only, and nothing found. A cut within the mark is refused like one before it. A start applies the same check, so a node doesn't start on several keys without the mark, and says why.
+The changed tests cut the same bytes off a key as before, and the former known issue now also logs in while the file is cut.

@@ -17,3 +17,5 @@ so there the question doesn't arise. The page of `ask` now says which call to us
 Without the fix it doesn't compile, since there was no way to ask for the order.
 
 **The cost.** One more call and one more type. A game that uses `ask` and `next_push` side by side still learns nothing of their order.
+
+**Second reading.** Read only, and nothing found. An answer that nobody waits for now comes among the pushes, so I looked for others of that sort. A second answer after a rewind is dropped before that, and a cancelled ask keeps its place.

@@ -5,6 +5,7 @@ mod breaks;
 mod calls;
 mod csharp;
 mod faults;
+mod pieces;
 mod program;
 mod rewinds;
 mod rust_talker;
