@@ -270,6 +270,12 @@ fn thousands_of_tells_in_two_messages_fill_no_node() -> Result<()> {
     flood_a_slow_actor(&tells([(CHANNEL, 0); 1250]).repeat(2))
 }
 
+/// The node reads on after a hang-up, to find its end.
+#[test]
+fn tells_that_are_left_in_the_sockets_of_clients_that_hang_up_fill_no_node() -> Result<()> {
+    flood_a_slow_actor(&tells([(CHANNEL, 0); 250]).repeat(30))
+}
+
 /// Honest clients that have waited for a slow node send the same burst.
 #[test]
 fn a_burst_that_finds_no_room_closes_no_connection_and_runs_whole() -> Result<()> {
