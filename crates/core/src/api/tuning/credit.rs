@@ -94,6 +94,9 @@ pub(crate) const DELIVERIES_PER_VISIT: usize = HELD_DELIVERIES / 4;
 /// Once a visit has this many outputs, it sends again as little as it can. Each such delivery travels
 /// alone, and takes several times the memory of a broadcast's.
 pub(crate) const RESENDS_PER_VISIT: usize = DELIVERIES_PER_VISIT / 2;
+/// Once a gateway has sent this many messages again in one pass, its other channels wait for the next.
+/// A small one takes many times its size until the driver has encoded it.
+pub(crate) const RESENT_PER_PASS: usize = WINDOW;
 /// For this long after an actor had to wait so, the senders of letters pay for their broadcasts.
 pub(crate) const SHORTAGE_LASTS: Duration = secs(10);
 /// What a library gives one channel unless it is told otherwise.

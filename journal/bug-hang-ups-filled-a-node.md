@@ -1,0 +1,22 @@
+# Clients that hung up filled a node
+
+**How it showed.** `thousands_of_tells_in_two_messages_fill_no_node` mostly grew its node by 65 to 97 MB on a busy machine, but in two runs of twelve by 104 and 131, where 100 are allowed.
+A second reader saw how close it came, and a developer then saw it fail. A thousand accounts that left 80 KB each in their sockets and hung up took 189 MB.
+
+**The cause.** There were three, found by logging the gateway's queues and the node's memory at each tick.
+
+- A paused connection is read again once its client has hung up, since that is how its end is found. All such connections were read in turn, so each had put the whole of
+  its kernel's buffer into its gateway's overflow before the first one ended. The gateway then dropped it all.
+- When a route changed, a gateway sent all its unacknowledged messages again in one pass. Here they were 41,000, and the queues of that pass grew by 28 MB, and sometimes twice.
+- Only its time bounded a pass of the clients' thread, and small frames take many times their size as events.
+
+**The fix.** While the pool of input is empty, a paused connection whose client has hung up ends at once (`table/mod.rs`). A gateway sends about 4,096 messages again in
+a pass, and its other channels wait for the next. A pass of the clients' thread reads no further socket once it has a megabyte.
+
+**The tests.** `tells_that_are_left_in_the_sockets_of_clients_that_hang_up_fill_no_node` took 189 MB, and now 54 to 72. The gateway's `a_long_backlog_is_sent_again_in_full_but_over_several_passes`
+and the edge's `a_pass_that_is_cut_short_leaves_the_other_players_for_the_next` have the other two. The first test is unchanged, and now takes 50 to 69 MB.
+
+**What failed on the way.** The bound on a pass came first, and didn't mend the test. A test with real nodes for the second cause showed 69 MB against 52, and so passed without its fix.
+
+**The cost.** What such a client had sent was never acknowledged, and nearly all of it was dropped before too. After a move, a gateway with over 4,096 messages
+waiting takes a pass more for each further 4,096.
