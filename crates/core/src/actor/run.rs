@@ -44,6 +44,7 @@ pub(super) struct Run<'a, 'b> {
     pub(super) is_short_of_room: bool,
     pub(super) slowed: Arc<Vec<SubjectId>>,
     pub(super) crowding: Arc<FxHashSet<SubjectId>>,
+    pub(super) overspent: Arc<FxHashSet<SubjectId>>,
 }
 
 impl Run<'_, '_> {
@@ -280,7 +281,8 @@ impl Actor {
         run.runner.worker.blame(call.name(), caller);
         let result = state.run_handler(run.runner, task, call, (time, seed, &setting));
         let result = result.and_then(|turn| {
-            let fits = runtime.check_tabs(run.room_to_linger, (&input, call), &turn.outputs);
+            let limits = (run.room_to_linger, &*run.overspent);
+            let fits = runtime.check_tabs(limits, (&input, call), &turn.outputs);
             let fits = fits.and_then(|()| room.take(runtime, &input, &turn));
             fits.inspect_err(|_| state.unload()).map(|()| turn)
         });

@@ -2,15 +2,17 @@
 //!
 //! None of it may be dropped, so it is bounded at its source. A turn that would add to it fails while
 //! the actor has no room, unless its player has little on its *tab*. So whoever fills a shared actor
-//! stops nobody else.
+//! stops nobody else. It also fails if its player has spread too much over the node's actors.
 
 use std::collections::BTreeMap;
 
 use decant_wire::{Address, Code, Failure, Message};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::runtime_state::RuntimeState;
 use super::turn::Input;
+use crate::api::access::SubjectId;
 use crate::api::game::{Call, Output};
 use crate::api::tuning::credit::{
     BOOKKEEPING_BYTES, RECEIVERS_TO_FILL_PARKING, TAB_ALLOWANCE_BYTES,
@@ -60,6 +62,12 @@ impl RuntimeState {
         self.tabs.total + self.parking.stranded_bytes()
     }
 
+    /// Its players' tabs. A player comes twice if some of its work is parked.
+    pub(super) fn each_tab(&self) -> impl Iterator<Item = (&str, usize)> {
+        let all = self.tabs.each.iter().chain(&self.parking.tabs.each);
+        all.map(|(player, bytes)| (&**player, *bytes))
+    }
+
     /// The receivers that a turn for this `player` may send no more to: those that are behind, and those
     /// whose letters keep coming back to be parked, unless that is other players' doing.
     pub(super) fn backlogged(
@@ -86,7 +94,7 @@ impl RuntimeState {
     /// backend's is let through, so that it can help.
     pub(super) fn check_tabs(
         &self,
-        room: usize,
+        (room, overspent): (usize, &FxHashSet<SubjectId>),
         (input, call): (&Input, Call),
         outputs: &[Output],
     ) -> Result<(), Failure> {
@@ -117,6 +125,10 @@ impl RuntimeState {
             "parked inputs"
         } else if is_full && player.is_some_and(is_over) {
             "timers, effects and parked inputs of this player"
+        } else if !overspent.is_empty()
+            && player.is_some_and(|it| overspent.contains(&SubjectId::of(it)))
+        {
+            "timers, effects and parked inputs of this player on its node"
         } else {
             return Ok(());
         };

@@ -1,17 +1,18 @@
-//! The limits on what one player may use of a node's actors: messages, joins, bytes and sessions.
+//! The limits on what one player may use of a node's actors: messages, joins, bytes, sessions and tabs.
 //!
 //! Each gateway holds a player to its limits, but a player can use all gateways at once. Only the owner
 //! sees the sum. While a player is over a rate, its messages and joins wait at all of the node's actors.
-//! While it has too many sessions, its joins are refused.
+//! While it has too many sessions, its joins are refused, and while its tabs come to too much, its timers
+//! and effects are.
 
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::actor::{Report, Used};
+use crate::actor::{Actor, Report, Used};
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
 use crate::api::operator::Notice;
-use crate::api::tuning::credit::GATEWAYS_PER_PLAYER;
+use crate::api::tuning::credit::{GATEWAYS_PER_PLAYER, TABS_PER_NODE_BYTES, TABS_TO_OVERSPEND};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -24,6 +25,9 @@ pub(super) struct Rates {
     sessions: FxHashMap<SubjectId, usize>,
     /// The players for whom the last sweep found as many as they may have.
     pub(super) crowding: Arc<FxHashSet<SubjectId>>,
+    /// The same two for the weight of their tabs.
+    tabs: FxHashMap<SubjectId, usize>,
+    pub(super) overspent: Arc<FxHashSet<SubjectId>>,
 }
 
 impl Rates {
@@ -42,12 +46,24 @@ impl Rates {
         (0..report.refused_joins).for_each(|_| cx.notice(Notice::Refused(Refused::Sessions)));
     }
 
+    /// One tab counts only in part. It has its own limit, and may hold a game's clockwork, which must
+    /// not stop the player who has wound it at all other actors.
+    pub(super) fn count_tabs(&mut self, actor: &Actor) {
+        for (player, bytes) in actor.tabs() {
+            *self.tabs.entry(SubjectId::of(player)).or_default() +=
+                bytes.min(TABS_PER_NODE_BYTES / TABS_TO_OVERSPEND);
+        }
+    }
+
     /// Counting with each join and close would be exact. This is a sweep late, in which the rate of
     /// joins bounds what a player can add, and it needs nothing of a move.
     pub(super) fn begin_sweep(&mut self, most_sessions: usize) {
-        let counts = std::mem::take(&mut self.sessions).into_iter();
-        let crowding = counts.filter(|(_, count)| *count >= most_sessions);
-        self.crowding = Arc::new(crowding.map(|(player, _)| player).collect());
+        let those_with = |sums: &mut FxHashMap<SubjectId, usize>, least| {
+            let sums = std::mem::take(sums).into_iter();
+            Arc::new(sums.filter(|(_, sum)| *sum >= least).map(|(player, _)| player).collect())
+        };
+        self.crowding = those_with(&mut self.sessions, most_sessions);
+        self.overspent = those_with(&mut self.tabs, TABS_PER_NODE_BYTES);
     }
 
     pub(super) fn tick(&mut self, cx: &Context) {

@@ -93,6 +93,7 @@ impl Host {
             room_to_linger,
             slowed: self.rates.slowed.clone(),
             crowding: self.rates.crowding.clone(),
+            overspent: self.rates.overspent.clone(),
             is_short_of_room: self.hoards.runs_low(cx),
             is_outflow_short: self.outflow.is_short(cx),
             lease: shard.map(|shard| (shard.record().generation, deadline)),

@@ -10,8 +10,8 @@ use decant_harness::{check, cluster::Cluster, eventually, raw::RawClient};
 use decant_wire::Code;
 
 use crate::{
-    siege::Siege,
-    support::{log_in, start, token_for},
+    siege::{Siege, TARGET},
+    support::{actors_on, is_refused, log_in, start, token_for},
 };
 
 /// Sends rumours of 100 KB until one is refused, and returns how many were taken, and why that one wasn't.
@@ -82,7 +82,7 @@ fn start_work(order: impl FnOnce(String) -> Order) -> Result<()> {
     Ok(())
 }
 
-fn in_an_hour(ballast: String) -> Order {
+pub(crate) fn in_an_hour(ballast: String) -> Order {
     Order::After(3_600_000, Order::Echo { other: Puppet::at(1), echoes: 0, ballast }.into())
 }
 
@@ -123,6 +123,30 @@ fn known_issue_timers_at_the_end_of_a_long_chain_of_letters_fill_no_node() {
 fn effects_that_a_player_has_started_fill_no_node() -> Result<()> {
     // With no journal, every attempt is the first, and fails.
     start_work(|text| Order::Start(Chore { journal: "/dev/null".into(), gate: text.into() }))
+}
+
+/// No actor has more than it always may.
+#[test]
+fn timers_that_a_player_has_spread_over_many_actors_fill_no_node() -> Result<()> {
+    let cluster = start(&[
+        "limits.player.bytes_per_second=100000000",
+        "limits.player.connections=128",
+        "protocol.session_timeout_ms=8000",
+    ])?;
+    let actors = actors_on(&cluster, TARGET, "puppet", 101)?;
+    let visit = |subject, actor: &str| -> Result<_> {
+        let mut client = log_in(&cluster, "n1", &token_for(&cluster, subject, 600))?;
+        Ok(client.join(actor).map(|_| client)?)
+    };
+    let large = in_an_hour("x".repeat(200_000));
+    for actor in &actors[1..] {
+        let _ = visit("mallory", actor)?.call(&large);
+    }
+    let mut mallory = visit("mallory", &actors[0])?;
+    let brief = Order::After(0, Order::Count.into());
+    eventually(|| is_refused(mallory.call(&brief), Code::Limited, "on its node"))?;
+    mallory.call(&Order::Count)?;
+    Ok(visit("ann", &actors[1])?.call(&brief).map(drop)?)
 }
 
 #[test]
