@@ -1,7 +1,7 @@
 # Clients that hung up filled a node
 
 **How it showed.** `thousands_of_tells_in_two_messages_fill_no_node` mostly grew its node by 65 to 97 MB on a busy machine, but in two runs of twelve by 104 and 131, where 100 are allowed.
-A second reader saw how close it came, and a developer then saw it fail. A thousand accounts that left 80 KB each in their sockets and hung up took 189 MB.
+A second reader saw how close it came, and a developer then saw it fail. A thousand accounts that left 75 KB each in their sockets and hung up took 189 MB.
 
 **The cause.** There were three, found by logging the gateway's queues and the node's memory at each tick.
 

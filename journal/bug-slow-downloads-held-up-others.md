@@ -26,4 +26,5 @@ interrupted or taken back, so a replaced push, a rewind or a dead owner would co
 **The cost.** A node's unwritten output can reach 80 MB, where it was 12. While the pool runs empty, large deliveries start up to 100 ms later, and slow ones about three in a second.
 A player's second connection waits for a large download on its first. A moved connection has a new layout. No speed was measured.
 
-**Second reading.** Read only, of the first three rules, and nothing found. The room that is set aside for slow downloads came later, and was not read.
+**Second reading.** Read only, of the first three rules, and nothing found. The room that is set aside for slow downloads came later.
+Another reader found nothing in it. The changed stories check what they did, with as many downloads as now fill the room.

@@ -26,3 +26,6 @@ it from one that will stall. A third shows that enough accounts with a slow acto
 
 **Second reading,** before the shortcuts. Read, and its tests were run. Nothing new was found. What the pool of input doesn't count, once its
 connection has closed, is in [another file](bug-closed-connections-filled-a-link.md).
+
+**Second reading** of the shortcuts. No fault was found in them. The tests that they changed are as strict: the older ones send 200 KB besides 50, and the edge's use messages that
+take no shortcut. The flood of small tells had [other causes](bug-hang-ups-filled-a-node.md) too.

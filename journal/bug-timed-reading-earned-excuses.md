@@ -18,3 +18,5 @@ Taking excuses back would also close an honest slow client after a stall of its 
 and keeps its window open, is only seen at the instant of a question. Other systems than Linux have no such count.
 
 **Cost.** One more system call for each check. An honest client that has just finished a long download isn't excused for some seconds, should its node turn slow just then.
+
+**Second reading.** The fix changed no older test. But what is left of the bug let [one client stop a room](bug-one-burst-stopped-a-room.md).

@@ -22,3 +22,6 @@ or about 14,000 small ones, its turns that set more now fail. A node whose pool 
 **Not covered.** Each awake actor may have 256 KiB, what one turn makes of a small message, and 32 KiB for each of its players. The turn of a timer or a result can't be refused, so one that sets several
 timers still multiplies. Timers at the end of a chain of over eight letters are nobody's (`known_issue_timers_at_the_end_of_a_long_chain_of_letters_fill_no_node`).
 Charging those too would have all that a matchmaker's tick sends refused for whoever came first.
+
+**Second reading.** One player could take those 256 KiB at any number of actors, [which is mended](bug-timers-spread-over-actors.md). The two tests that were expected to fail check
+all that they did, and one also the refusal's code. The [attacks](attack-on-memory.md) of that reading have the rest.

@@ -1,6 +1,6 @@
 # One player's timers filled a node by way of many actors
 
-**How it showed.** A second reader of [tabs](bug-timers-filled-a-node.md) had one account leave a timer of 200 KB at each of 600 actors of one node. None was refused, and the node grew by 154 MB.
+**How it showed.** A second reader of [tabs](bug-timers-filled-a-node.md) had one account leave a timer of 200 KB at each of 600 actors of one node. The node grew by 154 MB.
 Effects did the same.
 
 **The cause.** Every actor may have 256 KiB of timers and effects, however full its node's pool is, and nothing added up one player's tabs. Only the rate of its messages

@@ -11,6 +11,7 @@ mod credit;
 mod delays;
 mod expired_tokens;
 mod hung_turns;
+mod indirect;
 mod parking;
 mod privileges;
 #[path = "../access/provider.rs"]

@@ -16,7 +16,7 @@ use decant_wire::{Address, Binding, Channel, ClientFrame, Code};
 use tungstenite::stream::MaybeTlsStream;
 
 use crate::{
-    siege::{Siege, TARGET},
+    siege::{Siege, TARGET, expect_growth},
     support::{
         actors_on, attempt, come_back, frame, is_refused, log_in, send_all, start, token_for,
     },
@@ -128,10 +128,7 @@ fn known_issue_what_is_kept_for_ten_absent_players_fills_no_node() -> Result<()>
             referee.call(&Kick { key: key.to_string(), bytes: 200_000 })?;
         }
     }
-    match siege.end() {
-        Ok(()) => println!("KNOWN ISSUE did not show: no node grew by 100 MB"),
-        Err(why) => assert!(why.to_string().contains(" grew by "), "{why:?}"),
-    }
+    expect_growth(siege.end());
     Ok(())
 }
 

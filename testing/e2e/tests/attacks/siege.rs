@@ -75,3 +75,11 @@ impl<'a> Siege<'a> {
         })
     }
 }
+
+/// Takes the end of a siege that is a known issue. How far a node grows depends on the machine's speed.
+pub(crate) fn expect_growth(outcome: Result<()>) {
+    match outcome {
+        Ok(()) => println!("KNOWN ISSUE did not show: no node grew by 100 MB"),
+        Err(why) => assert!(why.to_string().contains(" grew by "), "{why:?}"),
+    }
+}
