@@ -7,7 +7,7 @@
 decoded is dropped. So any map whose keys players choose let one player harm the others.
 
 **The fix.** The library reads bodies itself, in `src/body.ts`, and builds objects with `Object.fromEntries`, which defines keys and calls no setter. A key that
-is no string is written as JSON. The package still writes bodies.
+is no string is written as JSON.
 
 **What doesn't work.** The package's `mapKeyConverter`: it tests for `__proto__` before it calls that.
 

@@ -26,6 +26,14 @@ namespace Decant.Tests
             public IDictionary<int, byte[]> Items { get; set; }
         }
 
+        sealed class Immutable
+        {
+            public Immutable(int level) => Level = level;
+
+            public int Level { get; }
+            public int Next => Level + 1;
+        }
+
 #pragma warning disable 649 // The mapper sets these.
         sealed class Sparse
         {
@@ -107,6 +115,19 @@ namespace Decant.Tests
             Check.Same(Body.From(body.As<Profile>()).Bytes, body.Bytes);
             Check.Same(Body.From(new { player_name = "bob", extra = 1 }).As<Sparse>().PlayerName, "bob");
         }
+
+        public static void NoObjectArrivesEmptyForWantOfSetters()
+        {
+            var body = Body.From(new Immutable(7));
+            Check.Same(Check.Show(body.As<object>()), "{level: 7}");
+            Check.Same(body.As<Immutable>().Level, 7);
+            Check.Throws<ArgumentException>(() => Body.From(new KeyValuePair<int, int>(1, 2)));
+            Check.Throws<ArgumentException>(() => Body.From(Tuple.Create(1, 2)));
+            Check.Same(Body.From(new { }).Bytes, Cases.FromHex("80"));
+        }
+
+        public static void ANilInsideRustsSomeIsNull() =>
+            Check.That(new Body(Cases.FromHex("d4 7f 01")).As<int?>() == null, "it is not null");
 
         static Body Variant(string name, object value) => Body.From(new Dictionary<string, object> { [name] = value });
 

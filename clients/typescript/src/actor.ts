@@ -1,7 +1,6 @@
 // A channel to one actor, with typed calls.
 
-import { encode } from "@msgpack/msgpack";
-import { decodeBody } from "./body.js";
+import { decodeBody, encodeBody } from "./body.js";
 import type { Driver, News } from "./driver.js";
 import { AnswerError, DecantError } from "./error.js";
 import type { Delivery } from "./frames.js";
@@ -164,8 +163,7 @@ export class Channel<P extends Protocol> implements Actor<P> {
   #send(type: "tell" | "ask", name: string, value: unknown): number {
     if (this.#error) throw this.#error;
     if (this.#held >= MOST_HELD) throw tooLarge("too much is unacknowledged; await ready() first");
-    // A copy, because the encoder's buffer is larger than the body and would be kept with it.
-    const body = encode(value, { ignoreUndefined: true }).slice();
+    const body = encodeBody(value);
     const seq = this.driver.drive((session) => session.send(this.channel, type, { name, body }));
     if (seq === "too_large") throw tooLarge(`a message may have ${MAX_SEND_BYTES} bytes`);
     if (seq === "closed") {

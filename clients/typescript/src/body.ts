@@ -1,6 +1,21 @@
-// Reads MessagePack. `@msgpack/msgpack` throws on some keys of maps, and players can choose those.
+// Reads and writes MessagePack. `@msgpack/msgpack` throws on some keys of maps, which players can
+// choose, and writes a `Map` as `{}` and a `Float32Array` as its bytes.
 
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+const encoder = new TextEncoder();
+
+/** The deepest nesting that a node reads. */
+const MAX_DEPTH = 64;
+
+/** The extension for a nil inside Rust's `Some`. */
+const SOME_NIL = 127;
+
+/** Throws a `TypeError` for what wouldn't arrive as it is. */
+export function encodeBody(value: unknown): Uint8Array {
+  const writer = new Writer();
+  writer.value(value, 0);
+  return writer.finish();
+}
 
 /** A map becomes an object, and those of its keys that are no strings are written as JSON. */
 export function decodeBody(body: Uint8Array): unknown {
@@ -12,6 +27,8 @@ export function decodeBody(body: Uint8Array): unknown {
 
 class Reader {
   #at = 0;
+  /** In a key no integer is rounded, or two entries could become one. */
+  #isInKey = false;
   readonly #view: DataView;
 
   constructor(private readonly body: Uint8Array) {
@@ -35,6 +52,8 @@ class Reader {
     if (tag < 0xca) return this.#extension(this.#unsigned(1 << (tag - 0xc7)));
     if (tag === 0xca) return this.#view.getFloat32(this.#skip(4));
     if (tag === 0xcb) return this.#view.getFloat64(this.#skip(8));
+    if (tag === 0xcf) return this.#large(this.#view.getBigUint64(this.#skip(8)));
+    if (tag === 0xd3) return this.#large(this.#view.getBigInt64(this.#skip(8)));
     if (tag < 0xd0) return this.#unsigned(1 << (tag - 0xcc));
     if (tag < 0xd4) return this.#signed(1 << (tag - 0xd0));
     if (tag < 0xd9) return this.#extension(1 << (tag - 0xd4));
@@ -56,21 +75,24 @@ class Reader {
 
   #unsigned(length: number): number {
     const at = this.#skip(length);
-    if (length === 8) return Number(this.#view.getBigUint64(at));
     if (length === 4) return this.#view.getUint32(at);
     return length === 2 ? this.#view.getUint16(at) : this.#view.getUint8(at);
   }
 
   #signed(length: number): number {
     const at = this.#skip(length);
-    if (length === 8) return Number(this.#view.getBigInt64(at));
     if (length === 4) return this.#view.getInt32(at);
     return length === 2 ? this.#view.getInt16(at) : this.#view.getInt8(at);
   }
 
+  #large(integer: bigint): number | bigint {
+    return this.#isInKey ? integer : Number(integer);
+  }
+
   /** Its bytes, without its type. */
-  #extension(length: number): Uint8Array {
-    return this.#bytes(1 + length).subarray(1);
+  #extension(length: number): Uint8Array | null {
+    const bytes = this.#bytes(1 + length);
+    return bytes[0] === SOME_NIL ? null : bytes.subarray(1);
   }
 
   #array(count: number): unknown[] {
@@ -81,11 +103,141 @@ class Reader {
 
   #map(count: number): object {
     const entries = [];
-    while (entries.length < count) {
-      const key = this.value();
-      entries.push([typeof key === "string" ? key : JSON.stringify(key), this.value()]);
-    }
+    while (entries.length < count) entries.push([this.#key(), this.value()]);
     // Unlike an assignment, this makes `__proto__` a key like any other.
     return Object.fromEntries(entries);
+  }
+
+  #key(): string {
+    const wasInKey = this.#isInKey;
+    this.#isInKey = true;
+    const key = this.value();
+    this.#isInKey = wasInKey;
+    return typeof key === "string" ? key : toJson(key);
+  }
+}
+
+/** Unlike `JSON.stringify`, this takes a `bigint`. */
+function toJson(value: unknown): string {
+  if (typeof value === "bigint") return String(value);
+  if (typeof value !== "object" || value === null) return JSON.stringify(value);
+  if (Array.isArray(value)) return `[${value.map(toJson).join()}]`;
+  return `{${Object.entries(value).map(([key, it]) => `${toJson(key)}:${toJson(it)}`)}}`;
+}
+
+class Writer {
+  #body = new Uint8Array(256);
+  #view = new DataView(this.#body.buffer);
+  #length = 0;
+
+  /** A copy, because the buffer is larger than the body and would be kept with it. */
+  finish(): Uint8Array {
+    return this.#body.slice(0, this.#length);
+  }
+
+  value(value: unknown, depth: number): void {
+    if (depth > MAX_DEPTH) throw new TypeError(`a body may nest ${MAX_DEPTH} levels deep at most`);
+    if (value === null || value === undefined) this.#tagged(0xc0);
+    else if (typeof value === "boolean") this.#tagged(value ? 0xc3 : 0xc2);
+    else if (typeof value === "number") this.#number(value);
+    else if (typeof value === "bigint") this.#large(value);
+    else if (typeof value === "string") this.#text(value);
+    else this.#object(value, depth + 1);
+  }
+
+  /** It goes by the name of the class, since `instanceof` fails for an object of another frame. */
+  #object(value: object, depth: number): void {
+    const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
+    if (kind === "Uint8Array") this.#binary(value as Uint8Array);
+    else if (kind === "ArrayBuffer") this.#binary(new Uint8Array(value as ArrayBuffer));
+    else if (kind === "Map") this.#map([...(value as Map<unknown, unknown>)], depth);
+    else if (Symbol.iterator in Object(value) && kind !== "String") {
+      this.#list([...(value as Iterable<unknown>)], depth);
+    } else if (kind === "Object") this.#record(value, depth);
+    else throw new TypeError(`a body can't hold a ${kind}; send a number or a text for it`);
+  }
+
+  #record(value: object, depth: number): void {
+    const fields = Object.entries(value).filter(([, it]) => it !== undefined);
+    this.#map(fields, depth);
+  }
+
+  #map(entries: [unknown, unknown][], depth: number): void {
+    if (entries.length < 16) this.#tagged(0x80 + entries.length);
+    else this.#twoOrFourBytes(0xde, entries.length);
+    for (const entry of entries) for (const part of entry) this.value(part, depth);
+  }
+
+  #list(items: unknown[], depth: number): void {
+    if (items.length < 16) this.#tagged(0x90 + items.length);
+    else this.#twoOrFourBytes(0xdc, items.length);
+    for (const item of items) this.value(item, depth);
+  }
+
+  #number(value: number): void {
+    if (!Number.isSafeInteger(value)) {
+      const at = this.#tagged(0xcb, 0, 8);
+      this.#view.setFloat64(at, value);
+    } else if (value < -(2 ** 31) || value >= 2 ** 32) this.#eightBytes(BigInt(value));
+    else if (value > 0xff) this.#twoOrFourBytes(0xcd, value);
+    else if (value >= 0x80) this.#tagged(0xcc, value, 1);
+    else if (value >= -32) this.#tagged(value);
+    else if (value >= -0x80) this.#tagged(0xd0, value, 1);
+    else if (value >= -0x8000) this.#tagged(0xd1, value, 2);
+    else this.#tagged(0xd2, value, 4);
+  }
+
+  #large(value: bigint): void {
+    if (Number.isSafeInteger(Number(value))) this.#number(Number(value));
+    else if (value >= -(2n ** 63n) && value < 2n ** 64n) this.#eightBytes(value);
+    else throw new TypeError(`${value} doesn't fit into 64 bits; send it as a text`);
+  }
+
+  #eightBytes(value: bigint): void {
+    const at = this.#tagged(value < 0 ? 0xd3 : 0xcf, 0, 8);
+    this.#view.setBigInt64(at, value);
+  }
+
+  #text(text: string): void {
+    const bytes = encoder.encode(text);
+    if (bytes.length < 32) this.#tagged(0xa0 + bytes.length);
+    else if (bytes.length <= 0xff) this.#tagged(0xd9, bytes.length, 1);
+    else this.#twoOrFourBytes(0xda, bytes.length);
+    this.#raw(bytes);
+  }
+
+  #binary(bytes: Uint8Array): void {
+    if (bytes.length <= 0xff) this.#tagged(0xc4, bytes.length, 1);
+    else this.#twoOrFourBytes(0xc5, bytes.length);
+    this.#raw(bytes);
+  }
+
+  /** The tag of the form with four bytes always follows that of the form with two. */
+  #twoOrFourBytes(tag: number, value: number): void {
+    if (value <= 0xffff) this.#tagged(tag, value, 2);
+    else this.#tagged(tag + 1, value, 4);
+  }
+
+  /** Writes a tag and then the lowest bytes of a value, and returns where those begin. */
+  #tagged(tag: number, value = 0, bytes = 0): number {
+    const at = this.#grow(1 + bytes);
+    this.#body[at] = tag;
+    for (let index = bytes; index > 0; index--, value >>= 8) this.#body[at + index] = value;
+    return at + 1;
+  }
+
+  #raw(bytes: Uint8Array): void {
+    const at = this.#grow(bytes.length);
+    this.#body.set(bytes, at);
+  }
+
+  /** Returns where the new bytes begin. It may replace the buffer and its view. */
+  #grow(bytes: number): number {
+    if (this.#length + bytes > this.#body.length) {
+      const larger = new Uint8Array(2 * (this.#length + bytes));
+      larger.set(this.#body);
+      [this.#body, this.#view] = [larger, new DataView(larger.buffer)];
+    }
+    return (this.#length += bytes) - bytes;
   }
 }

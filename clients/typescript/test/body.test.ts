@@ -1,9 +1,9 @@
-// The reading of bodies, against the package that writes them.
+// The reading and writing of bodies, against a package that does both.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { encode } from "@msgpack/msgpack";
-import { decodeBody } from "../src/body.js";
+import { decodeBody, encodeBody } from "../src/body.js";
 
 test("values of every size come back as they were written", () => {
   const numbers = [4, 7, 8, 15, 16, 31, 32, 52].flatMap((bits) => [2 ** bits, -1 - 2 ** bits]);
@@ -12,7 +12,10 @@ test("values of every size come back as they were written", () => {
     const items = Array.from({ length }, (_, index) => index);
     values.push("x".repeat(length), new Uint8Array(length).fill(7), items, { ...items });
   }
-  for (const value of [...values, values]) assert.deepEqual(decodeBody(encode(value)), value);
+  for (const value of [...values, values]) {
+    assert.deepEqual(decodeBody(encode(value)), value);
+    assert.deepEqual(encodeBody(value), Uint8Array.from(encode(value)));
+  }
   assert.equal(decodeBody(encode(1.5, { forceFloat32: true })), 1.5);
   assert.deepEqual(decodeBody(Uint8Array.of(0xd4, 5, 1)), Uint8Array.of(1));
 });
@@ -21,4 +24,43 @@ test("broken bytes are refused", () => {
   for (const hex of ["", "c1", "a261", "ddffffffff", "df7fffffff", "c6ffffffff", "0000"]) {
     assert.throws(() => decodeBody(Buffer.from(hex, "hex")), RangeError, hex);
   }
+});
+
+test("integers take their shortest form at each of its ends", () => {
+  for (const bits of [5, 7, 8, 15, 16, 31, 32, 53]) {
+    for (const value of [2 ** bits - 1, 2 ** bits, -(2 ** bits), 1 - 2 ** bits]) {
+      assert.deepEqual(encodeBody(value), Uint8Array.from(encode(value)), String(value));
+    }
+  }
+});
+
+const hex = (value: unknown) => Buffer.from(encodeBody(value)).toString("hex");
+
+test("a map, a set, a typed array and a bigint are written with their contents", () => {
+  assert.equal(hex(new Map([[7, "a"]])), "8107a161");
+  assert.equal(hex(new Set([1, 2])), "920102");
+  assert.deepEqual(decodeBody(encodeBody(Float32Array.of(1.5, -2))), [1.5, -2]);
+  assert.deepEqual(decodeBody(encodeBody(Int32Array.of(7, 300))), [7, 300]);
+  assert.equal(hex([Buffer.of(1), Uint8Array.of(2).buffer]), "92c40101c40102");
+  assert.equal(hex([1n, 2n ** 64n - 1n, -(2n ** 63n)]), "9301cfffffffffffffffffd38000000000000000");
+  assert.equal(hex({ a: undefined, b: [undefined] }), "81a16291c0");
+});
+
+test("what would arrive as something else is refused", () => {
+  const cycle: unknown[] = [];
+  cycle.push(cycle);
+  const values = [new Date(), Promise.resolve(), /a/, new Error(), () => 1, Symbol(), 2n ** 64n];
+  for (const value of [...values, cycle]) assert.throws(() => encodeBody({ value }), TypeError);
+});
+
+test("no integer in a key is rounded", () => {
+  const id = 76561198000000001n;
+  const keys = [id, id + 1n, -id, [id, "a"], { id }];
+  const names = [`${id}`, `${id + 1n}`, `-${id}`, `[${id},"a"]`, `{"id":${id}}`];
+  const body = encodeBody(new Map(keys.map((key) => [key, 2n ** 60n])));
+  assert.deepEqual(decodeBody(body), Object.fromEntries(names.map((name) => [name, 2 ** 60])));
+});
+
+test("a nil inside Rust's Some is null", () => {
+  assert.equal(decodeBody(Uint8Array.of(0xd4, 127, 1)), null);
 });

@@ -500,8 +500,17 @@ fn whatever_body_a_client_may_send_can_be_kept_and_passed_on() {
 
 #[test]
 fn clients_get_plain_message_pack() {
-    let value = (Some(None::<u8>), IpAddr::from([10, 0, 0, 1]));
-    assert_eq!(typed::encode(&value).unwrap(), b"\x92\xc0\xa810.0.0.1"[..]);
+    let value = (None::<u8>, Some(1), IpAddr::from([10, 0, 0, 1]));
+    assert_eq!(typed::encode(&value).unwrap(), b"\x93\xc0\x01\xa810.0.0.1"[..]);
+}
+
+#[test]
+fn a_nil_inside_some_travels_to_and_from_a_client() {
+    let value = (Some(()), Some(None::<u8>), Some(Value::Null), None::<()>);
+    let body = typed::encode(&value).unwrap();
+    assert_eq!(typed::decode_from_client(&body).as_ref(), Ok(&value));
+    assert_eq!(typed::decode_exactly(&body), Ok(value));
+    assert_eq!(typed::encode(&Some(())).unwrap(), b"\xd4\x7f\x01"[..]);
 }
 
 #[test]

@@ -38,7 +38,8 @@ namespace Decant.Bodies
             Type = property.PropertyType;
             IsOptional = MayBeAbsent(property, Type);
             Get = property.GetValue;
-            Set = property.SetValue;
+            var field = BackingField(property);
+            Set = property.CanWrite || field == null ? (Action<object, object>)property.SetValue : field.SetValue;
         }
 
         public static Member[] Of(Type type) => Known.GetOrAdd(type, _ => Find(type).ToArray());
@@ -49,12 +50,17 @@ namespace Decant.Bodies
         static IEnumerable<Member> Find(Type type)
         {
             var fields = type.GetFields(type.IsEnum ? BindingFlags.Public | BindingFlags.Static : Public);
-            // A property without a setter is computed, like a vector's length, except in an anonymous type.
+            // A property with neither a setter nor a field is computed, like a vector's length, except in an anonymous type.
             var isAnonymous = type.IsDefined(typeof(CompilerGeneratedAttribute), false);
             var properties = type.GetProperties(Public)
-                .Where(it => it.CanRead && (it.CanWrite || isAnonymous) && it.GetIndexParameters().Length == 0);
+                .Where(it => it.CanRead && it.GetIndexParameters().Length == 0)
+                .Where(it => it.CanWrite || isAnonymous || BackingField(it) != null);
             return fields.Select(it => new Member(it)).Concat(properties.Select(it => new Member(it)));
         }
+
+        /// <summary>The field that the compiler makes for a property such as <c>int Level { get; }</c>.</summary>
+        static FieldInfo BackingField(PropertyInfo property) =>
+            property.DeclaringType.GetField($"<{property.Name}>k__BackingField", BindingFlags.NonPublic | BindingFlags.Instance);
 
         static bool MayBeAbsent(MemberInfo member, Type type) =>
             Nullable.GetUnderlyingType(type) != null || member.IsDefined(typeof(MayBeAbsentAttribute), true);

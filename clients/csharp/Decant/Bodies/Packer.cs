@@ -2,6 +2,7 @@ using System;
 using System.Collections;
 using System.IO;
 using System.Linq;
+using System.Reflection;
 using System.Text;
 
 namespace Decant.Bodies
@@ -101,6 +102,8 @@ namespace Decant.Bodies
             if (type.Namespace == "System" && !type.IsGenericType && type != typeof(object))
                 throw new ArgumentException($"a body can't hold a {type}; send a number or a text for it");
             var members = Member.Of(type);
+            if (members.Length == 0 && HasPrivateFields(type))
+                throw new ArgumentException($"a {type} would arrive empty; send a type with public fields for it");
             StartMap(members.Length);
             foreach (var member in members)
             {
@@ -108,6 +111,10 @@ namespace Decant.Bodies
                 Value(member.Get(value), depth + 1);
             }
         }
+
+        static bool HasPrivateFields(Type type) =>
+            type != null
+            && (type.GetFields(BindingFlags.NonPublic | BindingFlags.Instance).Any() || HasPrivateFields(type.BaseType));
 
         void StartMap(int count)
         {

@@ -1,10 +1,7 @@
 import { browser, openTab } from "./chromium.js";
 import { obey, settings, type Talker } from "./harness.js";
 
-const imports = { "@msgpack/msgpack": "/node_modules/@msgpack/msgpack/dist.esm/index.mjs" };
-const body = `<script type="importmap">${JSON.stringify({ imports })}</script>`;
-
-const page = await openTab(new URL("../../../", import.meta.url), { "/index.html": body });
+const page = await openTab(new URL("../../../", import.meta.url), { "/index.html": "<body>" });
 const talker = await page.evaluateHandle(
   async ({ module, doors, token }): Promise<Talker> =>
     (await import(module)).startTalker({ doors, token }),

@@ -15,8 +15,8 @@ use serde::de::{self, DeserializeOwned, DeserializeSeed};
 use serde::{Serialize, ser};
 
 use self::reader::{Reader, too_much_stack};
+use self::writer::Writer;
 pub use self::writer::hash_in_any_order;
-use self::writer::{For, Writer};
 
 /// How many levels of lists, maps, structs and variants a state or a message may have. Each takes
 /// stack to read. A client's body has far fewer, so a game has room to keep one or pass it on.
@@ -114,7 +114,7 @@ pub fn pack<M: Message>(message: &M) -> Result<crate::Message, BodyError> {
 /// Writes a body from or for a client: MessagePack, with named fields.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BodyError> {
     let mut body = Vec::with_capacity(128);
-    value.serialize(&mut Writer::new(Some(&mut body), For::Anybody))?;
+    write(&mut body, value)?;
     Ok(body.into())
 }
 
@@ -130,7 +130,7 @@ where
     T: Serialize + DeserializeOwned,
 {
     let start = out.len();
-    let mut writer = Writer::new(Some(out), For::Game);
+    let mut writer = Writer::new(Some(out));
     let written = value.serialize(&mut writer)?;
     if writer.chain_bytes() > MAX_CHAIN_BYTES {
         return Err(too_much_stack());
@@ -157,7 +157,7 @@ where
 
 /// Appends the bytes that [`keep`] would, without its check.
 pub fn write<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) -> Result<(), BodyError> {
-    value.serialize(&mut Writer::new(Some(out), For::Game)).map(drop)
+    value.serialize(&mut Writer::new(Some(out))).map(drop)
 }
 
 /// Reads a body. For a type that needs no fields, `null` and `{}` mean the same.

@@ -66,19 +66,9 @@ impl Fingerprint {
 /// An odd number whose bits look random.
 const MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// Who will read the bytes.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum For {
-    /// Any library of MessagePack, to which a nil inside `Some` is a nil.
-    Anybody,
-    /// The game itself.
-    Game,
-}
-
 pub(super) struct Writer<'a> {
     /// Where the bytes go, if they are wanted.
     out: Option<&'a mut Vec<u8>>,
-    reader: For,
     levels: usize,
     /// How many `Some` are around the next item.
     somes: u8,
@@ -94,21 +84,13 @@ pub(super) struct Writer<'a> {
 const SHALLOW_LEVELS: usize = 16;
 
 impl<'a> Writer<'a> {
-    pub(super) fn new(out: Option<&'a mut Vec<u8>>, reader: For) -> Self {
-        Self {
-            out,
-            reader,
-            levels: 0,
-            somes: 0,
-            is_loose: false,
-            untagged: None,
-            widths: Vec::new(),
-        }
+    pub(super) fn new(out: Option<&'a mut Vec<u8>>) -> Self {
+        Self { out, levels: 0, somes: 0, is_loose: false, untagged: None, widths: Vec::new() }
     }
 
     /// One that only takes a fingerprint.
     pub(super) fn comparing(untagged: &'a Untagged) -> Self {
-        Self { untagged: Some(untagged).filter(|it| !it.is_empty()), ..Self::new(None, For::Game) }
+        Self { untagged: Some(untagged).filter(|it| !it.is_empty()), ..Self::new(None) }
     }
 
     /// One whose fingerprint is the same however a text or bytes are ordered.
@@ -169,7 +151,7 @@ impl<'a> Writer<'a> {
 
     fn nil(&mut self, term: Term) -> Written {
         match self.somes {
-            somes @ 1.. if self.reader == For::Game => {
+            somes @ 1.. => {
                 self.put(|out| encode::write_ext_meta(out, 1, SOME_NIL));
                 self.put(|out| io::Write::write_all(out, &[somes]));
             }

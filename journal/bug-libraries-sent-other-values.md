@@ -1,0 +1,16 @@
+# The TypeScript and C# libraries sent other values than they were given
+
+**How it showed.** A tester of the clients saved an inventory as a `Map`, on real nodes. It was acknowledged, and the actor had `{}`. A `Float32Array` arrived as a list of its bytes. And of an answer
+with four Steam ids as keys, one entry arrived, under an id that nobody had.
+
+**The cause.** `@msgpack/msgpack` writes any unknown object by its own fields, of which a `Map` has none, and any typed array as bytes. Our reader rounded an integer before it made a key of it.
+C# had the first mistake too: it left out a property such as `int Level { get; }`, and wrote a `KeyValuePair` or a `Tuple` as `{}`.
+
+**The fix.** TypeScript now writes bodies itself, and so has no dependency left. Each collection is written with its contents, and an object of another built-in class is refused. No integer in a key is rounded.
+C# writes and reads automatic properties, and refuses an object whose fields are all private.
+
+**What stays.** JavaScript rounds an integer over 2^53 that is no key, as the protocol says. A `bigint` for those alone would let one player's large number make another's arithmetic throw.
+
+**The tests.** `body.test.ts`, which also compares the writer with the package byte for byte, and `NoObjectArrivesEmptyForWantOfSetters`.
+
+**What it costs.** A hundred lines. A `Date` in a body now throws, where it used to fail at the actor.
