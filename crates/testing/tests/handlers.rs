@@ -32,6 +32,7 @@ enum Do {
     Ramble,
     Roll,
     Kick,
+    Expel,
     End,
     Unlisted,
 }
@@ -108,6 +109,14 @@ impl Handle<Do> for Diary {
             }
             Do::Roll => self.lines.push(cx.random().u64(..).to_string()),
             Do::Kick => cx.close(cx.session().unwrap(), "out"),
+            Do::Expel => {
+                let session = cx.session().unwrap();
+                cx.broadcast(&note("before"));
+                cx.close(session, "out");
+                cx.broadcast(&note("after"));
+                cx.push(session, &note("pushed"));
+                cx.push_newest(session, "key", &note("newest"));
+            }
             Do::End => cx.end(),
             Do::Unlisted => _ = cx.after(SECOND, Unlisted),
         }
@@ -268,6 +277,16 @@ fn on_leave_is_for_sessions_that_the_actor_did_not_close() {
     world.leave(bob);
     world.leave(ann);
     assert_eq!(lines(&world), ["start", "ann Left"]);
+}
+
+#[test]
+fn a_closed_session_gets_its_answer_and_nothing_that_the_turn_sends_after_the_close() {
+    let (mut world, ann) = start(game());
+    let bob = world.join(&Diary::at("a"), "bob").unwrap();
+    assert_eq!(world.ask(&bob, Do::Expel), Ok(()));
+    assert_eq!(world.received::<Note>(&bob), [note("before")]);
+    assert_eq!(world.closed(&bob), Some(Failure::new(Code::Ended, "out")));
+    assert_eq!(world.received::<Note>(&ann), [note("before"), note("after")]);
 }
 
 #[test]

@@ -191,7 +191,7 @@ impl RuntimeState {
             Input::Send { .. } if is_idle => Instigator::default(),
             _ => self.instigator_of(&input).next(),
         };
-        let TurnResult { handled, answer, mut outputs } = match result {
+        let TurnResult { handled, answer, outputs } = match result {
             Ok(result) => result,
             Err(why) => return self.fail(input, why, sink),
         };
@@ -206,14 +206,11 @@ impl RuntimeState {
             // Letters may have come back to its last life.
             self.parking.try_all_again();
         }
-        // The answer must go out before the session that it is for is closed.
-        let closing = |it: &mut Output| matches!(it, Output::Close { .. } | Output::End);
-        let last: Vec<_> = outputs.extract_if(.., closing).collect();
         let deferral = outputs.iter().find_map(|output| match *output {
             Output::Defer { ask, patience } => Some((ask, self.time + patience)),
             _ => None,
         });
-        outputs.into_iter().for_each(|output| self.perform(output, sink));
+        let last = self.perform_all_but_closes(outputs, sink);
         match (self.finish(input, sink), deferral) {
             (Some(asker), Some((ask, deadline))) => {
                 if let Asker::Client { session, .. } = asker {
@@ -226,6 +223,26 @@ impl RuntimeState {
             (None, _) => {}
         }
         last.into_iter().for_each(|output| self.perform(output, sink));
+    }
+
+    /// Returns the outputs that close sessions, which must wait for the turn's answers. A session that
+    /// is to be closed gets no later push or broadcast meanwhile.
+    fn perform_all_but_closes(&mut self, outputs: Vec<Output>, sink: &mut Sink) -> Vec<Output> {
+        let (mut last, mut closing) = (Vec::new(), BTreeSet::new());
+        for output in outputs {
+            match output {
+                Output::Close { session, .. } => {
+                    self.sessions.with(session, |it, feed| it.unread.unsubscribe(feed));
+                    closing.insert(session);
+                    last.push(output);
+                }
+                Output::End => last.push(output),
+                Output::Push { session, .. } | Output::Newest { session: Some(session), .. }
+                    if closing.contains(&session) => {}
+                _ => self.perform(output, sink),
+            }
+        }
+        last
     }
 
     pub(super) fn consume(&mut self, input: &Input, sink: &mut Sink) {

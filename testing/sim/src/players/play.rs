@@ -81,7 +81,7 @@ fn deed(rng: &mut Rng, plan: &Plan, depth: u8) -> Deed {
         47..49 => Deed::CancelTimer,
         49..53 => Deed::Effect,
         53..55 => Deed::Resize(pick(rng, &[0, 0, 500, 20_000])),
-        55 => Deed::Kick,
+        55 => Deed::Both(Deed::Kick.into(), Deed::Broadcast.into()),
         // Then no actor has an excuse for starting empty.
         56 | 57 if plan.is_ruinous() => Deed::Nothing,
         56 => Deed::End,
