@@ -93,6 +93,7 @@ namespace Decant.Tests
             Encodes(new byte[1], "c4 01 00");
             Encodes(new byte[256], "c5 0100" + Times(256, "00"));
             Encodes(new byte[65536], "c6 00010000" + Times(65536, "00"));
+            Encodes(new sbyte[] { -1, 5 }, "92 ff 05");
             Encodes(new int[15], "9f" + Times(15, "00"));
             Encodes(new int[16], "dc 0010" + Times(16, "00"));
             Encodes(new int[65536], "dd 00010000" + Times(65536, "00"));

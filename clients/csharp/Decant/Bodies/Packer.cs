@@ -34,7 +34,8 @@ namespace Decant.Bodies
             else if (value is ulong large) Unsigned(large);
             else if (value.GetType().IsPrimitive) Integer(Convert.ToInt64(value));
             else if (value is Body body) Raw(body.Bytes);
-            else if (value is byte[] bytes) Binary(bytes);
+            // To `is`, an array of sbyte or of a small enum is one of bytes too.
+            else if (value.GetType() == typeof(byte[])) Binary((byte[])value);
             else if (value is IDictionary map) Map(map, depth);
             else if (value is IEnumerable items) List(items.Cast<object>().ToArray(), depth);
             else Record(value, depth);
