@@ -170,6 +170,11 @@ impl Mailbox {
     }
 
     /// The next input from within that doesn't follow a postponed letter.
+    pub(super) fn has_letters_or_results(&self) -> bool {
+        let is_one = |it: &Input| matches!(it, Input::Letter(_) | Input::EffectDone { .. });
+        self.postponed.values().chain([&self.from_within]).flat_map(|it| &it.all).any(is_one)
+    }
+
     fn next_from_within(&mut self) -> Option<Input> {
         loop {
             let input = self.from_within.pop_front()?;

@@ -84,6 +84,7 @@ impl Host {
             clock,
             unsaved: slot.unsaved.as_ref().filter(|_| slot.actor.is_none()).cloned(),
             may_run_ahead: shard.is_some_and(|shard| matches!(shard.gate(), Gate::Open)),
+            was_taken_back: slot.was_taken_back,
             actor: slot.actor.take(),
             image: None,
             followed: std::mem::take(&mut slot.followed),
@@ -242,7 +243,7 @@ impl Host {
     /// Drops a real-time actor's unsaved turns, so that its next visit rewinds it.
     fn take_back_unsaved(&mut self, cx: &mut Context, id: ActorId, why: Halt, report: Box<Report>) {
         let slot = self.actors.get_mut(id).expect("it is visited");
-        slot.unsaved = None;
+        (slot.unsaved, slot.was_taken_back) = (None, true);
         slot.address.iter().for_each(|actor| {
             cx.warn(Warning::TakenBack { actor: actor.clone(), why: why.clone() })
         });

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use decant_core::api::actors::{ActorName, ParkedAction};
 use decant_core::api::tuning::credit::Credit;
 use decant_wire::Code;
 
@@ -9,7 +10,7 @@ use super::clients::little_credit;
 use super::stage::{SAVED, Seat, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Heard, Input, Verdict, Violation, ensure};
-use crate::game::{Deed, RealTime, address};
+use crate::game::{Deed, Occasion, RealTime, address};
 use crate::world::{Host, World};
 use crate::{Fault, Plan};
 
@@ -328,6 +329,38 @@ fn turns_that_cannot_be_replayed_are_taken_back_and_the_next_panic_only_fails() 
         world.keep_asking(seat, SECOND / 10)?;
         world.ask(seat, Deed::Panic)?;
         ensure!(world.rewinds(seat) == 1, Rewinds, "it went back again");
+        Ok(())
+    });
+}
+
+/// The effect is started again, and its second result comes long after the rewind.
+#[test]
+fn a_slow_effect_whose_result_panics_rewinds_its_actor_once_at_most() {
+    tell(|world| {
+        let seat = world.sit_at_home(FICKLE)?;
+        world.machines[HOME].effect_time = Some(3 * SECOND);
+        world.send_from(seat, Deed::Later(Occasion::Result, Deed::Bug.into()))?;
+        world.keep_asking(seat, 12 * SECOND)?;
+        ensure!(world.rewinds(seat) <= 1, Rewinds, "it went back {} times", world.rewinds(seat));
+        assert_eq!(world.parked_at(FICKLE)?, 1);
+        world.mend_the_game()?;
+        world.treat_parked(ActorName::Address(address(FICKLE)), ParkedAction::Retry)
+    });
+}
+
+/// It has waited behind a long turn, so by now its sender repeats it only every four seconds.
+#[test]
+fn so_does_a_letter_that_panics_and_is_slow_to_come_again() {
+    tell(|world| {
+        let seat = world.sit_at_home(FICKLE)?;
+        world.place(WALLET, 2)?;
+        let writer = world.sit(WALLET)?;
+        world.keep_asking(seat, SECOND / 10)?;
+        world.machines[HOME].next_turn_takes = Some(4500 * MILLISECOND);
+        world.keep_asking(seat, SECOND / 10)?;
+        world.ask(writer, Deed::Tell(FICKLE, Deed::Panic.into()))?;
+        world.keep_asking(seat, 20 * SECOND)?;
+        ensure!(world.rewinds(seat) <= 1, Rewinds, "it went back {} times", world.rewinds(seat));
         Ok(())
     });
 }

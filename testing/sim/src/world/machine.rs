@@ -52,6 +52,8 @@ pub(crate) struct Machine {
     pub(crate) unheard_until: Micros,
     /// The share that its node is given, if that is a canary.
     pub(crate) canary_millionths: Option<u32>,
+    /// In a story, how long each effect takes.
+    pub(crate) effect_time: Option<Micros>,
     /// In a story, how long the next job that runs a turn takes.
     pub(crate) next_turn_takes: Option<Micros>,
     /// In a story, how long each call of the game's code takes here, whatever the plan says.
@@ -104,6 +106,7 @@ impl World {
             handicap: Handicap::default(),
             unheard_until: 0,
             canary_millionths: None,
+            effect_time: None,
             next_turn_takes: None,
             turn_time: None,
         });
@@ -328,6 +331,7 @@ impl World {
             Action::RunEffect { actor, effect, work, .. } => {
                 self.history().see(Note::read(&work.body).stamp)?;
                 let delay = self.rng.u64(..SECOND) >> self.rng.u8(..8);
+                let delay = self.machines[host].effect_time.unwrap_or(delay);
                 let done = Event::EffectDone { actor, effect, result: work };
                 self.agenda.after(delay, Happening::EffectEnds(id, effect, done));
             }

@@ -45,6 +45,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) shown_after: Index,
     /// A copy of what a real-time actor has yet to save, which outlasts a visit that is given up.
     pub(in crate::host) unsaved: Option<Vec<u8>>,
+    /// Whether a turn of its own has had those taken back.
+    pub(in crate::host) was_taken_back: bool,
     /// When its next timer is due by its own clock, and when that is on the agenda.
     pub(super) alarm: Option<(WallTime, Instant)>,
     /// The checkpoint that is to upload its changes.
@@ -105,6 +107,7 @@ impl Slot {
             last_batch: Index::default(),
             shown_after: Index::default(),
             unsaved: None,
+            was_taken_back: false,
             alarm: None,
             dirty_for: None,
             is_in_catalog: false,
