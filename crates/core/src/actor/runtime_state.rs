@@ -27,9 +27,17 @@ use crate::time::WallTime;
 /// MessagePack's nil, the answer of a handler that gave none.
 const NIL: Bytes = Bytes::from_static(&[0xc0]);
 
+/// A place in the schedule. All turns of one visit have the same time, so the number keeps ties in the
+/// order in which they were set.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Due {
+    time: WallTime,
+    number: u64,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Timer {
-    due: WallTime,
+    due: Due,
     every: Option<Duration>,
     pub(super) message: Message,
     pub(super) instigator: Instigator,
@@ -62,7 +70,9 @@ pub(crate) struct RuntimeState {
     pub(super) timers: BTreeMap<TimerId, Box<Timer>>,
     /// The timers, in the order of firing. The deadline of a deferred ask is among them, under the
     /// ask's number, so that it wakes the actor as a timer would.
-    schedule: BTreeSet<(WallTime, TimerId)>,
+    schedule: BTreeMap<Due, TimerId>,
+    /// How many places it has given out.
+    scheduled: u64,
     pub(super) effects: BTreeMap<EffectId, Effect>,
     /// The weight of the timers and effects that players have set off.
     pub(super) tabs: Tabs,
@@ -77,7 +87,7 @@ pub(crate) struct RuntimeState {
     #[serde(skip)]
     pub(super) holds_ended_state: bool,
     /// The asks that a later turn is to answer, each with its deadline.
-    deferred: BTreeMap<AskId, Box<(WallTime, Asker)>>,
+    deferred: BTreeMap<AskId, Box<(Due, Asker)>>,
     pub(super) parking: Parking,
     /// How long this node lets a parked letter wait.
     #[serde(skip)]
@@ -123,7 +133,8 @@ impl RuntimeState {
             sessions: Sessions::default(),
             letters: Letters::default(),
             timers: BTreeMap::new(),
-            schedule: BTreeSet::new(),
+            schedule: BTreeMap::new(),
+            scheduled: 0,
             effects: BTreeMap::new(),
             tabs: Tabs::default(),
             is_interrupted: false,
@@ -150,7 +161,7 @@ impl RuntimeState {
 
     /// The next input that time alone brings, and when: a timer, or the end of a letter's wait.
     pub(super) fn next_due(&self) -> Option<(WallTime, Input)> {
-        let timer = self.schedule.first().map(|&(due, id)| (due, Input::Timer(id)));
+        let timer = self.schedule.first_key_value().map(|(due, id)| (due.time, Input::Timer(*id)));
         let end = self.parking.next_end(self.parked_letter_timeout);
         timer.into_iter().chain(end).min_by_key(|(due, _)| *due)
     }
@@ -207,16 +218,17 @@ impl RuntimeState {
             self.parking.try_all_again();
         }
         let deferral = outputs.iter().find_map(|output| match *output {
-            Output::Defer { ask, patience } => Some((ask, self.time + patience)),
+            Output::Defer { ask, patience } => Some((ask, patience)),
             _ => None,
         });
         let last = self.perform_all_but_closes(outputs, sink);
         match (self.finish(input, sink), deferral) {
-            (Some(asker), Some((ask, deadline))) => {
+            (Some(asker), Some((ask, patience))) => {
                 if let Asker::Client { session, .. } = asker {
                     self.sessions.defer(session, sink.out);
                 }
-                self.schedule.insert((deadline, TimerId(ask.0)));
+                let deadline = self.due_after(patience);
+                self.schedule.insert(deadline, TimerId(ask.0));
                 self.deferred.insert(ask, Box::new((deadline, asker)));
             }
             (Some(asker), None) => self.answer(asker, Ok(answer.unwrap_or(NIL)), sink),
@@ -289,7 +301,7 @@ impl RuntimeState {
                 {
                     // The next time counts from when the timer was due, so that a pause skips no
                     // firing.
-                    timer.due = timer.due + every.max(SHORTEST_PERIOD);
+                    timer.due.time = timer.due.time + every.max(SHORTEST_PERIOD);
                     self.set_timer(id, timer);
                 }
             }
@@ -331,7 +343,7 @@ impl RuntimeState {
                 it.close(feed, Failure::new(Code::Ended, reason), sink.out);
             }),
             Output::SetTimer { id, after, every, message } => {
-                let (due, instigator) = (self.time + after, sink.instigator.clone());
+                let (due, instigator) = (self.due_after(after), sink.instigator.clone());
                 self.set_timer(id, Box::new(Timer { due, every, message, instigator }));
             }
             Output::CancelTimer(id) => {
@@ -409,7 +421,7 @@ impl RuntimeState {
         sink: &mut Sink,
     ) {
         let Some((deadline, asker)) = self.deferred.remove(&ask).map(|it| *it) else { return };
-        self.schedule.remove(&(deadline, TimerId(ask.0)));
+        self.schedule.remove(&deadline);
         if let Asker::Client { session, binding, .. } = asker {
             // The session may have expired, and another may have taken its id.
             match self.sessions.all.get_mut(&session) {
@@ -426,9 +438,9 @@ impl RuntimeState {
         if session.is_none_or(|session| std::mem::take(&mut session.deferred) == 0) {
             return;
         }
-        self.deferred.retain(|ask, it| {
+        self.deferred.retain(|_, it| {
             let is_its = matches!(it.1, Asker::Client { session, .. } if session == id);
-            !(is_its && self.schedule.remove(&(it.0, TimerId(ask.0))))
+            !(is_its && self.schedule.remove(&it.0).is_some())
         });
     }
 
@@ -440,7 +452,7 @@ impl RuntimeState {
     /// Has each repeating timer that is overdue fire once, and not for every period since.
     pub(super) fn skip_missed_firings(&mut self, now: WallTime) {
         for timer in self.timers.values_mut().filter(|timer| timer.every.is_some()) {
-            timer.due = timer.due.max(now);
+            timer.due.time = timer.due.time.max(now);
         }
         self.reschedule();
     }
@@ -453,9 +465,14 @@ impl RuntimeState {
     pub(super) fn postpone(&mut self, now: WallTime, by: Duration) {
         // If the clocks are set back again, the timers mustn't wait for them.
         self.time = self.time.max(now);
-        self.timers.values_mut().for_each(|timer| timer.due = timer.due + by);
-        self.deferred.values_mut().for_each(|ask| ask.0 = ask.0 + by);
+        self.timers.values_mut().for_each(|timer| timer.due.time = timer.due.time + by);
+        self.deferred.values_mut().for_each(|ask| ask.0.time = ask.0.time + by);
         self.reschedule();
+    }
+
+    fn due_after(&mut self, delay: Duration) -> Due {
+        self.scheduled += 1;
+        Due { time: self.time + delay, number: self.scheduled }
     }
 
     fn reschedule(&mut self) {
@@ -465,14 +482,14 @@ impl RuntimeState {
 
     fn set_timer(&mut self, id: TimerId, timer: Box<Timer>) {
         self.take_timer(id);
-        self.schedule.insert((timer.due, id));
+        self.schedule.insert(timer.due, id);
         self.tabs.add(&timer.instigator, kept_weight(&timer.message));
         self.timers.insert(id, timer);
     }
 
     fn take_timer(&mut self, id: TimerId) -> Option<Box<Timer>> {
         let timer = self.timers.remove(&id)?;
-        self.schedule.remove(&(timer.due, id));
+        self.schedule.remove(&timer.due);
         self.tabs.remove(&timer.instigator, kept_weight(&timer.message));
         Some(timer)
     }
