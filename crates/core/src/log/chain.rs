@@ -8,7 +8,7 @@
 //! the newest one that each checkpoint covers: see `replica`.
 
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::backfill::Backfill;
@@ -37,6 +37,8 @@ pub(crate) struct Chain {
     /// A recent moment, and the last batch that was committed then. A replica that still lacks that
     /// batch `SLOW_REPLICA` later is slow.
     mark: (Instant, Index),
+    /// The replicas that have stored nothing of the last segments, and when the first of those was opened.
+    silent: BTreeMap<NodeId, Instant>,
     /// The nodes that a link was made to, and that have answered whenever they were asked. Only these
     /// are chosen as replicas.
     linked: BTreeSet<NodeId>,
@@ -61,6 +63,7 @@ impl Chain {
             record: MemberRecord::first(cx.me.clone()),
             pending: None,
             mark: (cx.now.instant, Index(0)),
+            silent: BTreeMap::new(),
             linked: BTreeSet::new(),
             searching: TrueSince::default(),
             asked: BTreeSet::new(),
@@ -212,6 +215,7 @@ impl Chain {
                     "the log continues on the replicas {}",
                     names.join(", ")
                 )));
+                self.find_silent_replicas(cx, log);
                 let id = SegmentId { writer: cx.me.id, number: newest.number };
                 log.open_segment(
                     cx,
@@ -378,11 +382,7 @@ impl Chain {
         let (Some(segment), Some(listed)) = (&mut log.segment, self.record.segments.last()) else {
             return;
         };
-        // If this node's own network is slow, other replicas would be no quicker, and each new
-        // segment sends the open batches again.
-        let own_fault =
-            cx.meter.last.map_or(Duration::ZERO, |it| it.round_trip * ROUND_TRIPS_PER_BATCH);
-        if !cx.is_past(self.mark.0 + SLOW_REPLICA + own_fault) {
+        if !cx.is_past(self.mark.0 + time_for_a_batch(cx)) {
             return;
         }
         // Without the directory the replica can't be replaced, so its batches must not pile up in
@@ -400,6 +400,23 @@ impl Chain {
         }
         self.mark = (cx.now.instant, log.committed());
         self.search_for_replicas(cx);
+    }
+
+    /// Judges a segment that ends. The next one moves the mark, and a busy log can open one in every round.
+    fn find_silent_replicas(&mut self, cx: &mut Context, log: &Log) {
+        let has_nothing = |replica: &NodeId| {
+            let segment = log.segment.as_ref().filter(|_| *replica != cx.me.id);
+            segment.is_some_and(|it| it.leader.stored_by(*replica) < it.first)
+        };
+        let silent = self.replicas().iter().map(|it| it.id).filter(has_nothing);
+        let since = |replica| self.silent.get(&replica).copied().unwrap_or(self.opened_at);
+        self.silent = silent.map(|replica| (replica, since(replica))).collect();
+        let now = cx.now.instant;
+        for (&replica, &since) in &self.silent {
+            if cx.is_past(since + time_for_a_batch(cx)) {
+                cx.peers.note_failure(replica, Cargo::Replica, now);
+            }
+        }
     }
 
     /// Asks all other nodes at once whether they can be reached, if the log has wanted another replica
@@ -424,4 +441,10 @@ impl Chain {
             && !cx.is_past(self.active_at + cx.config.tuning.log.keep_draining_replica_for);
         if is_leaving { Score { staying: 0, zones: 0, ..score } } else { score }
     }
+}
+
+/// If this node's own network is slow, other replicas would be no quicker, and each new segment sends
+/// the open batches again.
+fn time_for_a_batch(cx: &Context) -> Duration {
+    SLOW_REPLICA + cx.meter.last.map_or(Duration::ZERO, |it| it.round_trip * ROUND_TRIPS_PER_BATCH)
 }

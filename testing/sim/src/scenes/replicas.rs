@@ -523,6 +523,25 @@ fn drain_a_replica_whose_successor_is_not_reached(has_directory: bool) {
     }
 }
 
+/// Its segments are so short that none lasts as long as a replica may take.
+#[test]
+fn a_log_that_is_trimmed_all_the_time_replaces_a_replica_that_it_does_not_reach() {
+    tell_with(
+        |plan| plan.config.log_trim_bytes = 4 << 10,
+        |world| {
+            let Writer { id, seat, replicas: [unreached, _] } = world.writer()?;
+            world.cut(1, unreached, 3600 * SECOND);
+            world.cut(unreached, 1, 3600 * SECOND);
+            for _ in 0..100 {
+                world.ask(seat, Deed::Resize(8 << 10))?;
+                world.run_for(SECOND / 10)?;
+            }
+            world.run_for(SECOND / 2)?;
+            require_three_replicas(world, id, unreached)
+        },
+    );
+}
+
 fn require_three_replicas(world: &World, writer: NodeId, drained: Host) -> Verdict {
     let keeps = |host: &Host| {
         let segments = world.machines[*host].disk.inventory().segments;
