@@ -120,7 +120,8 @@ pub(crate) struct Finding {
     pub(crate) culprit: Culprit,
     /// The deliveries after this one have yet to reach the socket.
     pub(crate) written: u64,
-    /// Whether the node keeps the client's input waiting, and so perhaps its confirmations.
+    /// Whether the client's confirmations may be waiting: unread at this node, or at the one that it was
+    /// asked to hand over to.
     pub(crate) is_unread: bool,
 }
 

@@ -550,3 +550,29 @@ fn known_issue_players_on_slow_links_who_fetch_much_from_one_actor_are_not_close
         Ok(())
     });
 }
+
+/// Until its new node has resumed the channel, a library confirms nothing over its old connection.
+#[test]
+fn a_client_whose_handover_is_slow_is_not_closed_for_what_it_has_read_meanwhile() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.session_backlog_bytes = 16 << 10;
+        plan.config.failure_timeout = Duration::from_secs(10);
+    };
+    tell_with(adjust, |world| {
+        let seat = world.sit(ROOM)?;
+        let old = world.last_dialled().expect("it has dialled");
+        let owner = (old + 1) % 5;
+        world.place(ROOM, owner)?;
+        world.order_drain(old, Command::Drain);
+        world.until("the new connection", |world| world.last_dialled() != Some(old))?;
+        world.delay_packets(world.last_dialled().expect("it has dialled"), owner, 2 * SECOND);
+        for _ in 0..300 {
+            world.send_from(seat, Deed::Push)?;
+            world.run_for(SECOND / 200)?;
+            let code = world.closing_code(seat);
+            ensure!(code.is_none(), Undisturbed, "it was closed as {code:?}");
+        }
+        world.run_for(SECOND)?;
+        world.ask(seat, Deed::Nothing)
+    });
+}

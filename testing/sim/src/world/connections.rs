@@ -173,6 +173,12 @@ impl World {
         }
     }
 
+    /// The machine that has taken a connection last.
+    #[cfg(test)]
+    pub(crate) fn last_dialled(&self) -> Option<Host> {
+        self.sockets.last().map(|socket| socket.host)
+    }
+
     #[cfg(test)]
     pub(crate) fn dials(&self) -> usize {
         self.flows.len()
