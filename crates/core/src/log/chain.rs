@@ -439,7 +439,7 @@ impl Chain {
         let score = choice::score(cx, replicas);
         let is_leaving = cx.now.instant > self.active_at
             && !cx.is_past(self.active_at + cx.config.tuning.log.keep_draining_replica_for);
-        if is_leaving { Score { staying: 0, zones: 0, ..score } } else { score }
+        if is_leaving { Score { staying: 0, active: 0, zones: 0, ..score } } else { score }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::api::config::Identity;
-use crate::api::operator::Standing;
+use crate::api::operator::{Health, Standing};
 use crate::cluster::records::{self, ReplicaRecord};
 use crate::cluster::view::Member;
 use crate::context::Context;
@@ -18,6 +18,7 @@ pub(super) struct Score {
     pub(super) alive: usize,
     pub(super) prompt: usize,
     pub(super) staying: usize,
+    pub(super) active: usize,
     pub(super) zones: usize,
 }
 
@@ -31,8 +32,8 @@ pub(super) fn best(cx: &Context, writer: &Identity, fits: impl Fn(&Member) -> bo
     while chosen.len() < cx.config.replicas {
         let drawbacks = |(_, member): &(usize, &&Member)| {
             let same_zone = chosen.iter().any(|other| other.zone == member.identity().zone);
-            let is_leaving = member.standing != Standing::Active;
-            (was_slow(cx, member.id()), is_leaving, !member.is_well(), same_zone)
+            let is_draining = member.standing != Standing::Active;
+            (was_slow(cx, member.id()), !stays(member), is_draining, !member.is_well(), same_zone)
         };
         let Some((at, _)) = candidates.iter().enumerate().min_by_key(drawbacks) else { break };
         chosen.push(candidates.remove(at).identity());
@@ -53,9 +54,15 @@ pub(super) fn score(cx: &Context, replicas: &[ReplicaRecord]) -> Score {
     Score {
         alive: alive.len(),
         prompt: alive.iter().filter(|it| !was_slow(cx, it.id())).count(),
-        staying: alive.iter().filter(|it| it.standing == Standing::Active).count(),
+        staying: alive.iter().filter(|it| stays(it)).count(),
+        active: alive.iter().filter(|it| it.standing == Standing::Active).count(),
         zones: alive.iter().map(|it| &it.identity().zone).collect::<BTreeSet<_>>().len(),
     }
+}
+
+/// Nobody waits to switch off a node that only empties itself, so that may free one for which somebody does.
+fn stays(member: &Member) -> bool {
+    member.standing == Standing::Active || member.health == Health::Emptying
 }
 
 /// Whether the node has lately been slow to store this node's log.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use decant_core::api::actors::{ActorName, ParkedAction};
-use decant_core::api::operator::{Command, Phase};
+use decant_core::api::operator::{Command, Health, Phase};
 use decant_core::ids::NodeId;
 use decant_wire::Code;
 
@@ -540,6 +540,23 @@ fn a_log_that_is_trimmed_all_the_time_replaces_a_replica_that_it_does_not_reach(
             require_three_replicas(world, id, unreached)
         },
     );
+}
+
+/// Beside n2, only n0 and n4 can keep the logs of n1 and n3. And n0 has emptied itself.
+#[test]
+fn a_node_that_has_emptied_itself_replaces_a_drained_replica_if_no_other_can() {
+    tell(|world| {
+        world.machines[0].handicap.disk = 100 * MILLISECOND;
+        world.run_for(20 * SECOND)?;
+        assert_eq!(world.status(0)?.health.state, Health::Emptying);
+        world.cut(1, 3, 3600 * SECOND);
+        world.cut(3, 1, 3600 * SECOND);
+        world.run_for(10 * SECOND)?;
+        world.order_drain(4, Command::Drain);
+        world.until_safe(4, 90 * SECOND)?;
+        world.machines[0].handicap.disk = 0;
+        Ok(())
+    });
 }
 
 fn require_three_replicas(world: &World, writer: NodeId, drained: Host) -> Verdict {
