@@ -4,7 +4,7 @@
 with four Steam ids as keys, one entry arrived, under an id that nobody had.
 
 **The cause.** `@msgpack/msgpack` writes any unknown object by its own fields, of which a `Map` has none, and any typed array as bytes. Our reader rounded an integer before it made a key of it.
-C# had the first mistake too: it left out a property such as `int Level { get; }`, and wrote a `KeyValuePair` or a `Tuple` as `{}`. And an `sbyte[]` with -1 arrived with 255.
+C# had the first mistake too: it left out a property such as `int Level { get; }` or one whose private setter is in a base class, and wrote a `KeyValuePair` or a `Tuple` as `{}`. And an `sbyte[]` with -1 arrived with 255.
 
 **The fix.** TypeScript now writes bodies itself, and so has no dependency left. Each collection is written with its contents, and an object of another built-in class is refused. No integer in a key is rounded.
 C# writes and reads automatic properties, and refuses an object whose fields are all private.

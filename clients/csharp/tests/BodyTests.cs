@@ -34,6 +34,18 @@ namespace Decant.Tests
             public int Next => Level + 1;
         }
 
+        class Purse
+        {
+            int coins = 3;
+
+            public int Coins { get { return coins; } private set { coins = value; } }
+        }
+
+        sealed class Hero : Purse
+        {
+            public int Level { get; set; }
+        }
+
 #pragma warning disable 649 // The mapper sets these.
         sealed class Sparse
         {
@@ -122,6 +134,8 @@ namespace Decant.Tests
             var body = Body.From(new Immutable(7));
             Check.Same(Check.Show(body.As<object>()), "{level: 7}");
             Check.Same(body.As<Immutable>().Level, 7);
+            Check.Same(Check.Show(Body.From(new Hero()).As<object>()), "{coins: 3, level: 0}");
+            Check.Same(Body.From(new { coins = 5, level = 1 }).As<Hero>().Coins, 5);
             Check.Throws<ArgumentException>(() => Body.From(new KeyValuePair<int, int>(1, 2)));
             Check.Throws<ArgumentException>(() => Body.From(Tuple.Create(1, 2)));
             Check.Same(Body.From(new { }).Bytes, Cases.FromHex("80"));

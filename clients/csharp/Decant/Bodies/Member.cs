@@ -54,9 +54,14 @@ namespace Decant.Bodies
             var isAnonymous = type.IsDefined(typeof(CompilerGeneratedAttribute), false);
             var properties = type.GetProperties(Public)
                 .Where(it => it.CanRead && it.GetIndexParameters().Length == 0)
+                .Select(AsDeclared)
                 .Where(it => it.CanWrite || isAnonymous || BackingField(it) != null);
             return fields.Select(it => new Member(it)).Concat(properties.Select(it => new Member(it)));
         }
+
+        /// <summary>Through a derived type, a private setter can't be seen.</summary>
+        static PropertyInfo AsDeclared(PropertyInfo property) =>
+            property.DeclaringType.GetProperty(property.Name, Public | BindingFlags.DeclaredOnly);
 
         /// <summary>The field that the compiler makes for a property such as <c>int Level { get; }</c>.</summary>
         static FieldInfo BackingField(PropertyInfo property) =>
