@@ -34,6 +34,10 @@ enum Wait {
     ForRelease,
     ForEffect,
     For(Ref<Table>, Box<Wait>),
+    /// Has the table answer, and write to the first one before and after that.
+    Among(Ref<Table>),
+    Consult(Ref<Table>),
+    Report(String),
 }
 message!(Wait, "wait" => String);
 
@@ -88,6 +92,15 @@ impl HandleLater<Wait> for Table {
             Wait::ForRelease => self.waiting.push(asker),
             Wait::ForEffect => _ = cx.effect(Work(asker)),
             Wait::For(other, wait) => cx.ask(&other, *wait, asker).unwrap(),
+            Wait::Among(first) => {
+                cx.tell(&first, Wait::Report("before".into())).unwrap();
+                cx.answer(asker, "between".into());
+                cx.tell(&first, Wait::Report("after".into())).unwrap();
+            }
+            Wait::Consult(other) => {
+                cx.ask(&other, Wait::Among(Table::at(cx.key())), asker).unwrap()
+            }
+            Wait::Report(line) => self.news.push(line),
         }
     }
 }
@@ -107,6 +120,7 @@ impl HandleAnswer<Wait> for Table {
         to: Asker<Wait>,
         cx: &mut Context<Self>,
     ) {
+        self.news.extend(got.clone().ok().filter(|it| it == "between"));
         cx.answer(to, format!("{:?}", got.map_err(|why| why.code)));
     }
 }
@@ -191,4 +205,12 @@ fn an_answer_that_never_comes_fails_the_asker() {
 fn a_test_that_expects_a_late_answer_at_once_is_told_what_to_do() {
     let (mut world, ann, _) = start();
     _ = world.ask(&ann, Wait::ForRelease);
+}
+
+#[test]
+fn an_answer_keeps_its_place_among_the_letters_of_its_turn() {
+    let (mut world, table) = (World::new(Game::new(1).actor::<Table>()), Table::at("a"));
+    let ann = world.join(&table, "ann").unwrap();
+    world.ask(&ann, Wait::Consult(Table::at("b"))).unwrap();
+    assert_eq!(world.state(&table).unwrap().news, ["before", "between", "after"]);
 }

@@ -124,6 +124,13 @@ impl<'a> Sink<'a> {
     }
 }
 
+/// The outputs of a turn that close sessions, and so must wait for all its answers.
+#[derive(Default)]
+struct Closes {
+    outputs: Vec<Output>,
+    sessions: BTreeSet<SessionId>,
+}
+
 impl RuntimeState {
     pub(super) fn new(address: Address) -> Self {
         Self {
@@ -187,8 +194,8 @@ impl RuntimeState {
         }
     }
 
-    /// Applies a turn: first it consumes the input, then it applies the outputs, and then it
-    /// answers the sender.
+    /// Applies a turn: first it consumes the input, then it applies the outputs, among which
+    /// it answers the sender.
     pub(super) fn apply(&mut self, turn: TurnRecord, sink: &mut Sink) {
         let TurnRecord { time, seed, input, result, replay } = turn;
         // The turns of an actor that runs ahead reach the log as saved ones.
@@ -221,7 +228,9 @@ impl RuntimeState {
             Output::Defer { ask, patience } => Some((ask, patience)),
             _ => None,
         });
-        let last = self.perform_all_but_closes(outputs, sink);
+        let (mut outputs, mut closes) = (outputs.into_iter(), Closes::default());
+        let before_answer = outputs.by_ref().take_while(|it| !matches!(it, Output::Reply));
+        before_answer.for_each(|output| self.perform_or_put_off(output, &mut closes, sink));
         match (self.finish(input, sink), deferral) {
             (Some(asker), Some((ask, patience))) => {
                 if let Asker::Client { session, .. } = asker {
@@ -234,27 +243,23 @@ impl RuntimeState {
             (Some(asker), None) => self.answer(asker, Ok(answer.unwrap_or(NIL)), sink),
             (None, _) => {}
         }
-        last.into_iter().for_each(|output| self.perform(output, sink));
+        outputs.for_each(|output| self.perform_or_put_off(output, &mut closes, sink));
+        closes.outputs.into_iter().for_each(|output| self.perform(output, sink));
     }
 
-    /// Returns the outputs that close sessions, which must wait for the turn's answers. A session that
-    /// is to be closed gets no later push or broadcast meanwhile.
-    fn perform_all_but_closes(&mut self, outputs: Vec<Output>, sink: &mut Sink) -> Vec<Output> {
-        let (mut last, mut closing) = (Vec::new(), BTreeSet::new());
-        for output in outputs {
-            match output {
-                Output::Close { session, .. } => {
-                    self.sessions.with(session, |it, feed| it.unread.unsubscribe(feed));
-                    closing.insert(session);
-                    last.push(output);
-                }
-                Output::End => last.push(output),
-                Output::Push { session, .. } | Output::Newest { session: Some(session), .. }
-                    if closing.contains(&session) => {}
-                _ => self.perform(output, sink),
+    /// A session that is to be closed gets no later push or broadcast while its close waits.
+    fn perform_or_put_off(&mut self, output: Output, closes: &mut Closes, sink: &mut Sink) {
+        match output {
+            Output::Close { session, .. } => {
+                self.sessions.with(session, |it, feed| it.unread.unsubscribe(feed));
+                closes.sessions.insert(session);
+                closes.outputs.push(output);
             }
+            Output::End => closes.outputs.push(output),
+            Output::Push { session, .. } | Output::Newest { session: Some(session), .. }
+                if closes.sessions.contains(&session) => {}
+            _ => self.perform(output, sink),
         }
-        last
     }
 
     pub(super) fn consume(&mut self, input: &Input, sink: &mut Sink) {
@@ -336,8 +341,8 @@ impl RuntimeState {
             Output::Newest { session: Some(session), key, message } => {
                 self.sessions.push_newest(session, (key, message), sink);
             }
-            // `apply` handles this, because it knows who asked.
-            Output::Defer { .. } => {}
+            // `apply` handles these, because it knows who asked.
+            Output::Defer { .. } | Output::Reply => {}
             Output::Answer { ask, body } => self.answer_deferred(ask, || Ok(body), sink),
             Output::Close { session, reason } => self.sessions.with(session, |it, feed| {
                 it.close(feed, Failure::new(Code::Ended, reason), sink.out);

@@ -204,6 +204,8 @@ pub enum Output {
     /// Drops the state and the timers, fails the deferred asks, and closes every session. What was
     /// sent is still delivered, and effects still run. A later message starts the actor anew.
     End,
+    /// Marks where the answer to the turn's own ask leaves. Without it, that follows all that is sent.
+    Reply,
 }
 
 impl Output {
@@ -230,7 +232,7 @@ pub(crate) fn check_size(answer: Option<&Bytes>, outputs: &[Output]) -> Result<(
         Output::Ask { message, then, .. } => message.body.len().max(then.body.len()),
         Output::Close { reason, .. } => reason.len(),
         Output::Answer { body, .. } => body.len(),
-        Output::Defer { .. } | Output::CancelTimer(_) | Output::End => 0,
+        Output::Defer { .. } | Output::CancelTimer(_) | Output::End | Output::Reply => 0,
     });
     let mut sizes = sizes.chain(answer.map(Bytes::len));
     let Some(bytes) = sizes.find(|bytes| *bytes > MAX_BODY_BYTES) else { return Ok(()) };
