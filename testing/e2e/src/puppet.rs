@@ -59,6 +59,8 @@ pub enum Order {
         echoes: u64,
         ballast: String,
     },
+    /// The same as [`Order::Shout`], with a text that is six times as long in JSON.
+    Beep(usize),
 }
 message!(Order, "order" => Puppet);
 
@@ -144,6 +146,9 @@ impl Handle<Order> for Puppet {
             Order::Shout(bytes) => {
                 self.count += 1;
                 cx.broadcast(&Noise { number: self.count, text: "x".repeat(bytes) });
+            }
+            Order::Beep(bytes) => {
+                cx.broadcast(&Noise { number: self.count, text: "\u{7}".repeat(bytes) });
             }
             Order::Flood { other, width, echoes } => {
                 let echo =

@@ -125,7 +125,13 @@ impl World {
 
     fn log_in(&mut self) {
         let grant = Grant::unrestricted("player".into());
-        self.client(ClientEvent::Opened { grant, has_pass: false, session: None, epoch: 0 });
+        self.client(ClientEvent::Opened {
+            grant,
+            has_pass: false,
+            session: None,
+            epoch: 0,
+            speaks_json: true,
+        });
         for key in 0..ACTORS {
             let (channel, actor) = (Channel(key + 1), format!("counter/{key}").parse().unwrap());
             self.client(ClientEvent::Frame(ClientFrame::Join { channel, actor, subscribe: true }));

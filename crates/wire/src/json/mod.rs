@@ -12,11 +12,13 @@
 mod client;
 mod door;
 mod pack;
+mod size;
 mod unpack;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub use self::size::size_of_body;
 use crate::typed::RESERVED_KEY;
 use crate::{ClientFrame, DecodeError, DoorFrame};
 

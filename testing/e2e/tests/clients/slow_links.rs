@@ -69,17 +69,25 @@ fn clients_that_read_steadily_are_not_closed_while_their_node_has_no_room_for_mo
     Ok(())
 }
 
-/// Together they hold more than the edge would allow by itself.
 #[test]
 fn eight_slow_downloads_hold_up_no_large_delivery_and_none_is_closed() -> Result<()> {
-    const BYTES: usize = 4_000_000;
+    download_eight_at_once(&Order::Shout(4_000_000))
+}
+
+#[test]
+fn eight_slow_downloads_that_are_six_times_as_long_in_json_are_not_closed() -> Result<()> {
+    download_eight_at_once(&Order::Beep(800_000))
+}
+
+/// Together they hold more than the edge would allow by itself.
+fn download_eight_at_once(order: &Order) -> Result<()> {
     let (cluster, balancer) = Balancer::start(Plan { nodes: 1, ..plan() })?;
     balancer.throttle(150_000);
     let fetch = |url: &str, number: usize| -> Result<()> {
         let mut client = RawClient::stranger_at(&cluster, url);
         client.hello(&cluster.token(&format!("reader-{number}"), &["*"], false), None)?;
         client.subscribe(&format!("puppet/{number}").parse()?)?;
-        client.call(&Order::Shout(BYTES))?;
+        client.call(order)?;
         Ok(())
     };
     thread::scope(|scope| {

@@ -255,7 +255,13 @@ impl World {
                     (self.flows[flow].greeted, self.flows[flow].resumes) =
                         (true, session.is_some());
                     let grant = Grant::unrestricted(token);
-                    ClientEvent::Opened { grant, has_pass: false, session, epoch }
+                    ClientEvent::Opened {
+                        grant,
+                        has_pass: false,
+                        session,
+                        epoch,
+                        speaks_json: false,
+                    }
                 }
                 Some(frame) => ClientEvent::Frame(frame),
             };
