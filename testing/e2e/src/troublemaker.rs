@@ -20,9 +20,47 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
 
 /// It is replayed if `R` is true, and else saved after each turn.
 #[derive(Default)]
-pub struct CounterOf<const R: bool>(u64);
+pub struct CounterOf<const R: bool>(u64, Fuse);
 pub type Counter = CounterOf<false>;
 pub type ReplayedCounter = CounterOf<true>;
+
+/// A part of the state that isn't saved, and whose peril happens when it is dropped.
+#[derive(Default)]
+struct Fuse(Option<Peril>);
+
+impl Drop for Fuse {
+    fn drop(&mut self) {
+        self.0.into_iter().for_each(Peril::happen);
+    }
+}
+
+/// Lights the fuse, and then has the turn end so.
+#[derive(Serialize, Deserialize)]
+pub struct Light(pub Peril, pub Ending);
+message!(Light, "light" => u64);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Ending {
+    Well,
+    Panic,
+    FailedSave,
+    LargeOutput,
+    EndOfActor,
+}
+
+impl<const R: bool> Handle<Light> for CounterOf<R> {
+    fn handle(&mut self, Light(peril, ending): Light, cx: &mut Context<Self>) -> u64 {
+        self.1.0 = Some(peril);
+        match ending {
+            Ending::Well => {}
+            Ending::Panic => panic!("as requested"),
+            Ending::FailedSave => self.0 = SAVE_FAILS,
+            Ending::LargeOutput => cx.broadcast(&padded_add(5 << 20)),
+            Ending::EndOfActor => cx.end(),
+        }
+        self.0
+    }
+}
 
 /// Values at which the code around the handlers goes wrong.
 const SAVE_FAILS: u64 = 1 << 40;
@@ -63,7 +101,7 @@ impl<'de, const R: bool> Deserialize<'de> for CounterOf<R> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match u64::deserialize(deserializer)? {
             LOAD_HANGS if !IS_SAVING.get() => hang(),
-            value => Ok(Self(value)),
+            value => Ok(Self(value, Fuse::default())),
         }
     }
 }
@@ -93,7 +131,7 @@ macro_rules! messages {
 
             fn register(inbox: &mut Inbox<Self>) {
                 $(inbox.public::<$type>();)*
-                inbox.undelivered::<Fetch>();
+                inbox.public::<Light>().undelivered::<Fetch>();
             }
 
             fn on_leave(&mut self, _: SessionId, client: &Client, _: &Failure, _: &mut Context<Self>) {

@@ -33,6 +33,7 @@ pub(crate) fn inspect(
     let mut copy = Actor::restore(runner, snapshot, &entries, Replay::OwnBuild)?;
     let (address, mut caveat) = (copy.address().clone(), None);
     if matches!(copy.halt(), Some(Halt::Unreadable(_) | Halt::Broken(_))) {
+        copy.free_copy(runner);
         copy = Actor::restore(runner, snapshot, &entries, Replay::Unchecked)?;
         caveat = Some("this is what a replay gives, though it differs from the first run".into());
     }
@@ -41,6 +42,7 @@ pub(crate) fn inspect(
         caveat = Some(format!("this is the last saved state, without the turns since: {why}"));
         copy.state.saved.clone()
     });
+    copy.free_copy(runner);
     let state = if saved.len() > MAX_SHOWN_BYTES {
         caveat = Some(format!("a state of over {MAX_SHOWN_BYTES} bytes is not shown"));
         None

@@ -172,9 +172,9 @@ impl Actor {
         (snapshot, entries): &(Snapshot, Rope),
     ) -> Result<(), Halt> {
         let mut copy = Self::restore(runner, snapshot, &entries.joined(), Replay::OwnBuild)?;
-        copy.replay_unsaved(runner, self.unsaved().expect("it runs ahead"))?;
-        self.state = copy.state;
-        Ok(())
+        let replayed = copy.replay_unsaved(runner, self.unsaved().expect("it runs ahead"));
+        self.state.replace(copy.state);
+        replayed
     }
 
     fn replay_unsaved(&mut self, runner: &mut GameRunner, entries: &[u8]) -> Result<(), Halt> {

@@ -12,7 +12,7 @@ use decant_wire::{Code, Failure};
 use rustc_hash::FxHashSet;
 
 use super::fan_out::{deliveries_of, payer_of};
-use super::runtime_state::Sink;
+use super::runtime_state::{RuntimeState, Sink};
 use super::sessions::Sessions;
 use super::state::{GameRunner, State};
 use super::turn::{Entry, Input, Setting, TurnRecord, TurnResult};
@@ -152,7 +152,7 @@ impl Actor {
         }
         self.ungrouped = self.ungrouped.saturating_sub(1);
         let saved = self.save_group(run, &group).inspect_err(|_| {
-            self.state.unload();
+            self.drop_unsaveable(run, &group);
             self.state.is_ahead = was_ahead;
         });
         let change = match saved {
@@ -196,13 +196,7 @@ impl Actor {
             return Ok(None);
         }
         // With the save itself in quarantine, no message of the actor could run any more.
-        let ran = group.iter().filter(|it| it.ran_handler());
-        let calls = ran.filter_map(|it| Some((&it.input, self.runtime.call_for(&it.input)?)));
-        let callers = calls.clone().map(|(input, call)| self.runtime.caller_of(input, call));
-        let caller = the_same(callers).unwrap_or(Caller::Other);
-        let mut names = calls.map(|(_, call)| call.name());
-        let name = if caller == Caller::Other { the_same(names) } else { names.next_back() };
-        if let Some(name) = name {
+        if let Some((name, caller)) = self.runtime.culprit_of(group) {
             run.runner.worker.blame(name, caller);
         }
         let saved = self.state.bytes(run.runner, &self.runtime.address)?;
@@ -211,6 +205,17 @@ impl Actor {
             return Ok(None);
         }
         Ok(Some(self.change_to(saved)))
+    }
+
+    fn drop_unsaveable(&mut self, run: &mut Run, group: &[TurnRecord]) {
+        let Self { runtime, state, .. } = self;
+        state.unload();
+        match runtime.culprit_of(group) {
+            Some((name, caller)) => {
+                state.drop_unloaded_for(run.runner.worker, (&runtime.address, name), caller);
+            }
+            None => state.drop_unloaded(run.runner, &runtime.address),
+        }
     }
 
     /// Takes `state` as the saved one, and returns the delta that the log must get for that.
@@ -286,6 +291,10 @@ impl Actor {
             let fits = fits.and_then(|()| room.take(runtime, &input, &turn));
             fits.inspect_err(|_| state.unload()).map(|()| turn)
         });
+        if result.as_ref().is_ok_and(|turn| turn.outputs.contains(&Output::End)) {
+            state.unload();
+        }
+        state.drop_unloaded_for(run.runner.worker, task, caller);
         state.is_ahead |= result.is_ok();
         if let Ok(turn) = &result {
             let deliveries = deliveries_of(&turn.outputs, &runtime.sessions);
@@ -315,11 +324,11 @@ impl Actor {
             *wrote_letter |= self.runtime.letters.unacked_bytes > letters_before;
             *turns += 1;
             if ends {
-                self.state = State::default();
+                self.state.replace(State::default());
             }
         }
         if !self.runtime.started {
-            self.state = State::default();
+            self.state.replace(State::default());
         }
     }
 
@@ -348,6 +357,19 @@ impl Actor {
         let result = Ok(TurnResult { outputs, ..TurnResult::default() });
         let (time, seed) = (run.time.max(self.runtime.time), run.random.u64(..));
         self.book(run, TurnRecord { time, seed, input, result, replay: None });
+    }
+}
+
+impl RuntimeState {
+    /// The handler and the caller that answer for the state which a group has left, if there are such.
+    fn culprit_of<'a>(&'a self, group: &'a [TurnRecord]) -> Option<(&'a str, Caller<'a>)> {
+        let ran = group.iter().filter(|it| it.ran_handler());
+        let calls = ran.filter_map(|it| Some((&it.input, self.call_for(&it.input)?)));
+        let callers = calls.clone().map(|(input, call)| self.caller_of(input, call));
+        let caller = the_same(callers).unwrap_or(Caller::Other);
+        let mut names = calls.map(|(_, call)| call.name());
+        let name = if caller == Caller::Other { the_same(names) } else { names.next_back() };
+        Some((name?, caller))
     }
 }
 

@@ -10,7 +10,7 @@ use super::{Setup, delta};
 use crate::api::errors::{DataError, Halt};
 use crate::api::game::{Call, Instance, Turn, catching, check_size};
 use crate::api::tuning::limits::MAX_STATE_BYTES;
-use crate::api::work::{Admission, Caller, LOAD, SAVE, Worker};
+use crate::api::work::{Admission, Caller, DROP, LOAD, SAVE, Worker};
 use crate::time::WallTime;
 
 /// A worker, and the game as this node has it.
@@ -79,6 +79,33 @@ impl GameRunner<'_> {
     }
 }
 
+/// The instances that were given up. Dropping one runs the game's code, which may overflow the stack
+/// with a long chain, or fail for a state that is half changed. So that waits for the watchdog.
+#[derive(Default)]
+struct Unloaded {
+    instances: Vec<Box<dyn Instance>>,
+    /// Whether [`DROP`] was in quarantine at the last visit.
+    leaks: bool,
+}
+
+impl Unloaded {
+    fn drop_all(&mut self, worker: &mut dyn Worker, address: &Address) {
+        for instance in std::mem::take(&mut self.instances) {
+            match self.leaks {
+                true => std::mem::forget(instance),
+                false => drop_watched(worker, address, instance),
+            }
+        }
+    }
+}
+
+fn drop_watched(worker: &mut dyn Worker, address: &Address, instance: Box<dyn Instance>) {
+    worker.enter(address, DROP);
+    // Nothing needs that state any more, so a panic fails nothing.
+    _ = catching(|| drop(instance));
+    worker.leave();
+}
+
 #[derive(Default)]
 pub(super) struct State {
     /// The state as it was last saved. It is empty if there is none, or no use for it.
@@ -87,6 +114,7 @@ pub(super) struct State {
     /// actor's image gives the state.
     pub(super) is_ahead: bool,
     instance: Option<Box<dyn Instance>>,
+    unloaded: Unloaded,
     halt: Option<Box<Halt>>,
     /// The CPU time of the last save, or else of the load. By the wall clock, a busy node would take
     /// small actors for large ones, and add their twins to its load.
@@ -103,7 +131,7 @@ impl State {
     }
 
     pub(super) fn stop(&mut self, why: Halt) {
-        self.instance = None;
+        self.unload();
         self.halt.get_or_insert(Box::new(why));
     }
 
@@ -115,9 +143,40 @@ impl State {
         self.is_ahead && self.instance.is_none() && self.halt.is_none()
     }
 
-    /// Drops the instance, and with it all that was not saved.
+    /// Gives the instance up, and with it all that was not saved.
     pub(super) fn unload(&mut self) {
-        self.instance = None;
+        self.unloaded.instances.extend(self.instance.take());
+    }
+
+    pub(super) fn replace(&mut self, mut new: Self) {
+        self.unload();
+        new.unloaded.instances.append(&mut self.unloaded.instances);
+        *self = new;
+    }
+
+    /// Drops the instances that a turn has left, and holds its handler and its caller to account for that.
+    pub(super) fn drop_unloaded_for(
+        &mut self,
+        worker: &mut dyn Worker,
+        (address, handler): (&Address, &str),
+        caller: Caller,
+    ) {
+        for instance in std::mem::take(&mut self.unloaded.instances) {
+            worker.blame(handler, caller);
+            drop_watched(worker, address, instance);
+        }
+    }
+
+    /// Drops the instances for which no one turn answers.
+    pub(super) fn drop_unloaded(&mut self, runner: &mut GameRunner, address: &Address) {
+        self.unloaded.leaks = runner.check_quarantine(address, DROP, Caller::Other).is_err();
+        self.unloaded.drop_all(runner.worker, address);
+    }
+
+    /// Drops all instances, at the end of the actor's time on this node.
+    pub(super) fn free(&mut self, worker: &mut dyn Worker, address: &Address) {
+        self.unload();
+        self.unloaded.drop_all(worker, address);
     }
 
     fn is_yet_to_load(&self) -> bool {
@@ -149,7 +208,7 @@ impl State {
     }
 
     /// Runs a handler on the loaded state, or on a new one. If the handler may have left the state
-    /// half changed, the instance is dropped.
+    /// half changed, it is unloaded.
     pub(super) fn run_handler(
         &mut self,
         runner: &mut GameRunner,
@@ -178,7 +237,9 @@ impl State {
         let answer = match ran {
             Ok(answer) => answer?,
             Err(why) => {
-                self.instance.take_if(|_| why.code == Code::Panicked);
+                if why.code == Code::Panicked {
+                    self.unload();
+                }
                 return Err(why);
             }
         };
@@ -221,7 +282,7 @@ impl State {
     /// Takes in a logged change. It also makes the turns before it needless to replay.
     pub(super) fn apply_delta(&mut self, change: &[u8]) -> Result<(), DataError> {
         let saved = delta::apply(&self.saved, change)?.into();
-        *self = Self { save_time: self.save_time, ..Self::from_saved(saved) };
+        self.replace(Self { save_time: self.save_time, ..Self::from_saved(saved) });
         Ok(())
     }
 }

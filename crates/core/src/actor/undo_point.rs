@@ -27,7 +27,7 @@ impl Actor {
             Some(point) => (&point.snapshot, [&point.entries[..], latest].concat()),
             None => (snapshot, [&entries.joined()[..], latest].concat()),
         };
-        self.state = Self::restore(runner, snapshot, &entries, Replay::OwnBuild)?.state;
+        self.state.replace(Self::restore(runner, snapshot, &entries, Replay::OwnBuild)?.state);
         if self.undo_point.is_some() {
             self.state.load(runner, &self.runtime.address);
             self.disown_snapshot();

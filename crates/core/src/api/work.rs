@@ -42,7 +42,7 @@ pub trait Worker {
     }
 
     /// The game's code is about to run `task` for `actor`. The task is the name of a handler, or
-    /// one of [`LOAD`], [`SAVE`] and [`REPLAY`].
+    /// one of [`LOAD`], [`SAVE`], [`REPLAY`] and [`DROP`].
     fn enter(&mut self, actor: &Address, task: &str);
 
     /// Whether this handler may run for this caller, in view of the calls that haven't ended.
@@ -50,7 +50,7 @@ pub trait Worker {
         Admission::Now
     }
 
-    /// Holds this handler to account if the next call never ends, and its caller. That call is the handler itself, or saves the state that it left.
+    /// Holds this handler to account if the next call never ends, and its caller. That call is the handler itself, or saves or drops the state that it left.
     fn blame(&mut self, _handler: &str, _caller: Caller) {}
 
     /// The game's code has returned or panicked.
@@ -124,14 +124,16 @@ pub const LOAD: &str = "(load)";
 pub const SAVE: &str = "(save)";
 /// The task of running a logged turn again.
 pub const REPLAY: &str = "(replay)";
+/// The task of freeing a state. While it is in quarantine, that memory is leaked.
+pub const DROP: &str = "(drop)";
 /// How the task of running an effect begins.
 const EFFECT: &str = "(effect ";
 /// In a quarantine, this stands for every task of the actor.
 pub const EVERY_TASK: &str = "*";
 
-/// Whether this is [`LOAD`], [`SAVE`] or [`REPLAY`].
+/// Whether this is [`LOAD`], [`SAVE`], [`REPLAY`] or [`DROP`].
 pub fn is_state_task(task: &str) -> bool {
-    [LOAD, SAVE, REPLAY].contains(&task)
+    [LOAD, SAVE, REPLAY, DROP].contains(&task)
 }
 
 /// The task of running the effect with this name.

@@ -131,7 +131,10 @@ impl Host {
         mut report: Box<Report>,
     ) {
         let Some(Running { actor: id, lane, .. }) = self.scheduler.end(job) else {
-            return cx.discard(report);
+            return cx.discard_with(move |worker| {
+                report.actor.iter_mut().for_each(|actor| actor.free(worker));
+                drop(report);
+            });
         };
         if let Some(why) = report.taken_back.take() {
             return self.take_back_unsaved(cx, id, why, report);

@@ -15,7 +15,7 @@ use decant_core::{
         aborts::Abort,
         directory::{Outcome, TxnId},
         tuning::operator::BAR_LASTS,
-        work::{Caller, Hung, LOAD, REPLAY, SAVE, is_effect_task},
+        work::{Caller, DROP, Hung, LOAD, REPLAY, SAVE, is_effect_task},
     },
     driver::Event,
 };
@@ -227,7 +227,7 @@ impl Watchdog {
     /// A large state takes long to save, an effect may block for a while, and a replay must not fail where the turn just passed.
     fn limit_for(&self, task: &str) -> Duration {
         match task {
-            LOAD | SAVE => self.limit * 6,
+            LOAD | SAVE | DROP => self.limit * 6,
             _ if is_effect_task(task) => self.limit * 6,
             REPLAY => self.limit * 2,
             _ => self.limit,

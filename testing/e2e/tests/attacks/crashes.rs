@@ -3,7 +3,9 @@
 use std::{fs, thread, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use decant_e2e::troublemaker::{AbortInSave, Add, Detour, Peril, Read, Risk, RiskBy, SlowSaves};
+use decant_e2e::troublemaker::{
+    AbortInSave, Add, Detour, Ending, Light, Peril, Read, Risk, RiskBy, SlowSaves,
+};
 use decant_harness::{
     check,
     cluster::Cluster,
@@ -250,6 +252,62 @@ fn a_player_who_hides_behind_others_in_saves_that_abort_is_barred_after_three() 
         }
     }
     bail!("nobody is barred")
+}
+
+const BAD_ENDINGS: [Ending; 4] =
+    [Ending::Panic, Ending::FailedSave, Ending::LargeOutput, Ending::EndOfActor];
+
+#[test]
+fn a_state_that_panics_when_it_is_dropped_costs_no_restart() -> Result<()> {
+    let cluster = start()?;
+    for (number, ending) in BAD_ENDINGS.into_iter().enumerate() {
+        let (mut eve, actor) = player(&cluster, "eve", number)?;
+        let has_failed = eve.call(&Light(Peril::Panic, ending)).is_err();
+        ensure!(has_failed != matches!(ending, Ending::EndOfActor));
+        ensure!(RawClient::joined(&cluster, "n1", &actor).call(&Add(None))? == 1);
+    }
+    settles_after(&cluster, 0)
+}
+
+fn overflow_in_a_drop(ending: Ending) -> Result<()> {
+    let cluster = start()?;
+    let (mut eve, actor) = player(&cluster, "eve", 0)?;
+    is_refused(eve.call(&Light(Peril::Overflow, ending)), Code::Halted, "quarantined")?;
+    settles_after(&cluster, 1)?;
+    let (mut eve, _) = player(&cluster, "eve", 1)?;
+    is_refused(eve.call(&Light(Peril::Overflow, ending)), Code::Halted, "barred")?;
+    RawClient::joined(&cluster, "n1", &actor).call(&Light(Peril::None, Ending::Well))?;
+    settles_after(&cluster, 1)
+}
+
+#[test]
+fn an_overflow_in_the_drop_after_a_panic_costs_one_restart() -> Result<()> {
+    overflow_in_a_drop(Ending::Panic)
+}
+
+#[test]
+fn an_overflow_in_the_drop_after_a_failed_save_costs_one_restart() -> Result<()> {
+    overflow_in_a_drop(Ending::FailedSave)
+}
+
+#[test]
+fn an_overflow_in_the_drop_of_an_actor_that_ends_costs_one_restart() -> Result<()> {
+    overflow_in_a_drop(Ending::EndOfActor)
+}
+
+/// No turn answers for that drop.
+#[test]
+fn an_overflow_in_the_drop_of_an_actor_that_has_moved_costs_one_restart() -> Result<()> {
+    let cluster = start()?;
+    for _ in 0..2 {
+        let (mut eve, actor) = player(&cluster, "eve", 0)?;
+        eve.call(&Light(Peril::Overflow, Ending::Well))?;
+        eventually(|| cluster.move_actor(&actor.parse()?, "n3", Default::default()))?;
+        is_named(&cluster, &format!("quarantined {actor}: \"(drop)\""))?;
+        thread::sleep(Duration::from_secs(1));
+        settles_after(&cluster, 1)?;
+    }
+    Ok(())
 }
 
 /// No turn is given up in these tests, however busy the machine is.

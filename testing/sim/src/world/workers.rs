@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use decant_core::api::game::catching;
-use decant_core::api::work::{Hung, SAVE, Worker};
+use decant_core::api::work::{DROP, Hung, SAVE, Worker};
 use decant_core::driver::{Event, Job};
 use decant_core::ids::NodeId;
 use decant_core::time::Instant;
@@ -34,6 +34,10 @@ impl Worker for Thread {
     }
 
     fn enter(&mut self, actor: &Address, task: &str) {
+        // The simulated game's states take no time to drop.
+        if task == DROP {
+            return;
+        }
         self.inside = Some((actor.clone(), task.into()));
         let may_be_slow = task == SAVE || !self.only_saves_are_slow;
         if let Some((_, time)) =

@@ -235,3 +235,11 @@ impl Actors {
         self.enter(id, State::Idle)
     }
 }
+
+/// Frees actors that have left this node's memory.
+#[allow(clippy::vec_box, reason = "that is how they are kept")]
+pub(super) fn discard_slots(cx: &mut Context, slots: Vec<Box<Slot>>) {
+    cx.discard_with(move |worker| {
+        slots.into_iter().filter_map(|slot| slot.actor).for_each(|mut actor| actor.free(worker));
+    });
+}

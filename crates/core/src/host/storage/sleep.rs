@@ -3,6 +3,7 @@
 use super::Storage;
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::context::Context;
+use crate::host::actors::discard_slots;
 use crate::host::actors::{Slot, Stay};
 use crate::host::parts::Parts;
 use crate::ids::ActorId;
@@ -32,7 +33,7 @@ impl Storage {
     pub(in crate::host) fn put_to_sleep(&mut self, parts: &mut Parts, id: ActorId) {
         let Some(slot) = parts.actors.get_mut(id) else { return };
         if let Some(place) = slot.place_to_sleep(parts.cx) {
-            parts.cx.discard(self.remove_slot(parts.actors, id));
+            discard_slots(parts.cx, vec![self.remove_slot(parts.actors, id)]);
             self.log_place(parts, id, place);
             parts.cx.counters.sleeps += 1;
         } else if slot.wake_if_asleep(parts.cx).is_some()
