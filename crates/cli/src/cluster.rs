@@ -10,6 +10,7 @@ use clap::Args;
 use decant_admin::{AdminToken, Client, ClientError, Fleet};
 use decant_core::api::operator::{ClusterStatus, MemberStatus, Refusal, Standing};
 use decant_credentials::file;
+use futures_util::future::join_all;
 
 use crate::failure::{Failure, Kind};
 
@@ -90,6 +91,24 @@ impl Cluster {
     /// Any node that has joined, and answers now.
     pub(crate) async fn ready_node(&self) -> Result<Client, ClientError> {
         Ok(self.ask_any(async |_| Ok(())).await?.0)
+    }
+
+    /// A node that reaches the directory. If none does, the one that has seen most of it.
+    pub(crate) async fn best_informed_node(&self) -> Result<Client, ClientError> {
+        let has_directory = async |node: &Client| match node.cluster().await?.directory_reachable {
+            true => Ok(()),
+            false => Err(Refusal::DirectoryUnreachable.into()),
+        };
+        let failure = match self.ask_any(has_directory).await {
+            Ok((node, ())) => return Ok(node),
+            Err(failure) => failure,
+        };
+        let ask = async |member: &MemberStatus| {
+            let node = self.entry.at(&member.identity.admin_address);
+            Some((node.directory_memory().await.ok()?.freshness(), node))
+        };
+        let answers = join_all(self.live().map(ask)).await.into_iter().flatten();
+        answers.max_by(|one, other| one.0.cmp(&other.0)).map(|(_, node)| node).ok_or(failure)
     }
 
     async fn ask_any<T>(

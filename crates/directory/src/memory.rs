@@ -66,6 +66,11 @@ impl Memory {
         memory
     }
 
+    /// Of two nodes, the one for which this is greater has the newer view.
+    pub fn freshness(&self) -> impl Ord + use<> {
+        (self.era(), self.view.as_ref().map(|view| view.count))
+    }
+
     /// Changes whenever the node learns something.
     pub(crate) fn extent(&self) -> (Option<Mark>, Option<u64>, usize) {
         (self.mark.clone(), self.view.as_ref().map(|view| view.count), self.glimpses.len())

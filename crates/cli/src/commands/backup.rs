@@ -91,7 +91,9 @@ impl Backup {
             Some(manifest) => manifest,
             None => written.insert(self.cut_and_write(cluster, ours).await?),
         };
-        let closed = cluster.ready_node().await?.close_backup(&self.url, Some(manifest)).await;
+        // It adds the bans and the shapes that it knows of.
+        let node = cluster.best_informed_node().await?;
+        let closed = node.close_backup(&self.url, Some(manifest)).await;
         *may_be_closed |= !matches!(closed, Err(ClientError::Refused(Refusal::BadBackup(_))));
         Ok(closed.map(|()| manifest.clone())?)
     }

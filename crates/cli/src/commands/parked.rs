@@ -12,7 +12,7 @@ use super::actor::Pages;
 use crate::{
     cluster::Cluster,
     failure::Failure,
-    output::{Output, count, time},
+    output::{Output, count, printable, time},
 };
 
 /// How many actors are looked at or treated side by side.
@@ -96,6 +96,16 @@ async fn list(node: &Client, only: Option<ActorName>, output: Output) -> Result<
         let mut shown = stream::iter(&actors).map(|it| node.show_actor(it)).buffered(AT_ONCE);
         let mut rows = Vec::new();
         while let Some(details) = shown.try_next().await? {
+            let shown = details.contents.as_ref().map_or(0, |it| it.parked.len() as u64);
+            let hidden = u64::from(details.summary.parked_inputs).saturating_sub(shown);
+            if hidden > 0 {
+                is_empty = false;
+                eprintln!(
+                    "{} has {} more that aren't listed. An order without --id treats those too.",
+                    printable(&details.summary.name().to_string()),
+                    count(hidden)
+                );
+            }
             let inputs = details.contents.into_iter().flat_map(|it| it.parked);
             rows.extend(inputs.map(|input| Row { actor: details.summary.name(), input }));
         }

@@ -13,7 +13,7 @@ use decant_e2e::lots::{Bid, Lot};
 use decant_e2e::trader::{Books, Mint, Show, Trade};
 use decant_harness::{
     check,
-    cluster::{Cluster, Disk, Plan, StoreKind},
+    cluster::{Cluster, Cut, Disk, Plan, StoreKind},
     eventually,
 };
 
@@ -243,6 +243,26 @@ fn a_node_writes_many_actors_in_several_batches() -> Result<()> {
     let books = ask_each(&cluster, last - 100..all, |_| Show)?;
     ensure!(books.iter().all(|it| it.received == 1), "{books:?}");
     Ok(())
+}
+
+#[test]
+fn a_backup_has_a_ban_that_its_first_node_has_missed() -> Result<()> {
+    let cluster = Cluster::start(plan(3))?;
+    cluster.cut("n1", Cut::Directory, false)?;
+    eventually(|| {
+        let status = cluster.tasks().block_on(cluster.admin("n1").cluster())?;
+        check!(!status.directory_reachable, "n1 has yet to notice")
+    })?;
+    decant(&cluster, &format!("ban eve --admin {}", cluster.admin_address("n2"))).output()?;
+
+    let has_the_ban = |name| {
+        decant(&cluster, &format!("backup {}", url(&cluster, name))).exits_with(0)?;
+        has(&fs::read_to_string(folder(&cluster, name).join("manifest.json"))?, "eve")
+    };
+    has_the_ban("first")?;
+    cluster.directory().kill_all()?;
+    sleep(Duration::from_secs(3));
+    has_the_ban("in-an-outage")
 }
 
 #[test]

@@ -183,6 +183,20 @@ fn an_operator_retries_or_discards_a_timer_that_panicked() -> Result<()> {
 }
 
 #[test]
+fn the_list_of_parked_inputs_says_how_many_it_leaves_out() -> Result<()> {
+    let (stage, hero) = (Stage::start(plan(1))?, Hero::<2>::at("ann"));
+    let (cracked, line) = (touch(&stage, "cracked")?, stage.backend(&hero)?);
+    for _ in 0..1003 {
+        let ring = Ring { panics_while: cracked.clone() };
+        line.ask(Wish::Ring { in_ms: 1, repeats: false, ring })?;
+    }
+    await_parked(&stage, 1003)?;
+    has(&decant(&stage, "parked").exits_with(0)?, "hero/ann has 3 more that aren't listed")?;
+    decant(&stage, "parked discard hero/ann").exits_with(0)?;
+    await_parked(&stage, 0)
+}
+
+#[test]
 fn results_that_meet_a_quarantine_run_once_it_is_lifted() -> Result<()> {
     let (stage, hero) =
         (Stage::start(plan(1).with(&["limits.stuck_turn_ms=1500"]))?, Hero::at("ann"));

@@ -1,0 +1,12 @@
+# A backup lacked a ban, and a list of parked inputs ended without a word
+
+**How it showed.** A tester of the operator's tools found both. The node that `decant backup` talked to had lost the directory, and a ban was ordered through another. The backup succeeded, and the restored cluster had no ban.
+And `decant parked` listed 1,000 of an actor's 1,500 inputs, so a `discard` dropped some that nobody had been shown.
+
+**Cause.** The node that closes a backup adds the bans and shapes from its own view, and the command chose the first that had joined. An actor shows at most 1,000 inputs, and the command didn't compare that with their number.
+
+**Fix.** A backup is closed by a node that reaches the directory. If none does, it is closed by the one whose view is newest, so an outage still stops no backup. The list says how many inputs it leaves out.
+
+**Tests.** `a_backup_has_a_ban_that_its_first_node_has_missed` and `the_list_of_parked_inputs_says_how_many_it_leaves_out`, in `e2e/tests/operator`. Both failed before.
+
+**What is left.** The inputs beyond the first 1,000 can be seen only once earlier ones are gone.
