@@ -8,7 +8,7 @@ use super::stage::{SAVED, Seat, tell, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::Deed;
-use crate::world::{Machine, World};
+use crate::world::{Death, Machine, World};
 
 const HOUR: Micros = 3600 * SECOND;
 
@@ -56,6 +56,26 @@ fn a_recovery_gives_no_actor_to_a_node_that_has_just_lost_the_store() {
 #[test]
 fn nor_to_one_that_has_not_noticed_its_loss_of_the_store() {
     lose_the_store_before_a_death(false);
+}
+
+/// The coordinator dies before it can call its offers off.
+#[test]
+fn a_target_that_waits_for_the_store_gives_its_shards_up_by_itself() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let ring = world.ring_after(1);
+        ring[1..].iter().for_each(|host| world.machines[*host].no_store_until = u64::MAX);
+        world.stop(1, Death::Killed)?;
+        world.until_step("accepted")?;
+        world.run_for(SECOND / 2)?;
+        world.stop(ring[0], Death::Killed)?;
+        world.run_for(5 * SECOND)?;
+        for &host in &ring[1..] {
+            let moves = world.status(host)?.moves;
+            ensure!(moves.is_empty(), Progress, "n{host} still has {moves:?}");
+        }
+        Ok(())
+    });
 }
 
 /// The coordinator has read the log by then, and the log has all of the actor.
