@@ -17,5 +17,13 @@ and `elements_are_told_apart_by_whatever_they_keep`. `elements_may_gain_fields_w
 
 **What it costs.** Up to five more walks of a value that a release has changed. One that has only changed its order now takes two walks in place of four or more.
 
-**What is left.** If the same release also renames everything that told the two elements apart, they can't be told from two elements of a set that have changed places:
-the bytes before and after are those of a harmless release. A `known_issue_` test shows it.
+**If both variants are renamed too,** nothing that told the two elements apart is left, and the bytes before and after are those of a set whose elements have changed places.
+The author of the first fix found that, and left it as a known issue. No check can tell the two cases apart, but one can refuse both. `doubtful_owner` looks for two elements
+that agree in all that has stayed, and differ both in what has changed and in their displaced fields. The load then fails, and names the field.
+`a_lost_field_is_noticed_though_its_variant_and_the_one_that_gains_it_are_both_renamed` was that issue's test, and now also tries a set and a nested list.
+
+That refuses one harmless release: it renames two variants of a tagged enum that is kept in a set, and two elements differ in nothing but those variants and their own fields.
+Such a state needs a `migrate`, and such a message a retired field or a new name. A list is never refused for it, as none of its fields is displaced, and
+`variants_may_be_renamed_if_their_elements_keep_their_places_or_can_be_told_apart` guards that. A value with displaced fields that a release has changed takes four more walks.
+
+**Second reading** of the first fix. Read only. Every fact of the old bytes has its count before it is looked up, and a value of the same build ends at the comparison of outlines. I found no fault.
