@@ -16,5 +16,17 @@ make one piece of code of both variants.
 
 **What it costs.** A value with an untagged enum is walked once more in each save. Any other pays a comparison for each of its parts. There is one more dependency, `typeid`. No format changed.
 
-**What is left.** Serde never shows a reader the type inside an `Option`, a `Box` or a newtype, and reads what is inside a tagged, untagged or flattened type from its own buffer. So no
-reader or writer can get at an enum that is only there, and a bound on the game's types is the one way left. A `known_issue_` test shows it.
+**Second reading.** The cast is sound. Equal ids mean types that differ at most in lifetimes, the pointer comes from a reference that outlives the call, and `mem::discriminant` is defined for
+every type. `typeid` is needed, since serde gives neither side a `'static` bound, and a type's name isn't unique. The later fix for an option's neighbour was right, but blind to all that
+follows a taken item. The reader's position now includes whether it holds one.
+
+That made room for newtypes. A derived newtype reads a list of one element as it reads itself, and then shows that element's type. The read-back goes that way, and the test has two more places,
+which failed before.
+
+**What is left,** with a `known_issue_` test, is an enum that is only inside an `Option`, a `Box`, or a tagged, untagged or flattened type. I found nothing more to try there:
+
+- No reader is shown its type. The first two call its `Deserialize` themselves, and the others read it from serde's own buffer. A writer gets it only as `?Sized`, which has no discriminant.
+- Its bytes can't stand in. Where the tag lies is unspecified, and what lies beside it may be padding, which must not be read.
+- Serde's errors do reach the reader from any depth, so spoilt input could show that two variants fail alike. But so do `Email(Email)` and `Phone(Phone)`, which are checked strings and come
+  back well. A type would be refused for a guess.
+- What remains is a bound on the game's types. `PartialEq` was dropped above, and a trait of our own can't be derived for other crates' types, so it would end at the first of those.

@@ -307,6 +307,8 @@ fn an_untagged_variant_that_looks_like_an_earlier_one_is_refused() {
             refusal(&HashMap::from([(1, it()), (2, seller.clone()), (3, offered.clone())])),
             refusal(&BTreeMap::from([(it(), 1)])),
             refusal(&Ok::<_, ()>(it())),
+            refusal(&Newtype(it())),
+            refusal(&Some(Box::new(Newtype(Newtype(it()))))),
         ];
         let comes_back = lot == offered || lot == seller;
         assert!(refusals.iter().all(|it| it.is_none() == comes_back), "{lot:?}: {refusals:?}");

@@ -24,9 +24,12 @@ pub(super) struct Reader<'de> {
     stack_base: Option<usize>,
     /// The untagged enums that were read, if they are wanted.
     untagged: Option<Untagged>,
-    /// How many bytes were left when serde began the last buffer for such an enum, and that buffer's type.
-    buffered: Option<(usize, TypeId)>,
+    /// Where serde began the last buffer for such an enum, and that buffer's type.
+    buffered: Option<(Position, TypeId)>,
 }
+
+/// How many bytes are left, and whether an item is held before them.
+type Position = (usize, bool);
 
 impl<'de> Reader<'de> {
     pub(super) fn new(bytes: &'de [u8]) -> Self {
@@ -55,7 +58,7 @@ impl<'de> Reader<'de> {
     /// Reads a value, or any part of one.
     #[inline]
     pub(super) fn part<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, BodyError> {
-        let start = self.rest.len();
+        let start = self.position();
         let value = seed.deserialize(&mut *self);
         if let (Some((at, buffer)), Some(untagged)) = (self.buffered, &mut self.untagged)
             && at == start
@@ -64,6 +67,11 @@ impl<'de> Reader<'de> {
             untagged.note::<S::Value>();
         }
         value
+    }
+
+    #[inline]
+    fn position(&self) -> Position {
+        (self.rest.len(), self.held.is_some())
     }
 
     fn any<V: Visitor<'de>>(&mut self, to: V) -> Result<V::Value, BodyError> {
@@ -215,10 +223,9 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
-        // An option or a newtype has taken the item, and so `start` may be that of the next part.
-        let (start, is_wrapped) = (self.rest.len(), self.held.is_some());
+        let start = self.position();
         let value = self.any(to);
-        if self.untagged.is_some() && !is_wrapped && Untagged::is_read_by::<V>() {
+        if self.untagged.is_some() && Untagged::is_read_by::<V>() {
             self.buffered = Some((start, typeid::of::<V::Value>()));
         }
         value
@@ -250,6 +257,10 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     ) -> Result<V::Value, BodyError> {
         match self.take()? {
             item if name == MSGPACK_EXT_STRUCT_NAME => self.visit(item, to),
+            // It makes the same of a list of one element, and only then shows that element's type.
+            item if self.untagged.is_some() && Untagged::is_derived::<V>() => {
+                to.visit_seq(&mut Entries { reader: self.around(item)?, left: 1 })
+            }
             item => to.visit_newtype_struct(self.around(item)?),
         }
     }

@@ -4,7 +4,7 @@
 //! such type. But it does show a reader the types of fields and elements. So the reader notes those that are
 //! untagged enums, and the writer knows them again by their ids.
 //!
-//! The reader isn't shown what an `Option`, a `Box` or a newtype holds, nor anything within a type that has
+//! The reader isn't shown what an `Option` or a `Box` holds, nor anything within a type that has
 //! `tag`, `untagged` or `flatten`.
 
 #![allow(unsafe_code, reason = "`Any` can't cast a type that may be unsized or borrowed")]
@@ -24,6 +24,11 @@ impl Untagged {
     /// Whether this is the visitor by which serde buffers an untagged enum, in order to try each variant.
     pub(super) fn is_read_by<V>() -> bool {
         type_name::<V>().contains("::ContentVisitor")
+    }
+
+    /// Whether serde's derive has written this visitor.
+    pub(super) fn is_derived<V>() -> bool {
+        type_name::<V>().contains(">::deserialize::__Visitor")
     }
 
     #[cold]
