@@ -25,5 +25,5 @@ all nodes of a build, followed by a rebuilt program, now leaves replayed actors 
 
 **Second reading.** The first case was played with the changed handler in a program that has one more byte, and all 400 scores kept their 5 points.
 With the very same program for both releases all 400 had 10, so the case still sees the fault, and only the hash keeps it away. Its load and its
-demand are unchanged. Every use of the game's version was read, and none decides on a replay. A handler that reads its environment remains a known
-issue, but [only for large states](bug-small-states-were-replayed.md).
+demand are unchanged. Every use of the game's version was read, and none decides on a replay. A handler that reads its environment was dealt with
+later, [for small states](bug-small-states-were-replayed.md) and [for large ones](bug-a-replay-was-not-checked.md).

@@ -10,6 +10,7 @@ and each turn is saved and read back by itself. So the next bad state aborts in 
 What earlier turns have left is saved first, so that no later player answers for it. A kind with anything closed shares no saves, since a shared save may be laid to a handler and no player.
 
 **The tests.** `a_player_whose_states_abort_at_their_snapshots_is_barred_after_three`, in `attacks/crashes.rs`, fails without the fix. One account costs four restarts there.
+[Since replayed states are checked](bug-a-replay-was-not-checked.md) it costs one, which the test that has taken its place demands.
 `aborts_in_loads_and_shared_saves_make_their_kind_wary` covers the rule. `a_player_who_hides_behind_others_in_saves_that_abort_…` covers shared saves, and
 fails with "nobody is barred" if they go on being shared.
 No test has a real-time kind become wary.

@@ -23,5 +23,7 @@ The first case, with its environment variable, holds unchanged.
 **What it costs.** A busy actor of under 64 KB now pays for saves, which waiting messages share. At the measured 8 µs for each kilobyte of small records, that is up to half a
 millisecond a save. The turn that takes a state past the limit logs all that it has added. No format changed.
 
-**What is left.** All three still hold for a state of 64 KB or more, and each keeps a `known_issue_` test. Left to try are exports for all states that are quick to save, and a
-check with a logged digest after each turn of a large actor that isn't busy. Neither covers a state that is both large and busy, which only a save for each acknowledgement could.
+**What is left.** For a state of 64 KB or more, the first two [were mended later](bug-a-replay-was-not-checked.md). The third is a known issue.
+
+**Second reading.** An actor with unsaved turns stays replayed, and the change from replay to saving logs a whole state, so no delta meets another base. The later fix for twins asks for a snapshot that only the next
+visit makes, so that visit is still replayed, which harms nobody. I found no fault in either. A replay on a state that was migrated anew [was another bug](bug-migrate-ran-again.md).

@@ -24,8 +24,8 @@ don't come back equal by `PartialEq`. `crates/testing/tests/values.rs` sends the
 in place of 0.4 µs at 800 bytes (the best of 40 runs, with the system's allocator). Most of that is the load. Writing alone takes up to twice as long as it did, and a load a tenth longer.
 Ids in a game's values are hexadecimal strings, for clients too, so their shape is that of any string. That is a new `LOG_FORMAT`.
 
-**What is left.** A [large](bug-small-states-were-replayed.md) state of a replayed kind is checked only at its snapshots, so it halts there, with its turns kept. Two variants of an untagged enum with the
-same fields of the same types tell serde the same, and [in some places](bug-untagged-variants-that-look-alike.md) the first comes back. Each has a `known_issue_` test.
+**What is left.** A large state of a replayed kind was checked only at its snapshots, which [was mended later](bug-a-replay-was-not-checked.md). Two variants of an untagged enum with the
+same fields of the same types tell serde the same, and [in some places](bug-untagged-variants-that-look-alike.md) the first comes back. That has a `known_issue_` test.
 
 **Second reading.** I gave the new reader and rmp-serde 200,000 drawn bodies for each of 29 types. The new one is stricter about a few senseless bodies, such as
 a negative `u128` or too many bytes for an array, and no body was read as two different values. Three things were wrong, and each has a test that failed before.

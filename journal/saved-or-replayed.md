@@ -68,4 +68,4 @@ with a far deadline. So the kit notices the reading itself: it points the test p
 dynamically; elsewhere the kit waits a millisecond. [The example's `clippy.toml`](../examples/arcade/clippy.toml) also covers handlers that no test reaches.
 
 These times are from before [each save was read back](bug-values-that-do-not-come-back.md). A save now also costs a load.
-And `REPLAY` now [takes effect only for a large state](bug-small-states-were-replayed.md).
+And `REPLAY` now [takes effect only for a large state](bug-small-states-were-replayed.md), and [that state is checked](bug-a-replay-was-not-checked.md) before each acknowledgement.

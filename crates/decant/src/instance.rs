@@ -125,6 +125,10 @@ impl<A: Actor> Instance for Typed<A> {
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
         self.state.save(out)
     }
+
+    fn check(&mut self) -> Result<typed::Summary, String> {
+        self.state.check()
+    }
 }
 
 fn sender_of(call: Call<'_>) -> Sender<'_> {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use decant::{Address, Code, Failure, Rng};
 use decant_core::api::game::{Call, Game, Instance, Output, Turn, catching};
+use decant_wire::typed::Summary;
 
 use crate::clock;
 use crate::envoy::{self, Envoy};
@@ -136,6 +137,10 @@ impl Instance for Checked {
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
         self.instance.save(out)
+    }
+
+    fn check(&mut self) -> Result<Summary, String> {
+        self.instance.check()
     }
 }
 

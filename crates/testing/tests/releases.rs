@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use decant::{Actor, Context, Game, Handle, Inbox, message};
-use decant_testing::World;
+use decant::{Actor, Code, Context, Game, Handle, Inbox, message};
+use decant_testing::{Session, World};
 use serde::{Deserialize, Serialize};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -123,7 +123,7 @@ fn a_changed_handler_replays_no_turn_though_the_version_was_not_raised() {
 }
 
 /// It stands for a setting in a node's environment, which is no part of its build. Each test has its own.
-static BONUS: [AtomicU32; 3] = [const { AtomicU32::new(1) }; 3];
+static BONUS: [AtomicU32; 5] = [const { AtomicU32::new(1) }; 5];
 
 #[derive(Default, Serialize, Deserialize)]
 struct Flagged<const TEST: usize>(u32, String);
@@ -154,15 +154,21 @@ impl<const TEST: usize> Handle<Pad> for Flagged<TEST> {
     }
 }
 
-fn change_a_setting<const TEST: usize>(padding: usize, leave: fn(&mut World, Game)) {
-    let game = Game::new(1).actor::<Flagged<TEST>>();
-    let (mut world, actor) = (World::new(game.clone()), Flagged::<TEST>::at(1));
-    let ann = world.join(&actor, "ann").unwrap();
+/// Scores a point, and then makes the next one worth two.
+fn score_before_a_change<const TEST: usize>(padding: usize) -> (World, Session<Flagged<TEST>>) {
+    let mut world = World::new(Game::new(1).actor::<Flagged<TEST>>());
+    let ann = world.join(&Flagged::<TEST>::at(1), "ann").unwrap();
     world.ask(&ann, Pad(padding)).unwrap();
     world.ask(&ann, Promise).unwrap();
     BONUS[TEST].store(2, Ordering::Relaxed);
-    leave(&mut world, game);
-    assert_eq!(world.state(&actor).unwrap().0, 1, "the replay changed an acknowledged score");
+    (world, ann)
+}
+
+fn change_a_setting<const TEST: usize>(padding: usize, leave: fn(&mut World, Game)) {
+    let (mut world, _) = score_before_a_change::<TEST>(padding);
+    leave(&mut world, Game::new(1).actor::<Flagged<TEST>>());
+    let score = world.state(&Flagged::<TEST>::at(1)).unwrap().0;
+    assert_eq!(score, 1, "the replay changed an acknowledged score");
 }
 
 #[test]
@@ -176,9 +182,29 @@ fn a_handler_that_reads_a_setting_keeps_the_past_of_a_small_state_through_a_cras
 }
 
 #[test]
-#[should_panic(expected = "the replay changed an acknowledged score")]
-fn known_issue_a_replayed_handler_that_reads_a_setting_changes_the_past_of_a_large_state() {
-    change_a_setting::<2>(70_000, |world, game| world.move_to(game).unwrap());
+fn a_handler_that_reads_a_setting_keeps_the_past_of_a_large_state_through_a_move() {
+    change_a_setting::<2>(70_000, |world, game| {
+        // The first attempt is called off, and the second sends the state.
+        world.allow_warnings();
+        world.move_to(game).unwrap();
+    });
+}
+
+#[test]
+fn a_large_state_that_a_crash_has_replayed_under_another_setting_is_never_served() {
+    let (mut world, ann) = score_before_a_change::<3>(70_000);
+    world.allow_warnings();
+    world.crash();
+    let why = world.ask(&ann, Promise).unwrap_err();
+    assert!(why.code == Code::Halted && why.reason.contains("another state"), "{why}");
+}
+
+#[test]
+fn a_large_state_is_replayed_after_a_crash_if_the_setting_is_the_same() {
+    change_a_setting::<4>(70_000, |world, _| {
+        BONUS[4].store(1, Ordering::Relaxed);
+        world.crash();
+    });
 }
 
 /// A name that is the same in capitals, if `FOLDS`.

@@ -8,10 +8,11 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_wire::typed::{self, MAX_LEVELS};
+use decant_wire::typed::{self, Checker, MAX_LEVELS};
 use decant_wire::{Address, MAX_DEPTH};
 use fastrand::Rng;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::de::{self, DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
 use uuid::Uuid;
 
@@ -520,4 +521,166 @@ fn an_operator_is_shown_a_map_with_any_key() {
     let state = typed::encode(&BTreeMap::from([(RAW_VALUE, 1)])).unwrap();
     let shown = decant_wire::json::from_message_pack(&state).to_string();
     assert!(serde_json::from_str::<Value>(&shown).is_ok_and(|it| it.is_object()), "{shown}");
+}
+
+/// Changes one element of a large list at a time, and demands that a checker refuses what `keep` does.
+fn refusals_of_a_checker<T: Drawn>() -> usize {
+    let (rng, mut checker) = (&mut Rng::with_seed(0), Checker::default());
+    let is_kept = |it: &T| refusal(it).is_none();
+    let mut all = Vec::from_iter((0..4000).map(|_| any::<T>(rng)).filter(is_kept));
+    let is_refused = |_: &u64| {
+        let (place, element) = (rng.usize(..all.len()), any::<T>(rng));
+        let is_kept = is_kept(&element);
+        let before = std::mem::replace(&mut all[place], element);
+        let checked = checker.check(&all, usize::MAX);
+        assert_eq!(checked.is_ok(), is_kept, "{:?}: {checked:?}", all[place]);
+        match checked {
+            Ok(summary) => {
+                let mut bytes = Vec::new();
+                typed::write(&mut bytes, &all).unwrap();
+                assert!((bytes.len()..bytes.len() + 5).contains(&summary.bytes));
+                let copy: Vec<T> = typed::read(&bytes).unwrap();
+                assert_eq!(digest(&copy), summary.digest);
+            }
+            Err(_) => all[place] = before,
+        }
+        !is_kept
+    };
+    (0..40).filter(is_refused).count()
+}
+
+fn digest<T: Serialize + DeserializeOwned>(value: &T) -> u64 {
+    Checker::default().check(value, usize::MAX).unwrap().digest
+}
+
+#[test]
+fn a_checker_refuses_one_bad_element_among_thousands() {
+    assert_eq!(refusals_of_a_checker::<Collection>(), 0);
+    assert!(refusals_of_a_checker::<Tagged<u128>>() > 0);
+    assert!(refusals_of_a_checker::<Plain<Untagged<Unit>>>() > 0);
+}
+
+#[test]
+fn a_checker_notices_a_variant_that_has_become_its_look_alike() {
+    let (mut lots, mut checker) = (vec![Lot::Offered { price: 5 }; 5000], Checker::default());
+    checker.check(&lots, usize::MAX).unwrap();
+    lots[2500] = Lot::Sold { price: 5 };
+    assert!(checker.check(&lots, usize::MAX).is_err());
+}
+
+#[test]
+fn a_checker_reads_back_little_more_than_what_has_changed() {
+    thread_local!(static READS: Cell<usize> = const { Cell::new(0) });
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "u64")]
+    struct Counted(u64);
+    impl From<u64> for Counted {
+        fn from(number: u64) -> Self {
+            READS.set(READS.get() + 1);
+            Self(number)
+        }
+    }
+    #[derive(Serialize, Deserialize)]
+    enum Board {
+        Open { list: Option<Box<Newtype<Vec<Counted>>>>, map: HashMap<u64, Counted> },
+    }
+    let all = || (0..50_000).map(|it| (it, Counted(it << 32)));
+    let list = Some(Box::new(Newtype(all().map(|(_, it)| it).collect())));
+    let (mut board, mut checker) = (Board::Open { list, map: all().collect() }, Checker::default());
+    checker.check(&board, usize::MAX).unwrap();
+    assert_eq!(READS.take(), 100_000);
+    let Board::Open { list, map } = &mut board;
+    list.as_mut().unwrap().0.insert(25_000, Counted(1));
+    map.insert(7, Counted(1));
+    checker.check(&board, usize::MAX).unwrap();
+    assert!(READS.get() < 5000, "{}", READS.get());
+}
+
+#[test]
+fn a_checker_refuses_a_collection_that_its_type_refuses_only_as_a_whole() {
+    type Members = BTreeMap<String, u8>;
+    fn limited(members: Members) -> Result<Members, &'static str> {
+        if members.len() > 5000 { Err("it is too long") } else { Ok(members) }
+    }
+    fn read_limited<'de, D: Deserializer<'de>>(from: D) -> Result<Members, D::Error> {
+        limited(Members::deserialize(from)?).map_err(de::Error::custom)
+    }
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(try_from = "Members")]
+    struct Converted(Members);
+    impl TryFrom<Members> for Converted {
+        type Error = &'static str;
+        fn try_from(members: Members) -> Result<Self, Self::Error> {
+            limited(members).map(Self)
+        }
+    }
+
+    #[derive(Serialize, Deserialize)]
+    struct With(#[serde(deserialize_with = "read_limited")] Members);
+
+    #[derive(Serialize, Deserialize)]
+    struct Flattened {
+        #[serde(flatten, deserialize_with = "read_limited")]
+        members: Members,
+    }
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(remote = "Self")]
+    struct Remote {
+        members: Members,
+    }
+    impl Serialize for Remote {
+        fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            Self::serialize(self, to)
+        }
+    }
+    impl<'de> Deserialize<'de> for Remote {
+        fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+            let members = limited(Self::deserialize(from)?.members).map_err(de::Error::custom)?;
+            Ok(Self { members })
+        }
+    }
+
+    fn grow<T: Serialize + DeserializeOwned>(wrap: fn(Members) -> T) {
+        let mut checker = Checker::default();
+        let is_kept = [10, 4999, 5000, 5001].map(|count| {
+            let members = (0..count).map(|it| (format!("{it:05}"), 1)).collect();
+            checker.check(&wrap(members), usize::MAX).is_ok()
+        });
+        assert_eq!(is_kept, [true, true, true, false], "{}", std::any::type_name::<T>());
+    }
+    grow(Converted);
+    grow(|it| (1, Some(Box::new(Converted(it)))));
+    grow(|it| Newtype(Converted(it)));
+    grow(|one| Tagged::Fields { one: Converted(one) });
+    grow(With);
+    grow(|members| Flattened { members });
+    grow(|members| Remote { members });
+}
+
+#[test]
+fn a_checker_refuses_no_type_that_needs_all_of_its_elements() {
+    #[derive(Clone, Serialize, Deserialize)]
+    #[serde(from = "Vec<u32>")]
+    struct Grid(Vec<u32>);
+    impl From<Vec<u32>> for Grid {
+        fn from(cells: Vec<u32>) -> Self {
+            Self(cells[..10_000].into())
+        }
+    }
+    let (grid, mut checker) = (Grid((0..10_000).collect()), Checker::default());
+    for _ in 0..3 {
+        assert_eq!(checker.check(&grid, usize::MAX).map(|it| it.digest), Ok(digest(&grid)));
+    }
+}
+
+#[test]
+fn a_digest_has_the_order_of_all_collections_but_the_hashed_ones() {
+    assert_ne!(digest(&vec![1, 2]), digest(&vec![2, 1]));
+    assert_ne!(digest(&vec![vec![1, 2]]), digest(&vec![vec![2, 1]]));
+    assert_ne!(digest(&(vec![1], vec![2])), digest(&(vec![2], vec![1])));
+    let sets = || HashMap::<u8, HashSet<u8>>::from_iter((0..99).map(|it| (it, (0..it).collect())));
+    assert_eq!(digest(&sets()), digest(&sets()));
 }

@@ -7,7 +7,7 @@ use std::{
     ptr,
     sync::{
         Barrier,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     thread,
     time::Duration,
@@ -349,6 +349,73 @@ impl Handle<FailToSave> for SmallCounter {
     }
 }
 
+/// A replayed state whose snapshots go wrong on request, though its turns pass their checks. For that an
+/// element changes how it is read, and not what it writes.
+#[derive(Serialize, Deserialize)]
+struct Roster(Vec<Member>);
+
+#[derive(Serialize, Deserialize)]
+#[serde(try_from = "u32")]
+struct Member(u32);
+
+/// How the process reads the roster's middle member: well, or as a counter of this value is saved.
+static MIDDLE_MEMBER: AtomicU64 = AtomicU64::new(0);
+
+fn spoil_the_middle_member(how: u64) -> u64 {
+    let _ = MIDDLE_MEMBER.compare_exchange(0, how, Ordering::Relaxed, Ordering::Relaxed);
+    0
+}
+
+impl TryFrom<u32> for Member {
+    type Error = &'static str;
+
+    fn try_from(number: u32) -> Result<Self, Self::Error> {
+        match (number, MIDDLE_MEMBER.load(Ordering::Relaxed)) {
+            (2500, SAVE_FAILS) => Err("as requested"),
+            (2500, SAVE_HANGS) => {
+                // Only the snapshot is to hang, and not the replay that follows.
+                MIDDLE_MEMBER.store(1, Ordering::Relaxed);
+                hang()
+            }
+            _ => Ok(Self(number)),
+        }
+    }
+}
+
+impl Default for Roster {
+    fn default() -> Self {
+        Self((0..5000).map(Member).collect())
+    }
+}
+
+impl Actor for Roster {
+    const KIND: &str = "roster";
+    const REPLAY: bool = true;
+    const REPLAY_FROM_BYTES: usize = 0;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Read>().public::<FailToSave>().public::<HangInSave>();
+    }
+}
+
+impl Handle<Read> for Roster {
+    fn handle(&mut self, _: Read, _: &mut Context<Self>) -> u64 {
+        0
+    }
+}
+
+impl Handle<FailToSave> for Roster {
+    fn handle(&mut self, _: FailToSave, _: &mut Context<Self>) -> u64 {
+        spoil_the_middle_member(SAVE_FAILS)
+    }
+}
+
+impl Handle<HangInSave> for Roster {
+    fn handle(&mut self, _: HangInSave, _: &mut Context<Self>) -> u64 {
+        spoil_the_middle_member(SAVE_HANGS)
+    }
+}
+
 #[derive(PartialEq, Serialize, Deserialize)]
 enum Work {
     /// Blocks its thread.
@@ -398,6 +465,7 @@ message!(Novelty, "novelty" => Add);
 
 pub(crate) fn add_to(game: Game) -> Game {
     let game = game.actor::<Counter>().actor::<ReplayedCounter>().actor::<SmallCounter>();
+    let game = game.actor::<Roster>();
     let game = game.effect(|Fetch(bytes), _: Job| async move { padded_add(bytes) });
     game.effect(venture).effect(|work: Work, _: Job| async move {
         static FAILED_BEFORE: AtomicBool = AtomicBool::new(false);

@@ -2,8 +2,9 @@
 //!
 //! By default the state is saved after a turn, and the log gets the bytes that changed. If saving
 //! takes longer than a turn, the messages that are waiting run as a *group*, which is saved once.
-//! A large state of a kind that chose replay isn't saved here: the log gets each turn's input instead.
-//! Nor is an actor that runs ahead, which `real_time` saves later.
+//! A large state of a kind that chose replay is only *checked*, which shows that it could be saved. The
+//! log then gets each turn's input, and the state's digest. An actor that runs ahead is saved later, by
+//! `real_time`.
 
 use std::sync::Arc;
 
@@ -75,6 +76,15 @@ impl Run<'_, '_> {
     }
 }
 
+/// What the log gets of the state that a group has left.
+enum Outcome {
+    Same,
+    /// With the delta.
+    Changed(Vec<u8>),
+    /// With the digest.
+    Checked(u64),
+}
+
 /// The player whose rates an input counts against, and with what. A message has its `payer`.
 fn price_of(input: &Input, payer: Option<SubjectId>) -> Option<(SubjectId, Used)> {
     match input {
@@ -103,10 +113,10 @@ impl Actor {
                 && !setup.saves_all
                 && !setup.is_alone_in_build
                 && !setup.is_wary_of(self.address());
-            if replays || self.unsaved.is_some() {
-                self.run_replayed(run, input)
+            if self.unsaved.is_some() {
+                self.run_unsaved(run, input)
             } else {
-                self.run_group(run, input)
+                self.run_group(run, input, replays.then_some(slice_end))
             }
             // If it is held now, it has just closed sessions, and they may have been the reason.
             if self.runtime.sessions.is_due_a_look(run.runner.setup) || self.is_held() {
@@ -115,8 +125,8 @@ impl Actor {
             let ended = run.runner.worker.now();
             run.report.longest_turn = run.report.longest_turn.max(ended.since(began));
             if self.unsaved.is_none() {
-                run.report.restore_time +=
-                    if replays { ended.since(began) } else { self.state.save_time };
+                let in_turns = ended.since(began).saturating_sub(self.state.check_time);
+                run.report.restore_time += if replays { in_turns } else { self.state.save_time };
             }
             if ended >= slice_end || run.report.deliveries >= DELIVERIES_PER_VISIT {
                 return;
@@ -125,21 +135,21 @@ impl Actor {
         }
     }
 
-    fn run_replayed(&mut self, run: &mut Run, input: Input) {
-        let Some(mut turn) = self.run_handler(run, input) else { return };
-        if !turn.ran_handler() {
-            turn.replay = None;
-        } else if self.unsaved.is_none() {
-            self.state.saved = Bytes::new();
-        }
-        self.book(run, turn);
+    fn run_unsaved(&mut self, run: &mut Run, input: Input) {
+        let Some(turn) = self.run_handler(run, input) else { return };
+        self.book(run, turn.replayed_if(true));
     }
 
-    fn run_group(&mut self, run: &mut Run, first: Input) {
+    /// A group that is to be replayed may go on for the whole slice, so that one check serves a visit.
+    fn run_group(&mut self, run: &mut Run, first: Input, replayed_until: Option<Instant>) {
         let was_ahead = self.state.is_ahead;
         let Some(first) = self.run_handler(run, first) else { return };
         let mut group = vec![first];
-        let until = run.deadline.min(run.runner.worker.now() + self.state.save_time);
+        let (replays, now) = (replayed_until.is_some(), run.runner.worker.now());
+        let until = run.deadline.min(match replayed_until {
+            Some(slice_end) => slice_end.max(now + self.state.check_time),
+            None => now + self.state.save_time,
+        });
         while self.ungrouped == 0
             && group.last().is_some_and(may_be_followed)
             && self.mailbox.len() > 0
@@ -151,12 +161,12 @@ impl Actor {
             group.extend(self.run_handler(run, input));
         }
         self.ungrouped = self.ungrouped.saturating_sub(1);
-        let saved = self.save_group(run, &group).inspect_err(|_| {
+        let saved = self.save_group(run, &group, replays).inspect_err(|_| {
             self.drop_unsaveable(run, &group);
             self.state.is_ahead = was_ahead;
         });
-        let change = match saved {
-            Ok(change) => change,
+        let outcome = match saved {
+            Ok(outcome) => outcome,
             Err(_) if group.len() > 1 => {
                 // No output of these turns has left. They run again one by one, so that only the
                 // faulty one fails.
@@ -167,13 +177,19 @@ impl Actor {
             }
             Err(why) => {
                 group[0].result = Err(why);
-                None
+                Outcome::Same
             }
         };
         for turn in group {
-            self.book(run, TurnRecord { replay: None, ..turn });
+            self.book(run, turn.replayed_if(replays));
         }
-        change.iter().for_each(|it| encode_into(&mut run.report.entries, &Entry::State(it)));
+        match outcome {
+            Outcome::Same => {}
+            Outcome::Changed(delta) => encode_into(&mut run.report.entries, &Entry::State(&delta)),
+            Outcome::Checked(digest) => {
+                encode_into(&mut run.report.entries, &Entry::Digest(digest))
+            }
+        }
     }
 
     /// A save that several callers share is nobody's, so players' rations don't bound how many hang, nor
@@ -186,25 +202,31 @@ impl Actor {
             && culprits.all(|task| worker.admit(actor, task, Caller::Other) == Admission::Now)
     }
 
-    /// Saves the state, and returns how it changed.
+    /// Saves the state, or only checks it if the actor `replays`.
     fn save_group(
         &mut self,
         run: &mut Run,
         group: &[TurnRecord],
-    ) -> Result<Option<Vec<u8>>, Failure> {
+        replays: bool,
+    ) -> Result<Outcome, Failure> {
         if !group.iter().any(TurnRecord::ran_handler) || group.iter().any(TurnRecord::ends_actor) {
-            return Ok(None);
+            return Ok(Outcome::Same);
         }
         // With the save itself in quarantine, no message of the actor could run any more.
         if let Some((name, caller)) = self.runtime.culprit_of(group) {
             run.runner.worker.blame(name, caller);
         }
+        if replays {
+            let digest = self.state.check(run.runner, (&self.runtime.address, SAVE))?;
+            self.state.saved = Bytes::new();
+            return Ok(Outcome::Checked(digest));
+        }
         let saved = self.state.bytes(run.runner, &self.runtime.address)?;
         if saved == self.state.saved && !self.runtime.has_turns_to_replay {
             self.state.set_saved(self.state.saved.clone());
-            return Ok(None);
+            return Ok(Outcome::Same);
         }
-        Ok(Some(self.change_to(saved)))
+        Ok(Outcome::Changed(self.change_to(saved)))
     }
 
     fn drop_unsaveable(&mut self, run: &mut Run, group: &[TurnRecord]) {

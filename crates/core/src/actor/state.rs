@@ -119,6 +119,8 @@ pub(super) struct State {
     /// The CPU time of the last save, or else of the load. By the wall clock, a busy node would take
     /// small actors for large ones, and add their twins to its load.
     pub(super) save_time: Duration,
+    /// How long its last check took.
+    pub(super) check_time: Duration,
 }
 
 impl State {
@@ -256,22 +258,32 @@ impl State {
         if !self.is_ahead {
             return Ok(self.saved.clone());
         }
-        let unsaved = |code, why| Failure::new(code, format!("its state can't be saved: {why}"));
-        let instance = self.instance.as_ref();
-        let instance = instance.ok_or_else(|| unsaved(Code::Halted, "it is not loaded".into()))?;
+        let instance = self.instance.as_ref().ok_or_else(not_loaded)?;
         let mut bytes = Vec::with_capacity(self.saved.len() + self.saved.len() / 32 + 16);
         let began = runner.worker.cpu_time();
         let result = runner.run(address, SAVE, || instance.save(&mut bytes));
         self.save_time = runner.worker.cpu_time().since(began);
         result.map_err(|why| why.reason).flatten().map_err(|why| unsaved(Code::Panicked, why))?;
-        if bytes.len() > MAX_STATE_BYTES {
-            let why = format!("it has {} bytes, and {MAX_STATE_BYTES} is the limit", bytes.len());
-            return Err(unsaved(Code::TooLarge, why));
-        }
+        require_fit(bytes.len())?;
         if bytes.capacity() - bytes.len() > bytes.len() / 8 {
             bytes.shrink_to_fit();
         }
         Ok(bytes.into())
+    }
+
+    /// The digest of the state. It fails if a save would, and runs as `task`.
+    pub(super) fn check(
+        &mut self,
+        runner: &mut GameRunner,
+        (address, task): (&Address, &str),
+    ) -> Result<u64, Failure> {
+        let instance = self.instance.as_mut().ok_or_else(not_loaded)?;
+        let began = runner.worker.now();
+        let result = runner.run(address, task, || instance.check());
+        self.check_time = runner.worker.now().since(began);
+        let summary = result.map_err(|why| why.reason).flatten();
+        let summary = summary.map_err(|why| unsaved(Code::Panicked, why))?;
+        require_fit(summary.bytes).map(|()| summary.digest)
     }
 
     /// Notes that `bytes` are the state now.
@@ -285,4 +297,20 @@ impl State {
         self.replace(Self { save_time: self.save_time, ..Self::from_saved(saved) });
         Ok(())
     }
+}
+
+fn require_fit(bytes: usize) -> Result<(), Failure> {
+    if bytes > MAX_STATE_BYTES {
+        let why = format!("it has {bytes} bytes, and {MAX_STATE_BYTES} is the limit");
+        return Err(unsaved(Code::TooLarge, why));
+    }
+    Ok(())
+}
+
+fn not_loaded() -> Failure {
+    unsaved(Code::Halted, "it is not loaded".into())
+}
+
+fn unsaved(code: Code, why: String) -> Failure {
+    Failure::new(code, format!("its state can't be saved: {why}"))
 }

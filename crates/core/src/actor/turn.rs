@@ -116,6 +116,8 @@ pub(crate) enum Entry<'a> {
     Postponed(WallTime, Duration),
     /// Other actors haven't gone back with it, and may long have forgotten its letters.
     Salvaged,
+    /// The digest of the game's state after the turns so far, which a replay of them must give too.
+    Digest(#[serde(with = "postcard::fixint::le")] u64),
 }
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.
@@ -157,6 +159,14 @@ pub(super) struct TurnResult {
 impl TurnRecord {
     pub(super) fn ran_handler(&self) -> bool {
         self.result.as_ref().is_ok_and(|result| result.handled)
+    }
+
+    /// The turn as the log gets it. One whose handler didn't run has nothing to replay.
+    pub(super) fn replayed_if(mut self, replays: bool) -> Self {
+        if !(replays && self.ran_handler()) {
+            self.replay = None;
+        }
+        self
     }
 
     pub(super) fn outputs(&self) -> &[Output] {

@@ -4,8 +4,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_wire::{Address, Code, Failure, Message};
+use decant_wire::{Address, Code, Failure, Message, typed::Summary};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::tuning::limits::{MAX_BODY_BYTES, PANIC_CHARS};
 use crate::api::work::Caller;
@@ -66,6 +67,13 @@ pub trait Instance: Send {
 
     /// Appends the state to `out`.
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String>;
+
+    /// Fails if [`save`](Self::save) would. A replayed actor's turns are acknowledged only after this, and
+    /// a replay of them must give the same digest.
+    fn check(&mut self) -> Result<Summary, String> {
+        let mut state = Vec::new();
+        self.save(&mut state).map(|()| Summary { digest: xxh3_64(&state), bytes: state.len() })
+    }
 }
 
 /// The client behind a session.

@@ -3,6 +3,8 @@
 //! They travel and rest as MessagePack. What the game will read again is written by [`keep`], which
 //! reads it back at once, so that nothing is acknowledged that can't be loaded.
 
+mod bulk;
+mod checker;
 mod reader;
 mod variants;
 mod writer;
@@ -14,7 +16,8 @@ use memchr::memmem;
 use serde::de::{self, DeserializeOwned, DeserializeSeed};
 use serde::{Serialize, ser};
 
-use self::reader::{Reader, too_much_stack};
+pub use self::checker::{Checker, Summary};
+use self::reader::Reader;
 use self::writer::Writer;
 pub use self::writer::hash_in_any_order;
 
@@ -130,11 +133,7 @@ where
     T: Serialize + DeserializeOwned,
 {
     let start = out.len();
-    let mut writer = Writer::new(Some(out));
-    let written = value.serialize(&mut writer)?;
-    if writer.chain_bytes() > MAX_CHAIN_BYTES {
-        return Err(too_much_stack());
-    }
+    let written = Writer::new(Some(out)).whole(value)?;
     if out.len() > most_bytes {
         return Ok(());
     }

@@ -6,6 +6,7 @@ use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
 use serde::de::value::SeqDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, Error, Unexpected, Visitor};
 
+use super::bulk::{Bulk, LARGE_BYTES};
 use super::variants::Untagged;
 use super::{BodyError, MAX_LEVELS, STACK_BYTES, too_deep};
 use crate::item::{self, Item};
@@ -26,6 +27,7 @@ pub(super) struct Reader<'de> {
     untagged: Option<Untagged>,
     /// Where serde began the last buffer for such an enum, and that buffer's type.
     buffered: Option<(Position, TypeId)>,
+    pub(super) bulk: Bulk,
 }
 
 /// How many bytes are left, and whether an item is held before them.
@@ -41,6 +43,7 @@ impl<'de> Reader<'de> {
             stack_base: None,
             untagged: None,
             buffered: None,
+            bulk: Bulk::default(),
         }
     }
 
@@ -66,12 +69,20 @@ impl<'de> Reader<'de> {
         {
             untagged.note::<S::Value>();
         }
+        if self.has_read_much(start) {
+            self.bulk.note_part::<S::Value>(self.rest.len());
+        }
         value
     }
 
     #[inline]
     fn position(&self) -> Position {
         (self.rest.len(), self.held.is_some())
+    }
+
+    #[inline]
+    fn has_read_much(&self, (left, _): Position) -> bool {
+        left - self.rest.len() >= LARGE_BYTES
     }
 
     fn any<V: Visitor<'de>>(&mut self, to: V) -> Result<V::Value, BodyError> {
@@ -96,11 +107,11 @@ impl<'de> Reader<'de> {
     }
 
     /// Enters a list or a map, all of whose `count` entries must be read.
-    fn within<T>(
+    fn within<V: Visitor<'de>>(
         &mut self,
         count: u32,
-        visit: impl FnOnce(&mut Entries<'_, 'de>) -> Result<T, BodyError>,
-    ) -> Result<T, BodyError> {
+        visit: impl FnOnce(&mut Entries<'_, 'de>) -> Result<V::Value, BodyError>,
+    ) -> Result<V::Value, BodyError> {
         if self.levels == MAX_LEVELS {
             return Err(too_deep());
         }
@@ -108,9 +119,13 @@ impl<'de> Reader<'de> {
             return Err(too_much_stack());
         }
         self.levels += 1;
+        let start = self.position();
         let mut entries = Entries { reader: self, left: count };
         let (value, left) = (visit(&mut entries), entries.left);
         self.levels -= 1;
+        if self.has_read_much(start) {
+            self.bulk.note_visit::<V>(self.rest.len());
+        }
         match value {
             Ok(_) if left > 0 => Err(Error::invalid_length(count as usize, &"fewer entries")),
             value => value,
@@ -119,8 +134,8 @@ impl<'de> Reader<'de> {
 
     fn visit<V: Visitor<'de>>(&mut self, item: Item<'de>, to: V) -> Result<V::Value, BodyError> {
         match item {
-            Item::List(count) => self.within(count, |entries| to.visit_seq(entries)),
-            Item::Map(count) => self.within(count, |entries| to.visit_map(entries)),
+            Item::List(count) => self.within::<V>(count, |entries| to.visit_seq(entries)),
+            Item::Map(count) => self.within::<V>(count, |entries| to.visit_map(entries)),
             Item::SomeNil(1) => to.visit_some(self.around(Item::Nil)?),
             Item::SomeNil(somes) => to.visit_some(self.around(Item::SomeNil(somes - 1))?),
             scalar => visit_scalar(scalar, to),
@@ -208,7 +223,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
 
     as_they_come! {
         deserialize_bool deserialize_f32 deserialize_f64 deserialize_char deserialize_str
-        deserialize_string deserialize_bytes deserialize_byte_buf deserialize_unit deserialize_map
+        deserialize_string deserialize_bytes deserialize_byte_buf deserialize_unit
         deserialize_identifier deserialize_ignored_any
     }
 
@@ -227,6 +242,15 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         let value = self.any(to);
         if self.untagged.is_some() && Untagged::is_read_by::<V>() {
             self.buffered = Some((start, typeid::of::<V::Value>()));
+        }
+        value
+    }
+
+    fn deserialize_map<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
+        let start = self.position();
+        let value = self.any(to);
+        if self.has_read_much(start) {
+            self.bulk.note_map::<V>();
         }
         value
     }
@@ -259,7 +283,12 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
             item if name == MSGPACK_EXT_STRUCT_NAME => self.visit(item, to),
             // It makes the same of a list of one element, and only then shows that element's type.
             item if self.untagged.is_some() && Untagged::is_derived::<V>() => {
-                to.visit_seq(&mut Entries { reader: self.around(item)?, left: 1 })
+                let start = self.position();
+                let value = to.visit_seq(&mut Entries { reader: self.around(item)?, left: 1 });
+                if self.has_read_much(start) {
+                    self.bulk.note_visit::<V>(self.rest.len());
+                }
+                value
             }
             item => to.visit_newtype_struct(self.around(item)?),
         }
@@ -302,7 +331,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         to: V,
     ) -> Result<V::Value, BodyError> {
         match self.take()? {
-            Item::Map(1) => self.within(0, |it| to.visit_enum(Variant(it.reader, true))),
+            Item::Map(1) => self.within::<V>(0, |it| to.visit_enum(Variant(it.reader, true))),
             Item::Map(count) => Err(Error::invalid_length(count as usize, &"one variant")),
             name => to.visit_enum(Variant(self.around(name)?, false)),
         }

@@ -26,9 +26,9 @@ impl Untagged {
         type_name::<V>().contains("::ContentVisitor")
     }
 
-    /// Whether serde's derive has written this visitor.
+    /// Whether serde's derive has written this visitor, and the `Deserialize` that uses it.
     pub(super) fn is_derived<V>() -> bool {
-        type_name::<V>().contains(">::deserialize::__Visitor")
+        type_name::<V>().contains("::_::<impl serde_core::de::Deserialize")
     }
 
     #[cold]

@@ -2,27 +2,29 @@
 //!
 //! The fingerprint has all that a value tells serde, also what the bytes leave out: the names of its
 //! types, the widths of its numbers and each `Some`. It lacks the order of lists and maps, since a
-//! hashed set or map comes back in another.
+//! hashed set or map comes back in another. That of an excerpt has it, except for those.
 //!
 //! It also has the place in the source from which each text is written, since only that tells an
 //! `IpAddr` from a `String` in an untagged enum. So fingerprints compare only within one build.
 
-use std::{fmt::Display, io, panic::Location};
+use std::{any::type_name, fmt::Display, io, panic::Location};
 
 use rmp::encode::{self, write_bool, write_f32, write_f64, write_sint};
 use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
-use serde::ser::{self, Error, Serialize, Serializer};
+use serde::ser::{self, Error, Serialize, SerializeMap, SerializeSeq, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::checker::Excerpt;
+use super::reader::too_much_stack;
 use super::variants::Untagged;
-use super::{BodyError, MAX_LEVELS, too_deep};
+use super::{BodyError, MAX_CHAIN_BYTES, MAX_LEVELS, too_deep};
 use crate::item::SOME_NIL;
 
 type Name = &'static str;
 type Written = Result<Fingerprint, BodyError>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Fingerprint(u64);
+pub(super) struct Fingerprint(pub(super) u64);
 
 /// The terms of serde's data model that have no name of their own.
 #[rustfmt::skip]
@@ -56,7 +58,7 @@ impl Fingerprint {
     }
 
     #[inline]
-    fn and(self, word: u64) -> Self {
+    pub(super) fn and(self, word: u64) -> Self {
         // For any one word this maps fingerprints one to one, and for any one fingerprint words.
         let mixed = (self.0.rotate_left(23) ^ word).wrapping_add(1).wrapping_mul(MIXER);
         Self((mixed ^ mixed >> 32).wrapping_mul(MIXER))
@@ -78,6 +80,7 @@ pub(super) struct Writer<'a> {
     untagged: Option<&'a Untagged>,
     /// For each level below the shallow ones, the bytes in memory of its largest struct or tuple.
     widths: Vec<usize>,
+    excerpt: Option<Excerpt<'a>>,
 }
 
 /// So few levels make no chain, however large they are.
@@ -85,7 +88,15 @@ const SHALLOW_LEVELS: usize = 16;
 
 impl<'a> Writer<'a> {
     pub(super) fn new(out: Option<&'a mut Vec<u8>>) -> Self {
-        Self { out, levels: 0, somes: 0, is_loose: false, untagged: None, widths: Vec::new() }
+        Self {
+            out,
+            levels: 0,
+            somes: 0,
+            is_loose: false,
+            untagged: None,
+            widths: Vec::new(),
+            excerpt: None,
+        }
     }
 
     /// One that only takes a fingerprint.
@@ -98,17 +109,29 @@ impl<'a> Writer<'a> {
         Self { is_loose: true, ..Self::comparing(untagged) }
     }
 
+    /// Writes a value, and returns the fingerprint of its frame, with the excerpt that has the rest.
+    pub(super) fn excerpt<T: Serialize>(
+        out: Option<&'a mut Vec<u8>>,
+        excerpt: Excerpt<'a>,
+        value: &T,
+    ) -> Result<(Fingerprint, Excerpt<'a>), BodyError> {
+        let mut writer = Self { excerpt: Some(excerpt), ..Self::new(out) };
+        Ok((writer.whole(value)?, writer.excerpt.expect("it was just given")))
+    }
+
+    /// Writes a value that is to be read back, and fails if the links of its longest chain may be too large.
+    pub(super) fn whole<T: Serialize>(&mut self, value: &T) -> Written {
+        let fingerprint = value.serialize(&mut *self)?;
+        let chain_bytes: usize = self.widths.iter().sum();
+        if chain_bytes > MAX_CHAIN_BYTES { Err(too_much_stack()) } else { Ok(fingerprint) }
+    }
+
     /// Writes a value, or any part of one.
     #[inline]
     pub(super) fn part<T: Serialize + ?Sized>(&mut self, value: &T) -> Written {
         let variant = self.untagged.and_then(|it| it.variant_of(value));
         let fingerprint = value.serialize(self)?;
         Ok(variant.map_or(fingerprint, |it| fingerprint.and(it)))
-    }
-
-    /// The bytes in memory of the links of the longest chain in what was written, or more.
-    pub(super) fn chain_bytes(&self) -> usize {
-        self.widths.iter().sum()
     }
 
     #[cold]
@@ -193,8 +216,34 @@ impl<'a> Writer<'a> {
             fingerprint,
             sum: 0,
             width: 0,
+            is_ordered: false,
+            is_excerpted: false,
         })
     }
+
+    #[inline]
+    fn begin_collection(
+        &mut self,
+        (head, term): (Head, Term),
+        count: Option<usize>,
+        is_ordered: impl FnOnce() -> bool,
+    ) -> Result<Container<'_, 'a>, BodyError> {
+        let mut all = self.begin(head, count.unwrap_or(0), Fingerprint::of(term))?;
+        if let Some(excerpt) = &mut all.writer.excerpt {
+            (all.is_ordered, all.is_excerpted) = (is_ordered(), excerpt.begin(all.place.end));
+        }
+        Ok(all)
+    }
+}
+
+/// Serde doesn't say whether a collection has an order, so only its type's name tells.
+fn is_hashed<T>() -> bool {
+    type_name::<T>().split('<').next().is_some_and(|it| it.contains("Hash") || it.contains("hash"))
+}
+
+fn exact_length(items: &impl Iterator) -> Option<usize> {
+    let (least, most) = items.size_hint();
+    most.filter(|most| *most == least)
 }
 
 /// A hash that is the same for all orders of the same bytes.
@@ -335,7 +384,15 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     }
 
     fn serialize_seq(self, count: Option<usize>) -> Result<Container<'w, 'a>, BodyError> {
-        self.begin(LIST, count.unwrap_or(0), Fingerprint::of(Term::List))
+        self.begin_collection((LIST, Term::List), count, || true)
+    }
+
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Written {
+        let mut elements = elements.into_iter();
+        let count = exact_length(&elements);
+        let mut list = self.begin_collection((LIST, Term::List), count, || !is_hashed::<I>())?;
+        elements.try_for_each(|it| list.serialize_element(&it))?;
+        list.finish(1)
     }
 
     fn serialize_tuple(self, count: usize) -> Result<Container<'w, 'a>, BodyError> {
@@ -361,8 +418,20 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
         self.begin(LIST, count, fingerprint)
     }
 
+    /// A hashed map comes this way if it is flattened.
     fn serialize_map(self, count: Option<usize>) -> Result<Container<'w, 'a>, BodyError> {
-        self.begin(MAP, count.unwrap_or(0), Fingerprint::of(Term::Map))
+        self.begin_collection((MAP, Term::Map), count, || false)
+    }
+
+    fn collect_map<K: Serialize, V: Serialize, I>(self, entries: I) -> Written
+    where
+        I: IntoIterator<Item = (K, V)>,
+    {
+        let mut entries = entries.into_iter();
+        let count = exact_length(&entries);
+        let mut map = self.begin_collection((MAP, Term::Map), count, || !is_hashed::<I>())?;
+        entries.try_for_each(|(key, value)| map.serialize_entry(&key, &value))?;
+        map.finish(1)
     }
 
     #[inline]
@@ -395,6 +464,10 @@ pub(super) struct Container<'w, 'a> {
     sum: u64,
     /// The bytes in memory of its fields. A list's or a map's entries are elsewhere, and don't count.
     width: usize,
+    /// Whether the places of its entries count.
+    is_ordered: bool,
+    /// Whether the writer's excerpt takes its entries.
+    is_excerpted: bool,
 }
 
 impl Container<'_, '_> {
@@ -411,16 +484,23 @@ impl Container<'_, '_> {
         self.push(it)
     }
 
-    /// Makes the order of the entry that was just pushed count for nothing.
+    /// Makes the order of the entry that was just pushed count for nothing, unless it is to count.
     #[inline]
     fn end_entry(&mut self, term: Term) {
-        self.sum = self.sum.wrapping_add(self.fingerprint.and(0).0);
+        let place = if self.is_ordered { self.count as u64 } else { 0 };
+        match &mut self.writer.excerpt {
+            Some(excerpt) if self.is_excerpted => {
+                excerpt.add(self.fingerprint, place, self.writer.out.as_deref_mut());
+            }
+            _ => self.sum = self.sum.wrapping_add(self.fingerprint.and(place).0),
+        }
         self.fingerprint = Fingerprint::of(term);
     }
 
     #[inline]
     fn finish(self, levels: usize) -> Written {
-        let count = length(self.count)?;
+        let excerpt = self.writer.excerpt.as_mut().filter(|_| self.is_excerpted);
+        let count = length(self.count - excerpt.map_or(0, Excerpt::end))?;
         if let Some(out) = self.writer.out.as_mut().filter(|_| count != self.announced) {
             let mut head = Vec::new();
             (self.head)(&mut head, count).map_err(BodyError::custom)?;
@@ -465,7 +545,7 @@ containers! {
     SerializeStructVariant, 2: serialize_field(name) => push_named;
 }
 
-impl ser::SerializeSeq for Container<'_, '_> {
+impl SerializeSeq for Container<'_, '_> {
     type Ok = Fingerprint;
     type Error = BodyError;
 
@@ -478,7 +558,7 @@ impl ser::SerializeSeq for Container<'_, '_> {
     }
 }
 
-impl ser::SerializeMap for Container<'_, '_> {
+impl SerializeMap for Container<'_, '_> {
     type Ok = Fingerprint;
     type Error = BodyError;
 

@@ -210,25 +210,17 @@ fn an_exit_on_a_thread_of_the_games_own_is_laid_to_the_turn_that_waits_for_it() 
 }
 
 #[test]
-fn a_player_whose_states_abort_at_their_snapshots_is_barred_after_three() -> Result<()> {
+fn a_player_whose_replayed_state_aborts_when_it_is_saved_is_barred_at_once() -> Result<()> {
     let cluster = start()?;
     let at = |subject, number| player_at(&cluster, subject, format!("replayed-counter/{number}"));
-    for number in 1..=3 {
-        let (mut eve, _) = at("eve", number)?;
-        eve.call(&AbortInSave(()))?;
-        // So long a message makes a snapshot due. The actor may halt before it answers.
-        eventually(|| {
-            _ = eve.call(&Read(Some("x".repeat(64 << 10))));
-            check!(restarts(&cluster) == number, "no snapshot was taken")
-        })?;
-        settles_after(&cluster, number)?;
-    }
-    is_refused(at("eve", 4)?.0.call(&AbortInSave(())), Code::Halted, "quarantined")?;
-    settles_after(&cluster, 4)?;
-    is_named(&cluster, "every replayed-counter is saved after each turn")?;
-    is_refused(at("eve", 5)?.0.call(&AbortInSave(())), Code::Halted, "barred")?;
-    ensure!(at("ada", 4)?.0.call(&Add(None))? == 1, "the actor goes on");
-    settles_after(&cluster, 4)
+    is_refused(at("eve", 1)?.0.call(&AbortInSave(())), Code::Halted, "quarantined")?;
+    settles_after(&cluster, 1)?;
+    is_refused(at("eve", 2)?.0.call(&AbortInSave(())), Code::Halted, "barred")?;
+    let (mut ada, _) = at("ada", 1)?;
+    // So long a message makes a snapshot due.
+    ada.call(&Read(Some("x".repeat(64 << 10))))?;
+    ensure!(ada.call(&Add(None))? == 1, "the actor goes on");
+    settles_after(&cluster, 1)
 }
 
 #[test]

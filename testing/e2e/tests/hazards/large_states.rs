@@ -7,7 +7,7 @@ use decant_e2e::hazards::{
     board::{Board, ENTRY_BYTES, Enrol},
     guild::{Member, Prompt},
 };
-use decant_harness::{check, cluster::Disk, crowd::Crowd, eventually};
+use decant_harness::{cluster::Disk, crowd::Crowd, eventually};
 
 use crate::support::{
     await_no_problems, drain, halt, replicas_of, start, status_names, without_restarts,
@@ -60,10 +60,9 @@ fn a_replayed_leaderboard_of_250_mb_drains() -> Result<()> {
     a_leaderboard_drains::<true>(250)
 }
 
-#[test]
-fn a_turn_that_takes_a_saved_state_beyond_its_limit_is_refused_and_undone() -> Result<()> {
+fn a_turn_that_takes_a_state_beyond_its_limit_is_refused_and_undone<const R: bool>() -> Result<()> {
     let stage = start(3)?;
-    let line = stage.player("ann", &Board::<false>::at("all-time"))?;
+    let line = stage.player("ann", &Board::<R>::at("all-time"))?;
     let before = line.ask(Enrol(10))?;
     let why = without_restarts(&stage, || line.refusal(Enrol(600_000_000 / ENTRY_BYTES)))?;
     let limit = format!("{MAX_STATE_BYTES} is the limit");
@@ -73,17 +72,11 @@ fn a_turn_that_takes_a_saved_state_beyond_its_limit_is_refused_and_undone() -> R
 }
 
 #[test]
-fn a_replayed_state_beyond_its_limit_is_named_and_holds_up_no_drain() -> Result<()> {
-    let stage = start(4)?;
-    let board = Board::<true>::at("all-time");
-    let line = stage.player("ann", &board)?;
-    line.ask(Enrol(600_000_000 / ENTRY_BYTES))?;
-    let limit = format!("{MAX_STATE_BYTES} is the limit");
-    eventually(|| {
-        let _ = line.ask(Enrol(0));
-        let problems = stage.problems()?;
-        check!(problems.iter().any(|it| it.contains(&limit)), "{problems:?}")
-    })?;
-    drain(&stage, &stage.location(&board)?.node)?;
-    eventually(|| status_names(&stage, &board))
+fn a_turn_that_takes_a_saved_state_beyond_its_limit_is_refused_and_undone() -> Result<()> {
+    a_turn_that_takes_a_state_beyond_its_limit_is_refused_and_undone::<false>()
+}
+
+#[test]
+fn a_turn_that_takes_a_replayed_state_beyond_its_limit_is_refused_and_undone() -> Result<()> {
+    a_turn_that_takes_a_state_beyond_its_limit_is_refused_and_undone::<true>()
 }

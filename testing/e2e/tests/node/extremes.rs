@@ -5,10 +5,11 @@ use std::time::Duration;
 use decant_harness::raw::RawClient;
 use decant_wire::{Channel, ClientFrame, Code, DoorFrame};
 
-use crate::{REPLAYED, actor_of_kind_on, actor_on, eventually, start, stuck_turns::restarts};
+use crate::{actor_of_kind_on, eventually, start, stuck_turns::restarts};
 
 for_both_kinds!(
     a_turn_with_a_huge_output_fails_and_is_undone,
+    a_turn_that_leaves_a_state_that_cannot_be_saved_fails_and_is_undone,
     an_actor_that_runs_faster_than_it_is_replayed_can_be_moved,
 );
 
@@ -28,10 +29,9 @@ fn an_actor_may_have_very_many_timers() {
     eventually("half of them fire", || (player.ask("read") == Ok(100_000)).then_some(()));
 }
 
-#[test]
-fn a_turn_that_leaves_a_state_that_cannot_be_saved_fails_and_is_undone() {
+fn a_turn_that_leaves_a_state_that_cannot_be_saved_fails_and_is_undone(kind: &str) {
     let cluster = start(4, &[]);
-    let mut player = RawClient::joined(&cluster, "n1", &actor_on(&cluster, "n2"));
+    let mut player = RawClient::joined(&cluster, "n1", &actor_of_kind_on(&cluster, kind, "n2"));
     assert_eq!(player.ask("add"), Ok(1));
     let why = player.ask("fail_to_save").unwrap_err();
     assert!(why.code == Code::Panicked && why.reason.contains("can't be saved"), "{why}");
@@ -51,17 +51,9 @@ fn a_replayed_kind_acknowledges_no_turn_whose_small_state_cannot_be_saved() {
 }
 
 #[test]
-#[should_panic(expected = "it was acknowledged")]
-fn known_issue_a_replayed_kind_acknowledges_a_turn_whose_large_state_cannot_be_saved() {
-    let cluster = start(1, &[]);
-    let mut player = RawClient::joined(&cluster, "n1", &format!("{REPLAYED}/1"));
-    assert!(player.ask("fail_to_save").is_err(), "it was acknowledged");
-}
-
-#[test]
 fn a_replayed_actor_that_cannot_be_saved_halts_before_its_turns_pile_up() {
     let cluster = start(3, &[]);
-    let actor = actor_of_kind_on(&cluster, REPLAYED, "n2");
+    let actor = actor_of_kind_on(&cluster, "roster", "n2");
     let mut player = RawClient::joined(&cluster, "n1", &actor);
     let value = player.ask("fail_to_save").unwrap();
     assert_eq!(player.ask("read"), Ok(value));

@@ -18,6 +18,7 @@ for_both_kinds!(
     a_turn_that_aborts_is_quarantined,
     a_drain_waits_for_a_turn_and_says_so_while_a_neighbour_goes_on,
     a_turn_that_hangs_holds_up_a_drain_only_until_it_is_abandoned,
+    a_turn_whose_save_hangs_is_quarantined_and_the_actor_goes_on,
     a_load_that_hangs_is_quarantined_and_halts_the_actor,
     large_results_and_work_that_comes_back_count_once_through_a_move_and_a_crash,
 );
@@ -313,10 +314,9 @@ fn fill_the_log(player: &mut RawClient) -> Result<u64, Failure> {
     player.answer()
 }
 
-#[test]
-fn a_turn_whose_save_hangs_is_quarantined_and_the_actor_goes_on() {
+fn a_turn_whose_save_hangs_is_quarantined_and_the_actor_goes_on(kind: &str) {
     let cluster = start(4, &[]);
-    let actor = actor_on(&cluster, "n2");
+    let actor = actor_of_kind_on(&cluster, kind, "n2");
     let mut player = RawClient::joined(&cluster, "n1", &actor);
     assert_eq!(player.ask("add"), Ok(1));
     assert_eq!(player.ask("hang_in_save").unwrap_err().code, Code::Halted);
@@ -328,7 +328,7 @@ fn a_turn_whose_save_hangs_is_quarantined_and_the_actor_goes_on() {
 #[test]
 fn a_save_of_a_replayed_actor_that_hangs_is_quarantined_and_halts_it() {
     let cluster = start(4, &[]);
-    let actor = actor_of_kind_on(&cluster, REPLAYED, "n2");
+    let actor = actor_of_kind_on(&cluster, "roster", "n2");
     let mut player = RawClient::joined(&cluster, "n1", &actor);
     let value = player.ask("hang_in_save").unwrap();
     assert_eq!(fill_the_log(&mut player), Ok(value));

@@ -10,8 +10,7 @@ pub const MAX_BODY_BYTES: usize = 4 << 20;
 /// The largest result of an effect. Its work is done by then and can't be undone, so it gets all that
 /// mail can hold: as much as an ask, which has two bodies.
 pub const MAX_RESULT_BYTES: usize = 2 * MAX_BODY_BYTES;
-/// The largest state that an actor may have, as saved. A turn that makes a larger one is undone. A
-/// replayed actor isn't saved after each turn, so it halts instead, at its next snapshot.
+/// The largest state that an actor may have, as saved. A turn that makes a larger one is undone.
 pub const MAX_STATE_BYTES: usize = 512 << 20;
 /// How much the runtime may keep for one actor: its timers, effects, letters and parked inputs. A
 /// turn that would add more is undone. With a state and a log's entries, an image stays under 4 GiB.

@@ -1,0 +1,160 @@
+//! Checks a large state again and again, and reads back only what has changed.
+//!
+//! Reading takes ten times as long as writing, and most of a large state is elements that no turn has
+//! touched. So the elements of each outermost list or map are taken in *batches*, and a batch that came back
+//! before is left out. What remains is an *excerpt*, which is still a value of the state's type. Only a
+//! whole read-back refuses a state. It is made if an excerpt doesn't come back, or can't stand for the whole.
+
+use std::collections::HashSet;
+use std::marker::PhantomData;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::bulk::LARGE_BYTES;
+use super::reader::Reader;
+use super::writer::{Fingerprint, Writer};
+use super::{BodyError, keep};
+
+/// A batch has at least the first number of bytes, and ends at the latest once it has the second.
+const BATCH_BYTES: (usize, usize) = (512, 4 << 10);
+
+/// In between it ends after one in so many elements. Their contents choose those, so that an insertion
+/// shifts no later batch.
+const BATCH_ELEMENTS: u64 = 8;
+
+/// The longest head of a list or a map is this much longer than the shortest.
+const HEAD_GROWTH: usize = 4;
+
+/// Checks one state after each of its changes.
+#[derive(Default)]
+pub struct Checker {
+    /// The batches that the state had at its last check.
+    known: HashSet<u64>,
+    /// Whether the type is of a sort that an excerpt says nothing about.
+    reads_whole: bool,
+}
+
+/// What a [`Checker`] has found.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Summary {
+    /// The same for equal values within one build. Order counts, except in a hashed collection.
+    pub digest: u64,
+    /// What [`keep`] would write, or a few bytes more.
+    pub bytes: usize,
+}
+
+impl Checker {
+    /// Fails if [`keep`] would, and as that, doesn't read back a value of over `most_bytes`.
+    pub fn check<T>(&mut self, value: &T, most_bytes: usize) -> Result<Summary, BodyError>
+    where
+        T: Serialize + DeserializeOwned,
+    {
+        let mut bytes = Vec::new();
+        let (frame, Excerpt { batches, all, kept, left_out, .. }) =
+            Writer::excerpt(Some(&mut bytes), Excerpt::without(&self.known), value)?;
+        let summary = Summary { digest: frame.and(all).0, bytes: bytes.len() + left_out };
+        if summary.bytes > most_bytes {
+            return Ok(summary);
+        }
+        // A type may well index into a list that it takes to be complete.
+        let read = AssertUnwindSafe(|| comes_back::<T>(&bytes, (frame, kept)));
+        if self.reads_whole || !catch_unwind(read).unwrap_or(false) {
+            bytes.clear();
+            keep(&mut bytes, value, most_bytes)?;
+            self.reads_whole = true;
+        }
+        self.known = batches;
+        Ok(summary)
+    }
+}
+
+/// Whether an excerpt is read as what was `written`. That can't be said of one with an untagged enum, whose
+/// variant may change while its batch stays the same, nor if the game's code sees a large collection.
+fn comes_back<T: Serialize + DeserializeOwned>(bytes: &[u8], written: (Fingerprint, u64)) -> bool {
+    let mut reader = Reader::sparing(bytes);
+    let Ok(copy) = reader.part(PhantomData::<T>) else { return false };
+    let nothing = HashSet::new();
+    !reader.bulk.is_handled()
+        && reader.into_untagged().is_empty()
+        && Writer::excerpt(None, Excerpt::without(&nothing), &copy)
+            .is_ok_and(|(frame, again)| (frame, again.kept) == written)
+}
+
+/// Takes the elements of the outermost collections from a writer, whose own fingerprint then has only the
+/// *frame* around them.
+pub(super) struct Excerpt<'a> {
+    known: &'a HashSet<u64>,
+    batches: HashSet<u64>,
+    /// The sum of the fingerprints of all elements, each with its place.
+    all: u64,
+    /// The same for those that are not left out, without their places in their collections.
+    kept: u64,
+    /// How many bytes are left out.
+    left_out: usize,
+    collections: u64,
+    open: Option<Collection>,
+}
+
+#[derive(Default)]
+struct Collection {
+    /// Where in the bytes it begins, and where its current batch does.
+    start: usize,
+    batch_start: usize,
+    /// The batch's elements, and the sum of their fingerprints.
+    count: usize,
+    sum: u64,
+    /// How many elements are left out.
+    left_out: usize,
+}
+
+impl<'a> Excerpt<'a> {
+    fn without(known: &'a HashSet<u64>) -> Self {
+        let batches = HashSet::with_capacity(known.len());
+        Self { known, batches, all: 0, kept: 0, left_out: 0, collections: 0, open: None }
+    }
+
+    /// Returns whether the collection whose elements begin at `start` is an outermost one.
+    pub(super) fn begin(&mut self, start: usize) -> bool {
+        let is_outermost = self.open.is_none();
+        if is_outermost {
+            self.open = Some(Collection { start, batch_start: start, ..Collection::default() });
+            self.collections += 1;
+        }
+        is_outermost
+    }
+
+    /// Takes the element that `out` ends with, and may cut its batch off again.
+    #[inline]
+    pub(super) fn add(&mut self, element: Fingerprint, place: u64, out: Option<&mut Vec<u8>>) {
+        let open = self.open.as_mut().expect("its collection has begun");
+        let element = element.and(self.collections);
+        self.all = self.all.wrapping_add(element.and(place).0);
+        (open.count, open.sum) = (open.count + 1, open.sum.wrapping_add(element.0));
+        let Some(out) = out else { return };
+        let bytes = out.len() - open.batch_start;
+        let may_end = bytes >= BATCH_BYTES.0 && (element.0 >> 32).is_multiple_of(BATCH_ELEMENTS);
+        if !may_end && bytes < BATCH_BYTES.1 {
+            return;
+        }
+        self.batches.insert(open.sum);
+        // What is kept must be large, for the reader to watch who gets it.
+        if open.batch_start - open.start >= LARGE_BYTES && self.known.contains(&open.sum) {
+            out.truncate(open.batch_start);
+            self.left_out += bytes;
+            open.left_out += open.count;
+        } else {
+            self.kept = self.kept.wrapping_add(open.sum);
+        }
+        (open.batch_start, open.count, open.sum) = (out.len(), 0, 0);
+    }
+
+    /// Ends an outermost collection, and returns how many of its elements are left out.
+    pub(super) fn end(&mut self) -> usize {
+        let open = self.open.take().expect("its collection has begun");
+        self.kept = self.kept.wrapping_add(open.sum);
+        self.left_out += if open.left_out > 0 { HEAD_GROWTH } else { 0 };
+        open.left_out
+    }
+}
