@@ -126,6 +126,10 @@ impl<A: Actor> Instance for Typed<A> {
         self.state.save(out)
     }
 
+    fn is_migrated(&self) -> bool {
+        self.state.is_migrated
+    }
+
     fn check(&mut self) -> Result<typed::Summary, String> {
         self.state.check()
     }

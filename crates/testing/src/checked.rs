@@ -110,6 +110,7 @@ struct Checked {
     of: CheckedGame,
 }
 
+#[deny(clippy::missing_trait_methods, reason = "a default would hide what the game says")]
 impl Instance for Checked {
     fn turn(&mut self, call: Call, turn: &mut Turn) -> Result<Option<Bytes>, Failure> {
         let (address, game) = (turn.address, &self.of.game);
@@ -137,6 +138,10 @@ impl Instance for Checked {
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
         self.instance.save(out)
+    }
+
+    fn is_migrated(&self) -> bool {
+        self.instance.is_migrated()
     }
 
     fn check(&mut self) -> Result<Summary, String> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use decant::{Actor, Code, Context, Game, Handle, Inbox, message};
 use decant_testing::{Session, World};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -205,6 +205,98 @@ fn a_large_state_is_replayed_after_a_crash_if_the_setting_is_the_same() {
         BONUS[4].store(1, Ordering::Relaxed);
         world.crash();
     });
+}
+
+/// Another number each time, as a clock or a new id would be.
+fn ticket() -> u32 {
+    static NEXT: AtomicU32 = AtomicU32::new(1);
+    NEXT.fetch_add(1, Ordering::Relaxed)
+}
+
+/// A pass draws a ticket when a release reads it that has those. It is real-time if it isn't replayed.
+#[derive(Default, Serialize, Deserialize)]
+struct Pass<T, const VERSION: u32, const REPLAY: bool>(T);
+
+/// No shape shows what it holds.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(tag = "type")]
+enum Seat<T> {
+    #[default]
+    Free,
+    Taken(T),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Unnumbered {}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Numbered {
+    #[serde(default = "ticket")]
+    ticket: u32,
+}
+
+trait Holder: Default + Serialize + DeserializeOwned + Send + 'static {}
+impl Holder for Unnumbered {}
+impl Holder for Numbered {}
+
+#[derive(Serialize, Deserialize)]
+struct Enter(bool);
+message!(Enter, "enter");
+
+impl<T: Holder, const VERSION: u32, const REPLAY: bool> Actor for Pass<Seat<T>, VERSION, REPLAY> {
+    const KIND: &str = "pass";
+    const VERSION: u32 = VERSION;
+    const REPLAY: bool = REPLAY;
+    const REPLAY_FROM_BYTES: usize = 0;
+    const REAL_TIME: bool = !REPLAY;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Enter>();
+    }
+}
+
+impl<T: Holder, const V: u32, const R: bool> Handle<Enter> for Pass<Seat<T>, V, R> {
+    fn handle(&mut self, Enter(is_well): Enter, _: &mut Context<Self>) {
+        assert!(is_well, "as ordered");
+        if let Seat::Free = self.0 {
+            self.0 = Seat::Taken(T::default());
+        }
+    }
+}
+
+/// Demands that the ticket which an acknowledged turn has seen outlasts a panic, a move and a crash.
+fn number_a_pass<const VERSION: u32, const REPLAY: bool>() {
+    let mut world = World::new(Game::new(1).actor::<Pass<Seat<Unnumbered>, 1, REPLAY>>());
+    world.allow_warnings();
+    world.ask_as_actor(&Pass::<Seat<Unnumbered>, 1, REPLAY>::at(1), Enter(true)).unwrap();
+    let game = Game::new(2).actor::<Pass<Seat<Numbered>, VERSION, REPLAY>>();
+    world.move_to(game.clone()).unwrap();
+    let pass = Pass::<Seat<Numbered>, VERSION, REPLAY>::at(1);
+    let ticket = |world: &World| match world.state(&pass).unwrap().0 {
+        Seat::Taken(it) => it.ticket,
+        Seat::Free => panic!("the seat is lost"),
+    };
+    world.ask_as_actor(&pass, Enter(false)).unwrap_err();
+    let ann = world.join(&pass, "ann").unwrap();
+    world.ask(&ann, Enter(true)).unwrap();
+    let first = ticket(&world);
+    world.ask(&ann, Enter(false)).unwrap_err();
+    assert_eq!(ticket(&world), first);
+    world.crash();
+    assert_eq!(ticket(&world), first);
+    world.move_to(game).unwrap();
+    assert_eq!(ticket(&world), first);
+}
+
+#[test]
+fn no_turn_is_replayed_on_a_state_that_is_migrated_anew() {
+    number_a_pass::<2, true>();
+    number_a_pass::<2, false>();
+}
+
+#[test]
+fn no_turn_is_replayed_on_a_default_that_is_made_anew_under_one_version() {
+    number_a_pass::<1, true>();
 }
 
 /// A name that is the same in capitals, if `FOLDS`.

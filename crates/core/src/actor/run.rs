@@ -145,6 +145,7 @@ impl Actor {
         let was_ahead = self.state.is_ahead;
         let Some(first) = self.run_handler(run, first) else { return };
         let mut group = vec![first];
+        let replayed_until = replayed_until.filter(|_| !self.state.is_migrated);
         let (replays, now) = (replayed_until.is_some(), run.runner.worker.now());
         let until = run.deadline.min(match replayed_until {
             Some(slice_end) => slice_end.max(now + self.state.check_time),

@@ -113,6 +113,9 @@ pub(super) struct State {
     /// Whether turns have run since then. If so, and there is no instance, only a replay of the
     /// actor's image gives the state.
     pub(super) is_ahead: bool,
+    /// Whether a load has changed it since then. A `migrate` needn't be deterministic, so no turn that
+    /// is to be replayed may build on that.
+    pub(super) is_migrated: bool,
     instance: Option<Box<dyn Instance>>,
     unloaded: Unloaded,
     halt: Option<Box<Halt>>,
@@ -203,7 +206,7 @@ impl State {
         let (game, began) = (&runner.setup.game, runner.worker.cpu_time());
         let loaded = runner.run(address, LOAD, || game.load(address, &self.saved));
         match loaded.map_err(|why| why.reason).flatten() {
-            Ok(instance) => self.instance = Some(instance),
+            Ok(instance) => self.is_migrated = self.instance.insert(instance).is_migrated(),
             Err(why) => self.stop(Halt::Broken(format!("its state can't be loaded: {why}"))),
         }
         self.save_time = runner.worker.cpu_time().since(began);
@@ -288,6 +291,8 @@ impl State {
 
     /// Notes that `bytes` are the state now.
     pub(super) fn set_saved(&mut self, bytes: Bytes) {
+        // Without a turn since the last save, these are the same bytes.
+        self.is_migrated &= !self.is_ahead;
         (self.saved, self.is_ahead) = (bytes, false);
     }
 

@@ -68,6 +68,11 @@ pub trait Instance: Send {
     /// Appends the state to `out`.
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String>;
 
+    /// Whether its load has made another state of the bytes, which the next load may not make again.
+    fn is_migrated(&self) -> bool {
+        false
+    }
+
     /// Fails if [`save`](Self::save) would. A replayed actor's turns are acknowledged only after this, and
     /// a replay of them must give the same digest.
     fn check(&mut self) -> Result<Summary, String> {
