@@ -34,6 +34,8 @@ enum Do {
     Kick,
     Expel,
     End,
+    /// Asks and tells another diary, and ends. Its own letter then starts its next life.
+    Vanish(Ref<Diary>),
     Unlisted,
 }
 message!(Do, "do");
@@ -118,6 +120,12 @@ impl Handle<Do> for Diary {
                 cx.push_newest(session, "key", &note("newest"));
             }
             Do::End => cx.end(),
+            Do::Vanish(to) => {
+                cx.tell(&Self::at(cx.key()), note("reborn")).unwrap();
+                cx.ask(&to, note("question"), "secret".into()).unwrap();
+                cx.tell(&to, note("poison")).unwrap();
+                cx.end();
+            }
             Do::Unlisted => _ = cx.after(SECOND, Unlisted),
         }
     }
@@ -299,6 +307,17 @@ fn a_sender_learns_at_once_that_its_receiver_is_backlogged() {
     world.set_backlogged(&Diary::at("b"), false);
     world.ask(&ann, relay()).unwrap();
     assert_eq!(world.state(&Diary::at("b")).unwrap().lines, ["start", "hello"]);
+}
+
+#[test]
+fn neither_an_answer_nor_a_letter_that_comes_back_reaches_the_next_life_of_an_actor() {
+    let (mut world, ann) = start(game());
+    world.allow_warnings();
+    world.ask(&ann, Do::Vanish(Diary::at("b"))).unwrap();
+    world.move_to(game()).unwrap();
+    world.advance(SECOND);
+    assert_eq!(lines(&world), ["start", "reborn"]);
+    assert_eq!(world.parked(&Diary::at("a")).len(), 1);
 }
 
 #[test]

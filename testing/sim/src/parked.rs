@@ -69,7 +69,7 @@ impl World {
 
     /// Tells the judge what is still parked. Every actor must have started.
     pub(crate) fn take_stock_of_parked(&mut self) -> Verdict {
-        // An actor that has just started anew has run the letters that came back to its last life.
+        // This shows the judge which life each actor is in.
         self.hear_from_every_actor()?;
         let (mut leftovers, version) =
             (Leftovers::default(), 1 + u32::from(self.operator.upgraded));
@@ -78,7 +78,7 @@ impl World {
             if contents.parked.len() < summary.parked_inputs as usize {
                 leftovers.partial.insert(actor.clone());
             }
-            leftovers.add(&actor, &contents.parked, version)?;
+            leftovers.add(&self.history(), &actor, &contents.parked, version)?;
         }
         self.history().parked = leftovers;
         Ok(())

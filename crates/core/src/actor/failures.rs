@@ -17,7 +17,7 @@ use crate::time::WallTime;
 impl RuntimeState {
     /// Why an input can't be given to its handler now, if that is so.
     pub(super) fn obstacle(&self, setup: &Setup, input: &Input, now: WallTime) -> Option<Failure> {
-        let content = match input {
+        let is_orphan = match input {
             Input::Letter(it) if self.letters.may_have_run(it, now, setup.session_timeout) => {
                 let reason = "it may have run already, since a salvage took its sender far back. \
                               Discard it if it has, and retry it if not";
@@ -28,15 +28,12 @@ impl RuntimeState {
                     let reason = format!("it waits behind an earlier letter from {from}");
                     return Some(Failure::new(Code::Halted, reason));
                 }
-                content
+                content.is_orphan_in(self.life)
             }
-            Input::Retry(id) => match &self.parking.get(*id)?.input {
-                Unrun::Letter { content, .. } => content,
-                _ => return None,
-            },
-            _ => return None,
+            // Only an operator has one of an earlier life tried, and so gives it to this life.
+            Input::Retry(id) => !self.started && self.parking.get(*id)?.is_orphan_in(self.life),
+            _ => false,
         };
-        let is_orphan = matches!(content, Content::Undelivered { .. }) && !self.started;
         is_orphan.then(|| Failure::new(Code::Ended, "it came back after its sender had ended"))
     }
 
@@ -132,15 +129,17 @@ impl RuntimeState {
             let reason = format!("its receiver ended while it was parked: {}", why.reason);
             self.send_back(input, Failure::new(Code::Ended, reason), sink);
         }
+        // None of those that stay is to be tried any more.
+        self.parking.try_all_again();
     }
 
     fn send_back(&mut self, input: Unrun, why: Failure, sink: &mut Sink) {
         match input {
-            Unrun::Letter { from, content: Content::Tell(message) } => {
-                self.write(from, Content::Undelivered { message, why }, sink);
+            Unrun::Letter { from, content: Content::Tell(message, life) } => {
+                self.write(from, Content::Undelivered { message, why, life }, sink);
             }
-            Unrun::Letter { from: address, content: Content::Ask { then, .. } } => {
-                self.answer(Asker::Actor { address, then }, Err(why), sink);
+            Unrun::Letter { from: address, content: Content::Ask { then, life, .. } } => {
+                self.answer(Asker::Actor { address, then, life }, Err(why), sink);
             }
             _ => {}
         }

@@ -76,7 +76,7 @@ fn show_input(id: ParkedId, parked: &Parked, room: &mut usize) -> ParkedInput {
         Unrun::Result { result, .. } => (ParkedSort::Result, Some(result)),
         Unrun::Leave { .. } => (ParkedSort::Leave, None),
         Unrun::Letter { content, .. } => match content {
-            Content::Tell(message) => (ParkedSort::Tell, Some(message)),
+            Content::Tell(message, _) => (ParkedSort::Tell, Some(message)),
             Content::Ask { message, .. } => (ParkedSort::Ask, Some(message)),
             Content::Answer { then, .. } => (ParkedSort::Answer, Some(then)),
             Content::Undelivered { message, .. } => (ParkedSort::Undelivered, Some(message)),

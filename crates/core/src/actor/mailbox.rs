@@ -395,7 +395,7 @@ impl Actor {
         now: WallTime,
         report: &mut Report,
     ) -> Option<Input> {
-        let retry = self.runtime.parking.next_to_try();
+        let retry = self.runtime.parking.next_to_try(self.runtime.life);
         // A letter that may run now isn't given up before it has been tried.
         let is_due = |(due, input): &(WallTime, Input)| {
             *due <= now && (retry.is_none() || matches!(input, Input::Timer(_)))

@@ -3,7 +3,7 @@
 //! An input leaves an actor only by running, by going back to its sender, or by an operator's word.
 //! Until then it is *parked* here, in the runtime state, and so goes wherever the actor goes. It is
 //! tried again whenever the actor is loaded, since that may be by another build of the game. Only a
-//! letter that may have run already is not.
+//! letter that may have run already is not, nor one that has come back to an earlier life of the actor.
 //!
 //! A letter that this build can't run waits *in line*: later letters from its sender are parked
 //! behind it, so that they keep their order. A line is bounded in size and in time. All other parked
@@ -21,7 +21,7 @@ use super::turn::Input;
 use crate::api::actors::ParkedAction;
 use crate::api::game::Client;
 use crate::api::tuning::credit::BOOKKEEPING_BYTES;
-use crate::ids::{EffectId, ParkedId, SessionId, TimerId};
+use crate::ids::{EffectId, Life, ParkedId, SessionId, TimerId};
 use crate::mail::{Content, Instigator, message_weight};
 use crate::time::WallTime;
 
@@ -96,6 +96,10 @@ impl Parked {
     /// Such a letter neither runs nor goes back, until an operator says so.
     pub(super) fn may_have_run(&self) -> bool {
         matches!(self.input, Unrun::Letter { .. }) && may_have_run(&self.why)
+    }
+
+    pub(super) fn is_orphan_in(&self, life: Life) -> bool {
+        matches!(&self.input, Unrun::Letter { content, .. } if content.is_orphan_in(life))
     }
 }
 
@@ -287,9 +291,10 @@ impl Parking {
         self.to_try.as_ref().map_or(self.inputs.len(), BTreeSet::len)
     }
 
-    pub(super) fn next_to_try(&mut self) -> Option<ParkedId> {
+    pub(super) fn next_to_try(&mut self, life: Life) -> Option<ParkedId> {
         if self.to_try.is_none() {
-            let to_try = self.not_held_up().filter(|id| !self.inputs[id].may_have_run());
+            let needs_order = |it: &Parked| it.may_have_run() || it.is_orphan_in(life);
+            let to_try = self.not_held_up().filter(|id| !needs_order(&self.inputs[id]));
             self.to_try = Some(to_try.collect());
         }
         self.to_try.as_ref()?.first().copied()
@@ -305,8 +310,10 @@ mod tests {
     }
 
     fn park_letter(parking: &mut Parking, from: &str) {
-        let letter =
-            Unrun::Letter { from: from.parse().unwrap(), content: Content::Tell(message()) };
+        let letter = Unrun::Letter {
+            from: from.parse().unwrap(),
+            content: Content::Tell(message(), Life::default()),
+        };
         parking.add(letter, Instigator::default(), Failure::new(Code::Unknown, ""), WallTime(0));
     }
 
@@ -314,13 +321,13 @@ mod tests {
     fn a_letter_holds_up_only_the_later_ones_of_its_sender() {
         let parking = &mut Parking::default();
         ["hero/ann", "hero/ann", "hero/bob"].iter().for_each(|from| park_letter(parking, from));
-        assert_eq!(parking.next_to_try(), Some(ParkedId(1)));
+        assert_eq!(parking.next_to_try(Life::default()), Some(ParkedId(1)));
         parking.note_failure(ParkedId(1), Failure::new(Code::Unknown, ""));
-        assert_eq!(parking.next_to_try(), Some(ParkedId(3)));
+        assert_eq!(parking.next_to_try(Life::default()), Some(ParkedId(3)));
         parking.finish(ParkedId(3));
-        assert_eq!(parking.next_to_try(), None);
+        assert_eq!(parking.next_to_try(Life::default()), None);
         parking.remove(ParkedId(1));
-        assert_eq!(parking.next_to_try(), Some(ParkedId(2)));
+        assert_eq!(parking.next_to_try(Life::default()), Some(ParkedId(2)));
         parking.finish(ParkedId(2));
         assert_eq!((parking.len(), parking.line_bytes(), parking.lines.len()), (0, 0, 0));
     }
@@ -328,12 +335,12 @@ mod tests {
     #[test]
     fn a_letter_that_may_have_run_holds_up_none_and_is_tried_only_by_order() {
         let (parking, from) = (&mut Parking::default(), "hero/ann".parse().unwrap());
-        let letter = Unrun::Letter { from, content: Content::Tell(message()) };
+        let letter = Unrun::Letter { from, content: Content::Tell(message(), Life::default()) };
         parking.add(letter, Instigator::default(), Failure::new(Code::Expired, ""), WallTime(0));
         parking.try_all_again();
-        assert_eq!((parking.next_to_try(), parking.lines.len()), (None, 0));
+        assert_eq!((parking.next_to_try(Life::default()), parking.lines.len()), (None, 0));
         parking.try_all_by_order();
-        assert_eq!(parking.next_to_try(), Some(ParkedId(1)));
+        assert_eq!(parking.next_to_try(Life::default()), Some(ParkedId(1)));
     }
 
     #[test]
@@ -349,7 +356,9 @@ mod tests {
             );
         }
         assert_eq!(parking.len(), 1);
-        let runs = std::iter::from_fn(|| parking.next_to_try().map(|id| parking.finish(id)));
+        let runs = std::iter::from_fn(|| {
+            parking.next_to_try(Life::default()).map(|id| parking.finish(id))
+        });
         assert_eq!(runs.count(), 3);
     }
 }

@@ -20,7 +20,7 @@ use super::tabs::{Tabs, kept_weight};
 use super::turn::{Input, TurnRecord, TurnResult};
 use crate::api::game::{Output, ended_unanswered, never_answered};
 use crate::api::tuning::limits::SHORTEST_PERIOD;
-use crate::ids::{AddressKey, AskId, EffectId, SessionId, TimerId};
+use crate::ids::{AddressKey, AskId, EffectId, Life, SessionId, TimerId};
 use crate::mail::{Content, Instigator, Letter, News, Outgoing};
 use crate::time::WallTime;
 
@@ -55,7 +55,7 @@ pub(super) struct Effect {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Asker {
     Client { session: SessionId, binding: Binding, seq: u64 },
-    Actor { address: Address, then: Message },
+    Actor { address: Address, then: Message, life: Life },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -64,6 +64,7 @@ pub(crate) struct RuntimeState {
     pub(super) address: Address,
     /// Whether the game's state exists: from the first handler that ran, until the actor ends.
     pub(super) started: bool,
+    pub(super) life: Life,
     pub(super) time: WallTime,
     pub(super) sessions: Sessions,
     pub(super) letters: Letters,
@@ -136,6 +137,7 @@ impl RuntimeState {
         Self {
             address,
             started: false,
+            life: Life::default(),
             time: WallTime::default(),
             sessions: Sessions::default(),
             letters: Letters::default(),
@@ -221,8 +223,7 @@ impl RuntimeState {
             timer.instigator = sink.instigator.clone();
         }
         if handled && !std::mem::replace(&mut self.started, true) {
-            // Letters may have come back to its last life.
-            self.parking.try_all_again();
+            self.life = Life::begun_by(seed);
         }
         let deferral = outputs.iter().find_map(|output| match *output {
             Output::Defer { ask, patience } => Some((ask, patience)),
@@ -327,9 +328,9 @@ impl RuntimeState {
 
     fn perform(&mut self, output: Output, sink: &mut Sink) {
         match output {
-            Output::Tell { to, message } => self.write(to, Content::Tell(message), sink),
+            Output::Tell { to, message } => self.write(to, Content::Tell(message, self.life), sink),
             Output::Ask { to, message, then } => {
-                self.write(to, Content::Ask { message, then }, sink);
+                self.write(to, Content::Ask { message, then, life: self.life }, sink);
             }
             Output::Push { session, message } => {
                 self.sessions.deliver(session, Delivery::Push(message), sink.out);
@@ -368,6 +369,7 @@ impl RuntimeState {
             }
             Output::End => {
                 (self.started, self.holds_ended_state) = (false, true);
+                self.life = Life::default();
                 while let Some((&ask, _)) = self.deferred.first_key_value() {
                     self.answer_deferred(ask, || Err(ended_unanswered()), sink);
                 }
@@ -400,8 +402,8 @@ impl RuntimeState {
             },
             _ => return None,
         };
-        let Content::Ask { then, .. } = content else { return None };
-        Some(Asker::Actor { address, then })
+        let Content::Ask { then, life, .. } = content else { return None };
+        Some(Asker::Actor { address, then, life })
     }
 
     pub(super) fn answer(&mut self, asker: Asker, answer: Result<Bytes, Failure>, sink: &mut Sink) {
@@ -413,8 +415,8 @@ impl RuntimeState {
                 };
                 self.sessions.deliver(session, delivery, sink.out);
             }
-            Asker::Actor { address, then } => {
-                self.write(address, Content::Answer { then, answer }, sink);
+            Asker::Actor { address, then, life } => {
+                self.write(address, Content::Answer { then, answer, life }, sink);
             }
         }
     }
@@ -528,7 +530,7 @@ mod tests {
         let (from, id): (Address, _) = ("room/1".parse().unwrap(), TimerId(1));
         let runtime = &mut RuntimeState::new(from.clone());
         let instigator = Instigator::of(&Client { subject: "eve".into(), ..Client::default() });
-        let (stream, content) = (StreamId(1), Content::Tell(message()));
+        let (stream, content) = (StreamId(1), Content::Tell(message(), Life::default()));
         let letter =
             Letter { from, stream, seq: 1, acked: 0, content, instigator, salvaged_from: None };
         let (after, message) = (Duration::ZERO, message());

@@ -14,7 +14,7 @@ use crate::api::game::{Call, Client, Output, Sender};
 use crate::api::trust::KeyName;
 use crate::api::work::Caller;
 use crate::encoding::take;
-use crate::ids::{ActorId, BuildId, EffectId, Generation, ParkedId, SessionId, TimerId};
+use crate::ids::{ActorId, BuildId, EffectId, Generation, Life, ParkedId, SessionId, TimerId};
 use crate::mail::{Bearer, Content, Instigator, Letter, Origin, message_weight};
 use crate::time::WallTime;
 
@@ -186,9 +186,12 @@ impl TurnRecord {
             _ if self.result.is_err() => {}
             Input::EffectDone { result, .. } => *result = empty(),
             Input::Letter(Letter { content, .. }) => match content {
-                Content::Tell(message) | Content::Ask { message, .. } => message.body.clear(),
+                Content::Tell(message, _) | Content::Ask { message, .. } => message.body.clear(),
                 Content::Goodbye => {}
-                _ => *content = Content::Answer { then: empty(), answer: Ok(Bytes::new()) },
+                _ => {
+                    let (answer, life) = (Ok(Bytes::new()), Life::default());
+                    *content = Content::Answer { then: empty(), answer, life }
+                }
             },
             _ => {}
         }
@@ -265,16 +268,18 @@ impl RuntimeState {
 
     fn call_of<'a>(&self, from: &'a Address, content: &'a Content) -> Option<Call<'a>> {
         Some(match content {
-            Content::Tell(message) => tell(Sender::Actor(from), message),
+            Content::Tell(message, _) => tell(Sender::Actor(from), message),
             Content::Ask { message, .. } => {
                 Call::Message { from: Sender::Actor(from), message, ask: true }
             }
-            // An answer doesn't bring an actor back that has ended since it asked.
-            Content::Answer { .. } if !self.started => return None,
-            Content::Answer { then, answer } => {
+            // An answer neither brings back an actor that has ended, nor reaches the next at its address.
+            Content::Answer { life, .. } if *life != self.life => return None,
+            Content::Answer { then, answer, .. } => {
                 Call::Answer { from, then, answer: answer.as_ref() }
             }
-            Content::Undelivered { message, why } => Call::Undelivered { to: from, message, why },
+            Content::Undelivered { message, why, .. } => {
+                Call::Undelivered { to: from, message, why }
+            }
             Content::Goodbye => return None,
         })
     }

@@ -17,7 +17,7 @@ use crate::api::game::Client;
 use crate::api::trust::KeyName;
 use crate::api::tuning::actors::REWIND_NUMBERS;
 use crate::api::tuning::mail::OVERHEAD_BYTES;
-use crate::ids::{ActorId, ClaimsMark, EffectId, Generation, NodeId, SessionId, StreamId};
+use crate::ids::{ActorId, ClaimsMark, EffectId, Generation, Life, NodeId, SessionId, StreamId};
 use crate::time::WallTime;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -203,21 +203,25 @@ pub(crate) struct Letter {
     pub(crate) salvaged_from: Option<WallTime>,
 }
 
+/// A tell or an ask names its sender's life, and what comes back for it names the same.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Content {
-    Tell(Message),
+    Tell(Message, Life),
     Ask {
         message: Message,
         then: Message,
+        life: Life,
     },
     Answer {
         then: Message,
         answer: Result<Bytes, Failure>,
+        life: Life,
     },
     /// A tell that didn't run, on its way back.
     Undelivered {
         message: Message,
         why: Failure,
+        life: Life,
     },
     /// The stream's last letter: the receiver may forget its counter.
     Goodbye,
@@ -358,7 +362,12 @@ impl Mail {
 impl Content {
     /// Whether it goes back to its sender if it can't run.
     pub(crate) fn can_go_back(&self) -> bool {
-        matches!(self, Self::Tell(_) | Self::Ask { .. })
+        matches!(self, Self::Tell(..) | Self::Ask { .. })
+    }
+
+    /// Whether it has come back to a sender that has ended since, and now has this life.
+    pub(crate) fn is_orphan_in(&self, present: Life) -> bool {
+        matches!(self, Self::Undelivered { life, .. } if *life != present)
     }
 
     /// Whether it must not overtake a parked letter of its sender.
@@ -368,9 +377,9 @@ impl Content {
 
     pub(crate) fn weight(&self) -> usize {
         match self {
-            Self::Tell(message) | Self::Undelivered { message, .. } => message_weight(message),
-            Self::Ask { message, then } => message_weight(message) + then.body.len(),
-            Self::Answer { then, answer } => {
+            Self::Tell(message, _) | Self::Undelivered { message, .. } => message_weight(message),
+            Self::Ask { message, then, .. } => message_weight(message) + then.body.len(),
+            Self::Answer { then, answer, .. } => {
                 message_weight(then) + answer.as_ref().map_or(0, Bytes::len)
             }
             Self::Goodbye => OVERHEAD_BYTES,

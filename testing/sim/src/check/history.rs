@@ -62,7 +62,7 @@ pub(crate) struct Record {
     parent: Option<TurnId>,
     generation: Generation,
     /// Which of the actor's lives it belongs to.
-    life: usize,
+    pub(super) life: usize,
     seen: bool,
 }
 
@@ -311,6 +311,12 @@ impl History {
             ensure!(has_cause, OnceInOrder, "a backup has {actor}'s {id:?} without {cause:?}");
         }
         Ok(())
+    }
+
+    /// Whether the life that this turn belongs to is over, and its actor has been seen in another.
+    pub(super) fn is_of_an_earlier_life(&self, id: TurnId) -> bool {
+        let turn = self.get(id);
+        self.actors[&turn.actor].lives[turn.life + 1..].iter().any(|it| it.last_seen.is_some())
     }
 
     /// The turns of each actor that were seen, in order, over all its lives.

@@ -50,6 +50,9 @@ impl<'a> Post<'a> {
                     let fits = history.get(*answer).input == question;
                     ensure!(fits, OnceInOrder, "{me} got {answer:?} as the answer to {to:?}");
                 }
+                let is_its_own =
+                    matches!(to, Stamp::Turn(asked, _) if history.get(*asked).life == turn.life);
+                ensure!(is_its_own, OnceInOrder, "{me} got the answer to {to:?} in a later life");
                 let mail = self.between(me, from);
                 mail.returned.extend(answer.is_none().then_some(*to));
                 mail.answered.push(*to);

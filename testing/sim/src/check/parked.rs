@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use decant_core::api::actors::{ParkedInput, ParkedSort};
 use decant_wire::Address;
 
-use super::{Verdict, ensure};
+use super::{History, Verdict, ensure};
 use crate::game::{Deed, Note, Stamp};
 
 #[derive(Default)]
@@ -31,7 +31,13 @@ impl Leftovers {
     }
 
     /// Takes in an actor's parked inputs, the oldest first, when every node runs this version.
-    pub(crate) fn add(&mut self, actor: &Address, inputs: &[ParkedInput], version: u32) -> Verdict {
+    pub(crate) fn add(
+        &mut self,
+        history: &History,
+        actor: &Address,
+        inputs: &[ParkedInput],
+        version: u32,
+    ) -> Verdict {
         let mut lines = BTreeSet::new();
         for input in inputs {
             let Ok(body) = serde_json::from_value::<Vec<u8>>(input.body["$bytes"].clone()) else {
@@ -39,7 +45,10 @@ impl Leftovers {
                 return Ok(());
             };
             let Note { stamp, deed } = Note::read(&body);
+            let is_orphan =
+                matches!(stamp, Stamp::Turn(id, _) if history.is_of_an_earlier_life(id));
             let is_stuck = match (input.sort, &deed) {
+                (ParkedSort::Undelivered, _) if is_orphan => true,
                 (ParkedSort::Undelivered, Deed::Bounce(deed)) => deed.never_runs_in(version),
                 (ParkedSort::Undelivered, _) => false,
                 (ParkedSort::Tell | ParkedSort::Ask, deed) if deed.always_fails() => false,
