@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use decant_core::api::{
     aborts::Abort,
     actors::{ActorDetails, ActorName, ActorPage, ListRequest, Remedy},
-    directory::{ABORT, LAST_LIFT, Outcome, QUARANTINE, Txn},
+    directory::{ABORT, LAST_LIFT, QUARANTINE},
     operator::{Command, Refusal, Reply, Standing},
     work::{Quarantine, is_effect_task},
 };
@@ -93,11 +93,7 @@ impl Node {
     pub(super) async fn lift_quarantine(&self, actor: &Address) -> Answer<()> {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros().to_string();
         let [quarantine, aborts] = [QUARANTINE, ABORT].map(|it| (format!("{it}{actor}"), None));
-        let write = vec![quarantine, aborts, (LAST_LIFT.into(), Some(now))];
-        match self.directory()?.transact(Txn { expect: Vec::new(), write }).await {
-            Outcome::Won => Ok(()),
-            Outcome::Lost(_) | Outcome::Unknown => Err(Refusal::DirectoryUnreachable.into()),
-        }
+        self.store(quarantine, vec![aborts, (LAST_LIFT.into(), Some(now))]).await
     }
 
     /// Returns how many actors run again. If one node fails, the others have still done their part.

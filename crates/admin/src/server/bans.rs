@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime};
 use decant_core::{
     api::{
         access::Ban,
-        directory::{BAN, Outcome, Txn},
-        operator::{MemberStatus, Refusal, Standing},
+        directory::{BAN, Txn},
+        operator::{MemberStatus, Standing},
     },
     time::WallTime,
 };
@@ -63,10 +63,7 @@ impl Node {
     }
 
     async fn store_ban(&self, subject: &str, ban: Option<Ban>) -> Answer<BanOutcome> {
-        let write = vec![(key(subject), ban.as_ref().map(value))];
-        if self.directory()?.transact(Txn { expect: Vec::new(), write }).await != Outcome::Won {
-            return Err(Refusal::DirectoryUnreachable.into());
-        }
+        self.store((key(subject), ban.as_ref().map(value)), Vec::new()).await?;
         let members = self.cluster().await?.members;
         let living = members
             .iter()

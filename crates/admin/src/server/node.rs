@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use decant_core::api::directory::{Entry, Outcome, Txn};
 use decant_core::api::operator::{
     ClusterStatus, Command, Location, MemberStatus, NodeStatus, Refusal, Reply, Standing,
 };
@@ -92,6 +93,27 @@ impl Node {
 
     pub(super) fn directory(&self) -> Answer<Directory> {
         self.handle.directory().ok_or(Refusal::NotReady.into())
+    }
+
+    /// Writes an operator's order to the directory, under `key` and any `others`.
+    ///
+    /// A write that gets no answer may land at any later time. So that is no refusal, and the write expects the
+    /// key's present value, or it could undo a later order.
+    pub(super) async fn store(&self, (key, value): Entry, others: Vec<Entry>) -> Answer<()> {
+        let directory = self.directory()?;
+        let mut expect = vec![(key.clone(), directory.value(&key))];
+        let write = [vec![(key.clone(), value)], others].concat();
+        while directory.cluster().is_some() {
+            match directory.transact(Txn { expect, write: write.clone() }).await {
+                Outcome::Won => return Ok(()),
+                Outcome::Lost(all) => expect = all.into_iter().filter(|it| it.0 == key).collect(),
+                Outcome::Unknown => {
+                    let why = "the order may yet be carried out; look again once it answers".into();
+                    return Err(ClientError::Unreachable { address: "the directory".into(), why });
+                }
+            }
+        }
+        Err(Refusal::DirectoryUnreachable.into())
     }
 
     /// Runs a command on this node. It is refused if the event loop is known to be stuck, since the

@@ -15,7 +15,7 @@ use decant_e2e::{
 };
 use decant_harness::{
     check,
-    cluster::{Cluster, NetworkKind, Plan},
+    cluster::{Cluster, DirectoryKind, NetworkKind, Plan},
     eventually,
     raw::RawClient,
     stage::{Line, Stage},
@@ -146,6 +146,25 @@ fn a_socket_moves_with_its_expired_token_and_stays_under_its_limits() -> Result<
     ensure!(ada.answer()? == 1);
     ensure!(cluster.refusals(&target, "bytes")? == 1);
     Ok(())
+}
+
+#[test]
+fn no_ban_is_set_or_lifted_by_an_order_that_was_refused_while_the_directory_stalled() -> Result<()>
+{
+    let cluster = Cluster::start(Plan { directory: DirectoryKind::Etcd, ..plan(1, &[]) })?;
+    decant(&cluster, "ban mallory").exits_with(0)?;
+    cluster.directory().pause_all()?;
+    // The node may not have noticed yet, and then can't know what becomes of the order.
+    let early = decant(&cluster, "ban alice").output()?.status.code();
+    ensure!(matches!(early, Some(3 | 5)), "it ended with {early:?}");
+    eventually(|| check!(!cluster.overview()?.directory_reachable, "it hasn't noticed"))?;
+    decant(&cluster, "unban mallory").exits_with(5)?;
+    cluster.directory().resume_all()?;
+
+    eventually(|| decant(&cluster, "ban eve").exits_with(0))?;
+    let bans = decant(&cluster, "bans").exits_with(0)?;
+    ensure!(early == Some(3) || !bans.contains("alice"), "{bans}");
+    has(&bans, "mallory")
 }
 
 #[test]

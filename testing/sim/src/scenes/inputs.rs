@@ -307,6 +307,28 @@ fn an_actor_halts_before_it_parks_more_than_an_image_holds_and_loses_nothing() {
 }
 
 #[test]
+fn an_order_that_discards_the_parked_inputs_of_a_halted_actor_is_not_said_to_be_refused() {
+    const MATCH: u32 = 2;
+    let little_room = |plan: &mut Plan| plan.config.tuning.credit.stranded_bytes = 2000;
+    tell_with(little_room, |world| {
+        let (seat, one) = (world.sit(MATCH)?, Deed::Later(Occasion::Result, Deed::Bug.into()));
+        world.ask(seat, (0..4).fold(one, |it, _| Deed::Both(it.clone().into(), it.into())))?;
+        let owner = world.owner(MATCH)?;
+        world.await_problem(owner, "too many parked inputs")?;
+
+        let name = || ActorName::Address(address(MATCH));
+        world.treat_parked(name(), ParkedAction::Discard)?;
+        assert_eq!(world.parked_at(MATCH)?, 0);
+        // The judge would miss the discarded results, unless their actor ends.
+        world.history().is_mended = true;
+        world.order(owner, Command::Treat(name(), Remedy::Resume));
+        let seat = world.sit(SAVED)?;
+        world.ask(seat, Deed::Tell(MATCH, Deed::End.into()))?;
+        world.run_for(SECOND)
+    });
+}
+
+#[test]
 fn a_sleeper_runs_its_parked_result_once_the_quarantine_is_lifted() {
     tell(|world| {
         let seat = world.sit(SAVED)?;

@@ -4,7 +4,7 @@
 //! visit that is given up.
 
 use super::Outcome;
-use crate::api::actors::{ActorName, Remedy};
+use crate::api::actors::{ActorName, ParkedAction, Remedy};
 use crate::api::errors::Halt;
 use crate::api::operator::{Notice, Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
@@ -94,7 +94,8 @@ impl Host {
         for it in &mut all {
             let (mut actors, is_late) =
                 (std::mem::take(&mut it.under_way), cx.is_past(it.deadline));
-            actors.retain(|&id| it.note(self.follow_remedy(cx, log, id, is_late)));
+            let remedy = it.remedy;
+            actors.retain(|&id| it.note(self.follow_remedy(cx, log, (id, remedy), is_late)));
             it.under_way = actors;
         }
         for mut it in all {
@@ -142,7 +143,7 @@ impl Host {
         &mut self,
         cx: &mut Context,
         log: &mut Log,
-        id: ActorId,
+        (id, remedy): (ActorId, Remedy),
         is_late: bool,
     ) -> Progress {
         let still_stopped =
@@ -151,7 +152,11 @@ impl Host {
             // It has left before its visit. Its new owner must be asked.
             return Some(self.runs_here(cx, id).and_then(|_| Err(self.delay(id))));
         };
-        let Some(remedy) = slot.remedy else { return Some(still_stopped.map_or(Ok(()), Err)) };
+        if slot.remedy.is_none() {
+            // Parked inputs are discarded or returned whether or not their actor can run.
+            let is_done = matches!(remedy, Remedy::Parked(it) if it.action != ParkedAction::Retry);
+            return Some(still_stopped.filter(|_| !is_done).map_or(Ok(()), Err));
+        }
         let is_lost = slot.is_lost() || (remedy.ends_actor() && self.storage.fetches_in_vain(id));
         if slot.is_lost() && !remedy.ends_actor() {
             slot.remedy = None;
