@@ -236,7 +236,7 @@ impl Driver {
     /// What `decant actor show` would find.
     #[track_caller]
     pub(crate) fn show(&mut self, actor: &Address) -> ActorContents {
-        match self.command(self.node.id, Command::ShowActor(ActorName::Address(actor.clone()))) {
+        match self.command(self.node.id, Command::PeekAtActor(ActorName::Address(actor.clone()))) {
             Ok(Reply::Actor(details)) => details.contents.unwrap_or_default(),
             Err(Refusal::NoSuchActor) => ActorContents::default(),
             other => panic!("{actor} can't be shown: {other:?}"),

@@ -47,6 +47,7 @@ pub(crate) fn extra_time(command: &Command) -> Duration {
         Command::AcceptReplay(_)
         | Command::ListActors(_)
         | Command::ShowActor(_)
+        | Command::PeekAtActor(_)
         | Command::Treat(..) => ACTOR_TIME,
         _ => Duration::ZERO,
     }

@@ -48,6 +48,8 @@ pub enum Command {
     ListActors(ListRequest),
     /// Replies with [`ActorDetails`]. It neither creates nor wakes the actor.
     ShowActor(ActorName),
+    /// The same for a test, at once, and with the turns that a real-time actor may yet take back.
+    PeekAtActor(ActorName),
     /// Replies with a [`ConnectionList`] of this node.
     Connections(ConnectionFilter),
     /// Applies a remedy to an actor of this node, and replies once that is committed.

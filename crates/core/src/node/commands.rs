@@ -53,6 +53,10 @@ impl Node {
                 self.host.show(cx, ticket, &actor);
                 return Ok(None);
             }
+            Command::PeekAtActor(actor) => {
+                self.host.peek_at(cx, ticket, &actor);
+                return Ok(None);
+            }
             Command::Treat(actor, remedy) => {
                 self.host.treat(cx, ticket, &actor, remedy);
                 return Ok(None);

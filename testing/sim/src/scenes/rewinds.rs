@@ -405,6 +405,26 @@ fn an_operator_is_shown_the_unsaved_turns_too() {
     });
 }
 
+#[test]
+fn no_crash_takes_back_what_an_operator_was_shown() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.keep_asking(seat, SECOND / 10)?;
+        let asked = world.log_of(seat).sent.len();
+        world.until("their answers", |world| world.answers(seat) == asked)?;
+        world.be_shown(seat, Deed::Nothing)?;
+        let saved = |world: &mut World| {
+            world.show(address(MATCH)).map(|it| it.and_then(|it| it.contents).map(|it| it.saved))
+        };
+        let shown = saved(world)?;
+        world.power_off(HOME)?;
+        world.start(HOME);
+        world.until_acknowledged(seat)?;
+        ensure!(saved(world)? == shown, Contract, "it was shown in a state that it has lost");
+        Ok(())
+    });
+}
+
 /// Its messages run again while it reads nothing, not even the rewind, and their answers are too many.
 #[test]
 fn a_client_that_is_closed_as_too_slow_first_hears_of_the_rewind() {

@@ -38,12 +38,20 @@ enum Step {
     ToList(ListRequest),
     /// The addresses of the sleepers are being fetched.
     Listing(BTreeMap<ActorId, ActorSummary>, Option<ActorId>),
-    ToShow,
+    ToShow(Unsaved),
     /// A sleeper's image is being fetched.
     Fetching(ActorSummary, Box<Image>),
     /// A worker reads the image.
     Reading(ActorSummary),
     Done(Outcome),
+}
+
+/// What becomes of the turns that a real-time actor has yet to save.
+#[derive(Clone, Copy)]
+enum Unsaved {
+    Shown,
+    /// Their save is waited for. It adds entries to the image, which had this many bytes of those.
+    Awaited(Option<usize>),
 }
 
 impl Host {
@@ -52,7 +60,11 @@ impl Host {
     }
 
     pub(crate) fn show(&mut self, cx: &mut Context, ticket: Ticket, actor: &ActorName) {
-        self.begin_look(cx, ticket, self.id_of(actor), Step::ToShow);
+        self.begin_look(cx, ticket, self.id_of(actor), Step::ToShow(Unsaved::Awaited(None)));
+    }
+
+    pub(crate) fn peek_at(&mut self, cx: &mut Context, ticket: Ticket, actor: &ActorName) {
+        self.begin_look(cx, ticket, self.id_of(actor), Step::ToShow(Unsaved::Shown));
     }
 
     fn begin_look(&mut self, cx: &Context, ticket: Ticket, id: ActorId, step: Step) {
@@ -70,8 +82,8 @@ impl Host {
                     cx.act(Action::Reply(look.ticket, Ok(page)));
                     continue;
                 }
-                (Step::ToShow, Ok(true)) => self.find_image(cx, &mut look),
-                (Step::ToShow, Err(refusal)) => look.step = Step::Done(Err(refusal)),
+                (&Step::ToShow(unsaved), Ok(true)) => self.find_image(cx, &mut look, unsaved),
+                (Step::ToShow(_), Err(refusal)) => look.step = Step::Done(Err(refusal)),
                 _ => {}
             }
             look.fetcher.advance(cx);
@@ -145,14 +157,25 @@ impl Host {
         }
     }
 
-    fn find_image(&mut self, cx: &mut Context, look: &mut Look) {
+    fn find_image(&mut self, cx: &mut Context, look: &mut Look, unsaved: Unsaved) {
         let summary = self.summary(cx, look.id);
         look.step = match (self.actors.get_mut(look.id), self.storage.catalog().get(look.id)) {
             (Some(slot), _) if slot.is_lost() => self.details(summary, None),
             (Some(slot), _) => match slot.image.contents() {
                 Some((snapshot, mut entries)) => {
-                    entries.push(slot.unsaved.clone().unwrap_or_default().into());
-                    self.read(cx, look.ticket, summary, (snapshot, entries))
+                    let (turns, bytes) = (slot.unsaved.as_deref(), slot.image.entry_bytes());
+                    let turns = turns.unwrap_or_default();
+                    if let Unsaved::Shown = unsaved {
+                        entries.push(Bytes::copy_from_slice(turns));
+                    }
+                    match unsaved {
+                        Unsaved::Awaited(before)
+                            if !turns.is_empty() && before.is_none_or(|it| it == bytes) =>
+                        {
+                            Step::ToShow(Unsaved::Awaited(Some(bytes)))
+                        }
+                        _ => self.read(cx, look.ticket, summary, (snapshot, entries)),
+                    }
                 }
                 // It is waking.
                 None => return,
