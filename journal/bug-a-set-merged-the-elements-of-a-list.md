@@ -23,3 +23,6 @@ A value that is written again with other bytes is walked as often as before, wit
 **Second reading.** A list that became a set was still merged unseen if its variant or its map's key was renamed too, if its tuple became a struct, or if it had been saved as bytes.
 `a_list_that_becomes_a_set_is_not_merged_whatever_else_changes_around_it` failed for all four. Places now have no names of variants or keys, so the lengths of like fields in different variants
 are added up. A second test shows that a retired list, or a tuple that gets names, raises no false alarm there. An alias inside a tagged type, and a flattened set, were noticed already.
+
+Adding up all variants then let a list that one gained hide a merge in another, so lengths are now also counted for each variant. That change was read too. A renamed variant has no place afterwards, and so counts only
+in the sum. An array that is left out of the count can't be read with fewer elements. I found no fault.

@@ -18,3 +18,5 @@ through snapshots, exports and backups, in order to save a part of a load.
 **What it costs.** Each load also writes the state once, and holds those bytes for a moment. That is at a wake, a move and a recovery, and never in a turn that succeeds. A
 `Deserialize` that drops entries by the clock now halts its actor in any state, and not only in an opaque one. Its turns already failed, whenever a save was read back
 with such an entry. Drop those in a handler.
+
+**Second reading.** Read only. A merge takes bytes away, so it can't pass for another order. A state that its own build has read back passes the comparison too, since that also ignores all order. I found no fault.

@@ -22,3 +22,6 @@ changed. A build from before the fix parks the work that comes back.
 
 **Second reading** of the first fix. On real processes of a development build, status named the effect with its size, nothing was parked, and after a crash a node that
 returns less delivered the result once.
+
+**Second reading** of the second fix, and of its test through a move and a crash. Returned work has at most 4 MiB and a bounded reason, so it always fits. It is an ordinary result to the protocol, so it is dropped if its
+actor has ended, and parked if the next build has no handler for it. The test's sum shows a result that is lost or counted twice. I found no fault.
