@@ -14,3 +14,6 @@ C# writes and reads automatic properties, and refuses an object whose fields are
 **The tests.** `body.test.ts`, which also compares the writer with the package byte for byte, and `NoObjectArrivesEmptyForWantOfSetters`.
 
 **What it costs.** A hundred lines. A `Date` in a body now throws, where it used to fail at the actor.
+
+**What a second tester found.** The new writer took any object with an iterator for a list, so a vector of three.js reached its struct by position, with its fields swapped. Now `toJSON` comes first, then
+an object's own fields, and only then its iterator. An object that has only getters is refused. In C#, a `Stack<T>` came back upside down, and a property was left out whose override had one accessor. Each has its test.

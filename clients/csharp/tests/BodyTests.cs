@@ -39,11 +39,15 @@ namespace Decant.Tests
             int coins = 3;
 
             public int Coins { get { return coins; } private set { coins = value; } }
+            public virtual int Gems { get; set; }
+            public virtual int Keys { get; set; }
         }
 
         sealed class Hero : Purse
         {
             public int Level { get; set; }
+            public override int Gems => base.Gems;
+            public override int Keys { set { base.Keys = value; } }
         }
 
 #pragma warning disable 649 // The mapper sets these.
@@ -134,12 +138,16 @@ namespace Decant.Tests
             var body = Body.From(new Immutable(7));
             Check.Same(Check.Show(body.As<object>()), "{level: 7}");
             Check.Same(body.As<Immutable>().Level, 7);
-            Check.Same(Check.Show(Body.From(new Hero()).As<object>()), "{coins: 3, level: 0}");
-            Check.Same(Body.From(new { coins = 5, level = 1 }).As<Hero>().Coins, 5);
+            Check.Same(Check.Show(Body.From(new Hero()).As<object>()), "{coins: 3, gems: 0, keys: 0, level: 0}");
+            var hero = Body.From(new { coins = 5, gems = 6, keys = 7, level = 1 }).As<Hero>();
+            Check.Same(new[] { hero.Coins, hero.Gems, hero.Keys }, new[] { 5, 6, 7 });
             Check.Throws<ArgumentException>(() => Body.From(new KeyValuePair<int, int>(1, 2)));
             Check.Throws<ArgumentException>(() => Body.From(Tuple.Create(1, 2)));
             Check.Same(Body.From(new { }).Bytes, Cases.FromHex("80"));
         }
+
+        public static void AStackComesBackWithTheSameTop() =>
+            Check.Same(Body.From(new Stack<int>(new[] { 1, 2, 3 })).As<Stack<int>>().Peek(), 3);
 
         public static void ANilInsideRustsSomeIsNull() =>
             Check.That(new Body(Cases.FromHex("d4 7f 01")).As<int?>() == null, "it is not null");

@@ -151,15 +151,24 @@ class Writer {
     if (kind === "Uint8Array") this.#binary(value as Uint8Array);
     else if (kind === "ArrayBuffer") this.#binary(new Uint8Array(value as ArrayBuffer));
     else if (kind === "Map") this.#map([...(value as Map<unknown, unknown>)], depth);
-    else if (Symbol.iterator in Object(value) && kind !== "String") {
-      this.#list([...(value as Iterable<unknown>)], depth);
-    } else if (kind === "Object") this.#record(value, depth);
+    else if (kind === "Object") this.#instance(value, depth);
+    else if (isIterable(value) && kind !== "String") this.#list([...value], depth);
     else throw new TypeError(`a body can't hold a ${kind}; send a number or a text for it`);
   }
 
-  #record(value: object, depth: number): void {
-    const fields = Object.entries(value).filter(([, it]) => it !== undefined);
-    this.#map(fields, depth);
+  /** Fields go before an iterator, since an actor would match a list to its own by position. */
+  #instance(value: object, depth: number): void {
+    const fields = Object.entries(value);
+    if ("toJSON" in value && typeof value.toJSON === "function") {
+      this.value(value.toJSON(), depth);
+    } else if (fields.length === 0 && isIterable(value)) {
+      this.#list([...value], depth);
+    } else if (fields.length === 0 && hasGetters(value)) {
+      throw new TypeError("an object that has only getters would arrive empty; give it `toJSON`");
+    } else {
+      const present = fields.filter(([, it]) => it !== undefined);
+      this.#map(present, depth);
+    }
   }
 
   #map(entries: [unknown, unknown][], depth: number): void {
@@ -240,4 +249,16 @@ class Writer {
     }
     return (this.#length += bytes) - bytes;
   }
+}
+
+function isIterable(value: object): value is Iterable<unknown> {
+  return Symbol.iterator in Object(value);
+}
+
+/** The root of all prototypes has a getter too, `__proto__`. */
+function hasGetters(value: object): boolean {
+  const parent = Object.getPrototypeOf(value);
+  if (!parent || !Object.getPrototypeOf(parent)) return false;
+  const members = Object.values(Object.getOwnPropertyDescriptors(parent));
+  return members.some((it) => it.get) || hasGetters(parent);
 }

@@ -46,6 +46,29 @@ test("a map, a set, a typed array and a bigint are written with their contents",
   assert.equal(hex({ a: undefined, b: [undefined] }), "81a16291c0");
 });
 
+test("an instance is written by its toJSON, or else its fields, or else its iterator", () => {
+  class Hidden {
+    #x = 1;
+    get x() {
+      return this.#x;
+    }
+  }
+  class Listed extends Hidden {
+    *[Symbol.iterator]() {
+      yield this.x;
+    }
+  }
+  class Vector extends Listed {
+    y = 2;
+  }
+  class Shown extends Vector {
+    toJSON = () => ({ x: this.x });
+  }
+  const values = [new Shown(), new Vector(), new Listed(), new (class {})(), Object.create(null)];
+  assert.deepEqual(decodeBody(encodeBody(values)), [{ x: 1 }, { y: 2 }, [1], {}, {}]);
+  assert.throws(() => encodeBody(new (class extends Hidden {})()), TypeError);
+});
+
 test("what would arrive as something else is refused", () => {
   const cycle: unknown[] = [];
   cycle.push(cycle);

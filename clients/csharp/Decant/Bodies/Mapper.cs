@@ -1,5 +1,6 @@
 using System;
 using System.Collections;
+using System.Collections.Concurrent;
 using System.Collections.Generic;
 using System.Globalization;
 using System.Linq;
@@ -36,6 +37,9 @@ namespace Decant.Bodies
         static bool IsDictionary(Type type) =>
             typeof(IEnumerable).IsAssignableFrom(type) && type.GetGenericArguments().Length == 2;
 
+        static bool IsStack(Type type) =>
+            type.IsGenericType && new[] { typeof(Stack<>), typeof(ConcurrentStack<>) }.Contains(type.GetGenericTypeDefinition());
+
         static object FromText(string text, Type type)
         {
             if (type == typeof(Guid)) return new Guid(text);
@@ -67,6 +71,8 @@ namespace Decant.Bodies
             var array = Array.CreateInstance(element, items.Length);
             for (var index = 0; index < items.Length; index++) array.SetValue(Map(items[index], element), index);
             if (type.IsInstanceOfType(array)) return array;
+            // A stack lists its top first, and puts the last of an array on top.
+            if (IsStack(type)) Array.Reverse(array);
             // Lists, sets and queues can all be made from an array.
             var constructor = type.GetConstructor(new[] { array.GetType() }) ?? throw Misfit(items, type);
             return constructor.Invoke(new object[] { array });

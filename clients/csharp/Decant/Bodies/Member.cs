@@ -37,9 +37,10 @@ namespace Decant.Bodies
             Name = GivenName(property) ?? SnakeCase(property.Name);
             Type = property.PropertyType;
             IsOptional = MayBeAbsent(property, Type);
-            Get = property.GetValue;
-            var field = BackingField(property);
-            Set = property.CanWrite || field == null ? (Action<object, object>)property.SetValue : field.SetValue;
+            var whole = WithBothAccessors(property);
+            var field = whole == null ? BackingField(property) : null;
+            Get = (whole ?? property).GetValue;
+            Set = field == null ? (Action<object, object>)(whole ?? property).SetValue : field.SetValue;
         }
 
         public static Member[] Of(Type type) => Known.GetOrAdd(type, _ => Find(type).ToArray());
@@ -53,15 +54,16 @@ namespace Decant.Bodies
             // A property with neither a setter nor a field is computed, like a vector's length, except in an anonymous type.
             var isAnonymous = type.IsDefined(typeof(CompilerGeneratedAttribute), false);
             var properties = type.GetProperties(Public)
-                .Where(it => it.CanRead && it.GetIndexParameters().Length == 0)
-                .Select(AsDeclared)
-                .Where(it => it.CanWrite || isAnonymous || BackingField(it) != null);
+                .Where(it => it.GetIndexParameters().Length == 0)
+                .Where(it => isAnonymous || WithBothAccessors(it) != null || BackingField(it) != null);
             return fields.Select(it => new Member(it)).Concat(properties.Select(it => new Member(it)));
         }
 
-        /// <summary>Through a derived type, a private setter can't be seen.</summary>
-        static PropertyInfo AsDeclared(PropertyInfo property) =>
-            property.DeclaringType.GetProperty(property.Name, Public | BindingFlags.DeclaredOnly);
+        /// <summary>A private setter can't be seen through a derived type, and an override may have one accessor only.</summary>
+        static PropertyInfo WithBothAccessors(PropertyInfo property) =>
+            new[] { property.DeclaringType, property.GetAccessors()[0].GetBaseDefinition().DeclaringType }
+                .Select(type => type.GetProperty(property.Name, Public | BindingFlags.DeclaredOnly))
+                .FirstOrDefault(it => it.CanRead && it.CanWrite);
 
         /// <summary>The field that the compiler makes for a property such as <c>int Level { get; }</c>.</summary>
         static FieldInfo BackingField(PropertyInfo property) =>
