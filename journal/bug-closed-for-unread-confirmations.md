@@ -17,7 +17,7 @@ which `a_client_that_reads_only_during_one_burst_holds_up_no_room` showed. It is
 
 **The tests.** These fail without their parts of the fix: `a_client_is_not_closed_for_confirmations_that_its_node_leaves_unread` in the simulator, `a_client_has_a_whole_sweep_to_confirm_what_its_node_writes_at_last` in core, and
 `a_check_says_that_the_edge_is_behind_with_a_client_whose_large_message_has_to_wait` and `a_flood_of_control_frames_does_not_pass_for_an_edge_that_is_behind` at the edge.
-`a_client_that_is_left_unread_for_sending_too_much_has_no_excuse` guards the other side.
+A pause for the client's rate of messages [turned out to be no fault of its own either](bug-a-burst-of-asks-was-too-slow.md).
 
 **What is left.** The limit of a whole actor still counts these bytes (`known_issue_confirmations_that_a_node_leaves_unread_do_not_fill_a_whole_actor`). Memory is finite, so the actor would have to wait.
 But a held actor acknowledges nothing, which is one way in which a pool of input stays empty. It would stop its room until the hold ends, and then close the same clients.

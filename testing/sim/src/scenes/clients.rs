@@ -459,7 +459,7 @@ fn a_held_actor_moves_at_once_and_closes_nobody() {
 }
 
 /// A listener whose last message waits for a fenced actor, so that it isn't read any more.
-fn paused_listener(world: &mut World, messages: usize) -> Result<(Seat, Seat), Violation> {
+fn paused_listener(world: &mut World) -> Result<(Seat, Seat), Violation> {
     world.place(ROOM, 0)?;
     world.place(SAVED, 1)?;
     let (speaker, elsewhere) = (world.sit_at(0, ROOM)?, world.sit(SAVED)?);
@@ -469,7 +469,7 @@ fn paused_listener(world: &mut World, messages: usize) -> Result<(Seat, Seat), V
     world.ask(listener, Deed::Nothing)?;
     world.order(1, Command::Move { actor: address(SAVED), to: name(2), hold_ms: 900 });
     world.run_for(SECOND / 10)?;
-    (0..messages).try_for_each(|_| world.send_from(elsewhere, Deed::Nothing))?;
+    world.send_from(elsewhere, Deed::Nothing)?;
     world.run_for(SECOND / 50)?;
     ensure!(!world.is_answered(elsewhere), Progress, "its message has not had to wait");
     Ok((speaker, listener))
@@ -487,7 +487,7 @@ fn a_client_is_not_closed_for_confirmations_that_its_node_leaves_unread() {
         no_room_for_input(plan);
     };
     tell_with(adjust, |world| {
-        let (speaker, listener) = paused_listener(world, 1)?;
+        let (speaker, listener) = paused_listener(world)?;
         (0..20).try_for_each(|_| world.ask(speaker, burst_of(50)))?;
         world.run_for(2 * SECOND)?;
 
@@ -507,7 +507,7 @@ fn known_issue_confirmations_that_a_node_leaves_unread_do_not_fill_a_whole_actor
         no_room_for_input(plan);
     };
     tell_with(adjust, |world| {
-        let (speaker, listener) = paused_listener(world, 1)?;
+        let (speaker, listener) = paused_listener(world)?;
         (0..20).try_for_each(|_| world.ask(speaker, burst_of(50)))?;
         world.run_for(2 * SECOND)?;
         let log = world.log_of(listener);
@@ -516,17 +516,37 @@ fn known_issue_confirmations_that_a_node_leaves_unread_do_not_fill_a_whole_actor
     });
 }
 
-#[test]
-fn a_client_that_is_left_unread_for_sending_too_much_has_no_excuse() {
+/// Its confirmations come behind the asks that its rate keeps waiting.
+fn ask_for_much_at_once(reads: bool) {
     let adjust = |plan: &mut Plan| {
-        small_backlogs(plan);
-        plan.config.access.player.messages_per_second = 100;
+        // A second's answers are a third of the limit, as with answers of 3 KB at the defaults.
+        plan.config.session_backlog_bytes = 96 << 10;
+        plan.config.access.player.messages_per_second = 50;
     };
     tell_with(adjust, |world| {
-        let (speaker, listener) = paused_listener(world, 400)?;
-        (0..20).try_for_each(|_| world.ask(speaker, burst_of(50)))?;
-        world.until("the close", |world| world.closing_code(listener) == Some(Code::TooSlow))
+        let seat = world.sit(ROOM)?;
+        world.stop_reading(seat.player, !reads);
+        (0..300).try_for_each(|_| world.send_from(seat, Deed::Shout(500)))?;
+        world.run_for(6 * SECOND)?;
+        world.stop_reading(seat.player, false);
+        if !reads {
+            return world
+                .until("the close", |world| world.closing_code(seat) == Some(Code::TooSlow));
+        }
+        let log = world.log_of(seat);
+        ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
+        world.until("the answers", |world| world.is_answered(seat))
     });
+}
+
+#[test]
+fn a_client_that_reads_is_not_closed_for_asking_faster_than_its_rate() {
+    ask_for_much_at_once(true);
+}
+
+#[test]
+fn a_client_that_does_not_read_earns_no_excuse_by_asking_faster_than_its_rate() {
+    ask_for_much_at_once(false);
 }
 
 /// An actor would stop for anybody who reads slowly, if it waited for these.

@@ -56,6 +56,9 @@ pub(crate) const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
 /// Nor while its player's other connections have over one part in this many of the pool of input.
 /// The same part of the pool of output stops its larger deliveries.
 pub(crate) const SUBJECTS_TO_FILL_POOL: usize = 8;
+/// A connection that is over its rate is read on while it has more unconfirmed than one part in this many of
+/// what a session may have.
+pub(crate) const UNCONFIRMED_PARTS: usize = 8;
 /// While the pool of output is empty, a subject that has none of it may take one part in this many of
 /// what is left of the reserve.
 pub(crate) const RESERVE_PARTS: usize = 4;
