@@ -11,7 +11,7 @@ use std::sync::Arc;
 use decant_wire::{Code, Failure};
 
 use super::interruption::{VOID, went_back};
-use super::rights::{outdated_claims, revoked};
+use super::rights::{outdated_claims, revoked, withdrawn};
 use super::session::{Attachment, Holder};
 use super::sessions::{expired, left_unread};
 use super::turn::{Entry, Input, TurnRecord};
@@ -349,6 +349,9 @@ impl Actor {
             SessionMail::Leave => {
                 let why = Failure::new(Code::Left, "the client left");
                 queue.push_back(Input::Leave { session: id, why });
+            }
+            SessionMail::Withdraw => {
+                queue.push_back(Input::Leave { session: id, why: withdrawn() })
             }
         }
     }

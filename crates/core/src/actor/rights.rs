@@ -69,6 +69,11 @@ impl Session {
     }
 }
 
+/// A session with this reason is closed behind its deliveries.
+pub(super) fn withdrawn() -> Failure {
+    Failure::new(Code::Left, "the client's new token doesn't cover this actor")
+}
+
 pub(super) fn revoked() -> Failure {
     let reason = "the key of the token that opened this channel was revoked; join again";
     Failure::new(Code::Denied, reason)

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::letters::{Letters, Post};
 use super::parking::{Parking, Unrun};
-use super::rights::Rights;
+use super::rights::{Rights, withdrawn};
 use super::session::{Contact, Session};
 use super::sessions::Sessions;
 use super::tabs::{Tabs, kept_weight};
@@ -286,6 +286,9 @@ impl RuntimeState {
             Input::Send { session, seq, .. } => {
                 sessions.with(session, |it, _| (it.ran, it.ran_at) = (seq, time))
             }
+            Input::Leave { session, ref why } if *why == withdrawn() => {
+                self.withdraw(session, sink);
+            }
             Input::Leave { session, ref why } => {
                 sessions.with(session, |it, feed| it.abandon(feed, why.clone(), out));
                 self.forget_asks_of(session);
@@ -437,6 +440,17 @@ impl RuntimeState {
             }
         }
         self.answer(asker, answer(), sink);
+    }
+
+    /// The client would take an ask that its channel's close leaves open for one that was refused.
+    fn withdraw(&mut self, id: SessionId, sink: &mut Sink) {
+        let is_its = |it: &Asker| matches!(*it, Asker::Client { session, .. } if session == id);
+        let open = self.deferred.iter().filter(|(_, it)| is_its(&it.1)).map(|(ask, _)| *ask);
+        for ask in Vec::from_iter(open) {
+            let reason = "it has run, but the client's token was replaced before its answer";
+            self.answer_deferred(ask, || Err(Failure::new(never_answered().code, reason)), sink);
+        }
+        self.sessions.with(id, |it, feed| it.close(feed, withdrawn(), sink.out));
     }
 
     /// Drops the deferred asks of a session that can get no answer any more.

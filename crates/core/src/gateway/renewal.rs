@@ -89,8 +89,8 @@ impl Connection {
         }
     }
 
-    /// These channels take no more messages. They close as if the client had left them, so that it
-    /// learns exactly which of its messages ran.
+    /// These channels take no more messages. They close once the earlier ones have run, and behind their
+    /// answers, so that the client learns exactly which those are.
     fn leave_what_is_not_covered(
         &mut self,
         cx: &mut Context,

@@ -107,6 +107,8 @@ pub(crate) enum SessionMail {
     /// The client of the holder with this epoch has dropped out, and may yet resume.
     Away(Epoch),
     Leave,
+    /// The client's new token doesn't cover the actor. Unlike one that leaves, it still wants what is unread.
+    Withdraw,
     /// Answers [`News::WhoIsSlow`].
     Slow {
         finding: Finding,
