@@ -340,16 +340,26 @@ impl Actor {
             SessionMail::Inquire => sessions.with(id, |session, feed| {
                 report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Reattach));
             }),
-            SessionMail::Away(epoch) => sessions.with(id, |session, _| {
-                if epoch >= session.holder.epoch {
+            SessionMail::Away(epoch) => sessions.with(id, |session, feed| {
+                let is_outdated = epoch < session.holder.epoch || !session.is_open();
+                if !is_outdated {
+                    // A `Back` may be in the mailbox. If not, and it is away already, this is dropped.
                     session.going_away = true;
                     queue.push_news(id, Input::Away(id));
                 }
+                // Otherwise the turn says so. But it tells the holder, which may be an earlier one.
+                if is_outdated || session.away.is_some() {
+                    report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Farewell));
+                }
             }),
-            SessionMail::Leave => {
-                let why = Failure::new(Code::Left, "the client left");
-                queue.push_back(Input::Leave { session: id, why });
-            }
+            SessionMail::Leave => sessions.with(id, |session, feed| {
+                if session.is_open() {
+                    let why = Failure::new(Code::Left, "the client left");
+                    queue.push_back(Input::Leave { session: id, why });
+                } else {
+                    report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Farewell));
+                }
+            }),
             SessionMail::Withdraw => {
                 queue.push_back(Input::Leave { session: id, why: withdrawn() })
             }

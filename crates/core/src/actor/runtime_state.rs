@@ -293,7 +293,10 @@ impl RuntimeState {
                 sessions.with(session, |it, feed| it.abandon(feed, why.clone(), out));
                 self.forget_asks_of(session);
             }
-            Input::Away(session) => sessions.with(session, |it, _| it.away = Some(0)),
+            Input::Away(session) => sessions.with(session, |it, feed| {
+                it.away = Some(0);
+                it.tell(feed, News::Farewell, out);
+            }),
             Input::Back(session) => sessions.with(session, |it, feed| {
                 it.away = None;
                 // This shows the gateway whether it missed a broadcast since it attached.

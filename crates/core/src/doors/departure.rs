@@ -333,7 +333,7 @@ impl Departure {
             (DoorEvent::Picked { connections, left }, Stage::Picking) => {
                 self.picked(cx, gateway, address, connections, left);
             }
-            (DoorEvent::Frozen(images), Stage::Freezing) => self.frozen(cx, images),
+            (DoorEvent::Frozen(images), Stage::Freezing) => self.frozen(cx, gateway, images),
             (DoorEvent::Probed(result), Stage::Confirming(confirmation)) => {
                 // No connection reaches a target that this node is cut from. That the probe didn't
                 // come back here is then all that can be known.
@@ -375,7 +375,7 @@ impl Departure {
         }
     }
 
-    fn frozen(&mut self, cx: &mut Context, images: Vec<Option<Bytes>>) {
+    fn frozen(&mut self, cx: &mut Context, gateway: &mut Gateway, images: Vec<Option<Bytes>>) {
         let mut frozen = Vec::new();
         for ((id, session), image) in mem::take(&mut self.batch).into_iter().zip(images) {
             match image {
@@ -383,7 +383,7 @@ impl Departure {
                     frozen.push(FrozenConnection { socket, session: session.clone() });
                     self.batch.push((id, session));
                 }
-                None => session.into_iter().for_each(|session| Gateway::discard(cx, &session)),
+                None => session.into_iter().for_each(|session| gateway.discard(cx, &session)),
             }
         }
         self.number.0 += 1;

@@ -4,41 +4,14 @@
 //! travels in the channel's attaches, so it is repeated until it arrives, and again for each new
 //! owner of the actor.
 
-use std::collections::VecDeque;
-
 use decant_wire::Channel;
 
 use super::channel::Presence;
-use super::{Connection, Gateway, Shared};
+use super::{Connection, Shared};
 use crate::api::client::ClientAction;
-use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::ids::ConnectionId;
-use crate::mail::SessionMail;
-use crate::time::Instant;
-
-/// Connections that closed after they were asked to hand over, each with its deadline.
-pub(super) type HandedOver = VecDeque<(Instant, Box<Connection>)>;
-
-impl Gateway {
-    /// Keeps a closed connection whose client has either handed over or dropped out.
-    pub(super) fn doubt_handover(&mut self, cx: &Context, connection: Box<Connection>) {
-        if connection.may_have_handed_over(cx) && connection.silence.is_some() {
-            self.handed_over.push_back((cx.after(LONGEST_RESEND), connection));
-        }
-    }
-
-    /// Reports those clients as away. An actor that knows a newer connection ignores that.
-    pub(super) fn report_failed_handovers(&mut self, cx: &mut Context) {
-        let count = self.handed_over.partition_point(|(due, _)| *due <= cx.now.instant);
-        for (_, connection) in self.handed_over.drain(..count) {
-            let watched =
-                connection.channels.values().filter(|it| it.presence != Presence::Ignored);
-            watched.for_each(|state| state.post(cx, SessionMail::Away(connection.epoch)));
-        }
-    }
-}
 
 impl Connection {
     /// The actor of this channel has said that it wants to know.

@@ -10,7 +10,6 @@ use crate::api::trust::Trust;
 use crate::api::tuning::operator::MOST_LISTED;
 use crate::context::Context;
 use crate::ids::ConnectionId;
-use crate::mail::SessionMail;
 
 impl Gateway {
     /// Whether an operator has withdrawn what this grant gave.
@@ -31,7 +30,7 @@ impl Gateway {
     pub(super) fn review(&mut self, cx: &mut Context, id: ConnectionId) {
         let Err(why) = self.check_grant(cx, &self.connections[&id].grant) else { return };
         let Some(connection) = self.remove(id) else { return };
-        connection.channels.values().for_each(|state| state.post(cx, SessionMail::Leave));
+        self.farewells.add(cx, &connection, false);
         refuse(cx, id, why);
     }
 

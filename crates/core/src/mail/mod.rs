@@ -299,6 +299,8 @@ pub(crate) enum News {
     Closed(Failure),
     /// Much is unconfirmed, and the actor wants to know why.
     WhoIsSlow,
+    /// The actor needs to hear no more of a connection's end: it knows of that, or of a newer connection.
+    Farewell,
 }
 
 impl Envelope {

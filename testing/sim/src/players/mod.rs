@@ -388,6 +388,20 @@ impl World {
         links.into_iter().try_for_each(|link| self.player_lost(player, link))
     }
 
+    pub(crate) fn gateway_of(&self, player: usize) -> Option<crate::world::Host> {
+        self.players.all[player].links.values().find_map(|flow| self.host_of_flow(*flow))
+    }
+
+    /// The player's nodes see its connections end, and a library makes no other until it returns.
+    pub(crate) fn cut_connections(&mut self, player: usize) -> Verdict {
+        if self.players.all[player].session.is_none() {
+            return self.player_hangs_up(player);
+        }
+        self.player_vanishes(player);
+        self.reap_connections();
+        Ok(())
+    }
+
     /// How many messages the player has written to its connections, and has no acknowledgement of.
     pub(crate) fn unacknowledged_at_nodes(&self, player: usize) -> u64 {
         let player = &self.players.all[player];

@@ -10,7 +10,7 @@ use decant_wire::Code;
 use super::stage::{SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::SECOND;
-use crate::check::{Verdict, Violation, check_backlogs, ensure};
+use crate::check::{Input, Verdict, Violation, check_backlogs, ensure};
 use crate::game::{Deed, address};
 use crate::world::{World, name};
 
@@ -595,4 +595,56 @@ fn a_client_whose_handover_is_slow_is_not_closed_for_what_it_has_read_meanwhile(
         world.run_for(SECOND)?;
         world.ask(seat, Deed::Nothing)
     });
+}
+
+/// A player has a seat at a room on the node 1, and its connection is on another. It goes during `trouble`,
+/// and `actors` must soon know.
+fn drop_out(actors: usize, trouble: fn(&mut World, Seat) -> Verdict) {
+    for is_plain in [false, true] {
+        let adjust = |plan: &mut Plan| {
+            // Sweeps are as rare as on a real node.
+            plan.config.sleep_after = Duration::from_secs(60);
+            plan.config.session_timeout = Duration::from_secs(120);
+        };
+        tell_with(adjust, |world| {
+            world.place(ROOM, 1)?;
+            world.place(SAVED, 1)?;
+            let seat = loop {
+                let player = world.add_player(is_plain);
+                let seat = world.try_to_sit(player, ROOM)?;
+                world.ask(seat, Deed::Nothing)?;
+                if world.gateway_of(player) != Some(1) {
+                    break seat;
+                }
+                world.stand_up(seat)?;
+                world.until("the close", |world| world.closing_code(seat).is_some())?;
+            };
+            let ends = |world: &World| {
+                let is_end = |it: &Input| matches!(it, Input::Away(_) | Input::Leave(_));
+                world.history().count_turns(|turn| is_end(&turn.input))
+            };
+            let before = ends(world);
+            trouble(world, seat)?;
+            world.cut_connections(seat.player)?;
+            world.run_for(4 * SECOND)?;
+            let heard = ends(world) - before;
+            ensure!(heard == actors, Progress, "{heard} of {actors} actors know that it has gone");
+            world.player_returns(seat.player)
+        });
+    }
+}
+
+#[test]
+fn an_actor_soon_hears_of_a_client_that_has_gone_before_its_join_was_answered() {
+    drop_out(2, |world, seat| {
+        world.order(1, Command::Move { actor: address(SAVED), to: name(2), hold_ms: 900 });
+        world.run_for(SECOND / 10)?;
+        world.try_to_sit(seat.player, SAVED)?;
+        world.run_for(SECOND / 10)
+    });
+}
+
+#[test]
+fn an_actor_soon_hears_of_a_client_that_has_gone_while_the_actor_was_down() {
+    drop_out(1, |world, _| world.power_off(1));
 }

@@ -180,6 +180,11 @@ impl World {
     }
 
     #[cfg(test)]
+    pub(crate) fn host_of_flow(&self, flow: FlowId) -> Option<Host> {
+        self.live_socket(flow).map(|(_, host)| host)
+    }
+
+    #[cfg(test)]
     pub(crate) fn dials(&self) -> usize {
         self.flows.len()
     }

@@ -1,0 +1,101 @@
+//! Telling actors that a client's connection has ended, until they have heard it.
+//!
+//! An actor would notice by itself only after many sweeps. So the news is sent again like any other
+//! mail, though its connection is gone.
+
+use std::collections::BTreeMap;
+
+use decant_wire::Binding;
+
+use super::Connection;
+use super::channel::{Presence, Stage};
+use crate::api::tuning::mail::LONGEST_RESEND;
+use crate::context::Context;
+use crate::ids::{ActorId, Range, SessionId};
+use crate::mail::{Epoch, Mail, News, Receipt, SessionMail};
+use crate::time::Instant;
+
+#[derive(Default)]
+pub(super) struct Farewells(BTreeMap<SessionId, Farewell>);
+
+struct Farewell {
+    actor: ActorId,
+    /// Mail needs this, and a join that was cut off has yet to learn it.
+    binding: Option<Binding>,
+    /// The holder whose client may resume. Without one, the client has left.
+    away: Option<Epoch>,
+    /// For how many ticks it has had no answer, once it is sent.
+    silent_ticks: Option<u32>,
+    send_at: Instant,
+    /// By then the actor has noticed the silence.
+    forget_at: Instant,
+}
+
+impl Farewells {
+    /// Takes leave of an ended connection's actors, for good unless its client `may_resume`.
+    ///
+    /// A client that was asked to hand over is probably on another node. So only the actors that watch
+    /// presence are told, and only once they can know of that node. Then they ignore this.
+    pub(super) fn add(&mut self, cx: &mut Context, connection: &Connection, may_resume: bool) {
+        let is_in_doubt = may_resume && connection.may_have_handed_over(cx);
+        for state in connection.channels.values().filter(|it| it.is_opened) {
+            let binding = match state.stage {
+                Stage::Joining(_) => None,
+                Stage::Claimed(_) => continue,
+                Stage::Bound(_) if is_in_doubt && state.presence == Presence::Ignored => continue,
+                Stage::Bound(binding) => Some(binding),
+            };
+            let mut farewell = Farewell {
+                actor: state.actor,
+                binding,
+                away: may_resume.then_some(connection.epoch),
+                silent_ticks: None,
+                send_at: if is_in_doubt { cx.after(LONGEST_RESEND) } else { cx.now.instant },
+                forget_at: cx.after(cx.config.session_timeout),
+            };
+            farewell.send(cx, state.session);
+            self.0.insert(state.session, farewell);
+        }
+    }
+
+    /// The session has a channel here again.
+    pub(super) fn withdraw(&mut self, session: SessionId) {
+        self.0.remove(&session);
+    }
+
+    pub(super) fn hear(&mut self, cx: &mut Context, receipt: Receipt, news: &News) {
+        let Some(farewell) = self.0.get_mut(&receipt.session) else { return };
+        let is_heard = matches!(news, News::Farewell) && farewell.silent_ticks.is_some();
+        if is_heard || matches!(news, News::Closed(_)) {
+            self.withdraw(receipt.session);
+        } else if farewell.binding.is_none() {
+            farewell.binding = Some(receipt.binding);
+            farewell.send(cx, receipt.session);
+        }
+    }
+
+    pub(super) fn reroute(&mut self, cx: &mut Context, range: Range) {
+        let moved = self.0.iter_mut().filter(|(_, it)| range.contains(it.actor));
+        moved.for_each(|(session, farewell)| farewell.send(cx, *session));
+    }
+
+    pub(super) fn tick(&mut self, cx: &mut Context) {
+        self.0.retain(|session, farewell| {
+            let ticks = farewell.silent_ticks.as_mut();
+            if ticks.is_none_or(|ticks| cx.should_resend(farewell.actor, ticks)) {
+                farewell.send(cx, *session);
+            }
+            !cx.is_past(farewell.forget_at)
+        });
+    }
+}
+
+impl Farewell {
+    fn send(&mut self, cx: &mut Context, session: SessionId) {
+        if let Some(binding) = self.binding.filter(|_| cx.is_past(self.send_at)) {
+            let news = self.away.map_or(SessionMail::Leave, SessionMail::Away);
+            cx.post(self.actor, Mail::Session(session, binding, news));
+            self.silent_ticks.get_or_insert(0);
+        }
+    }
+}
