@@ -9,7 +9,11 @@ use arcade::{
 };
 use decant_client::{Client, Code, Config, Error, Failure};
 use decant_e2e::shop::{Buy, Shut};
-use decant_harness::cluster::Cluster;
+use decant_harness::{
+    cluster::Cluster,
+    raw::{CHANNEL, RawClient},
+};
+use decant_wire::{ClientFrame, DoorFrame};
 
 use crate::{config, one_node, program};
 
@@ -94,6 +98,25 @@ fn answers_and_pushes_come_in_the_order_of_their_turns() -> Result<()> {
         assert_eq!(next_line().await?, "last");
         Ok(())
     })
+}
+
+#[test]
+fn a_channel_whose_number_is_used_again_acknowledges_nothing_of_the_earlier_one() -> Result<()> {
+    let cluster = one_node()?;
+    let mut client = RawClient::joined(&cluster, "n1", "counter/1");
+    client.ask("add")?;
+    client.send(&ClientFrame::Leave { channel: CHANNEL });
+    assert_eq!(client.failure().code, Code::Left);
+
+    let actor = "counter/1".parse()?;
+    client.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false });
+    client.post(None, "add", ());
+    let frame = client.frame();
+    assert!(
+        matches!(&frame, Some(DoorFrame::Closed { ack: 0, why, .. }) if why.code == Code::Malformed),
+        "{frame:?}"
+    );
+    Ok(())
 }
 
 #[test]
