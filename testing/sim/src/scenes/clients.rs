@@ -648,3 +648,26 @@ fn an_actor_soon_hears_of_a_client_that_has_gone_before_its_join_was_answered() 
 fn an_actor_soon_hears_of_a_client_that_has_gone_while_the_actor_was_down() {
     drop_out(1, |world, _| world.power_off(1));
 }
+
+/// A bystander keeps the actor awake. Each seed finds another moment between two of the gateway's refreshes.
+#[test]
+fn a_client_that_returns_in_time_gets_the_last_news_of_a_session_that_was_closed_meanwhile() {
+    const MATCH: u32 = 2;
+    let adjust = |plan: &mut Plan| plan.config.session_timeout = Duration::from_secs(60);
+    tell_with(adjust, |world| {
+        let (bystander, player) = (world.sit(MATCH)?, world.add_player(false));
+        let (log, channel) = (world.players.logs.len(), world.join(player, address(MATCH), true));
+        let listener = Seat { player, channel, log };
+        world.ask(listener, Deed::Nothing)?;
+        world.run_for(15 * SECOND)?;
+        world.cut_connections(player)?;
+        world.ask(bystander, Deed::Both(Deed::Broadcast.into(), Deed::End.into()))?;
+        let bystander = world.sit(MATCH)?;
+        (0..58).try_for_each(|_| {
+            world.ask(bystander, Deed::Nothing)?;
+            world.run_for(SECOND)
+        })?;
+        world.player_returns(player)?;
+        world.until("the close", |world| world.closing_code(listener) == Some(Code::Ended))
+    });
+}
