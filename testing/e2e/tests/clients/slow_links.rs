@@ -8,7 +8,10 @@ use std::{
 use anyhow::{Result, ensure};
 use decant_client::{Client, Config};
 use decant_e2e::puppet::{Noise, Order};
-use decant_harness::{cluster::Plan, raw::RawClient};
+use decant_harness::{
+    cluster::{Cluster, Plan},
+    raw::RawClient,
+};
 
 use crate::{balancer::Balancer, config, plan};
 
@@ -103,4 +106,37 @@ fn download_eight_at_once(order: &Order) -> Result<()> {
     })?;
     ensure!(cluster.refusals("n1", "stalled")? == 0, "a reader was taken for stalled");
     Ok(())
+}
+
+/// A second's answers are about a quarter of what a session may leave unread.
+fn ask_a_thousand_times_at_once(bytes_per_second: u64) -> Result<()> {
+    let rate = format!("limits.player.bytes_per_second={bytes_per_second}");
+    let settings =
+        [&rate, "limits.player.messages_per_second=100", "protocol.session_backlog_bytes=524288"];
+    let cluster = Cluster::start(Plan { nodes: 1, ..plan() }.with(&settings))?;
+    cluster.tasks().block_on(async {
+        let client = Client::connect(config(&cluster, cluster.token("ann", &["*"], false))).await?;
+        let (puppet, mut asks) = (client.subscribe("puppet/loud".parse()?).await?, Vec::new());
+        for _ in 0..1000 {
+            asks.push(puppet.start_ask(&Order::Shout(1000)).await?);
+        }
+        for ask in asks {
+            ask.await?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_burst_of_asks_beyond_the_rate_of_messages_gets_all_its_answers() -> Result<()> {
+    ask_a_thousand_times_at_once(1 << 20)
+}
+
+/// It shows only if most of the asks share a WebSocket message.
+#[test]
+fn known_issue_a_burst_of_asks_beyond_the_rate_of_bytes_gets_all_its_answers() {
+    match ask_a_thousand_times_at_once(9000) {
+        Ok(()) => println!("KNOWN ISSUE did not show: every ask was answered"),
+        Err(why) => assert!(why.to_string().contains("left unread"), "{why}"),
+    }
 }
