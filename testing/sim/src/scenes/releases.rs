@@ -205,3 +205,19 @@ fn a_state_may_grow_into_replay_or_shrink_out_of_it_while_it_moves() {
         });
     }
 }
+
+/// Only n2 has the build of n1, and it lacks the directory.
+#[test]
+fn a_recovery_turns_to_another_build_if_the_last_node_of_its_own_keeps_refusing() {
+    tell(|world| {
+        [0, 3, 4].into_iter().try_for_each(|host| upgrade(world, host))?;
+        let seat = sit_on_n1(world, SAVED)?;
+        world.cut_directory(2, u64::MAX);
+        world.run_for(2 * SECOND)?;
+        world.power_off(1)?;
+        world.run_for(30 * SECOND)?;
+        let unrecovered = world.owner(SAVED)? == 1;
+        ensure!(!unrecovered, Progress, "its actors still wait for n2");
+        world.ask(seat, Deed::Nothing)
+    });
+}
