@@ -25,6 +25,10 @@ impl Lookups {
             if reaches_directory { LOOKUPS_PER_TICK } else { LOOKUPS_PER_TICK_IF_CUT_OFF };
     }
 
+    pub(crate) fn pinging(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.pinged_by.keys().copied()
+    }
+
     /// Begins a lookup, unless this tick's are used up. Returns one of the peers that ping this node,
     /// if any does.
     pub(crate) fn begin(&mut self, random: &mut fastrand::Rng) -> Option<Vec<NodeId>> {

@@ -58,6 +58,19 @@ fn nor_to_one_that_has_not_noticed_its_loss_of_the_store() {
     lose_the_store_before_a_death(false);
 }
 
+/// Its claim wins, and it loses the directory before it hears so.
+#[test]
+fn a_recovered_shard_opens_though_its_target_alone_has_lost_the_directory() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(3, SAVED)?;
+        world.power_off(1)?;
+        world.until_step("claiming")?;
+        world.cut_directory(world.last_mover, u64::MAX);
+        require_answers(world, &[seat])
+    });
+}
+
 /// The coordinator dies before it can call its offers off.
 #[test]
 fn a_target_that_waits_for_the_store_gives_its_shards_up_by_itself() {
