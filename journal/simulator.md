@@ -161,6 +161,9 @@ Someone who wrote none of them read the lasting faults, the judge of absences, t
 | The test of a restore damages each copy of the manifest. | It has its old case and one more. |
 
 The seeds draw long tails, slow disks, lasting cuts, one node without the store, failed and slow reads, and a stall after "safe".
+They lacked one node that loses the directory for good, and now draw that too, until the node stops or is given up. In 1,109 seeds with lasting faults, that and the new draws found
+[a writer that kept dead replicas](bug-a-writer-without-the-directory-kept-dead-replicas.md), [a recovery that waited for one node](bug-a-recovery-waited-for-the-last-of-a-build.md), and
+[a claim that won unheard](bug-a-recovered-shard-was-claimed-unheard.md). None failed once those were mended.
 
 ## What it doesn't do
 

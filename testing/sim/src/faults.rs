@@ -112,6 +112,8 @@ pub enum Fault {
     LastingCut,
     /// One node doesn't reach the object store, for as long.
     LastingStoreCut,
+    /// One node doesn't reach the directory, for as long, or until it stops or is given up.
+    LastingDirectoryCut,
     /// One disk is slow, or all are, for as long.
     LastingSlowDisks,
     /// A node dies with megabytes of one actor's turns that only its log has.
@@ -168,13 +170,18 @@ impl Fault {
     pub(crate) const OF_SLOWNESS: &[Self] = &[Self::SlowNode, Self::SlowLink];
 
     /// Those in spite of which the cluster must make progress. A plan draws them apart too.
-    pub(crate) const LASTING: &[Self] =
-        &[Self::LastingCut, Self::LastingStoreCut, Self::LastingSlowDisks, Self::LongTail];
+    pub(crate) const LASTING: &[Self] = &[
+        Self::LastingCut,
+        Self::LastingStoreCut,
+        Self::LastingDirectoryCut,
+        Self::LastingSlowDisks,
+        Self::LongTail,
+    ];
 
     /// Whether it excuses waits, and no death.
     pub(crate) fn only_delays(self) -> bool {
         Self::OF_SLOWNESS.contains(&self)
-            || matches!(self, Self::LastingCut | Self::LastingSlowDisks)
+            || matches!(self, Self::LastingCut | Self::LastingDirectoryCut | Self::LastingSlowDisks)
     }
 
     /// Whether it leaves all nodes, their links and their clients as they are.
@@ -336,6 +343,7 @@ impl World {
             Fault::Backup => self.begin_backup(span / 2),
             Fault::LastingCut
             | Fault::LastingStoreCut
+            | Fault::LastingDirectoryCut
             | Fault::LastingSlowDisks
             | Fault::LongTail => self.begin_lasting(fault, host, None)?,
             Fault::Hang => self.players.next_hangs = true,

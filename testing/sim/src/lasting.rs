@@ -15,6 +15,7 @@ use crate::world::{Happening, Host, World};
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Handicap {
     pub(crate) lacks_store: bool,
+    pub(crate) lacks_directory: bool,
     /// Added to each sync, and so to each read.
     pub(crate) disk: Micros,
 }
@@ -27,7 +28,9 @@ impl World {
         host: Host,
         peer: Option<Host>,
     ) -> Verdict {
-        if self.lasting.contains(&fault) {
+        // A drain needs the directory.
+        let is_spared = fault == Fault::LastingDirectoryCut && !self.staying().contains(&host);
+        if self.lasting.contains(&fault) || is_spared {
             return Ok(());
         }
         self.lasting.push(fault);
@@ -44,6 +47,11 @@ impl World {
             Fault::LastingStoreCut => {
                 self.note(|| format!("LASTING n{host} lacks the store"));
                 self.machines[host].handicap.lacks_store = true;
+            }
+            Fault::LastingDirectoryCut => {
+                self.note(|| format!("LASTING n{host} lacks the directory"));
+                self.machines[host].handicap.lacks_directory = self.node_on(host).is_some();
+                self.stir_watch(host);
             }
             Fault::LastingSlowDisks => {
                 let (time, are_all) = (pick(&mut self.rng, &[30, 100, 250]), self.rng.bool());

@@ -91,7 +91,8 @@ impl World {
 
     pub(crate) fn drain(&mut self, host: Host) {
         let staying = self.staying();
-        if staying.len() > self.plan.fewest_nodes() && staying.contains(&host) {
+        let may_drain = staying.contains(&host) && !self.machines[host].handicap.lacks_directory;
+        if staying.len() > self.plan.fewest_nodes() && may_drain {
             self.operator.drains.insert(host, self.now());
             self.order(host, self.drain_order(host));
             self.agenda.after(0, Happening::PollDrain(host));
@@ -319,7 +320,9 @@ impl World {
     /// Asks the nodes, and names a dead one that still has shards.
     pub(crate) fn unrecovered(&mut self) -> Result<Option<String>, Violation> {
         self.ask_for_statuses()?;
-        let mut members = self.operator.doubts.values().flatten().flat_map(|view| &view.members);
+        let is_informed = |host: Host| !self.machines[host].handicap.lacks_directory;
+        let views = self.operator.doubts.iter().filter(|(host, _)| is_informed(**host));
+        let mut members = views.flat_map(|(_, view)| view).flat_map(|view| &view.members);
         let dead = members.find(|it| it.standing == Standing::Dead && it.shards > 0);
         Ok(dead.map(|member| format!("{member:?}")))
     }

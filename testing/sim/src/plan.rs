@@ -201,9 +201,11 @@ impl Plan {
         self.faults.iter().copied().filter(|it| Fault::LASTING.contains(it)).collect()
     }
 
-    /// How many nodes must stay. One that has lost a peer or the store for good needs a stand-in.
+    /// How many nodes must stay. One that has lost a peer, the store or the directory for good needs a stand-in.
     pub(crate) fn fewest_nodes(&self) -> usize {
-        let needs_one = |it: &&Fault| matches!(it, Fault::LastingCut | Fault::LastingStoreCut);
+        let needs_one = |it: &&Fault| {
+            matches!(it, Fault::LastingCut | Fault::LastingStoreCut | Fault::LastingDirectoryCut)
+        };
         self.config.replicas + self.faults.iter().filter(needs_one).count()
     }
 

@@ -143,8 +143,7 @@ impl Chain {
     /// Whether the old segments must stay until each new replica has stored something. Otherwise a
     /// drain could end while the log has a replica too few.
     fn awaits_new_replicas(&self, cx: &Context) -> bool {
-        // Without the directory only a draining replica can make this node's writes, so afterwards
-        // nobody would be left to replace a new one that it doesn't reach.
+        // Without the directory this node's view doesn't show who drains.
         if !cx.view.reachable {
             return true;
         }
@@ -237,13 +236,14 @@ impl Chain {
         (self.record, self.changed_at) = (record, cx.now.instant);
     }
 
-    /// Takes up a draining replica's offer to stand in for the directory, if that is unreachable.
+    /// Takes up another node's offer to stand in for the directory, if that is unreachable.
     pub(crate) fn take_offer(
         &mut self,
         cx: &mut Context,
         log: &Log,
-        replica: NodeId,
+        proxy: NodeId,
         choice: Option<Choice>,
+        unwanted: &[NodeId],
     ) {
         if cx.view.reachable {
             return;
@@ -251,18 +251,21 @@ impl Chain {
         if let Some(choice) = choice
             && let [writer, others @ ..] = &choice.replicas[..]
             && writer.id == cx.me.id
-            && self.replicas().iter().any(|it| it.id == replica || choice::was_slow(cx, it.id))
+            && self
+                .replicas()
+                .iter()
+                .any(|it| unwanted.contains(&it.id) || choice::was_slow(cx, it.id))
             && self.pending.is_none()
         {
             let is_unfit = |it: &NodeId| !self.linked.contains(it) || choice::was_slow(cx, *it);
             let unfit: Vec<_> = others.iter().map(|it| it.id).filter(is_unfit).collect();
             match unfit.is_empty() {
                 true => self.extend(cx, log, choice),
-                false => cx.send(replica, Traffic::Proxy(ProxyMessage::Avoid(unfit))),
+                false => cx.send(proxy, Traffic::Proxy(ProxyMessage::Avoid(unfit))),
             }
         }
         if let Some((id, txn)) = self.pending.as_ref().and_then(|it| cx.writes.undecided(it.0)) {
-            cx.send(replica, Traffic::Proxy(ProxyMessage::Run(id, txn)));
+            cx.send(proxy, Traffic::Proxy(ProxyMessage::Run(id, txn)));
         }
     }
 

@@ -1,11 +1,12 @@
-//! Lets a writer that is cut off from the directory use it through a replica.
+//! Lets a writer that is cut off from the directory use it through another node.
 //!
 //! Only a log's writer can replace a replica. One that can't reach the directory would neither hear
-//! that its replica drains nor be able to act on it, and the drain would wait for the cut to heal.
-//! So the replica chooses the next replicas for it, and runs its writes. Each write is conditional
+//! that its replica drains or has died, nor be able to act on it. A drain would wait for the cut to
+//! heal, and after two deaths so would its actors. So a draining replica, and each node that pings the
+//! writer, chooses the next replicas for it, and runs its writes. Each write is conditional
 //! on everything that it relies on, and could be delayed anyway, so it is safe for any node to send
 //! it. The source of a move asks any node in the same way for the write that takes its shard back,
-//! and whether another's write has done that.
+//! and whether another's write has done that. So does the target of a recovery for its claim.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,7 +22,7 @@ use crate::peer::Traffic;
 use crate::peer::log::ProxyMessage;
 use crate::time::Instant;
 
-/// The replica's side. The writer's is in `chain`.
+/// The other node's side. The writer's is in `chain`.
 #[derive(Default)]
 pub(crate) struct Proxy {
     next_offer: Instant,
@@ -32,8 +33,9 @@ pub(crate) struct Proxy {
 }
 
 impl Proxy {
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
-        if !cx.is_emptying() || !cx.view.reachable || !cx.is_past(self.next_offer) {
+    /// The neighbours that are `cut_off` have said that they lack the directory.
+    pub(crate) fn tick(&mut self, cx: &mut Context, cut_off: impl Iterator<Item = NodeId>) {
+        if !cx.view.reachable || !cx.is_past(self.next_offer) {
             return;
         }
         self.next_offer = cx.after(cx.config.tuning.log.between_offers);
@@ -44,11 +46,14 @@ impl Proxy {
             let choice = choice::best(cx, writer.identity(), fits);
             (writer.id(), Some(choice).filter(|it| it.replicas.len() == cx.config.replicas))
         };
-        let offers: BTreeMap<_, _> = cx.view.writers_kept_by(&cx.me.name).map(offer).collect();
+        let kept = cx.is_emptying().then(|| cx.view.writers_kept_by(&cx.me.name));
+        let writers = kept.into_iter().flatten().chain(cut_off.filter_map(|it| cx.view.member(it)));
+        let offers: BTreeMap<_, _> = writers.map(offer).collect();
         // With too few left it tries them all again, since a cut may have healed.
         self.avoided.retain(|(writer, _)| offers.get(writer).is_some_and(Option::is_some));
         for (writer, choice) in offers {
-            cx.send(writer, Traffic::Proxy(ProxyMessage::Offer(choice)));
+            let unwanted = unwanted_replicas(cx, writer);
+            cx.send(writer, Traffic::Proxy(ProxyMessage::Offer { choice, unwanted }));
         }
     }
 
@@ -87,4 +92,11 @@ impl Proxy {
             false
         });
     }
+}
+
+fn unwanted_replicas(cx: &Context, writer: NodeId) -> Vec<NodeId> {
+    let newest = cx.view.member(writer).and_then(|it| it.record.segments.last());
+    let replicas = newest.into_iter().flat_map(|segment| &segment.replicas);
+    let dead = replicas.filter(|it| cx.view.live_id(&it.name) != Some(it.id)).map(|it| it.id);
+    dead.chain(cx.is_emptying().then_some(cx.me.id)).collect()
 }

@@ -126,8 +126,8 @@ impl Node {
             Traffic::Load(LoadMessage::Report(report)) => {
                 cx.peers.note_report(from, report, cx.now.instant)
             }
-            Traffic::Proxy(ProxyMessage::Offer(choice)) => {
-                self.chain.take_offer(cx, log, from, choice)
+            Traffic::Proxy(ProxyMessage::Offer { choice, unwanted }) => {
+                self.chain.take_offer(cx, log, from, choice, &unwanted)
             }
             Traffic::Proxy(ProxyMessage::Avoid(nodes)) => self.proxy.avoid(from, nodes),
             Traffic::Proxy(ProxyMessage::Run(id, txn)) => self.proxy.run(cx, from, id, txn),

@@ -84,13 +84,17 @@ pub(crate) struct Page {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ProxyMessage {
-    /// A replica tells the writer that it is draining and can reach the directory, and proposes the
-    /// next replicas.
-    Offer(Option<Choice>),
+    /// A draining replica or a neighbour tells the writer that it can reach the directory, and proposes
+    /// the next replicas.
+    Offer {
+        choice: Option<Choice>,
+        /// The replicas that are dead, and the sender if it drains.
+        unwanted: Vec<NodeId>,
+    },
     /// The writer can't use these of the proposed replicas.
     Avoid(Vec<NodeId>),
-    /// A writer that can't reach the directory asks the replica to run this change to its chain. Or a
-    /// source asks any node to take a shard back for it.
+    /// A writer that can't reach the directory asks that node to run this change to its chain. Or a
+    /// node asks any other to take a shard back for it, or to claim a dead node's.
     Run(TxnId, Txn),
     Outcome(TxnId, Outcome),
     /// A source asks whether the directory has this record, which would give it its shard back.

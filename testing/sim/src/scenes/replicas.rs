@@ -559,6 +559,26 @@ fn a_node_that_has_emptied_itself_replaces_a_drained_replica_if_no_other_can() {
     });
 }
 
+/// Neither of them drains, so neither offers to make its writes. And n1 never hears of their next runs.
+#[test]
+fn a_writer_without_the_directory_goes_on_though_both_its_replicas_restart() {
+    tell(|world| {
+        let Writer { id, seat, replicas } = world.writer()?;
+        world.machines[1].handicap.lacks_directory = true;
+        world.cut_directory(1, 0);
+        world.run_for(2 * SECOND)?;
+        replicas.into_iter().try_for_each(|host| world.crash(host, SECOND))?;
+        world.ask(seat, Deed::Nothing)?;
+
+        world.run_for(10 * SECOND)?;
+        let segments = world.machines[1].disk.inventory().segments;
+        let kept = segments.iter().filter(|(segment, _)| segment.writer == id).count();
+        ensure!(kept == 1, Progress, "the log of n1 isn't trimmed, and has {kept} segments");
+        world.machines[1].handicap.lacks_directory = false;
+        Ok(())
+    });
+}
+
 fn require_three_replicas(world: &World, writer: NodeId, drained: Host) -> Verdict {
     let keeps = |host: &Host| {
         let segments = world.machines[*host].disk.inventory().segments;

@@ -69,7 +69,12 @@ impl World {
     }
 
     fn reaches_directory(&self, host: Host) -> bool {
-        self.machines[host].no_directory_until <= self.now()
+        let machine = &self.machines[host];
+        // One that has been given up must start again, like any machine that the runbook asks for.
+        let is_member =
+            || self.node_on(host).is_some_and(|node| !self.directory.has_given_up(node));
+        machine.no_directory_until <= self.now()
+            && !(machine.handicap.lacks_directory && is_member())
     }
 
     fn is_flaky(&mut self) -> bool {

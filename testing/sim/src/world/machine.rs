@@ -180,6 +180,8 @@ impl World {
         self.operator.safe.remove(&host);
         let machine = &mut self.machines[host];
         machine.inherits_cordon = false;
+        // Its next run couldn't join, which would be one more machine that is gone.
+        machine.handicap.lacks_directory = false;
         if death != Death::Killed {
             machine.disk.runs.clear();
         }
