@@ -42,7 +42,13 @@ and a player whose state aborts in its save is barred after one restart, and not
 | one string of 256 KB | 0.02 ms | 0.02 ms |
 | one of 4 MB | 0.44 ms | 0.45 ms |
 
-Waiting messages share a check, so a hot room keeps up, but it takes a core, and its answers come a check or two later. The first check of an instance reads all of it, so a replay takes one load more. The log has nine
+Waiting messages share a check, so a hot room keeps up, but it takes a core, and its answers come a check or two later. The first check of an instance reads all of it, so a replay takes one load more. The log has some twenty
 more bytes for each group, in a new sort of entry.
+
+**The fix caused a bug,** which a tester of the core found. A deterministic kind wrote its `HashMap` as a list of pairs, and so halted after a crash: the digest counted that list's order. Leaving out all order
+would miss a piece that stands on another square. So the digest has two parts, the contents and their order. If only the order differs, the replayed state is saved and loaded up to twenty times, and is accepted if that
+alone changes its order. The tests are `a_replayed_actor_that_writes_a_hashed_set_as_a_list_outlasts_a_crash` and `a_replay_that_changes_only_the_order_of_a_list_is_never_served`.
+
+Such a state has no list's order compared, as none is in a read-back. And a kind that keeps a hashed collection against the advice can still halt, if it makes a text of that, or a list of one with a fixed hasher.
 
 **What is left.** An actor whose replay differs after a crash waits for an operator, since its true state exists nowhere. Putting the setting back and resuming it gives that state.

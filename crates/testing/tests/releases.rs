@@ -1,7 +1,7 @@
 //! No release drops or changes, unasked, what another build has acknowledged.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use decant::{Actor, Code, Context, Game, Handle, Inbox, message};
@@ -197,6 +197,38 @@ fn a_large_state_that_a_crash_has_replayed_under_another_setting_is_never_served
     world.crash();
     let why = world.ask(&ann, Promise).unwrap_err();
     assert!(why.code == Code::Halted && why.reason.contains("another state"), "{why}");
+}
+
+#[test]
+fn a_replay_that_changes_only_the_order_of_a_list_is_never_served() {
+    static IS_REVERSED: AtomicBool = AtomicBool::new(false);
+
+    #[derive(Default, Serialize, Deserialize)]
+    struct Queue(Vec<u8>);
+
+    impl Actor for Queue {
+        const KIND: &str = "queue";
+        const REPLAY: bool = true;
+        const REPLAY_FROM_BYTES: usize = 0;
+
+        fn register(inbox: &mut Inbox<Self>) {
+            inbox.public::<Promise>();
+        }
+    }
+
+    impl Handle<Promise> for Queue {
+        fn handle(&mut self, _: Promise, _: &mut Context<Self>) {
+            self.0.extend(if IS_REVERSED.load(Ordering::Relaxed) { [2, 1] } else { [1, 2] });
+        }
+    }
+
+    let mut world = World::new(Game::new(1).actor::<Queue>());
+    world.allow_warnings();
+    let ann = world.join(&Queue::at(1), "ann").unwrap();
+    world.ask(&ann, Promise).unwrap();
+    IS_REVERSED.store(true, Ordering::Relaxed);
+    world.crash();
+    assert_eq!(world.ask(&ann, Promise).unwrap_err().code, Code::Halted);
 }
 
 #[test]

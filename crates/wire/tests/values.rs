@@ -549,7 +549,7 @@ fn refusals_of_a_checker<T: Drawn>() -> usize {
     (0..40).filter(is_refused).count()
 }
 
-fn digest<T: Serialize + DeserializeOwned>(value: &T) -> u64 {
+fn digest<T: Serialize + DeserializeOwned>(value: &T) -> typed::Digest {
     Checker::default().check(value, usize::MAX).unwrap().digest
 }
 
@@ -558,6 +558,24 @@ fn a_checker_refuses_one_bad_element_among_thousands() {
     assert_eq!(refusals_of_a_checker::<Collection>(), 0);
     assert!(refusals_of_a_checker::<Tagged<u128>>() > 0);
     assert!(refusals_of_a_checker::<Plain<Untagged<Unit>>>() > 0);
+}
+
+#[test]
+fn a_checker_reads_an_element_again_whose_order_has_changed() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(try_from = "Vec<u32>")]
+    struct Sorted(Vec<u32>);
+    impl TryFrom<Vec<u32>> for Sorted {
+        type Error = &'static str;
+        fn try_from(all: Vec<u32>) -> Result<Self, Self::Error> {
+            if all.is_sorted() { Ok(Self(all)) } else { Err("it isn't sorted") }
+        }
+    }
+    let mut all = Vec::from_iter((0..5000).map(|it| Sorted(vec![it, it + 1])));
+    let mut checker = Checker::default();
+    checker.check(&all, usize::MAX).unwrap();
+    all[2500].0.reverse();
+    assert!(checker.check(&all, usize::MAX).is_err());
 }
 
 #[test]
@@ -679,6 +697,10 @@ fn a_checker_refuses_no_type_that_needs_all_of_its_elements() {
 #[test]
 fn a_digest_has_the_order_of_all_collections_but_the_hashed_ones() {
     assert_ne!(digest(&vec![1, 2]), digest(&vec![2, 1]));
+    assert_eq!(
+        digest(&vec![vec![1, 2], vec![3]]).contents,
+        digest(&vec![vec![3], vec![2, 1]]).contents
+    );
     assert_ne!(digest(&vec![vec![1, 2]]), digest(&vec![vec![2, 1]]));
     assert_ne!(digest(&(vec![1], vec![2])), digest(&(vec![2], vec![1])));
     let sets = || HashMap::<u8, HashSet<u8>>::from_iter((0..99).map(|it| (it, (0..it).collect())));

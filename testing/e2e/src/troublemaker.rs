@@ -2,6 +2,7 @@
 
 use std::{
     cell::Cell,
+    collections::HashSet,
     fs, hint,
     path::PathBuf,
     ptr,
@@ -416,6 +417,40 @@ impl Handle<HangInSave> for Roster {
     }
 }
 
+/// A deterministic replayed kind, whose state is written in another order by each instance.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<u64>", into = "Vec<u64>")]
+struct Tiles(HashSet<u64>);
+
+impl From<Vec<u64>> for Tiles {
+    fn from(all: Vec<u64>) -> Self {
+        Self(HashSet::from_iter(all))
+    }
+}
+
+impl From<Tiles> for Vec<u64> {
+    fn from(Tiles(all): Tiles) -> Self {
+        Self::from_iter(all)
+    }
+}
+
+impl Actor for Tiles {
+    const KIND: &str = "tiles";
+    const REPLAY: bool = true;
+    const REPLAY_FROM_BYTES: usize = 0;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Add>();
+    }
+}
+
+impl Handle<Add> for Tiles {
+    fn handle(&mut self, _: Add, _: &mut Context<Self>) -> u64 {
+        self.0.insert(self.0.len() as u64);
+        self.0.len() as u64
+    }
+}
+
 #[derive(PartialEq, Serialize, Deserialize)]
 enum Work {
     /// Blocks its thread.
@@ -465,7 +500,7 @@ message!(Novelty, "novelty" => Add);
 
 pub(crate) fn add_to(game: Game) -> Game {
     let game = game.actor::<Counter>().actor::<ReplayedCounter>().actor::<SmallCounter>();
-    let game = game.actor::<Roster>();
+    let game = game.actor::<Roster>().actor::<Tiles>();
     let game = game.effect(|Fetch(bytes), _: Job| async move { padded_add(bytes) });
     game.effect(venture).effect(|work: Work, _: Job| async move {
         static FAILED_BEFORE: AtomicBool = AtomicBool::new(false);

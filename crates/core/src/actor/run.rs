@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use decant_wire::{Code, Failure};
+use decant_wire::{Code, Failure, typed::Digest};
 use rustc_hash::FxHashSet;
 
 use super::fan_out::{deliveries_of, payer_of};
@@ -82,7 +82,7 @@ enum Outcome {
     /// With the delta.
     Changed(Vec<u8>),
     /// With the digest.
-    Checked(u64),
+    Checked(Digest),
 }
 
 /// The player whose rates an input counts against, and with what. A message has its `payer`.

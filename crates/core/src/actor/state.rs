@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_wire::{Address, Code, Failure};
+use decant_wire::{Address, Code, Failure, typed::Digest};
 
 use super::turn::{Setting, TurnResult};
 use super::{Setup, delta};
@@ -279,7 +279,7 @@ impl State {
         &mut self,
         runner: &mut GameRunner,
         (address, task): (&Address, &str),
-    ) -> Result<u64, Failure> {
+    ) -> Result<Digest, Failure> {
         let instance = self.instance.as_mut().ok_or_else(not_loaded)?;
         let began = runner.worker.now();
         let result = runner.run(address, task, || instance.check());

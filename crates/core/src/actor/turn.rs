@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_wire::{Address, Failure, Message};
+use decant_wire::{Address, Failure, Message, typed::Digest};
 use serde::{Deserialize, Serialize};
 
 use super::parking::Unrun;
@@ -117,7 +117,7 @@ pub(crate) enum Entry<'a> {
     /// Other actors haven't gone back with it, and may long have forgotten its letters.
     Salvaged,
     /// The digest of the game's state after the turns so far, which a replay of them must give too.
-    Digest(#[serde(with = "postcard::fixint::le")] u64),
+    Digest(Digest),
 }
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.

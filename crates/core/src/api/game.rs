@@ -4,7 +4,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_wire::{Address, Code, Failure, Message, typed::Summary};
+use decant_wire::typed::{Digest, Summary};
+use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -77,7 +78,8 @@ pub trait Instance: Send {
     /// a replay of them must give the same digest.
     fn check(&mut self) -> Result<Summary, String> {
         let mut state = Vec::new();
-        self.save(&mut state).map(|()| Summary { digest: xxh3_64(&state), bytes: state.len() })
+        self.save(&mut state)?;
+        Ok(Summary { digest: Digest { contents: xxh3_64(&state), order: 0 }, bytes: state.len() })
     }
 }
 

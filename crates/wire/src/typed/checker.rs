@@ -9,8 +9,8 @@ use std::collections::HashSet;
 use std::marker::PhantomData;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::bulk::LARGE_BYTES;
 use super::reader::Reader;
@@ -39,10 +39,20 @@ pub struct Checker {
 /// What a [`Checker`] has found.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Summary {
-    /// The same for equal values within one build. Order counts, except in a hashed collection.
-    pub digest: u64,
+    /// What the value is known by.
+    pub digest: Digest,
     /// What [`keep`] would write, or a few bytes more.
     pub bytes: usize,
+}
+
+/// Hashes of a value, which compare only within one build.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// Of all that it holds, in whatever order its lists and maps are.
+    pub contents: u64,
+    /// Of that order, except in the collections that are known to be hashed. One that is written by way of a
+    /// list is not.
+    pub order: u64,
 }
 
 impl Checker {
@@ -52,9 +62,10 @@ impl Checker {
         T: Serialize + DeserializeOwned,
     {
         let mut bytes = Vec::new();
-        let (frame, Excerpt { batches, all, kept, left_out, .. }) =
+        let (frame, Excerpt { batches, all, order, kept, left_out, .. }) =
             Writer::excerpt(Some(&mut bytes), Excerpt::without(&self.known), value)?;
-        let summary = Summary { digest: frame.and(all).0, bytes: bytes.len() + left_out };
+        let digest = Digest { contents: frame.and(all).0, order };
+        let summary = Summary { digest, bytes: bytes.len() + left_out };
         if summary.bytes > most_bytes {
             return Ok(summary);
         }
@@ -87,10 +98,11 @@ fn comes_back<T: Serialize + DeserializeOwned>(bytes: &[u8], written: (Fingerpri
 pub(super) struct Excerpt<'a> {
     known: &'a HashSet<u64>,
     batches: HashSet<u64>,
-    /// The sum of the fingerprints of all elements, each with its place.
+    /// The sum of the fingerprints of all elements, and of those that are not left out.
     all: u64,
-    /// The same for those that are not left out, without their places in their collections.
     kept: u64,
+    /// The sum of the orders of all collections, at any depth.
+    order: u64,
     /// How many bytes are left out.
     left_out: usize,
     collections: u64,
@@ -105,6 +117,8 @@ struct Collection {
     /// The batch's elements, and the sum of their fingerprints.
     count: usize,
     sum: u64,
+    /// The excerpt's `order` when the batch began.
+    order_before: u64,
     /// How many elements are left out.
     left_out: usize,
 }
@@ -112,14 +126,19 @@ struct Collection {
 impl<'a> Excerpt<'a> {
     fn without(known: &'a HashSet<u64>) -> Self {
         let batches = HashSet::with_capacity(known.len());
-        Self { known, batches, all: 0, kept: 0, left_out: 0, collections: 0, open: None }
+        Self { known, batches, all: 0, kept: 0, order: 0, left_out: 0, collections: 0, open: None }
     }
 
     /// Returns whether the collection whose elements begin at `start` is an outermost one.
     pub(super) fn begin(&mut self, start: usize) -> bool {
         let is_outermost = self.open.is_none();
         if is_outermost {
-            self.open = Some(Collection { start, batch_start: start, ..Collection::default() });
+            self.open = Some(Collection {
+                start,
+                batch_start: start,
+                order_before: self.order,
+                ..Collection::default()
+            });
             self.collections += 1;
         }
         is_outermost
@@ -127,10 +146,10 @@ impl<'a> Excerpt<'a> {
 
     /// Takes the element that `out` ends with, and may cut its batch off again.
     #[inline]
-    pub(super) fn add(&mut self, element: Fingerprint, place: u64, out: Option<&mut Vec<u8>>) {
+    pub(super) fn add(&mut self, element: Fingerprint, out: Option<&mut Vec<u8>>) {
         let open = self.open.as_mut().expect("its collection has begun");
         let element = element.and(self.collections);
-        self.all = self.all.wrapping_add(element.and(place).0);
+        self.all = self.all.wrapping_add(element.0);
         (open.count, open.sum) = (open.count + 1, open.sum.wrapping_add(element.0));
         let Some(out) = out else { return };
         let bytes = out.len() - open.batch_start;
@@ -138,9 +157,12 @@ impl<'a> Excerpt<'a> {
         if !may_end && bytes < BATCH_BYTES.1 {
             return;
         }
-        self.batches.insert(open.sum);
+        // An element may come back only while a list in it is sorted.
+        let order = self.order.wrapping_sub(std::mem::replace(&mut open.order_before, self.order));
+        let batch = Fingerprint(open.sum).and(order).0;
+        self.batches.insert(batch);
         // What is kept must be large, for the reader to watch who gets it.
-        if open.batch_start - open.start >= LARGE_BYTES && self.known.contains(&open.sum) {
+        if open.batch_start - open.start >= LARGE_BYTES && self.known.contains(&batch) {
             out.truncate(open.batch_start);
             self.left_out += bytes;
             open.left_out += open.count;
@@ -148,6 +170,10 @@ impl<'a> Excerpt<'a> {
             self.kept = self.kept.wrapping_add(open.sum);
         }
         (open.batch_start, open.count, open.sum) = (out.len(), 0, 0);
+    }
+
+    pub(super) fn add_order(&mut self, of_a_collection: Fingerprint) {
+        self.order = self.order.wrapping_add(of_a_collection.0);
     }
 
     /// Ends an outermost collection, and returns how many of its elements are left out.

@@ -2,7 +2,7 @@
 //!
 //! The fingerprint has all that a value tells serde, also what the bytes leave out: the names of its
 //! types, the widths of its numbers and each `Some`. It lacks the order of lists and maps, since a
-//! hashed set or map comes back in another. That of an excerpt has it, except for those.
+//! hashed set or map comes back in another. An excerpt takes the order apart from it.
 //!
 //! It also has the place in the source from which each text is written, since only that tells an
 //! `IpAddr` from a `String` in an untagged enum. So fingerprints compare only within one build.
@@ -216,7 +216,7 @@ impl<'a> Writer<'a> {
             fingerprint,
             sum: 0,
             width: 0,
-            is_ordered: false,
+            order: None,
             is_excerpted: false,
         })
     }
@@ -230,7 +230,8 @@ impl<'a> Writer<'a> {
     ) -> Result<Container<'_, 'a>, BodyError> {
         let mut all = self.begin(head, count.unwrap_or(0), Fingerprint::of(term))?;
         if let Some(excerpt) = &mut all.writer.excerpt {
-            (all.is_ordered, all.is_excerpted) = (is_ordered(), excerpt.begin(all.place.end));
+            all.order = is_ordered().then_some(all.fingerprint);
+            all.is_excerpted = excerpt.begin(all.place.end);
         }
         Ok(all)
     }
@@ -464,8 +465,8 @@ pub(super) struct Container<'w, 'a> {
     sum: u64,
     /// The bytes in memory of its fields. A list's or a map's entries are elsewhere, and don't count.
     width: usize,
-    /// Whether the places of its entries count.
-    is_ordered: bool,
+    /// Of its entries in their order, if the writer's excerpt wants that.
+    order: Option<Fingerprint>,
     /// Whether the writer's excerpt takes its entries.
     is_excerpted: bool,
 }
@@ -484,21 +485,24 @@ impl Container<'_, '_> {
         self.push(it)
     }
 
-    /// Makes the order of the entry that was just pushed count for nothing, unless it is to count.
+    /// Makes the order of the entry that was just pushed count for nothing.
     #[inline]
     fn end_entry(&mut self, term: Term) {
-        let place = if self.is_ordered { self.count as u64 } else { 0 };
+        self.order = self.order.map(|it| it.and(self.fingerprint.0));
         match &mut self.writer.excerpt {
             Some(excerpt) if self.is_excerpted => {
-                excerpt.add(self.fingerprint, place, self.writer.out.as_deref_mut());
+                excerpt.add(self.fingerprint, self.writer.out.as_deref_mut());
             }
-            _ => self.sum = self.sum.wrapping_add(self.fingerprint.and(place).0),
+            _ => self.sum = self.sum.wrapping_add(self.fingerprint.and(0).0),
         }
         self.fingerprint = Fingerprint::of(term);
     }
 
     #[inline]
     fn finish(self, levels: usize) -> Written {
+        if let (Some(excerpt), Some(order)) = (&mut self.writer.excerpt, self.order) {
+            excerpt.add_order(order);
+        }
         let excerpt = self.writer.excerpt.as_mut().filter(|_| self.is_excerpted);
         let count = length(self.count - excerpt.map_or(0, Excerpt::end))?;
         if let Some(out) = self.writer.out.as_mut().filter(|_| count != self.announced) {

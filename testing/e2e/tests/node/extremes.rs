@@ -51,6 +51,15 @@ fn a_replayed_kind_acknowledges_no_turn_whose_small_state_cannot_be_saved() {
 }
 
 #[test]
+fn a_replayed_actor_that_writes_a_hashed_set_as_a_list_outlasts_a_crash() {
+    let cluster = start(4, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", &actor_of_kind_on(&cluster, "tiles", "n2"));
+    (1..=12).for_each(|count| assert_eq!(player.ask("add"), Ok(count)));
+    cluster.kill("n2").unwrap();
+    assert_eq!(player.ask("add"), Ok(13));
+}
+
+#[test]
 fn a_replayed_actor_that_cannot_be_saved_halts_before_its_turns_pile_up() {
     let cluster = start(3, &[]);
     let actor = actor_of_kind_on(&cluster, "roster", "n2");

@@ -30,6 +30,9 @@ pub(crate) const LONGEST_OWN_SAVE: Duration = ms(2);
 pub(crate) const TWIN_TIME_IN_SAVES: u32 = 8;
 /// An actor whose recovery would replay for longer than this brings the next checkpoint forward.
 pub(crate) const LONGEST_REPLAY: Duration = secs(1);
+/// A replayed state that differs only in its order halts its actor, unless one of this many loads changes
+/// that order too. Each does so for a hashed collection of two about every other time.
+pub(crate) const LOADS_TO_SEE_AN_ORDER: usize = 20;
 /// A sleeper is loaded this long before its timer is due, so that the timer isn't late.
 pub(crate) const WAKE_EARLY: Duration = secs(1);
 /// A page of the catalog is split beyond this, so that inserting a row stays cheap.
