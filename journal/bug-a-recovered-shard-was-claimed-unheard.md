@@ -9,4 +9,7 @@ Half of those tries now go to a node that pings this one, since an old view may 
 
 **Test.** `a_recovered_shard_opens_though_its_target_alone_has_lost_the_directory`, in `scenes/neighbours.rs`, which failed before.
 
-**Cost.** One small message at each tick for such a claim.
+**The same in a move.** The next 2,500 seeds found one whose target had renounced a claim that had won unheard, and whose source then died. Only the target could repair the record, and it lacked the directory.
+So a repair goes through another node too. `a_target_without_the_directory_repairs_the_record_of_a_source_that_has_died`, in `scenes/long_moves.rs`, failed before.
+
+**Cost.** One small message at each tick for such a claim or repair.

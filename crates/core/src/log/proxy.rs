@@ -6,7 +6,7 @@
 //! writer, chooses the next replicas for it, and runs its writes. Each write is conditional
 //! on everything that it relies on, and could be delayed anyway, so it is safe for any node to send
 //! it. The source of a move asks any node in the same way for the write that takes its shard back,
-//! and whether another's write has done that. So does the target of a recovery for its claim.
+//! and whether another's write has done that. So does a target for a recovery's claim, or for a repair.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -183,3 +183,21 @@ fn a_source_without_the_directory_hears_that_its_shard_was_handed_back() {
         Ok(())
     });
 }
+
+/// The claim wins unheard, so the target renounces. Only it is left to say so in the directory.
+#[test]
+fn a_target_without_the_directory_repairs_the_record_of_a_source_that_has_died() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(3, SAVED)?;
+        world.order_move(SAVED, 2)?;
+        world.until_step("claiming")?;
+        world.cut_directory(2, world.now() + HOUR);
+        world.directory.delays_writes_of = Some(2);
+        world.power_off(1)?;
+        let [waited] = world.longest_waits([seat], 20 * SECOND)?;
+        world.directory.delays_writes_of = None;
+        ensure!(waited < 10 * SECOND, Progress, "the player waited {waited} µs");
+        Ok(())
+    });
+}
