@@ -14,7 +14,7 @@ coordinator then trusts it as it would have trusted them. It still takes no more
 `one_lost_machine_and_one_stall_need_no_operator`. The model of sealing has the step
 `RestartItself`, and the flaw `TrustOwnRestart`. The mutant is `bug-own-restart-is-distrusted`.
 
-**After a kill.** A killed process hands nothing on. So the bookmark is also kept in a file in `/dev/shm`, named by the boot and the data folder, which the store brings up to
+**After a kill.** A killed process hands nothing on. So the bookmark is also kept in a file in `/dev/shm`, named by the boot and by the data folder's path, device and inode, which the store brings up to
 date before it reports a sync. The next run reads and removes it. The tests are `one_lost_machine_and_a_kill_of_another_need_no_operator` in the simulator,
 `one_lost_machine_and_one_kill_need_no_operator` on real processes, and `the_copy_of_a_bookmark_has_each_sync…`. The second fails if `/dev/shm` is read-only. To the model such a kill is the step `RestartItself`.
 

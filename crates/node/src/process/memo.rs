@@ -28,8 +28,9 @@ impl Memo {
         // A copy that has outlived a boot may lack the last syncs.
         let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
         let data = data.canonicalize().ok()?;
-        let hash =
-            xxhash_rust::xxh3::xxh3_128(&[&boot, data.as_os_str().as_encoded_bytes()].concat());
+        // In another container, a copy of the folder can have the same path while this one is in use.
+        let name = [&boot, &identity_of(&data)?, data.as_os_str().as_encoded_bytes()].concat();
+        let hash = xxhash_rust::xxh3::xxh3_128(&name);
         Some(Self { folder: Path::new(MEMORY).join(format!("{PREFIX}{hash:032x}")), data })
     }
 
@@ -60,6 +61,19 @@ fn remove_orphans() {
     }
 }
 
+#[cfg(unix)]
+fn identity_of(folder: &Path) -> Option<Vec<u8>> {
+    use std::os::unix::fs::MetadataExt;
+
+    let found = fs::metadata(folder).ok()?;
+    Some([found.dev(), found.ino()].map(u64::to_le_bytes).concat())
+}
+
+#[cfg(not(unix))]
+fn identity_of(_: &Path) -> Option<Vec<u8>> {
+    None
+}
+
 /// Any user can make a folder of that name.
 #[cfg(unix)]
 fn is_mine(folder: &Path) -> bool {
@@ -72,4 +86,22 @@ fn is_mine(folder: &Path) -> bool {
 #[cfg(not(unix))]
 fn is_mine(_: &Path) -> bool {
     false
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// Two containers may share the machine's memory, and have their folders at the same path.
+    #[test]
+    fn a_copy_of_a_data_folder_at_the_same_path_has_a_memo_of_its_own() {
+        let root = tempfile::tempdir().unwrap();
+        let (data, moved) = (root.path().join("data"), root.path().join("moved"));
+        fs::create_dir(&data).unwrap();
+        let original = Memo::of(&data).unwrap().folder;
+        assert_eq!(Memo::of(&data).unwrap().folder, original);
+        fs::rename(&data, moved).unwrap();
+        fs::create_dir(&data).unwrap();
+        assert_ne!(Memo::of(&data).unwrap().folder, original);
+    }
 }
