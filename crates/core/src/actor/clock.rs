@@ -49,6 +49,11 @@ impl Clock {
             .filter(|it| *it > CLOCK_TOLERANCE)
     }
 
+    /// Takes the reading from which the next jump counts, unless there is one.
+    pub(super) fn check_once(&mut self, now: Now) {
+        self.checked = self.checked.or(Some(Now { wall: self.read(now), ..now }));
+    }
+
     /// When it will read `time`, if the wall clock isn't set meanwhile.
     pub(crate) fn when(&self, time: WallTime, now: Now) -> Instant {
         let left = time.since(self.own(now.instant));

@@ -190,6 +190,29 @@ fn no_timer_fires_early_because_all_clocks_jump_ahead() {
     }
 }
 
+/// An actor that is idle has yet to be visited by its new owner.
+#[test]
+fn no_timer_fires_early_because_all_clocks_jump_just_after_a_move_or_a_recovery() {
+    for crashes in [false, true] {
+        tell_with(
+            |plan| plan.config.sleep_after = std::time::Duration::from_secs(60),
+            |world| {
+                expect_timer_on_time(world, |world| {
+                    if crashes {
+                        world.crash(1, 60 * SECOND)?;
+                        world.run_for(3 * SECOND)?;
+                    } else {
+                        world.place(SAVED, 2)?;
+                        world.run_for(100 * MILLISECOND)?;
+                    }
+                    set_all_clocks_ahead(world);
+                    Ok(())
+                })
+            },
+        );
+    }
+}
+
 #[test]
 fn no_timer_fires_early_because_it_was_set_by_a_clock_that_is_behind() {
     tell(|world| {
