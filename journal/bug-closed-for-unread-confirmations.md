@@ -19,6 +19,8 @@ which `a_client_that_reads_only_during_one_burst_holds_up_no_room` showed. It is
 `a_check_says_that_the_edge_is_behind_with_a_client_whose_large_message_has_to_wait` and `a_flood_of_control_frames_does_not_pass_for_an_edge_that_is_behind` at the edge.
 A pause for the client's rate of messages [turned out to be no fault of its own either](bug-a-burst-of-asks-was-too-slow.md).
 
+**The first case.** `slow-gateway.toml` then passed three runs of three with no reconnect, on six cores of a very busy machine and with the optimised dev build. It had failed too rarely before for that to prove much.
+
 **What is left.** The limit of a whole actor still counts these bytes (`known_issue_confirmations_that_a_node_leaves_unread_do_not_fill_a_whole_actor`). Memory is finite, so the actor would have to wait.
 But a held actor acknowledges nothing, which is one way in which a pool of input stays empty. It would stop its room until the hold ends, and then close the same clients.
 
