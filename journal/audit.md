@@ -400,3 +400,53 @@ decant-lab run workloads/fleet-200.toml --snapshots folder --change actors.0.cou
 ```
 
 For G8d the lab also ran `starved-balancer.toml` at ffb963c: no error in 1,258,723 messages, no reconnect, and a drain of 34 s.
+
+## Against the frozen list, again
+
+Another reader, who wrote none of the runtime, checked [the list](../testing/audit/promises.md) at 84df7a07. All runs shared 8 cores of a busy machine and its one disk, often three runs at a time.
+Each seed was fresh. These are all the runs. None lost, repeated or reordered an acknowledged message, or showed two owners.
+
+| seed | what | acknowledged | verdict |
+| --- | --- | --- | --- |
+| 3240947466 | standard, 104 episodes | 5,565,225 | **failed** (36, 37) |
+| 3123766505 | `starved:calm` and `drain`, twice | 458,927 | passed |
+| 1436256212 | the same | 404,167 | **failed** (38) |
+
+The standard run's folder had 15 GB after 66 episodes. So the S3 server was told once to give back the space of deleted objects, which was 10 GB.
+
+The second recorder gained a full and a restored etcd, an outage of 45 s, two nodes that lose only each other, lossy links, stack overflows, wrong clocks, tokens that are renewed all the time, and
+`decant actor show` under faults. A machine that it switches off now loses its bookmark. Its checker noticed all 11 errors that were planted in the record of 31688.
+
+| programs | seed | what | acknowledged | verdict |
+| --- | --- | --- | --- | --- |
+| 84df7a07 | 31687 | overlapping faults, releases and restores | 66,350 | **failed** (40) |
+| | 31688 | single faults, with doors and TLS | 69,765 | **failed** (42) |
+| | 31689 | troubles of etcd, partial cuts and a starved node | 75,107 | **failed** (39, 40, 42) |
+| | 31690 | single faults, without doors | 56,315 | passed |
+| | 31691 | large states and bursts | 48,612 | **failed** (42) |
+| | 31692 | hangs, crashes and a worn store | 34,866 | passed |
+| | 31693 | a salvage under load | 6,427 | passed |
+| | 31694 | wrong clocks | 29,617 | passed |
+| | 31695 | a full etcd, partial cuts, lossy links and quick moves | 41,341 | passed |
+| 27b627d7 | 31696 | overlapping faults, releases and a restore | 42,600 | passed |
+| | 31697 | single faults, hangs and aborts, with doors and TLS | 63,077 | passed |
+| | 31698 | large states and bursts, without doors | 33,318 | passed |
+
+The recorder's short cases held, and so did all 98 scripts that first showed the bugs of d22bcac. One case and one script failed at first, since they wrote two keys into `token.key` without the line `# end`
+that it now needs. They held once they wrote it. Two runs of 70 s cut the power again and again, under load and in drains, and lost none of 66,010 turns. With its logs' syncs left out, the same script failed, as it must.
+
+The lab drained one of four nodes, with 11,850 actors and 5,043 streams, in 9.3 s, and had no error in 1,035,817 messages and no reconnect. Before that, the whole of `drain-one.toml` was tried on
+these cores, beside another run. Its drain took 86.7 s, and the run was stopped after 200 s with no verdict. The two rows that need 200 nodes were not checked.
+
+36. **A starved node wasn't safe after 90 s.** It had 0.052 cores and 16,758 actors, which was more than its share. Three doors began to leave after 4 s, and were still there. Ten moves were called off because "the target doesn't answer",
+    though only the source was slow, and one shard was fenced for 33 s. The drain ended within 2 s of the limit's end. Four more such drains, in young clusters, took 19 to 29 s. The cause was not found.
+37. **A login waited 4.15 s in `crowd:cancel`. The load was too slow.** That episode began 4 s after `restart_all`, while the clients were still dialling. All four processes of the load
+    reported stalls for five seconds on end, and their clients connected in bursts, by process and not by node. The check was not changed.
+38. **A wild match went back at a starved node "though nothing was done". The check looks too narrow.** The node logged a panic and warned of the rewind, as promise 20 asks. The only such message still open
+    was a plain client's, whose channel had been closed 4 s before. That it ran again from the node's queue is inferred. The checker allows 1 s for that, and was not changed.
+39. **Silence was noticed after 6.0 s while a node was starved,** in one of 273 checks. That is what is left of 34.
+40. **`decant actor show` reported a real-time actor's unsaved turns,** which a kill then took back, in four tries of four. 4813f3ce mended it, and at 27b627d7 all 1,312 states that were shown under faults lasted.
+41. **An answer reached the next actor at the address of the one that had asked,** 121 times in the nine runs at 84df7a07. The recorder only counted that, and a tester of the operator's tools reported it.
+    16c2fea3 mended it. The checker now refuses it, and at 27b627d7 none of 12,043 answers did so.
+42. **Three failures were the recorder's own.** It took an ask that the TypeScript library had refused at once for one that was sent, as in 33. It blamed a clean stop for the rewind of the kill before it, which a client that
+    had stopped reading heard late. Both records pass with that mended. And it ordered a drain before the nodes had noticed that etcd had room again, and was rightly refused. It now waits for that.
