@@ -52,3 +52,6 @@ alone changes its order. The tests are `a_replayed_actor_that_writes_a_hashed_se
 Such a state has no list's order compared, as none is in a read-back. And a kind that keeps a hashed collection against the advice can still halt, if it makes a text of that, or a list of one with a fixed hasher.
 
 **What is left.** An actor whose replay differs after a crash waits for an operator, since its true state exists nowhere. Putting the setting back and resuming it gives that state.
+
+**The mutants** about replay, exports and snapshots were run again, and one survived: `no-first-stop-for-exports`. Its story has an actor whose turns are quick and whose saves are slow, and the simulator had made its
+checks as slow as its saves. They are now as quick as its turns there. The story itself is unchanged.

@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use decant_core::api::game::{Call, Game, Instance, Output, Sender, Turn};
 use decant_core::ids::{AskId, EffectId, NodeId, SessionId, TimerId};
+use decant_wire::typed::{Digest, Summary};
 use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -300,6 +301,13 @@ impl Instance for Actor {
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
         out.extend(postcard::to_stdvec(&self.state).map_err(|error| error.to_string())?);
         Ok(())
+    }
+
+    fn check(&mut self) -> Result<Summary, String> {
+        self.witness.history().is_checking = true;
+        let mut state = Vec::new();
+        self.save(&mut state)?;
+        Ok(Summary { digest: Digest { contents: xxh3_64(&state), order: 0 }, bytes: state.len() })
     }
 }
 

@@ -123,6 +123,8 @@ pub(crate) struct History {
     pub(crate) effects: BTreeSet<EffectId>,
     /// Set by a handler that never returns, for its worker to see.
     pub(crate) hangs: bool,
+    /// Set in the same way by a check, which is the same task as a save.
+    pub(crate) is_checking: bool,
     /// Whether the handlers that panic or hang by mistake have stopped doing so.
     pub(crate) is_mended: bool,
     /// Whether all that could run by itself has had the time to.

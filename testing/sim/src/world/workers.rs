@@ -28,6 +28,14 @@ struct Thread {
     inside: Option<(Address, String)>,
 }
 
+impl Thread {
+    fn slow_down_for(&mut self, actor: &Address) {
+        if let Some((_, time)) = self.slow_actor.as_ref().filter(|(slow, _)| slow == actor) {
+            self.per_call = *time;
+        }
+    }
+}
+
 impl Worker for Thread {
     fn now(&mut self) -> Instant {
         Instant(self.now)
@@ -39,18 +47,20 @@ impl Worker for Thread {
             return;
         }
         self.inside = Some((actor.clone(), task.into()));
-        let may_be_slow = task == SAVE || !self.only_saves_are_slow;
-        if let Some((_, time)) =
-            self.slow_actor.as_ref().filter(|(slow, _)| may_be_slow && slow == actor)
-        {
-            self.per_call = *time;
+        if !self.only_saves_are_slow {
+            self.slow_down_for(actor);
         }
         self.history.lock().expect("the history never panics").call_time = self.per_call;
     }
 
     fn leave(&mut self) {
-        if self.inside.is_none() {
-            return;
+        let Some((actor, task)) = self.inside.clone() else { return };
+        let history = &self.history;
+        let was_check =
+            std::mem::take(&mut history.lock().expect("the history never panics").is_checking);
+        if self.only_saves_are_slow && task == SAVE && !was_check {
+            self.slow_down_for(&actor);
+            self.history.lock().expect("the history never panics").call_time = self.per_call;
         }
         if std::mem::take(&mut self.history.lock().expect("the history never panics").hangs) {
             // Unwinding stands in for a thread that never gets any further.
