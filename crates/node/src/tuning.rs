@@ -285,6 +285,8 @@ pub(crate) mod workers {
     /// A thread gets a cache for its memory after this many jobs, or passes of the loop. One that
     /// replaces a hung thread may soon hang too, and would keep its cache for good.
     pub(crate) const ROUNDS_TO_SETTLE: u64 = 256;
+    /// The load of a larger state gets six times as long as its save, since it may well take longer.
+    pub(crate) const LARGE_STATE_BYTES: usize = 16 << 20;
     /// The watchdog looks this many times within a turn's limit.
     pub(crate) const LOOKS_PER_LIMIT: u32 = 10;
     /// And at least this often.

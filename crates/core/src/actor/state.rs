@@ -204,6 +204,7 @@ impl State {
             return;
         }
         let (game, began) = (&runner.setup.game, runner.worker.cpu_time());
+        runner.worker.expect_state(self.saved.len());
         let loaded = runner.run(address, LOAD, || game.load(address, &self.saved));
         match loaded.map_err(|why| why.reason).flatten() {
             Ok(instance) => self.is_migrated = self.instance.insert(instance).is_migrated(),
@@ -287,6 +288,16 @@ impl State {
         let summary = result.map_err(|why| why.reason).flatten();
         let summary = summary.map_err(|why| unsaved(Code::Panicked, why))?;
         require_fit(summary.bytes).map(|()| summary.digest)
+    }
+
+    /// The same for a state that was rebuilt. It is read back whole, and so gets the time of a load.
+    pub(super) fn check_anew(
+        &mut self,
+        runner: &mut GameRunner,
+        address: &Address,
+    ) -> Result<Digest, Failure> {
+        runner.worker.expect_state(self.saved.len());
+        self.check(runner, (address, LOAD))
     }
 
     /// Notes that `bytes` are the state now.

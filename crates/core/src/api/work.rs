@@ -53,6 +53,9 @@ pub trait Worker {
     /// Holds this handler to account if the next call never ends, and its caller. That call is the handler itself, or saves or drops the state that it left.
     fn blame(&mut self, _handler: &str, _caller: Caller) {}
 
+    /// The next call reads a state of this many bytes, and may take its time for that.
+    fn expect_state(&mut self, _bytes: usize) {}
+
     /// The game's code has returned or panicked.
     fn leave(&mut self);
 }

@@ -43,6 +43,8 @@ pub(super) struct Call {
     /// Absent between calls.
     pub(super) actor: Option<Address>,
     pub(super) task: String,
+    /// The size of the state that was last loaded.
+    pub(super) state_bytes: usize,
     /// The handler that goes into quarantine in the task's place, and the player or the actor who
     /// called it. Each is empty if there is none.
     blamed: String,
@@ -305,6 +307,10 @@ impl Worker for Runner {
         }
         let (handler, now) = ((actor.kind().into(), handler.into()), std::time::Instant::now());
         self.roster.rationing(|it| it.admit(&handler, caller, self.cores, now))
+    }
+
+    fn expect_state(&mut self, bytes: usize) {
+        self.notes.call().state_bytes = bytes;
     }
 
     fn blame(&mut self, handler: &str, caller: Caller) {

@@ -32,7 +32,8 @@ use super::{
 use crate::inbox::{Inbox, Input};
 use crate::tuning::startup::LOOK_GAP;
 use crate::tuning::workers::{
-    GAP_WHILE_GROWING, LONGEST_GAP, LOOKS_PER_LIMIT, MOST_ABANDONED, SIEGE_HASTE, WAITS_FOR_STRAY,
+    GAP_WHILE_GROWING, LARGE_STATE_BYTES, LONGEST_GAP, LOOKS_PER_LIMIT, MOST_ABANDONED,
+    SIEGE_HASTE, WAITS_FOR_STRAY,
 };
 
 /// The watchdog's transactions. The protocol counts its own from zero.
@@ -179,7 +180,7 @@ impl Watchdog {
         for (notes, call, handler, used) in long_calls {
             let suspect = suspects.entry(notes.thread).or_default();
             suspect.of_rivals += by_handler[&handler] - used;
-            let usual = self.limit_for(&call.task);
+            let usual = limit_for(self.limit, &call.task, call.state_bytes);
             let (limit, is_doubted) = self.roster.rationing(|it| match call.caller() {
                 // Few of players' calls are overdue at once, so honest ones can't crowd each other out.
                 Caller::Player(_) => (it.limit_for(&handler, usual, Instant::now()), true),
@@ -224,16 +225,6 @@ impl Watchdog {
         }
     }
 
-    /// A large state takes long to save, an effect may block for a while, and a replay must not fail where the turn just passed.
-    fn limit_for(&self, task: &str) -> Duration {
-        match task {
-            LOAD | SAVE | DROP => self.limit * 6,
-            _ if is_effect_task(task) => self.limit * 6,
-            REPLAY => self.limit * 2,
-            _ => self.limit,
-        }
-    }
-
     /// The thread may have stopped inside the allocator, so the process can't go on.
     async fn handle_abort(&mut self, notes: &Notes) -> String {
         let mut call = notes.call().clone();
@@ -265,5 +256,29 @@ impl Watchdog {
                 Some(Outcome::Won) | None => break,
             }
         }
+    }
+}
+
+/// A large state takes long to save, and an effect may block for a while. A replay must not fail where the turn just
+/// passed, nor a load where the save did. The load of a hashed map of tagged enums takes over three times as long.
+fn limit_for(turn: Duration, task: &str, state_bytes: usize) -> Duration {
+    match task {
+        LOAD if state_bytes > LARGE_STATE_BYTES => turn * 36,
+        LOAD | SAVE | DROP => turn * 6,
+        _ if is_effect_task(task) => turn * 6,
+        REPLAY => turn * 2,
+        _ => turn,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_state_that_was_saved_just_in_time_has_time_to_be_loaded() {
+        let limit = |task, bytes| limit_for(Duration::from_secs(5), task, bytes);
+        assert!(limit(LOAD, 300 << 20) > limit(SAVE, 300 << 20) * 4);
+        assert_eq!(limit(LOAD, 1000), limit(SAVE, 1000));
     }
 }
