@@ -200,7 +200,13 @@ async fn put(to: &Arc<Service>, key: String, parts: Vec<Bytes>) -> Result<(), Er
     patiently(|| {
         let (this, key, parts) = (to.clone(), key.clone(), parts.clone());
         let bytes = requests::size(&parts);
-        to.lanes.upload(Instant::now(), bytes, async move { this.backend.put(&key, parts).await })
+        to.lanes.upload(Instant::now(), bytes, async move {
+            // Only a cluster's own store has a marker to tell it from an empty mount point.
+            match this.marker() {
+                Ok(_) => this.put(&key, parts).await,
+                Err(_) => this.backend.put(&key, parts).await,
+            }
+        })
     })
     .await
 }

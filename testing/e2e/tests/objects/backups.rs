@@ -107,3 +107,23 @@ fn no_flipped_bit_in_a_backup_is_restored() {
     }
     assert_eq!(restore(&new, &place), Ok("actors".into()));
 }
+
+#[test]
+fn a_restore_copies_nothing_into_a_folder_that_is_unmounted() {
+    let root = tempdir().unwrap();
+    let [old, new, place] = ["old", "new", "backup"].map(|name| options(root.path(), name));
+    let (by, to) = (Client::founder(old), Client::founder(new.clone()));
+    let manifest = write_part(&by, &place, 1, "precious");
+    let part = manifest.parts[0].clone();
+    wait(by.objects.close_backup(place.clone(), Some(manifest))).unwrap();
+
+    let away = root.path().join("away");
+    fs::rename(path(&new), &away).unwrap();
+    fs::create_dir(path(&new)).unwrap();
+    let objects = part.keys().zip(part.checksums.clone()).collect();
+    assert_eq!(wait(to.objects.import(place.clone(), objects)), Err(Error::Unmarked));
+    fs::remove_dir(path(&new)).expect("it is still empty");
+
+    fs::rename(&away, path(&new)).unwrap();
+    assert_eq!(restore(&to, &place).unwrap(), "precious");
+}
