@@ -78,7 +78,6 @@ pub(super) struct Parking {
     #[serde(skip)]
     to_try: Option<BTreeSet<ParkedId>>,
     /// What an operator wants done with the letters in line up to this one, if they can't run.
-    #[serde(skip)]
     order: Option<(ParkedId, ParkedAction)>,
 }
 

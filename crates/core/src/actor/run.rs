@@ -372,6 +372,9 @@ impl Actor {
             ParkedAction::Return => Input::GiveUp,
             ParkedAction::Discard => Input::Discard,
         };
+        if only.is_none() {
+            encode_into(&mut run.report.entries, &Entry::LinesCleared(action));
+        }
         let ids = only.map_or_else(|| parking.clear_lines(action), |id| vec![id]);
         ids.into_iter().for_each(|id| self.book_without_handler(run, input(id), Vec::new()));
     }

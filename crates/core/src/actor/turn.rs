@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::parking::Unrun;
 use super::runtime_state::RuntimeState;
 use super::session::Holder;
+use crate::api::actors::ParkedAction;
 use crate::api::game::{Call, Client, Output, Sender};
 use crate::api::trust::KeyName;
 use crate::api::work::Caller;
@@ -118,6 +119,8 @@ pub(crate) enum Entry<'a> {
     Salvaged,
     /// The digest of the game's state after the turns so far, which a replay of them must give too.
     Digest(Digest),
+    /// An operator wants this done with the letters that are in line, which may take many visits.
+    LinesCleared(ParkedAction),
 }
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.

@@ -302,6 +302,24 @@ fn a_parked_letter_goes_back_when_an_operator_says_so() {
     });
 }
 
+#[test]
+fn an_order_about_many_parked_letters_outlasts_a_crash() {
+    let slow_turns = |plan: &mut Plan| plan.turn_time = Some(20 * MILLISECOND);
+    tell_with(slow_turns, |world| {
+        world.place(REPLAYED, 1)?;
+        let one = Deed::Tell(REPLAYED, Deed::OnlyIn(2).into());
+        let many = (0..5).fold(one, |it, _| Deed::Both(it.clone().into(), it.into()));
+        world.ask_and_let_sleep(SAVED, many)?;
+        world.treat_parked(ActorName::Address(address(REPLAYED)), ParkedAction::Return)?;
+        world.power_off(1)?;
+        world.start(1);
+        world.run_for(10 * SECOND)?;
+        let left = world.parked_at(REPLAYED)?;
+        ensure!(left == 0, Progress, "{left} letters are still parked");
+        Ok(())
+    });
+}
+
 /// The effects are all under way before the first result is parked, so no turn can be refused.
 #[test]
 fn an_actor_halts_before_it_parks_more_than_an_image_holds_and_loses_nothing() {
