@@ -53,5 +53,5 @@ Such a state has no list's order compared, as none is in a read-back. And a kind
 
 **What is left.** An actor whose replay differs after a crash waits for an operator, since its true state exists nowhere. Putting the setting back and resuming it gives that state.
 
-**The mutants** about replay, exports and snapshots were run again, and one survived: `no-first-stop-for-exports`. Its story has an actor whose turns are quick and whose saves are slow, and the simulator had made its
-checks as slow as its saves. They are now as quick as its turns there. The story itself is unchanged.
+**The mutants** about replay, exports and snapshots were run again, 18 of them, and one survived: `no-first-stop-for-exports`. The source in its story is alone in its build, so it has saved the actor after each
+turn ever since [that fix](bug-a-lone-build-left-actors-waiting.md), and exported nothing. The story is now also told with a second old node. The simulator keeps that actor's checks as quick as its turns.

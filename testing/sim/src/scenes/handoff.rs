@@ -236,12 +236,23 @@ fn a_slow_actor_does_not_keep_its_neighbour_waiting() {
 /// Its turns are quick, but the next version needs its state.
 #[test]
 fn an_actor_that_is_slow_to_export_does_not_keep_its_neighbour_waiting() {
+    drain_an_actor_that_is_slow_to_save(1);
+}
+
+/// A node that is alone in its build saves it after each turn.
+#[test]
+fn an_actor_that_is_slow_to_save_does_not_keep_its_neighbour_waiting() {
+    drain_an_actor_that_is_slow_to_save(0);
+}
+
+fn drain_an_actor_that_is_slow_to_save(other_old_nodes: usize) {
     const SLOW_SAVE: Micros = 300 * MILLISECOND;
     tell_with(quick_game, |world| {
         let seats = sit_at_neighbours(world)?;
         let source = world.owner(REPLAYED)?;
         world.operator.upgraded = true;
-        for host in world.running().into_iter().filter(|host| *host != source) {
+        let others = world.running().into_iter().filter(|host| *host != source);
+        for host in others.skip(other_old_nodes) {
             world.stop_cleanly(host);
             world.run_for(4 * SECOND)?;
         }
