@@ -9,7 +9,7 @@ use decant_wire::Code;
 
 use super::stage::{SAVED, Seat, tell, tell_with};
 use crate::Plan;
-use crate::agenda::SECOND;
+use crate::agenda::{Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, check_backlogs, ensure};
 use crate::game::{Deed, address};
 use crate::world::{World, name};
@@ -574,6 +574,16 @@ fn known_issue_players_on_slow_links_who_fetch_much_from_one_actor_are_not_close
 /// Until its new node has resumed the channel, a library confirms nothing over its old connection.
 #[test]
 fn a_client_whose_handover_is_slow_is_not_closed_for_what_it_has_read_meanwhile() {
+    read_during_a_slow_handover(300, SECOND);
+}
+
+/// Its new node delivers it all again, and a library confirms no repeat.
+#[test]
+fn a_client_that_is_idle_after_a_slow_handover_is_not_closed_for_what_it_has_confirmed() {
+    read_during_a_slow_handover(150, 15 * SECOND);
+}
+
+fn read_during_a_slow_handover(pushes: usize, then_idle_for: Micros) {
     let adjust = |plan: &mut Plan| {
         plan.config.session_backlog_bytes = 16 << 10;
         plan.config.failure_timeout = Duration::from_secs(10);
@@ -586,13 +596,15 @@ fn a_client_whose_handover_is_slow_is_not_closed_for_what_it_has_read_meanwhile(
         world.order_drain(old, Command::Drain);
         world.until("the new connection", |world| world.last_dialled() != Some(old))?;
         world.delay_packets(world.last_dialled().expect("it has dialled"), owner, 2 * SECOND);
-        for _ in 0..300 {
+        for _ in 0..pushes {
             world.send_from(seat, Deed::Push)?;
             world.run_for(SECOND / 200)?;
             let code = world.closing_code(seat);
             ensure!(code.is_none(), Undisturbed, "it was closed as {code:?}");
         }
-        world.run_for(SECOND)?;
+        world.run_for(then_idle_for)?;
+        let code = world.closing_code(seat);
+        ensure!(code.is_none(), Undisturbed, "it was closed afterwards as {code:?}");
         world.ask(seat, Deed::Nothing)
     });
 }
