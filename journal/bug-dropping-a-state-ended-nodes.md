@@ -16,3 +16,7 @@ The other drops are nobody's: at rest, after a replay, of a twin, and of an acto
 **The cost.** Two looks into the quarantines for each visit.
 
 **What is left.** A drop that is nobody's bars nobody, so it costs a restart for each actor. A save drops a copy, so that takes a field which isn't saved, or a real-time or replayed turn that no save has seen yet.
+
+**Second reading.** The tester found that the fix holds for saved kinds. At a real-time actor the save fails after the turn, so the first drop is nobody's and only the second is the player's.
+The two quarantines then added up to one of every task. Now that of `(drop)` gives way to the next (`a_drop_that_is_then_traced_to_a_players_turn_stops_nobody_else`).
+It still costs two restarts there. Leaking the second state too would save one, but would bar nobody, and leak again with each message.

@@ -126,7 +126,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::api::work::{LOAD, SAVE};
+    use crate::api::work::{DROP, LOAD, SAVE};
 
     fn abort(task: &str, player: Option<&str>, minutes: u64) -> Abort {
         let at = WallTime(0) + Duration::from_secs(60 * minutes);
@@ -141,6 +141,16 @@ mod tests {
     fn closures<const N: usize>(aborts: [Abort; N]) -> Vec<Closure> {
         let at_a_room = |(key, abort)| (format!("room/{key}").parse().unwrap(), vec![abort]);
         Closure::all(&aborts.into_iter().enumerate().map(at_a_room).collect())
+    }
+
+    #[test]
+    fn a_drop_that_is_then_traced_to_a_players_turn_stops_nobody_else() {
+        let (actor, mut found) = ("room/1".parse().unwrap(), Vec::new());
+        for abort in [abort(DROP, None, 0), abort("say", Some("eve"), 1)] {
+            found = abort.write(&actor, &found).unwrap().write;
+        }
+        let quarantine = found.iter().find(|it| it.0.starts_with(QUARANTINE)).and_then(read);
+        assert_eq!(quarantine, Some(Quarantine::new("say".into(), Caller::Player("eve"))));
     }
 
     #[test]

@@ -216,8 +216,12 @@ impl Quarantine {
             }
     }
 
-    /// The narrowest quarantine that covers both, since an actor has only one.
+    /// The narrowest quarantine that covers both, since an actor has only one. That of [`DROP`] stops no
+    /// turn, so it gives way to one that names the turn behind it.
     pub(crate) fn and(&self, other: &Self) -> Self {
+        if self.task() == DROP {
+            return other.clone();
+        }
         let task = if self.task() == other.task() { self.task() } else { EVERY_TASK };
         let caller = self.caller().filter(|it| Some(*it) == other.caller());
         Self::new(task.into(), caller.unwrap_or(Caller::Other))
