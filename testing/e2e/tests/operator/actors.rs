@@ -7,13 +7,16 @@ use decant::{Actor, Code, Ref};
 use decant_core::api::operator::NodeStatus;
 use decant_e2e::{
     puppet::{Order, Puppet},
-    troublemaker::{Add, Counter, CounterOf, HangInLoad, Panic, Read, ReplayedCounter},
+    troublemaker::{
+        Add, Counter, CounterOf, Detour, HangInLoad, Panic, Peril, Read, ReplayedCounter, RiskBy,
+    },
 };
 use decant_harness::{
     check,
     cluster::Cluster,
     crowd::Crowd,
     eventually,
+    raw::RawClient,
     stage::{Line, Stage},
 };
 use serde_json::{Value, json};
@@ -214,6 +217,22 @@ fn an_unloadable_actor_is_shown_and_reset<const R: bool>() -> Result<()> {
     order(&stage, "reset", &counter, 0)?;
     assert_eq!(stage.player("ann", &counter)?.ask(Add(None))?, 1);
     eventually(|| decant(&stage, "status").exits_with(0)).map(drop)
+}
+
+/// An actor with an unfinished effect never sleeps.
+#[test]
+fn an_effect_that_ended_while_its_actor_was_halted_is_finished_after_a_reset() -> Result<()> {
+    let (stage, counter) =
+        (Stage::start(plan(3).with(&["limits.stuck_turn_ms=500"]))?, Counter::at(1));
+    let mut ann = RawClient::joined(&stage, "n1", "counter/1");
+    ann.call(&RiskBy((Detour::Effect, Peril::Dawdle)))?;
+    ["hang_in_load", "panic", "read"].into_iter().for_each(|name| ann.post(None, name, ()));
+    eventually(|| has(&decant(&stage, "quarantine").exits_with(0)?, "(load)"))?;
+    thread::sleep(Duration::from_secs(3));
+
+    order(&stage, "reset", &counter, 0)?;
+    stage.player("ann", &counter)?.ask(Add(None))?;
+    eventually(|| check!(show(&stage, &counter)?["contents"]["effects"] == 0, "it is unfinished"))
 }
 
 #[test]
