@@ -70,7 +70,11 @@ impl Actor for Diary {
     }
 
     fn admit(&self, _: &Address, client: &Client) -> Result<(), String> {
-        if client.subject == "troll" { Err("no trolls".into()) } else { Ok(()) }
+        match client.subject.as_str() {
+            "troll" => Err("no trolls".into()),
+            "bore" => Err("no ".repeat(2 << 20)),
+            _ => Ok(()),
+        }
     }
 
     fn on_start(&mut self, _: &mut Context<Self>) {
@@ -191,6 +195,12 @@ fn an_actor_starts_once_in_each_life_and_not_again_after_a_move() {
     world.ask_as_actor(&Diary::at("a"), note("again")).unwrap();
     world.advance(5 * SECOND);
     assert_eq!(lines(&world), ["start", "again"]);
+}
+
+#[test]
+fn a_refusal_that_is_larger_than_a_message_may_be_is_cut_short() {
+    let why = World::new(game()).join(&Diary::at("a"), "bore").err().unwrap();
+    assert_eq!((why.code, why.reason.len()), (Code::Denied, 1000));
 }
 
 #[test]

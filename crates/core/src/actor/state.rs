@@ -9,7 +9,7 @@ use super::turn::{Setting, TurnResult};
 use super::{Setup, delta};
 use crate::api::errors::{DataError, Halt};
 use crate::api::game::{Call, Instance, Turn, catching, check_size};
-use crate::api::tuning::limits::MAX_STATE_BYTES;
+use crate::api::tuning::limits::{MAX_BODY_BYTES, MAX_STATE_BYTES, PANIC_CHARS};
 use crate::api::work::{Admission, Caller, DROP, LOAD, SAVE, Worker};
 use crate::time::WallTime;
 
@@ -77,6 +77,14 @@ impl GameRunner<'_> {
         self.worker.leave();
         result.map_err(|panic| Failure::new(Code::Panicked, panic))
     }
+}
+
+/// The game words some refusals itself, and no link carries one of any size.
+fn shorten(mut why: Failure) -> Failure {
+    if why.reason.len() > MAX_BODY_BYTES {
+        why.reason = why.reason.chars().take(PANIC_CHARS).collect();
+    }
+    why
 }
 
 /// The instances that were given up. Dropping one runs the game's code, which may overflow the stack
@@ -241,7 +249,7 @@ impl State {
             none => none.insert(game.create(address)?).turn(call, &mut turn),
         });
         let answer = match ran {
-            Ok(answer) => answer?,
+            Ok(answer) => answer.map_err(shorten)?,
             Err(why) => {
                 if why.code == Code::Panicked {
                     self.unload();
