@@ -125,6 +125,24 @@ fn effects_that_a_player_has_started_fill_no_node() -> Result<()> {
     start_work(|text| Order::Start(Chore { journal: "/dev/null".into(), gate: text.into() }))
 }
 
+/// Its actor's new node runs it too, so each move leaves one more copy behind.
+#[test]
+#[should_panic(expected = "its old node still tries it")]
+fn known_issue_an_effect_that_keeps_failing_is_given_up_by_a_node_that_its_actor_has_left() {
+    let cluster = start(&[]).unwrap();
+    let actor = actors_on(&cluster, TARGET, "puppet", 1).unwrap().remove(0);
+    let chore = Order::Start(Chore { journal: "/dev/null".into(), gate: "/".into() });
+    RawClient::joined(&cluster, "n1", &actor).call(&chore).unwrap();
+    eventually(|| cluster.move_actor(&actor.parse()?, "n3", Default::default())).unwrap();
+    let tries = || cluster.log(TARGET).matches("an effect will run again").count();
+    // One may have been under way.
+    let most = tries() + 1;
+    assert!(
+        eventually(|| check!(tries() > most, "not yet")).is_err(),
+        "its old node still tries it"
+    );
+}
+
 /// No actor has more than it always may.
 #[test]
 fn timers_that_a_player_has_spread_over_many_actors_fill_no_node() -> Result<()> {
