@@ -15,6 +15,7 @@ a pass, and its other channels wait for the next. A pass of the clients' thread 
 
 **The tests.** `tells_that_are_left_in_the_sockets_of_clients_that_hang_up_fill_no_node` took 189 MB, and now 54 to 72. The gateway's `a_long_backlog_is_sent_again_in_full_but_over_several_passes`
 and the edge's `a_pass_that_is_cut_short_leaves_the_other_players_for_the_next` have the other two. The first test is unchanged, and now takes 50 to 69 MB.
+Its twin with one message, which had been seen at 80 to 87, took 68 to 84 MB in thirteen runs. So that has gained little, though it never failed.
 
 **What failed on the way.** The bound on a pass came first, and didn't mend the test. A test with real nodes for the second cause showed 69 MB against 52, and so passed without its fix.
 
