@@ -12,6 +12,9 @@ the binding. The list of connections that may have handed over is now part of th
 
 **The tests.** The stories `an_actor_soon_hears_of_a_client_that_has_gone_before_its_join_was_answered` and `…_while_the_actor_was_down` fail without the fix.
 
+**What a second tester found.** After a cut of 1.4 s, TCP delivered an old join or attach behind the farewell, which had gone by a detour. The actor took the client for back, for a minute. A farewell now has a higher epoch
+than its connection, and the session keeps that, so such mail is outdated. `an_attach_that_its_connections_farewell_has_overtaken_brings_no_client_back` fails without that. So a client that resumes under the same `epoch`, against the protocol, is now always told `superseded`.
+
 **What stays.** If a join runs and its answer is lost too, the actor notices by its sweeps.
 
 **The cost.** One more kind of news, and one more message between nodes for each absence, for which a real-time actor is saved at once. Each receipt is looked up among the farewells, of which there are none as a rule.

@@ -343,11 +343,15 @@ impl Actor {
             SessionMail::Away(epoch) => sessions.with(id, |session, feed| {
                 let is_outdated = epoch < session.holder.epoch || !session.is_open();
                 if !is_outdated {
+                    let by = Holder { node: via, epoch };
+                    if std::mem::replace(&mut session.holder, by) != by {
+                        encode_into(&mut report.entries, &Entry::Holder(id, by));
+                    }
                     // A `Back` may be in the mailbox. If not, and it is away already, this is dropped.
                     session.going_away = true;
                     queue.push_news(id, Input::Away(id));
                 }
-                // Otherwise the turn says so. But it tells the holder, which may be an earlier one.
+                // Otherwise the turn says so.
                 if is_outdated || session.away.is_some() {
                     report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Farewell));
                 }

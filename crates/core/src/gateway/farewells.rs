@@ -38,6 +38,8 @@ impl Farewells {
     /// presence are told, and only once they can know of that node. Then they ignore this.
     pub(super) fn add(&mut self, cx: &mut Context, connection: &Connection, may_resume: bool) {
         let is_in_doubt = may_resume && connection.may_have_handed_over(cx);
+        // A new epoch, so that a late attach of this connection can't bring its client back.
+        let epoch = Epoch { hops: connection.epoch.hops + 1, ..connection.epoch };
         for state in connection.channels.values().filter(|it| it.is_opened) {
             let binding = match state.stage {
                 Stage::Joining(_) => None,
@@ -48,7 +50,7 @@ impl Farewells {
             let mut farewell = Farewell {
                 actor: state.actor,
                 binding,
-                away: may_resume.then_some(connection.epoch),
+                away: may_resume.then_some(epoch),
                 silent_ticks: None,
                 send_at: if is_in_doubt { cx.after(LONGEST_RESEND) } else { cx.now.instant },
                 forget_at: cx.after(cx.config.session_timeout),

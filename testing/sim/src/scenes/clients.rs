@@ -683,3 +683,23 @@ fn a_client_that_returns_in_time_gets_the_last_news_of_a_session_that_was_closed
         world.until("the close", |world| world.closing_code(listener) == Some(Code::Ended))
     });
 }
+
+/// Mail that went into a link before a short cut can come behind later mail that took a detour.
+#[test]
+fn an_attach_that_its_connections_farewell_has_overtaken_brings_no_client_back() {
+    tell(|world| {
+        let seat = world.sit(ROOM)?;
+        let gateway = world.gateway_of(seat.player).expect("it is connected");
+        let owner = (gateway + 1) % 5;
+        world.place(ROOM, owner)?;
+        world.ask(seat, Deed::Nothing)?;
+        world.delay_packets(gateway, owner, 3 * SECOND);
+        world.send_from(seat, Deed::Nothing)?;
+        world.until("the answer", |world| world.is_answered(seat))?;
+        world.cut_connections(seat.player)?;
+        world.run_for(5 * SECOND)?;
+        let returns = world.history().count_turns(|turn| matches!(turn.input, Input::Back(_)));
+        ensure!(returns == 0, Undisturbed, "the actor took its client for back");
+        world.player_returns(seat.player)
+    });
+}
