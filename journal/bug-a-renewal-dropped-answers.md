@@ -9,6 +9,9 @@ To wait for those would give the client the room's broadcasts for as long as the
 
 **The tests.** `a_renewal_that_covers_less_drops_no_answer` and `a_renewal_that_covers_less_says_that_an_ask_has_run_whose_answer_was_still_to_come`, in `e2e/tests/attacks/revocation.rs`, fail without the fix.
 
+**What a second tester found.** Only the first gateway turned that close into `denied`, so a later connection with a wider token was told `left`. The session now keeps `denied`
+(`a_channel_that_a_renewal_has_closed_is_denied_also_on_a_later_connection`).
+
 **What stays.** If the connection breaks before those deliveries arrive, the new token can't resume the channel.
 
 **The cost.** One more kind of mail between nodes. `on_leave` still has the code `left`, with another reason.

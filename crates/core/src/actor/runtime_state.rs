@@ -453,7 +453,8 @@ impl RuntimeState {
             let reason = "it has run, but the client's token was replaced before its answer";
             self.answer_deferred(ask, || Err(Failure::new(never_answered().code, reason)), sink);
         }
-        self.sessions.with(id, |it, feed| it.close(feed, withdrawn(), sink.out));
+        let why = Failure { code: Code::Denied, ..withdrawn() };
+        self.sessions.with(id, |it, feed| it.close(feed, why, sink.out));
     }
 
     /// Drops the deferred asks of a session that can get no answer any more.
