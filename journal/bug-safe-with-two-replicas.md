@@ -28,3 +28,7 @@ It costs a ping to every node each 3 s from such a writer. While it looks for a 
 
 **Second reading of the rest.** One draining node that the writer can't reach is never let go: the log returns to it, and is trimmed. The 45 s matter only if the log goes back and forth between two.
 `a_log_is_trimmed_though_its_writer_reaches_neither_of_two_draining_nodes` now shows that, and fails without that limit. The last of the two keeps waiting, so the log's third copy has a place once the cut heals.
+
+**After a restart.** A tester twice saw a draining node that was killed and restarted say "safe" while a writer's new replica was one that it couldn't reach. The wait went by the id of the
+run that the log named, which was dead. It now goes by the node's name, and holds for any replica that has restarted, since a killed node comes back active until it is told to drain again.
+`so_it_does_though_the_draining_node_is_restarted` failed before. A writer that drops the segment while the node is still down has lost a replica in the usual way, and that node's drain doesn't wait for it.

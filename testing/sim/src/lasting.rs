@@ -28,8 +28,13 @@ impl World {
         host: Host,
         peer: Option<Host>,
     ) -> Verdict {
-        // A drain needs the directory.
-        let is_spared = fault == Fault::LastingDirectoryCut && !self.staying().contains(&host);
+        // A drain needs the directory, and so does a node that must empty itself: a known issue.
+        let Handicap { lacks_store, lacks_directory, .. } = self.machines[host].handicap;
+        let is_spared = match fault {
+            Fault::LastingDirectoryCut => lacks_store || !self.staying().contains(&host),
+            Fault::LastingStoreCut => lacks_directory,
+            _ => false,
+        };
         if self.lasting.contains(&fault) || is_spared {
             return Ok(());
         }

@@ -110,7 +110,10 @@ impl World {
     }
 
     pub(crate) fn cancel_drain(&mut self) {
-        if let Some((host, _)) = self.operator.drains.pop_last() {
+        // An `uncordon` would also forbid a node without the store to empty itself.
+        let mut hosts = self.operator.drains.keys().copied();
+        if let Some(host) = hosts.rfind(|it| !self.machines[*it].handicap.lacks_store) {
+            self.operator.drains.remove(&host);
             self.operator.safe.remove(&host);
             self.order(host, Command::Uncordon);
         }
@@ -169,6 +172,10 @@ impl World {
     ) -> Verdict {
         let order = self.operator.orders.remove(&ticket);
         ensure!(order.is_some(), Contract, "n{host} replied twice to {ticket:?}");
+        // A stalled node may say "safe" just before it takes up an `uncordon` that has waited.
+        if matches!(order, Some(Command::Uncordon)) {
+            self.operator.safe.remove(&host);
+        }
         match (order.expect("just checked"), reply) {
             (_, Ok(Reply::Status(status))) => return self.hear_status(host, *status),
             (_, Ok(Reply::Cluster(view))) => {

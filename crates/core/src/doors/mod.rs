@@ -260,6 +260,8 @@ impl Doors {
     pub(crate) fn tick(&mut self, cx: &mut Context, drains: Drains, connections: u64) {
         self.lost.clear();
         self.planner.tell_the_heirs(cx);
+        // A move's target waits for these, and can't be drained meanwhile.
+        self.writing.values().for_each(|(write, _)| cx.run_elsewhere_if_cut_off(*write));
         if !cx.me.takes_doors || !cx.view.reachable || !cx.view.is_founded() {
             return;
         }

@@ -49,6 +49,8 @@ pub(crate) struct Chain {
     opening: TrueSince,
     /// Since when a draining node has kept one of the older segments, and not the newest.
     holds_up_a_drain: TrueSince,
+    /// The replicas that other nodes have asked it to replace while it lacked the directory.
+    unwanted: BTreeSet<NodeId>,
     active_at: Instant,
     urgency: Urgency,
     /// When the newest segment was opened, and when the record last changed.
@@ -69,6 +71,7 @@ impl Chain {
             asked: BTreeSet::new(),
             opening: TrueSince::default(),
             holds_up_a_drain: TrueSince::default(),
+            unwanted: BTreeSet::new(),
             active_at: cx.now.instant,
             urgency: Urgency::Routine,
             opened_at: cx.now.instant,
@@ -153,11 +156,15 @@ impl Chain {
         self.draining_keepers(cx).any(|it| !(is_overdue && choice::was_slow(cx, it)))
     }
 
-    /// The draining nodes that dropping the older segments would let go.
+    /// The draining nodes that dropping the older segments would let go. One that has restarted counts
+    /// too: it may have been draining, and is then about to be told again.
     fn draining_keepers(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
-        let all = self.record.segments.iter().flat_map(|it| &it.replicas).map(|it| it.id);
+        let all = self.record.segments.iter().flat_map(|it| &it.replicas);
         let drains = |it| cx.view.member(it).is_some_and(|it| it.standing == Standing::Draining);
-        all.filter(move |it| !self.is_replica(*it) && drains(*it))
+        all.filter(|it| !self.is_replica(it.id)).filter_map(move |listed| {
+            let run = cx.view.live_id(&listed.name).filter(|it| !self.is_replica(*it))?;
+            (run != listed.id || drains(run)).then_some(run)
+        })
     }
 
     /// Steps the leader of the backfill, if that is the segment `id` or no segment is named.
@@ -248,6 +255,7 @@ impl Chain {
         if cx.view.reachable {
             return;
         }
+        self.unwanted.extend(unwanted);
         if let Some(choice) = choice
             && let [writer, others @ ..] = &choice.replicas[..]
             && writer.id == cx.me.id
@@ -287,8 +295,9 @@ impl Chain {
         }
         self.find_slow_replicas(cx, log);
         let replicas = self.record.segments.iter().flat_map(|segment| &segment.replicas);
-        self.urgency =
-            replicas.map(|it| self.urgency_of(cx, it.id)).min().unwrap_or(Urgency::Routine);
+        self.unwanted.retain(|id| !cx.view.reachable && replicas.clone().any(|it| it.id == *id));
+        let least = if self.unwanted.is_empty() { Urgency::Routine } else { Urgency::Awaited };
+        self.urgency = replicas.map(|it| self.urgency_of(cx, it.id)).fold(least, Urgency::min);
         self.opening.note(cx.now.instant, needed && self.is_closed());
         let is_kept = self.draining_keepers(cx).next().is_some();
         self.holds_up_a_drain.note(cx.now.instant, is_kept);

@@ -6,7 +6,8 @@
 //! writer, chooses the next replicas for it, and runs its writes. Each write is conditional
 //! on everything that it relies on, and could be delayed anyway, so it is safe for any node to send
 //! it. The source of a move asks any node in the same way for the write that takes its shard back,
-//! and whether another's write has done that. So does a target for a recovery's claim, or for a repair.
+//! and whether another's write has done that. So does a target for a recovery's claim or a repair,
+//! and any node for a door's record.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -64,8 +65,8 @@ impl Proxy {
     pub(crate) fn run(&mut self, cx: &mut Context, writer: NodeId, id: TxnId, txn: Txn) {
         let [(key, _)] = &txn.write[..] else { return };
         // A write that found no answer here would keep this node's own shards from being fenced.
-        let may_run =
-            *key == records::member_key(writer) || (key.starts_with(SHARD) && cx.view.reachable);
+        let is_of_a_move = key.starts_with(SHARD) || key.starts_with(records::DOOR);
+        let may_run = *key == records::member_key(writer) || (is_of_a_move && cx.view.reachable);
         let place = (writer, key.clone());
         if may_run && self.running.get(&place).is_none_or(|(running, _)| *running != id) {
             let replaced = self.running.insert(place, (id, cx.submit_unguarded(txn)));

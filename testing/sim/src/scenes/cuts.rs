@@ -236,6 +236,22 @@ fn known_issue_an_actor_waits_out_an_outage_in_which_the_target_of_its_move_dies
     });
 }
 
+/// Only the source ends a door's move, and until then the target can't be drained.
+#[test]
+fn a_door_settles_though_its_source_alone_loses_the_directory_in_mid_move() {
+    tell_with(with_doors, |world| {
+        world.order_drain(1, Command::Drain);
+        let target = world.until_a_door_moves(1, |_, _| true)?;
+        world.cut_directory(1, world.now() + HOUR);
+        world.directory.delays_writes_of = Some(1);
+        world.run_for(20 * SECOND)?;
+        world.directory.delays_writes_of = None;
+        let moves = world.status(target)?.moves;
+        ensure!(!moves.iter().any(|it| it.step.starts_with("door")), Progress, "{moves:?}");
+        Ok(())
+    });
+}
+
 /// The target can't tell a dead source from a paused one, so it doesn't take the address.
 #[test]
 #[should_panic(expected = "at a live node get no answer")]

@@ -264,6 +264,28 @@ fn known_issue_a_node_without_the_store_keeps_its_sleepers_if_the_others_are_ful
     leave_a_sleeper_beside_actors_of(110_000);
 }
 
+/// It can't move an actor without the directory, and nobody gives up a node that answers.
+#[test]
+#[should_panic(expected = "1 of 1 actors don't answer")]
+fn known_issue_a_node_without_the_store_or_the_directory_keeps_its_actors() {
+    tell(|world| leave_a_sleeper_on_n2(world, lose_the_store_and_the_directory));
+}
+
+#[test]
+fn they_go_on_once_that_node_is_killed() {
+    tell(|world| {
+        _ = leave_a_sleeper_on_n2(world, lose_the_store_and_the_directory);
+        world.power_off(2)?;
+        world.run_for(15 * SECOND)?;
+        let seat = world.sit(SAVED)?;
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+fn lose_the_store_and_the_directory(machine: &mut Machine) {
+    (machine.no_store_until, machine.no_directory_until) = (u64::MAX, u64::MAX);
+}
+
 fn leave_a_sleeper_beside_actors_of(bytes: u32) {
     tell_with(
         |plan| (plan.nodes, plan.config.max_state_bytes) = (3, 100_000),

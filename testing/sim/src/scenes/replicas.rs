@@ -624,6 +624,39 @@ fn a_writer_finds_the_one_substitute_that_it_reaches_before_a_drain_is_safe() {
     );
 }
 
+/// The log names the run that was killed, and the next run drains.
+#[test]
+fn so_it_does_though_the_draining_node_is_restarted() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.failure_timeout) = (12, NOBODY_IS_GIVEN_UP),
+        |world| {
+            let (id, draining) = drain_a_replica_of_a_lonely_writer(world, 1)?;
+            world.crash(draining, 0)?;
+            world.run_for(SECOND)?;
+            world.order_drain(draining, Command::Drain);
+            world.until_safe(draining, 40 * SECOND)?;
+            require_three_replicas(world, id, draining)
+        },
+    );
+}
+
+/// It can write no checkpoint, so it must copy its log, though its own view shows no drain.
+#[test]
+fn a_writer_without_the_directory_or_the_store_lets_a_draining_replica_go() {
+    tell(|world| {
+        let Writer { id, seat, replicas: [draining, _] } = world.writer()?;
+        let handicap = &mut world.machines[1].handicap;
+        (handicap.lacks_directory, handicap.lacks_store) = (true, true);
+        world.cut_directory(1, 0);
+        world.ask(seat, Deed::Nothing)?;
+        world.run_for(2 * SECOND)?;
+        world.order_drain(draining, Command::Drain);
+        world.until_safe(draining, 60 * SECOND)?;
+        world.machines[1].handicap = Default::default();
+        require_three_replicas(world, id, draining)
+    });
+}
+
 #[test]
 fn a_drain_waits_and_says_why_while_a_writer_reaches_no_substitute() {
     tell_with(
