@@ -9,3 +9,6 @@
 **The test.** `a_channel_whose_number_is_used_again_acknowledges_nothing_of_the_earlier_one`, in `e2e/tests/clients/calls.rs`, fails without the fix.
 
 **The cost.** None.
+
+**What a tester of this fix read.** A real-time actor's pushes acknowledge nothing, and the first news of any sort bound a join. So a push to the old session let the join pass. A delivery now binds none
+(`a_push_does_not_let_a_join_take_an_old_session_for_its_own`, which failed before). If the answer to a join is lost on a link that breaks, the client waits until the join is repeated.

@@ -32,3 +32,6 @@ Both failed before. This costs two small messages for each member and announced 
 
 **Second reading.** Read only, for a true `on_away` that is now late or missing. None is lost: each finding that is put off is made again by the next sweep, and a gateway's own word is never put off.
 If the first second swallows a sweep, and the node never saw the holder die, the news takes one sweep more. After a stop it can take 5 s and a sweep.
+
+**What a tester of the announcement read.** A gateway with over 4,096 messages waiting attaches [over several passes](bug-hang-ups-filled-a-node.md), but it answered at once. The answer now waits in the same
+queue (`an_announcement_is_answered_behind_all_attaches…`, which fails if it goes first). It was not shown on real nodes.

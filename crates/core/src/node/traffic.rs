@@ -57,7 +57,7 @@ impl Node {
                 while let Some(range) = self.cx.routes.poll_changed() {
                     self.reroute(range);
                 }
-                self.cx.send(from, Traffic::Announcement(Announcement::Heard(route)));
+                self.gateway.answer_announcement(&mut self.cx, from, route);
             }
             Traffic::Announcement(Announcement::Heard(route)) => {
                 host.take_answer_to_announcement(from, route)
