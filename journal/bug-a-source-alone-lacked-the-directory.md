@@ -16,6 +16,9 @@ So from a second after the transfer, a source asks a random member at each tick 
 source acts on it as on its own. It asks also if it believes that it has the directory, since its view may lag. `a_source_without_the_directory_hears_that_its_shard_was_handed_back` was the known issue.
 It failed before, as did `so_is_one_whose_source_hears_of_it_through_another_node`, in which a salvage hands the shard back.
 
+**Not explained.** On three real nodes, a tester once saw an actor silent for all of 12 s after its target was switched off at `claimed`. 106 more tries didn't repeat it, nor did 400 runs of
+`on_three_nodes_a_shard_runs_again_if_its_source_lacks_the_directory_and_its_target_dies`.
+
 **Cost.** Up to two small messages at each tick for a move that is slow to settle. The peer protocol has two more messages.
 
 **Second reading of the first fix.** Read only, apart from its story. The write keeps its source's guard and its condition whoever sends it, a repeat that finds its own values counts as won, and a late one finds the record changed. I found no fault.

@@ -61,7 +61,9 @@ impl World {
     pub(crate) fn check_for_false_alarms(&self) -> Verdict {
         let keeps_busy = [Fault::ORDERS, Fault::OF_SLOWNESS, &[Fault::Backup]].concat();
         let is_only_busy = self.plan.faults.iter().all(|it| keeps_busy.contains(it));
-        let alarm = self.operator.standstill.as_ref().filter(|_| is_only_busy);
+        // A backup does stand still if a node leaves before its cut, until it is given up.
+        let is_false = |it: &&String| is_only_busy && !it.contains("a backup has yet");
+        let alarm = self.operator.standstill.as_ref().filter(is_false);
         ensure!(alarm.is_none(), Undisturbed, "a false alarm: {alarm:?}");
         Ok(())
     }

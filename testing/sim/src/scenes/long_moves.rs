@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use decant_core::api::operator::Command;
+use decant_core::api::operator::{Command, Phase};
 
 use super::stage::{SAVED, tell, tell_with};
-use crate::agenda::{Micros, SECOND};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::Deed;
 use crate::world::World;
@@ -159,6 +159,32 @@ fn a_source_without_the_directory_takes_its_shard_back_through_another_node() {
                 let [waited] = world.longest_waits([seat], 10 * SECOND)?;
                 world.directory.delays_writes_of = None;
                 ensure!(waited < 5 * SECOND, Progress, "the player waited {waited} µs");
+                Ok(())
+            },
+        );
+    }
+}
+
+/// The third node must then do all: give the target up, recover it, and tell the source.
+#[test]
+fn on_three_nodes_a_shard_runs_again_if_its_source_lacks_the_directory_and_its_target_dies() {
+    for dies_after in [None, Some(0), Some(MILLISECOND), Some(5 * MILLISECOND)] {
+        tell_with(
+            |plan| plan.nodes = 3,
+            |world| {
+                world.place(SAVED, 1)?;
+                let seat = world.sit_at(0, SAVED)?;
+                world.order(2, Command::Park(Phase::Claimed));
+                world.order_move(SAVED, 2)?;
+                world.run_for(SECOND / 10)?;
+                world.cut_directory(1, u64::MAX);
+                if let Some(delay) = dies_after {
+                    world.order(2, Command::Unpark);
+                    world.run_for(delay)?;
+                }
+                world.power_off(2)?;
+                let [waited] = world.longest_waits([seat], 20 * SECOND)?;
+                ensure!(waited < 10 * SECOND, Progress, "the player waited {waited} µs");
                 Ok(())
             },
         );

@@ -1,5 +1,6 @@
 //! Status names what makes no progress, even where no part of the node knows of anything wrong.
 
+use decant_core::api::backup::{BackupOrder, CutNumber};
 use decant_core::api::operator::{Command, Phase};
 
 use super::stage::{REPLAYED, SAVED, tell, tell_with};
@@ -57,6 +58,23 @@ fn a_drain_that_gives_a_plain_client_its_time_is_not_named() {
             world.operator.standstill
         );
         Ok(())
+    });
+}
+
+#[test]
+fn a_drain_that_waits_for_a_backup_says_so() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.order_drain(1, Command::Drain);
+        for _ in 0..15 {
+            world.order(1, Command::Backup(BackupOrder::Cut(CutNumber(1))));
+            world.run_for(SECOND)?;
+        }
+        let drain = world.drain_status(1)?;
+        let names_it = drain.blocked.as_ref().is_some_and(|it| it.contains("backup"));
+        ensure!(!drain.safe && names_it, Progress, "{drain:?}");
+        world.order(1, Command::Backup(BackupOrder::End(CutNumber(1))));
+        world.until_safe(1, 30 * SECOND).map(drop)
     });
 }
 
