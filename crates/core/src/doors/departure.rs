@@ -14,7 +14,9 @@ use super::confirmation::Confirmation;
 use super::move_id;
 use crate::api::door::{DoorAction, DoorEvent, Ownership};
 use crate::api::operator::{Notice, Phase};
-use crate::api::tuning::doors::{DIVERT_TIMEOUT, MAX_RETRIES, SILENCE_TIMEOUT, SLOW_STEP};
+use crate::api::tuning::doors::{
+    DIVERT_TIMEOUT, MAX_RETRIES, PINGS_WHILE_READY, SILENCE_TIMEOUT, SLOW_STEP,
+};
 use crate::api::tuning::liveness::TICK;
 use crate::api::warning::Warning;
 use crate::context::Context;
@@ -63,6 +65,9 @@ pub(super) struct Departure {
     since: Instant,
     /// The target's last `Ready` in this wait: when it came, and the room that it named.
     ready: Option<(Instant, usize)>,
+    /// How many pings were sent since then. Its age is counted in those and not by the clock, since
+    /// on a starved node it is old by the end of the very pass that has read it.
+    unanswered: u32,
     diverted: bool,
     /// The batch that is on its way, with what the gateway knew of each.
     batch: Vec<(ConnectionId, Option<Bytes>)>,
@@ -86,6 +91,7 @@ impl Departure {
             is_parked: false,
             since: cx.now.instant,
             ready: None,
+            unanswered: 0,
             diverted: false,
             batch: Vec::new(),
             number: BatchNumber(0),
@@ -184,7 +190,7 @@ impl Departure {
     /// `may_start` is false while another door of this node is busy.
     pub(super) fn advance(&mut self, cx: &mut Context, gateway: &mut Gateway, may_start: bool) {
         if cx.is_past(self.remind_at) && self.ending().is_none() {
-            self.remind_at = cx.after(TICK);
+            (self.remind_at, self.unanswered) = (cx.after(TICK), self.unanswered + 1);
             let has_yielded = matches!(self.stage, Stage::Announcing | Stage::Confirming(_));
             self.send(cx, if has_yielded { Request::TakeAddress } else { Request::Ping });
         }
@@ -220,7 +226,7 @@ impl Departure {
     fn wait(&mut self, cx: &mut Context, gateway: &mut Gateway, may_start: bool) {
         let heard = self.ready.map(|(at, _)| at);
         let silence = cx.pressure.stretch(SILENCE_TIMEOUT, Duration::ZERO);
-        let is_fresh = heard.is_some_and(|at| !cx.is_past(at + TICK * 3));
+        let is_fresh = heard.is_some() && self.unanswered <= PINGS_WHILE_READY;
         if is_fresh && self.diverted {
             self.rest(cx, Duration::ZERO);
         } else if is_fresh && may_start {
@@ -293,7 +299,9 @@ impl Departure {
 
     pub(super) fn hear(&mut self, cx: &mut Context, gateway: &mut Gateway, answer: Answer) {
         match (answer, &self.stage) {
-            (Answer::Ready { room }, Stage::Waiting) => self.ready = Some((cx.now.instant, room)),
+            (Answer::Ready { room }, Stage::Waiting) => {
+                (self.ready, self.unanswered) = (Some((cx.now.instant, room)), 0);
+            }
             (Answer::Restored(number), Stage::Sent { .. }) if number == self.number => {
                 self.stage = Stage::Sent { restored: true };
                 // However late this answer is, releasing the batch now ends the players' wait

@@ -23,14 +23,18 @@ struct Source {
 }
 
 impl Source {
-    fn diverted() -> Self {
+    fn waiting() -> Self {
         let me = Identity { takes_doors: true, ..Identity::for_test(NodeId(1)) };
         let cx =
             Context::new(Config::default(), me, 0, Now { instant: Instant(0), wall: WallTime(0) });
         let ownership =
             Ownership { door: DoorId("10.0.0.1:443".parse().unwrap()), generation: Generation(2) };
         let departure = Departure::new(&cx, ownership, NodeId(2));
-        let mut source = Self { cx, gateway: Gateway::default(), departure, batches: 0 };
+        Self { cx, gateway: Gateway::default(), departure, batches: 0 }
+    }
+
+    fn diverted() -> Self {
+        let mut source = Self::waiting();
         source.hear(Answer::Ready { room: 9 });
         assert_eq!(source.after_ms(0), [DoorAction::Divert]);
         // The target has room for the players, though not for the strangers.
@@ -79,6 +83,25 @@ impl Source {
         source.hear(Answer::Announced);
         source
     }
+}
+
+#[test]
+fn a_door_leaves_a_source_that_takes_a_second_to_read_what_has_come() {
+    let mut source = Source::waiting();
+    assert_eq!(source.after_ms(1000), []);
+    source.hear(Answer::Ready { room: 9 });
+    assert_eq!(source.after_ms(1000), [DoorAction::Divert]);
+}
+
+#[test]
+fn a_door_does_not_begin_to_leave_for_a_target_that_has_since_fallen_silent() {
+    let mut source = Source::waiting();
+    source.hear(Answer::Ready { room: 9 });
+    for _ in 0..3 {
+        source.stall_ms(100);
+        source.departure.advance(&mut source.cx, &mut source.gateway, false);
+    }
+    assert_eq!(source.after_ms(100), []);
 }
 
 #[test]

@@ -18,6 +18,7 @@ const BAD_NETWORK: Slowness = Slowness {
     link: 30 * MILLISECOND,
     resend: 0,
     pass: 0,
+    reads_slowly: false,
     has_no_time: false,
     sync: 0,
 };
@@ -463,6 +464,26 @@ fn a_starved_node_empties_itself_sooner_than_a_drain_is_planned() {
         let took = world.now() - began;
         ensure!(took < 25 * SECOND, Progress, "it took {took} us");
         Ok(())
+    });
+}
+
+#[test]
+fn the_doors_leave_a_node_that_takes_long_to_read_what_has_come() {
+    tell_with(without_self_emptying, |world| {
+        world.wait_until("the cluster doesn't come to rest", World::unrest)?;
+        for step in 1..=8 {
+            let pass = step * 50 * MILLISECOND;
+            world.machines[0].slowness = Slowness { pass, reads_slowly: true, ..STARVED };
+            world.run_for(SECOND)?;
+        }
+        let deadline = world.now() + 90 * SECOND;
+        world.order_drain(0, Command::Drain);
+        while world.holdings(0)[0] > 0 {
+            ensure!(world.now() < deadline, Progress, "it still has {:?}", world.holdings(0));
+            world.run_for(SECOND)?;
+        }
+        world.mend(0);
+        world.until_safe(0, 90 * SECOND).map(drop)
     });
 }
 

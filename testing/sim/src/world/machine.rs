@@ -252,11 +252,14 @@ impl World {
             self.wake_by(host, time);
             return Ok(());
         }
-        process.last_pass = time;
-        let now = self.clocks(host, process.uptime);
+        let since = time - std::mem::replace(&mut process.last_pass, time);
+        let (now, slowness) = (self.clocks(host, process.uptime), self.slowness_of(host));
+        let reading = if slowness.reads_slowly { slowness.pass.min(since) } else { 0 };
+        let began =
+            Now { instant: Instant(now.instant.0 - reading), wall: WallTime(now.wall.0 - reading) };
         while let Some(event) = process.inbox.pop_front() {
             self.detail(|| format!("n{host} <- {event:?}"));
-            process.node.handle(now, event);
+            process.node.handle(began, event);
         }
         let mut turns = pick(&mut self.rng, &[1, 3, u32::MAX, u32::MAX]);
         if self.slowness_of(host).has_no_time {

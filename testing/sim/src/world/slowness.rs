@@ -13,6 +13,8 @@ pub(crate) struct Slowness {
     pub(crate) resend: Micros,
     /// The least time between two passes of the event loop.
     pub(crate) pass: Micros,
+    /// Whether that time goes to taking events in, so that they are old when the node does its own work.
+    pub(crate) reads_slowly: bool,
     /// Whether a pass has time for only one step of each sort of bulk work.
     pub(crate) has_no_time: bool,
     /// Added to each sync.

@@ -49,6 +49,8 @@ pub(crate) const RECENT_BATCHES: usize = 3;
 pub(crate) const REMEMBERED_BATCHES: usize = 24;
 /// How long no packet must have come here, or since a probe failed, before the next probe.
 pub(crate) const QUIET_TIME: Duration = ms(250);
+/// A target that has said that it is ready counts as such while no more pings than this are unanswered.
+pub(crate) const PINGS_WHILE_READY: u32 = 3;
 /// A move that has released nothing is undone after this many retries.
 pub(crate) const MAX_RETRIES: u32 = 3;
 /// Or after this long a silence.
