@@ -181,6 +181,10 @@ pub(crate) mod peers {
     /// others. It is more than a link writes in one, so that queues form at the sender, where there
     /// are lanes.
     pub(crate) const READ_BYTES_PER_PASS: usize = 2 * WRITE_BYTES_PER_PASS;
+    /// A pass that begins this long after the one before reads all that has come, while there is room.
+    pub(crate) const LATE_PASS: Duration = ms(200);
+    /// How much mail of all links may wait for a pass that has time for it.
+    pub(crate) const MOST_PUT_OFF_BYTES: usize = 32 << 20;
     /// The largest message between nodes.
     pub(crate) const MAX_FRAME_BYTES: usize = 64 << 20;
     /// An emptied buffer that is larger than this is freed, since a node has hundreds of links.
@@ -254,6 +258,8 @@ pub(crate) mod event_loop {
     pub(crate) const STALL_IN_A_READING: Duration = us(1000);
     /// How long the protocol may do bulk work before the sockets are looked at again.
     pub(crate) const BULK_TIME: Duration = us(500);
+    /// How long it may take in its peers' mail in one pass, or as long as all else has taken.
+    pub(crate) const MAIL_TIME: Duration = ms(200);
     /// How long it may run cheap turns itself in one pass. The rest go to the workers.
     pub(crate) const OWN_JOBS_TIME: Duration = us(400);
     /// It makes a pass this often even if nothing is due.

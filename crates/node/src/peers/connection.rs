@@ -141,6 +141,10 @@ impl Connection {
         self.connected && self.tls.as_ref().is_none_or(|tls| !tls.is_handshaking())
     }
 
+    pub(super) fn is_readable(&self) -> bool {
+        self.readable
+    }
+
     pub(super) fn has_work(&self) -> bool {
         self.readable || self.can_write()
     }

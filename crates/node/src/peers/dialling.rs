@@ -147,7 +147,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         connection.stage = Stage::Up(node);
         (link.connection, link.serial, link.failures) = (Some(token), hello.serial, 0);
         self.shaking_hands.retain(|&other| other != token);
-        self.events.push_back(PeerEvent::Up(node));
+        self.intake.push(PeerEvent::Up(node), 0);
         Ok(())
     }
 

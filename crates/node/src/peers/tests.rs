@@ -54,7 +54,7 @@ impl End {
         self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
         events.iter().for_each(|event| self.peers.note(event));
         self.peers.read(Instant::now());
-        self.heard.extend(std::iter::from_fn(|| self.peers.poll_event()));
+        self.heard.extend(std::iter::from_fn(|| self.peers.poll_event(true, |_| false)));
         self.peers.flush(Instant::now());
     }
 
@@ -415,5 +415,32 @@ fn handshakes_that_come_all_at_once_take_turns_with_the_rest_of_the_loop() {
         node.pass();
         passes += 1;
         assert!(answered() <= passes * HANDSHAKE_READS_PER_PASS, "{} in {passes}", answered());
+    }
+}
+
+#[test]
+fn a_node_that_is_behind_finds_a_message_behind_all_the_mail_in_its_socket() {
+    for tls in [false, true] {
+        let [mut a, mut b] = pair(tls);
+        a.link(&b);
+        run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
+        // With so small a share of a pass, a backlog of many passes fits into any socket.
+        b.peers.scratch = vec![0; 100].into();
+        let mail = Vec::from_iter((0..100).map(|number| format!("mail {number:0100}")));
+        mail.iter().for_each(|it| a.send(b.id, it));
+        a.send(b.id, "progress");
+        a.pass();
+
+        let mut events = Events::with_capacity(64);
+        b.poll.poll(&mut events, Some(Duration::from_secs(30))).unwrap();
+        events.iter().for_each(|event| b.peers.note(event));
+        let late = Instant::now() + 2 * LATE_PASS;
+        b.peers.read(late);
+        let mut take = |has_time| {
+            let next = || b.peers.poll_event(has_time, |it| it.starts_with("mail"));
+            (Vec::from_iter(std::iter::from_fn(next)), b.peers.deadline(late) == Some(late))
+        };
+        assert_eq!(take(false), (vec![Message(a.id, "progress".into())], true));
+        assert_eq!(take(true).0, Vec::from_iter(mail.into_iter().map(|it| Message(a.id, it))));
     }
 }
