@@ -10,12 +10,12 @@ from .record import Record, Wait, entry_of, is_match
 
 # `to` is the ask that it answered, if any.
 Shown = collections.namedtuple("Shown", "time n chain generation at to")
-# A match went back between `start` and `end`, on one of `nodes`.
-Rewind = collections.namedtuple("Rewind", "start end what nodes")
+# A match went back between `start` and `end`, on one of `nodes`. `panics` are those sent before, if it is wild.
+Rewind = collections.namedtuple("Rewind", "start end what nodes actor panics")
+# Its sender knew no more of it after `last_heard`. One that `is_open` may have run at any time since.
+Panic = collections.namedtuple("Panic", "sent last_heard is_open")
 # An acknowledgement waits for the next save, so only longer waits are kept.
 NOTABLE_ACK_S = 0.5
-# How long a panic may take to run whose sender lost its connection, and so never heard of it.
-PANIC_SLACK_S = 1
 # The time between saves, a lease, and half a second for a commit.
 MOST_TAKEN_BACK_S = 0.25 + 1.2 + 0.5
 # A longer gap between two turns may be a frozen node, which finishes its pass on waking.
@@ -142,7 +142,8 @@ class MatchRecord(Record):
             if sent.deed == "panic":
                 # A plain client that the rewind closes never hears of its failure.
                 gone = self.spells[channel.name][-1].began if channel.closed else sent.time
-                self.panics[channel.key].append((sent.time, self.failures.get((channel.name, seq), gone)))
+                failed = self.failures.get((channel.name, seq))
+                self.panics[channel.key].append(Panic(sent.time, failed or gone, not failed and seq > channel.ack))
 
     def judge_spells(self, channel):
         spells, generation = self.spells[channel.name], 0
@@ -192,15 +193,12 @@ class MatchRecord(Record):
                     self.flag("rewound", channel, f"it heard of {len(spells) - 1} rewinds, and another of {len(fullest) - 1}")
 
     def note_rewind(self, channel, before, after):
-        """Finds the nodes that can have lost the turns, unless a panic explains it."""
+        """Finds the nodes that can have lost the turns, and the panics that may explain it."""
         last = next((spell.shown[-1] for spell in reversed(before) if spell.shown), None)
         first = next((spell.shown[0] for spell in after if spell.shown), None)
         # By the turn's own time, since a client may read it seconds late.
         start, end = last.at if last else before[0].began, before[-1].ended
-        panics = self.panics[channel.key] if channel.key.endswith("w") else ()
-        if any(sent <= end and start - PANIC_SLACK_S <= failed for sent, failed in panics):
-            self.findings.checked["rewinds_after_panics"] += 1
-            return
+        panics = [it for it in self.panics[channel.key] if it.sent <= end and channel.key.endswith("w")]
         least, most = last.generation if last else 0, first.generation if first else float("inf")
         nodes = {node for it, (node, since) in self.owners[channel.key].items() if least <= it < most and since <= end}
-        self.rewinds.append(Rewind(start, end, f"{channel.key}, as {channel.name} heard,", nodes))
+        self.rewinds.append(Rewind(start, end, f"{channel.key}, as {channel.name} heard,", nodes, channel.actor, panics))
