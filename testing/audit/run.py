@@ -103,7 +103,7 @@ def audit(options, cluster):
     crowd, findings = Load([*plans, of_matches]), Findings()
     crowd.start()
     time.sleep(2)
-    stage = Stage(cluster, findings, [address_of(key) for plan in plans for key in plan.keys()], of_matches.matches())
+    stage = Stage(cluster, findings, [address_of(key) for plan in plans for key in plan.keys()], of_matches.matches(), crowd)
     first_bytes = sum(cluster.store.objects().values())
     unfinished = play(stage, names, options.seed)
     time.sleep(2)

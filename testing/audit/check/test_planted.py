@@ -5,9 +5,13 @@ The record is from `drive --workers 1 --ledgers 4 --rate 70 --steady --plain --i
 
 import json
 import lzma
+import time
 import unittest
 from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
 
+from ..faults.stage import Stage
 from . import restored, verdict
 from .findings import Findings
 from .record import Break, Damage, Record, Wait
@@ -252,3 +256,25 @@ class Planted(Planting):
             summary.client_waits = [Wait(0, end, "a note", ("n1", "n2"))]
             verdict.judge_bounds(summary, {"bounds": [{"start": 1, "end": 99, "seconds": 5, "except": spared}]})
             self.assertEqual(summary.findings.violations["late"], count)
+
+
+class StalledLoad(unittest.TestCase):
+    def complaints(self, stalled_s, answered_s, bound_s=None):
+        """An episode ends while a client waits, and the next promises 2 s."""
+        began, stage = time.time(), Stage.__new__(Stage)
+        stage.load = SimpleNamespace(is_steady=lambda: time.time() >= began + stalled_s)
+        stage.episode = {"bounds": [{"seconds": bound_s}], "steps": []}
+        now = [began]
+        with mock.patch("time.time", lambda: now[-1]), mock.patch("time.sleep", lambda seconds: now.append(now[-1] + seconds)):
+            stage.await_the_load()
+        summary = verdict.Summary()
+        summary.client_waits.append(Wait(began - 5, began + answered_s, "a login", ("n1",)))
+        verdict.judge_bounds(summary, {"bounds": [{"start": now[-1], "end": now[-1] + 60, "seconds": 2, "except": []}]})
+        return summary.findings.violations["late"]
+
+    def test_only_the_loads_own_stall_is_spared_and_only_where_nothing_was_promised(self):
+        self.assertEqual(self.complaints(stalled_s=3, answered_s=4), 0)
+        self.assertEqual(self.complaints(stalled_s=0, answered_s=2.1), 1)
+        self.assertEqual(self.complaints(stalled_s=3, answered_s=5.5), 1)
+        self.assertEqual(self.complaints(stalled_s=3, answered_s=4, bound_s=5), 1)
+        self.assertEqual(self.complaints(stalled_s=99, answered_s=13), 1)

@@ -21,6 +21,8 @@ DEEDS = {
 # So many that each is idle for seconds between its letters.
 SLEEPERS = 200
 MOST_UNANSWERED = 200
+# A process of the load has stalled if it looks at its clock this late. It is steady once it hasn't for a second.
+STALL_S, STEADY_S = 0.4, 1
 LARGE_CELLS = 1 << 20
 # The kinds, by the last letter of a key. The handlers of a match whose key ends in "w" aren't deterministic.
 KINDS = {"r": "replayed", "m": "match", "w": "match"}
@@ -85,6 +87,7 @@ class World:
         self.clients = set()
         self.names = self.owed = self.counted = 0
         self.stopping = False
+        self.note_steady = lambda now: None
 
     def token(self, subject):
         return token.mint(self.secret, subject)
@@ -102,13 +105,17 @@ class World:
         return condition()
 
     async def keep_time(self):
+        stalled_at = 0
         while True:
             before = time.time()
             await asyncio.sleep(0.1)
             now = time.time()
-            stalled = now - before > 0.4
+            stalled = now - before > STALL_S
             if stalled:
+                stalled_at = now
                 self.record.write("", "stalled", {"seconds": now - before})
+            elif now > stalled_at + STEADY_S:
+                self.note_steady(now)
             for client in list(self.clients):
                 client.forgive() if stalled else client.tick(now)
 
@@ -258,7 +265,9 @@ class World:
                 raise outcome
 
 
-def drive(plan, started, stop):
+def drive(plan, started, stop, steady_at):
     # It warns of every write to a connection that has just broken.
     logging.getLogger("asyncio").setLevel(logging.ERROR)
-    asyncio.run(plan.world().run(started, stop))
+    world = plan.world()
+    world.note_steady = lambda now: setattr(steady_at, "value", now)
+    asyncio.run(world.run(started, stop))

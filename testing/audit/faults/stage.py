@@ -12,6 +12,7 @@ NODE_LOST_S, NO_NODE_LOST_S = 5, 2
 LOST_FOR_S, OUTAGE_S = NODE_LOST_S + 1.5, NO_NODE_LOST_S + 2
 DRAIN_S = 90
 SETTLE_S = 60
+LOAD_STEADY_S = 10
 
 
 class Stuck(Exception):
@@ -23,8 +24,9 @@ class Missed(Exception):
 
 
 class Stage:
-    def __init__(self, cluster, findings, ledgers, matches):
+    def __init__(self, cluster, findings, ledgers, matches, load):
         self.cluster, self.findings, self.ledgers, self.matches = cluster, findings, ledgers, matches
+        self.load = load
         self.episodes, self.damages = [], []
         self.first_disks = {node: cluster.copy_disk(node) for node in cluster.names}
         self.objects, self.counters = {}, {}
@@ -42,6 +44,7 @@ class Stage:
         try:
             episode(self)
             self.mend()
+            self.await_the_load()
             self.check_shares()
             self.take_stock()
             for node, identity in self.identities().items():
@@ -49,6 +52,12 @@ class Stage:
                     self.flag("failed_over", f"{node} was given up, though nothing was done to it")
         finally:
             self.episode["end"] = self.episode["bounds"][-1]["end"] = time.time()
+
+    def await_the_load(self):
+        """Where nothing was promised, all clients may have had to dial at once. Their own stall must not count against the next bound."""
+        if not self.episode["bounds"][-1]["seconds"] and not self.load.is_steady():
+            self.say("wait for the load, which has stalled")
+            wait_for(self.load.is_steady, LOAD_STEADY_S)
 
     def check_shares(self):
         """A cluster that calls itself settled has given every node that isn't sick, new or uncordoned, its part of actors and doors."""
