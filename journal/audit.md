@@ -439,11 +439,12 @@ The lab drained one of four nodes, with 11,850 actors and 5,043 streams, in 9.3 
 these cores, beside another run. Its drain took 86.7 s, and the run was stopped after 200 s with no verdict. The two rows that need 200 nodes were not checked.
 
 36. **A starved node wasn't safe after 90 s.** It had 0.052 cores and 16,758 actors, which was more than its share. Three doors began to leave after 4 s, and were still there. Ten moves were called off because "the target doesn't answer",
-    though only the source was slow, and one shard was fenced for 33 s. The drain ended within 2 s of the limit's end. Four more such drains, in young clusters, took 19 to 29 s. The cause was not found.
+    though only the source was slow, and one shard was fenced for 33 s. The drain ended within 2 s of the limit's end. Four more such drains, in young clusters, took 19 to 29 s. It has been [mended](bug-a-starved-node-kept-its-doors.md).
 37. **A login waited 4.15 s in `crowd:cancel`. The load was too slow.** That episode began 4 s after `restart_all`, while the clients were still dialling. All four processes of the load
-    reported stalls for five seconds on end, and their clients connected in bursts, by process and not by node. The check was not changed.
+    reported stalls for five seconds on end, and their clients connected in bursts, by process and not by node. Now the next episode waits while the load is stalled.
 38. **A wild match went back at a starved node "though nothing was done". The check looks too narrow.** The node logged a panic and warned of the rewind, as promise 20 asks. The only such message still open
-    was a plain client's, whose channel had been closed 4 s before. That it ran again from the node's queue is inferred. The checker allows 1 s for that, and was not changed.
+    was a plain client's, whose channel had been closed 4 s before. That it ran again from the node's queue is inferred. The checker allowed 1 s for that.
+    Now it allows longer where no time is promised, and always asks for the warning.
 39. **Silence was noticed after 6.0 s while a node was starved,** in one of 273 checks. That is what is left of 34.
 40. **`decant actor show` reported a real-time actor's unsaved turns,** which a kill then took back, in four tries of four. 4813f3ce mended it, and at 27b627d7 all 1,312 states that were shown under faults lasted.
 41. **An answer reached the next actor at the address of the one that had asked,** 121 times in the nine runs at 84df7a07. The recorder only counted that, and a tester of the operator's tools reported it.
