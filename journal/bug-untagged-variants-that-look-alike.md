@@ -21,7 +21,8 @@ every type. `typeid` is needed, since serde gives neither side a `'static` bound
 follows a taken item. The reader's position now includes whether it holds one.
 
 That made room for newtypes. A derived newtype reads a list of one element as it reads itself, and then shows that element's type. The read-back goes that way, and the test has two more places,
-which failed before.
+which failed before. A tester then found that a newtype whose field has `skip` failed every turn, since serde obeys that only in a list. Such a value is now read back the plain way, which
+`a_newtype_comes_back_though_its_field_has_skip` shows.
 
 **What is left,** with a `known_issue_` test, is an enum that is only inside an `Option`, a `Box`, or a tagged, untagged or flattened type. I found nothing more to try there:
 

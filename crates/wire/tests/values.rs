@@ -318,6 +318,15 @@ fn an_untagged_variant_that_looks_like_an_earlier_one_is_refused() {
     assert_eq!(refusal(&vec![std::borrow::Cow::Borrowed(&BORROWED)]), None);
 }
 
+#[test]
+fn a_newtype_comes_back_though_its_field_has_skip() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Cache(#[serde(skip)] Vec<u8>);
+    let value = (Cache(vec![1]), 2, Cache(vec![3]));
+    assert_eq!(refusal(&value), None);
+    assert!(Checker::default().check(&value, usize::MAX).is_ok());
+}
+
 /// Such an enum is how a small vector says where its elements are.
 #[test]
 fn an_enum_whose_variants_mean_the_same_is_not_refused_for_its_untagged_neighbour() {

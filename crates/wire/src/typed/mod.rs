@@ -138,9 +138,13 @@ where
         return Ok(());
     }
     let mut reader = Reader::sparing(&out[start..]);
-    let copy = reader
-        .part(PhantomData::<T>)
-        .map_err(|why| BodyError(format!("it couldn't be read again: {why}").into()))?;
+    let mut copy = reader.part(PhantomData::<T>);
+    if !reader.opens_newtypes {
+        reader = Reader::sparing(&out[start..]);
+        reader.opens_newtypes = false;
+        copy = reader.part(PhantomData::<T>);
+    }
+    let copy = copy.map_err(|why| BodyError(format!("it couldn't be read again: {why}").into()))?;
     let untagged = &reader.into_untagged();
     let exactly = |it: &T| Writer::comparing(untagged).part(it);
     let loosely = |it: &T| Writer::loose(untagged).part(it);

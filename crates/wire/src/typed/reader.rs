@@ -28,6 +28,8 @@ pub(super) struct Reader<'de> {
     /// Where serde began the last buffer for such an enum, and that buffer's type.
     buffered: Option<(Position, TypeId)>,
     pub(super) bulk: Bulk,
+    /// Whether it shows the type in a derived newtype. It fails, and ends that, at one whose field has `skip`.
+    pub(super) opens_newtypes: bool,
 }
 
 /// How many bytes are left, and whether an item is held before them.
@@ -44,6 +46,7 @@ impl<'de> Reader<'de> {
             untagged: None,
             buffered: None,
             bulk: Bulk::default(),
+            opens_newtypes: false,
         }
     }
 
@@ -51,7 +54,7 @@ impl<'de> Reader<'de> {
     /// its type, so the number of levels doesn't bound that. It also notes the untagged enums.
     pub(super) fn sparing(bytes: &'de [u8]) -> Self {
         let (stack_base, untagged) = (Some(stack_position()), Some(Untagged::default()));
-        Self { stack_base, untagged, ..Self::new(bytes) }
+        Self { stack_base, untagged, opens_newtypes: true, ..Self::new(bytes) }
     }
 
     pub(super) fn into_untagged(self) -> Untagged {
@@ -282,9 +285,15 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         match self.take()? {
             item if name == MSGPACK_EXT_STRUCT_NAME => self.visit(item, to),
             // It makes the same of a list of one element, and only then shows that element's type.
-            item if self.untagged.is_some() && Untagged::is_derived::<V>() => {
+            item if self.opens_newtypes && Untagged::is_derived::<V>() => {
                 let start = self.position();
-                let value = to.visit_seq(&mut Entries { reader: self.around(item)?, left: 1 });
+                let mut field = Entries { reader: self.around(item)?, left: 1 };
+                let value = to.visit_seq(&mut field);
+                // Serde obeys that `skip` only here, and not when it writes or loads the newtype.
+                if field.left > 0 {
+                    self.opens_newtypes = false;
+                    return Err(Error::custom("a newtype skips its field"));
+                }
                 if self.has_read_much(start) {
                     self.bulk.note_visit::<V>(self.rest.len());
                 }
