@@ -51,6 +51,9 @@ alone changes its order. The tests are `a_replayed_actor_that_writes_a_hashed_se
 
 Such a state has no list's order compared, as none is in a read-back. And a kind that keeps a hashed collection against the advice can still halt, if it makes a text of that, or a list of one with a fixed hasher.
 
+A second tester found that maps and sets do regard other elements: they merge two keys that are written alike, as when a skipped field tells them apart. The excerpt now compares the keys that it keeps with those that it
+leaves out, and the state is read whole if one is in both. The test is `a_checker_refuses_two_keys_that_are_written_alike`.
+
 **What is left.** An actor whose replay differs after a crash waits for an operator, since its true state exists nowhere. Putting the setting back and resuming it gives that state.
 
 **The mutants** about replay, exports and snapshots were run again, 18 of them, and one survived: `no-first-stop-for-exports`. The source in its story is alone in its build, so it has saved the actor after each

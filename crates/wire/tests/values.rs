@@ -588,6 +588,28 @@ fn a_checker_reads_an_element_again_whose_order_has_changed() {
 }
 
 #[test]
+fn a_checker_refuses_two_keys_that_are_written_alike() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct Seat {
+        #[serde(skip)]
+        chair: u8,
+        table: u32,
+    }
+    fn add_a_chair<T: FromIterator<E> + Serialize + DeserializeOwned, E>(entry: fn(Seat) -> E) {
+        let mut checker = Checker::default();
+        let seats = || (0..5000).map(|table| Seat { chair: 0, table });
+        checker.check(&T::from_iter(seats().map(entry)), usize::MAX).unwrap();
+        for table in 2500..2510 {
+            let more = seats().chain([Seat { chair: 1, table }]);
+            assert!(checker.check(&T::from_iter(more.map(entry)), usize::MAX).is_err());
+        }
+    }
+    add_a_chair::<std::collections::BTreeSet<_>, _>(|it| it);
+    add_a_chair::<BTreeMap<_, _>, _>(|it| (it, 1));
+    add_a_chair::<BTreeMap<_, _>, _>(|it| (it, "x".repeat(5000)));
+}
+
+#[test]
 fn a_checker_notices_a_variant_that_has_become_its_look_alike() {
     let (mut lots, mut checker) = (vec![Lot::Offered { price: 5 }; 5000], Checker::default());
     checker.check(&lots, usize::MAX).unwrap();

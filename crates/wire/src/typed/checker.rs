@@ -62,7 +62,7 @@ impl Checker {
         T: Serialize + DeserializeOwned,
     {
         let mut bytes = Vec::new();
-        let (frame, Excerpt { batches, all, order, kept, left_out, .. }) =
+        let (frame, Excerpt { batches, all, order, kept, left_out, has_twin_keys, .. }) =
             Writer::excerpt(Some(&mut bytes), Excerpt::without(&self.known), value)?;
         let digest = Digest { contents: frame.and(all).0, order };
         let summary = Summary { digest, bytes: bytes.len() + left_out };
@@ -71,7 +71,7 @@ impl Checker {
         }
         // A type may well index into a list that it takes to be complete.
         let read = AssertUnwindSafe(|| comes_back::<T>(&bytes, (frame, kept)));
-        if self.reads_whole || !catch_unwind(read).unwrap_or(false) {
+        if self.reads_whole || has_twin_keys || !catch_unwind(read).unwrap_or(false) {
             bytes.clear();
             keep(&mut bytes, value, most_bytes)?;
             self.reads_whole = true;
@@ -105,6 +105,8 @@ pub(super) struct Excerpt<'a> {
     order: u64,
     /// How many bytes are left out.
     left_out: usize,
+    /// Whether a key that is kept is written as one that is left out. A load would merge the two.
+    has_twin_keys: bool,
     collections: u64,
     open: Option<Collection>,
 }
@@ -121,12 +123,25 @@ struct Collection {
     order_before: u64,
     /// How many elements are left out.
     left_out: usize,
+    /// The fingerprints of a map's or a set's keys, with those of the current batch among the kept.
+    kept_keys: Vec<u64>,
+    keys_left_out: Vec<u64>,
 }
 
 impl<'a> Excerpt<'a> {
     fn without(known: &'a HashSet<u64>) -> Self {
         let batches = HashSet::with_capacity(known.len());
-        Self { known, batches, all: 0, kept: 0, order: 0, left_out: 0, collections: 0, open: None }
+        Self {
+            known,
+            batches,
+            all: 0,
+            kept: 0,
+            order: 0,
+            left_out: 0,
+            has_twin_keys: false,
+            collections: 0,
+            open: None,
+        }
     }
 
     /// Returns whether the collection whose elements begin at `start` is an outermost one.
@@ -160,9 +175,14 @@ impl<'a> Excerpt<'a> {
         // An element may come back only while a list in it is sorted.
         let order = self.order.wrapping_sub(std::mem::replace(&mut open.order_before, self.order));
         let batch = Fingerprint(open.sum).and(order).0;
-        self.batches.insert(batch);
+        let is_repeated_key = !self.batches.insert(batch) && !open.kept_keys.is_empty();
         // What is kept must be large, for the reader to watch who gets it.
-        if open.batch_start - open.start >= LARGE_BYTES && self.known.contains(&batch) {
+        if open.batch_start - open.start >= LARGE_BYTES
+            && self.known.contains(&batch)
+            && !is_repeated_key
+        {
+            let first_key = open.kept_keys.len().saturating_sub(open.count);
+            open.keys_left_out.extend(open.kept_keys.drain(first_key..));
             out.truncate(open.batch_start);
             self.left_out += bytes;
             open.left_out += open.count;
@@ -170,6 +190,11 @@ impl<'a> Excerpt<'a> {
             self.kept = self.kept.wrapping_add(open.sum);
         }
         (open.batch_start, open.count, open.sum) = (out.len(), 0, 0);
+    }
+
+    #[inline]
+    pub(super) fn add_key(&mut self, key: Fingerprint) {
+        self.open.as_mut().expect("its collection has begun").kept_keys.push(key.0);
     }
 
     pub(super) fn add_order(&mut self, of_a_collection: Fingerprint) {
@@ -180,7 +205,19 @@ impl<'a> Excerpt<'a> {
     pub(super) fn end(&mut self) -> usize {
         let open = self.open.take().expect("its collection has begun");
         self.kept = self.kept.wrapping_add(open.sum);
+        self.has_twin_keys |= have_any_in_common(open.kept_keys, &open.keys_left_out);
         self.left_out += if open.left_out > 0 { HEAD_GROWTH } else { 0 };
         open.left_out
     }
+}
+
+fn have_any_in_common(mut few: Vec<u64>, many: &[u64]) -> bool {
+    if many.is_empty() {
+        return false;
+    }
+    // A look at its first bits spares most of the many a search.
+    let (mut begins_so, beginning) = (vec![false; 1 << 16], |it: u64| (it >> 48) as usize);
+    few.iter().for_each(|it| begins_so[beginning(*it)] = true);
+    few.sort_unstable();
+    many.iter().any(|it| begins_so[beginning(*it)] && few.binary_search(it).is_ok())
 }

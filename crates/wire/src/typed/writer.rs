@@ -218,6 +218,7 @@ impl<'a> Writer<'a> {
             width: 0,
             order: None,
             is_excerpted: false,
+            is_set: false,
         })
     }
 
@@ -240,6 +241,10 @@ impl<'a> Writer<'a> {
 /// Serde doesn't say whether a collection has an order, so only its type's name tells.
 fn is_hashed<T>() -> bool {
     type_name::<T>().split('<').next().is_some_and(|it| it.contains("Hash") || it.contains("hash"))
+}
+
+fn is_set<T>() -> bool {
+    type_name::<T>().split('<').next().is_some_and(|it| it.ends_with("Set"))
 }
 
 fn exact_length(items: &impl Iterator) -> Option<usize> {
@@ -392,6 +397,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
         let mut elements = elements.into_iter();
         let count = exact_length(&elements);
         let mut list = self.begin_collection((LIST, Term::List), count, || !is_hashed::<I>())?;
+        list.is_set = list.is_excerpted && is_set::<I>();
         elements.try_for_each(|it| list.serialize_element(&it))?;
         list.finish(1)
     }
@@ -469,6 +475,8 @@ pub(super) struct Container<'w, 'a> {
     order: Option<Fingerprint>,
     /// Whether the writer's excerpt takes its entries.
     is_excerpted: bool,
+    /// Whether it is, besides, a set, whose elements are its keys.
+    is_set: bool,
 }
 
 impl Container<'_, '_> {
@@ -483,6 +491,14 @@ impl Container<'_, '_> {
     fn push_named<T: Serialize + ?Sized>(&mut self, name: Name, it: &T) -> Result<(), BodyError> {
         self.fingerprint = self.fingerprint.and(self.writer.name(name)?.0);
         self.push(it)
+    }
+
+    /// Tells the writer's excerpt of the key that was just pushed.
+    #[inline]
+    fn end_key(&mut self) {
+        if let Some(excerpt) = self.writer.excerpt.as_mut().filter(|_| self.is_excerpted) {
+            excerpt.add_key(self.fingerprint);
+        }
     }
 
     /// Makes the order of the entry that was just pushed count for nothing.
@@ -554,7 +570,12 @@ impl SerializeSeq for Container<'_, '_> {
     type Error = BodyError;
 
     fn serialize_element<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), BodyError> {
-        self.push(value).map(|()| self.end_entry(Term::List))
+        self.push(value)?;
+        if self.is_set {
+            self.end_key();
+        }
+        self.end_entry(Term::List);
+        Ok(())
     }
 
     fn end(self) -> Written {
@@ -568,6 +589,7 @@ impl SerializeMap for Container<'_, '_> {
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), BodyError> {
         self.fingerprint = self.fingerprint.and(self.writer.part(key)?.0);
+        self.end_key();
         Ok(())
     }
 
