@@ -42,7 +42,7 @@ and a player whose state aborts in its save is barred after one restart, and not
 | one string of 256 KB | 0.02 ms | 0.02 ms |
 | one of 4 MB | 0.44 ms | 0.45 ms |
 
-Waiting messages share a check, so a hot room keeps up, but it takes a core, and its answers come a check or two later. The first check of an instance reads all of it, so a replay takes one load more. The log has some twenty
+The turns of a visit share a check, so a hot room keeps up, but it takes a core, and its answers come a check or two later. The first check of an instance reads all of it, so a replay takes one load more. The log has some twenty
 more bytes for each group, in a new sort of entry.
 
 **The fix caused a bug,** which a tester of the core found. A deterministic kind wrote its `HashMap` as a list of pairs, and so halted after a crash: the digest counted that list's order. Leaving out all order
@@ -53,6 +53,12 @@ Such a state has no list's order compared, as none is in a read-back. And a kind
 
 A second tester found that maps and sets do regard other elements: they merge two keys that are written alike, as when a skipped field tells them apart. The excerpt now compares the keys that it keeps with those that it
 leaves out, and the state is read whole if one is in both. The test is `a_checker_refuses_two_keys_that_are_written_alike`.
+
+That tester also found that the fix stopped a hot room of 4 MB. Only messages shared a check. So at 200 joins, timers or answers a second the room fell behind for good. And after a panic each message of its group ran again
+with a check of its own, while a larger group queued. Now, once a check takes 0.2 ms, turns of any sort are booked unchecked, and one check ends the visit (`actor/shared_check.rs`). After a panic the state is rebuilt and then checked.
+If a shared check fails, the visit is taken back, as a real-time actor's is, and its inputs come again. For a while each group then has its own check, and one that fails is halved until the faulty turn is alone. On that node this
+goes on for letters and results, which may come again at any time. The tests are the stories `timers_and_answers_share_a_dear_check` and `a_panic_costs_the_messages_before_it_no_dear_check_each`, and
+`a_turn_that_spoils_a_shared_check_is_the_only_one_to_fail`. The tester's room took some 35 ms for a check on a machine that was busier than for the table above.
 
 **What is left.** An actor whose replay differs after a crash waits for an operator, since its true state exists nowhere. Putting the setting back and resuming it gives that state.
 

@@ -275,6 +275,11 @@ messages! {
         true => cx.broadcast(&Add(Some(std::process::id().to_string()))),
     };
     FailToSave "fail_to_save" (()) |count, (), _| *count = SAVE_FAILS;
+    SpoilAmongTimers "spoil_among_timers" (()) |_, (), cx| {
+        cx.after(Duration::ZERO, Read(None));
+        cx.after(Duration::ZERO, FailToSave(()));
+        cx.after(Duration::ZERO, Read(None));
+    };
     HangInSave "hang_in_save" (()) |count, (), _| *count = SAVE_HANGS;
     AbortInSave "abort_in_save" (()) |count, (), _| *count = SAVE_ABORTS;
     SlowSaves "slow_saves" (()) |count, (), _| *count = SAVE_IS_SLOW;

@@ -7,6 +7,7 @@
 //! `real_time`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use decant_wire::{Code, Failure, typed::Digest};
@@ -39,6 +40,7 @@ pub(super) struct Run<'a, 'b> {
     pub(super) random: fastrand::Rng,
     /// No turn starts from then on, because the node may no longer own the actor.
     pub(super) deadline: Instant,
+    pub(super) may_share_a_check: bool,
     pub(super) room_for_letters: usize,
     pub(super) room_to_linger: usize,
     pub(super) is_outflow_short: bool,
@@ -103,6 +105,9 @@ impl Actor {
     pub(super) fn run_turns(&mut self, run: &mut Run, slice_end: Instant) {
         let setup = run.runner.setup;
         let mut began = run.runner.worker.now();
+        // The turns get as much time as the check that they share.
+        let for_turns = if self.replays(setup) { self.state.check_time } else { Duration::ZERO };
+        let slice_end = slice_end.max(began + for_turns);
         while began < run.deadline
             && self.state.halt().is_none()
             && !self.state.needs_replay()
@@ -125,7 +130,9 @@ impl Actor {
             let ended = run.runner.worker.now();
             run.report.longest_turn = run.report.longest_turn.max(ended.since(began));
             if self.unsaved.is_none() {
-                let in_turns = ended.since(began).saturating_sub(self.state.check_time);
+                let has_checked = run.report.unchecked_from.is_none();
+                let in_check = if has_checked { self.state.check_time } else { Duration::ZERO };
+                let in_turns = ended.since(began).saturating_sub(in_check);
                 run.report.restore_time += if replays { in_turns } else { self.state.save_time };
             }
             if ended >= slice_end || run.report.deliveries >= DELIVERIES_PER_VISIT {
@@ -151,7 +158,7 @@ impl Actor {
             Some(slice_end) => slice_end.max(now + self.state.check_time),
             None => now + self.state.save_time,
         });
-        while self.ungrouped == 0
+        while (self.ungrouped == 0 || group.len() < self.small_group)
             && group.last().is_some_and(may_be_followed)
             && self.mailbox.len() > 0
             && run.report.deliveries < DELIVERIES_PER_VISIT
@@ -161,7 +168,12 @@ impl Actor {
         {
             group.extend(self.run_handler(run, input));
         }
-        self.ungrouped = self.ungrouped.saturating_sub(1);
+        if replays && self.puts_off_its_check(run, &group) {
+            run.report.unchecked_from.get_or_insert(run.report.entries.len());
+            self.state.saved = Bytes::new();
+            return group.into_iter().for_each(|turn| self.book(run, turn.replayed_if(true)));
+        }
+        self.ungrouped = self.ungrouped.saturating_sub(group.len());
         let saved = self.save_group(run, &group, replays).inspect_err(|_| {
             self.drop_unsaveable(run, &group);
             self.state.is_ahead = was_ahead;
@@ -170,8 +182,9 @@ impl Actor {
             Ok(outcome) => outcome,
             Err(_) if group.len() > 1 => {
                 // No output of these turns has left. They run again one by one, so that only the
-                // faulty one fails.
+                // faulty one fails. A replayed actor's may be thousands, and are halved.
                 self.ungrouped = group.len();
+                self.small_group = if replays { group.len() / 2 } else { 1 };
                 // What was postponed meanwhile came after them.
                 self.mailbox.resume_postponed();
                 return group.into_iter().rev().for_each(|turn| self.mailbox.put_back(turn.input));
@@ -191,6 +204,21 @@ impl Actor {
                 encode_into(&mut run.report.entries, &Entry::Digest(digest))
             }
         }
+    }
+
+    /// Whether a group leaves its check to [the end of the visit](super::shared_check). That spares one if
+    /// another input waits, and spares running the group again if its last turn has panicked.
+    fn puts_off_its_check(&self, run: &mut Run, group: &[TurnRecord]) -> bool {
+        if run.report.unchecked_from.is_some() {
+            return true;
+        }
+        let is_due = || self.runtime.next_due().is_some_and(|(due, _)| due <= run.time);
+        run.may_share_a_check
+            && self.has_dear_checks()
+            && self.ungrouped == 0
+            && group[0].ran_handler()
+            && (self.waiting() > 0 || !self.is_loaded() || is_due())
+            && self.may_share_a_save(run, &group[0])
     }
 
     /// A save that several callers share is nobody's, so players' rations don't bound how many hang, nor

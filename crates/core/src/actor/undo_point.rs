@@ -16,18 +16,21 @@ pub(super) struct UndoPoint {
 }
 
 impl Actor {
-    /// Rebuilds the state as it was before the turn that panicked. The image lacks the `latest` entries.
+    /// Rebuilds the state as it was before the turn that panicked. The image lacks the `latest` entries,
+    /// and those behind them, whose turns have no digest yet.
     pub(super) fn rebuild_state(
         &mut self,
         runner: &mut GameRunner,
         (snapshot, entries): &(Snapshot, Rope),
-        latest: &[u8],
+        (latest, unchecked): (&[u8], &[u8]),
     ) -> Result<(), DataError> {
         let (snapshot, entries) = match &self.undo_point {
             Some(point) => (&point.snapshot, [&point.entries[..], latest].concat()),
             None => (snapshot, [&entries.joined()[..], latest].concat()),
         };
-        self.state.replace(Self::restore(runner, snapshot, &entries, Replay::OwnBuild)?.state);
+        let mut copy = Self::restore(runner, snapshot, &entries, Replay::OwnBuild)?;
+        copy.follow(runner, unchecked, Replay::OwnBuild)?;
+        self.state.replace(copy.state);
         if self.undo_point.is_some() {
             self.state.load(runner, &self.runtime.address);
             self.disown_snapshot();
@@ -42,7 +45,7 @@ impl Actor {
         image: &(Snapshot, Rope),
     ) -> Result<(), DataError> {
         let began = runner.worker.now();
-        self.rebuild_state(runner, image, &[])?;
+        self.rebuild_state(runner, image, (&[], &[]))?;
         // Loading the state takes about as long as saving it, and no snapshot spares that.
         let is_long = runner.worker.now().since(began) > RESTORE_TIME.0 + self.state.save_time * 2;
         if is_long

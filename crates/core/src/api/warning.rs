@@ -20,7 +20,7 @@ pub enum Warning {
     Halted { actor: ActorName, why: Halt },
     #[error("a crash would halt actor {actor}: {why}")]
     CrashWouldHalt { actor: ActorId, why: Halt },
-    #[error("the real-time actor {actor} goes back to its last save: {why}")]
+    #[error("{actor} goes back to what its log has, and runs its other turns again: {why}")]
     TakenBack { actor: Address, why: Halt },
     #[error("parked at {actor}: {input}")]
     Parked { actor: Address, input: String },

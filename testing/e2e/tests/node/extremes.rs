@@ -50,6 +50,20 @@ fn a_replayed_kind_acknowledges_no_turn_whose_small_state_cannot_be_saved() {
     assert_eq!(player.ask("add"), Ok(2));
 }
 
+/// The timers fall due together, so their turns share a check, and the visit is taken back when that fails.
+#[test]
+fn a_turn_that_spoils_a_shared_check_is_the_only_one_to_fail() {
+    let cluster = start(1, &[]);
+    let mut player = RawClient::joined(&cluster, "n1", "replayed-counter/1");
+    let slow = player.ask("slow_saves").unwrap();
+    player.ask("spoil_among_timers").unwrap();
+    eventually("the bad timer is parked", || {
+        cluster.status("n1").ok().filter(|it| it.parked_inputs == 1)
+    });
+    assert_eq!(player.ask("read"), Ok(slow));
+    assert_eq!(restarts(&cluster), 0);
+}
+
 #[test]
 fn a_replayed_actor_that_writes_a_hashed_set_as_a_list_outlasts_a_crash() {
     let cluster = start(4, &[]);

@@ -5,7 +5,8 @@ use std::time::Duration;
 use decant_core::api::actors::{ActorName, Condition, ParkedAction, Remedy};
 use decant_core::api::operator::{Command, Phase};
 
-use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
+use super::handoff::quick_game;
+use super::stage::{A_ROUND, REPLAYED, SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
@@ -35,6 +36,46 @@ impl World {
     pub(super) fn parked_at(&mut self, actor: u32) -> Result<u32, Violation> {
         Ok(self.show(address(actor))?.map_or(0, |it| it.summary.parked_inputs))
     }
+}
+
+/// Each check takes 100 ms, and each turn next to nothing.
+fn sit_at_a_room_with_dear_checks(world: &mut World) -> Result<Seat, Violation> {
+    let seat = world.sit(REPLAYED)?;
+    world.slow_checks = Some(100 * MILLISECOND);
+    world.ask(seat, Deed::Nothing)?;
+    Ok(seat)
+}
+
+#[test]
+fn timers_and_answers_share_a_dear_check() {
+    for occasion in [Occasion::Timer { ms: 100, repeats: false }, Occasion::AnswerOf(SAVED)] {
+        tell_with(quick_game, |world| {
+            let seat = sit_at_a_room_with_dear_checks(world)?;
+            let one = Deed::Later(occasion, Deed::Nothing.into());
+            world.ask(seat, (0..6).fold(one, |it, _| Deed::Both(it.clone().into(), it.into())))?;
+            world.run_for(2 * SECOND)?;
+            let is_one = |it: &Input| matches!(it, Input::Timer(_) | Input::Answer { .. });
+            let ran = world.history().count_turns(|turn| is_one(&turn.input));
+            world.slow_checks = None;
+            ensure!(ran >= 64, Progress, "only {ran} have run");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_panic_costs_the_messages_before_it_no_dear_check_each() {
+    tell_with(quick_game, |world| {
+        let seat = sit_at_a_room_with_dear_checks(world)?;
+        let began = world.now();
+        (0..60).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
+        world.send_from(seat, Deed::Panic)?;
+        world.ask(seat, Deed::Nothing)?;
+        let took = world.now() - began;
+        world.slow_checks = None;
+        ensure!(took < 2 * SECOND, Progress, "they took {took} µs");
+        Ok(())
+    });
 }
 
 /// The log grows long during a move, when no snapshot is taken.

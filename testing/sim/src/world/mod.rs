@@ -111,6 +111,8 @@ pub(crate) struct World {
     pub(crate) slow_actor: Option<(decant_wire::Address, Micros)>,
     /// Whether only that actor's saves take so long.
     pub(crate) only_saves_are_slow: bool,
+    /// What each check of a replayed actor takes besides.
+    pub(crate) slow_checks: Option<Micros>,
     pub(crate) totals: Totals,
     pub(crate) trace: Trace,
     flows: Vec<Flow>,
@@ -144,6 +146,7 @@ impl World {
             last_mover: 0,
             slow_actor: None,
             only_saves_are_slow: false,
+            slow_checks: None,
             totals: Totals::default(),
             trace,
             flows: Vec::new(),

@@ -20,6 +20,7 @@ struct Thread {
     per_call: Micros,
     slow_actor: Option<(Address, Micros)>,
     only_saves_are_slow: bool,
+    slow_checks: Option<Micros>,
     /// Whether a replay takes as long as its turn did instead. Otherwise it can take thousands of
     /// times as long, which is a slow worker, and excuses a wait.
     replays_faithfully: bool,
@@ -58,6 +59,7 @@ impl Worker for Thread {
         let history = &self.history;
         let was_check =
             std::mem::take(&mut history.lock().expect("the history never panics").is_checking);
+        self.now += self.slow_checks.filter(|_| was_check).unwrap_or(0);
         if self.only_saves_are_slow && task == SAVE && !was_check {
             self.slow_down_for(&actor);
             self.history.lock().expect("the history never panics").call_time = self.per_call;
@@ -102,6 +104,7 @@ impl World {
             per_call,
             slow_actor,
             only_saves_are_slow,
+            slow_checks: self.slow_checks,
             replays_faithfully,
             history,
             inside: None,

@@ -25,6 +25,8 @@ pub(crate) const VISITS_TO_FALL_BEHIND: u32 = 3;
 pub(crate) const LONG_SLICE: Duration = SLICE.saturating_mul(4);
 /// A turn that takes longer than this counts as slow.
 pub(crate) const SLOW_TURN: Duration = SLICE.saturating_mul(2);
+/// From this time on, a replayed actor's check is worth sharing among turns of any sort.
+pub(crate) const DEAR_CHECK: Duration = us(200);
 /// One slow turn may only mean that its thread had to wait for a core, so a move stops an actor
 /// early only after this many. While a shard closes, they needn't be in a row.
 pub(crate) const SLOW_VISITS_TO_STOP: u32 = 2;

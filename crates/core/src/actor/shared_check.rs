@@ -1,0 +1,46 @@
+//! One check for all turns of a visit, if a replayed actor's checks are dear.
+//!
+//! Only messages can form a group, since a join, a timer or an answer needs the turns before it applied to the
+//! runtime state. So these turns are booked *unchecked*, and the state is checked once, before the visit ends.
+//! If that fails, the whole visit is taken back. Its inputs come again, and each group is then checked by itself.
+
+use super::state::GameRunner;
+use super::turn::Entry;
+use super::{Actor, Report};
+use crate::api::errors::Halt;
+use crate::api::tuning::turns::DEAR_CHECK;
+use crate::api::work::SAVE;
+use crate::encoding::{Rope, encode_into};
+use crate::stored::Snapshot;
+
+impl Actor {
+    pub(super) fn has_dear_checks(&self) -> bool {
+        self.state.check_time >= DEAR_CHECK
+    }
+
+    /// Checks the state that the visit's unchecked turns have left. An `Err` means that none of it counts.
+    pub(super) fn check_shared(
+        &mut self,
+        runner: &mut GameRunner,
+        image: &(Snapshot, Rope),
+        report: &mut Report,
+    ) -> Result<(), Halt> {
+        let Some(from) = report.unchecked_from.take().filter(|_| self.is_ahead()) else {
+            return Ok(());
+        };
+        let (began, halt) = (runner.worker.now(), self.halt().cloned());
+        // A later turn has panicked, or has halted the actor.
+        if !self.is_loaded() {
+            self.rebuild_state(runner, image, report.entries.split_at(from))?;
+            self.halt().cloned().map_or(Ok(()), Err)?;
+        }
+        let digest = self.state.check(runner, (&self.runtime.address, SAVE));
+        encode_into(
+            &mut report.entries,
+            &Entry::Digest(digest.map_err(|it| Halt::Broken(it.reason))?),
+        );
+        halt.into_iter().for_each(|it| self.state.stop(it));
+        report.longest_turn = report.longest_turn.max(runner.worker.now().since(began));
+        Ok(())
+    }
+}
