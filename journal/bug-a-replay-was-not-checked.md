@@ -8,7 +8,7 @@ state that can't be read again, and its actor halted later. And a handler that r
 **The fix.** Replayed turns run in groups, as saved ones do, and each group is *checked* before it is logged. The check writes the state, and gives its digest, which the log gets behind the turns.
 
 - If the check fails, the turn fails and is undone, as when a save does.
-- A replay ends with the same check. If its digest differs, a move is called off and then sends the state, a twin's snapshot is dropped, and after a crash or a panic the actor halts.
+- A replay ends by taking the digest again. If that differs, a move is called off and then sends the state, a twin's snapshot is dropped, and after a crash or a panic the actor halts.
   Only the last digest is compared. An earlier difference that left no trace in any output or in the state harms nobody.
 
 A whole read-back in each check would make `REPLAY` as dear as a save. So `crates/wire/src/typed/checker.rs` reads back an *excerpt*: the state without those elements of its large collections that
@@ -42,7 +42,7 @@ and a player whose state aborts in its save is barred after one restart, and not
 | one string of 256 KB | 0.02 ms | 0.02 ms |
 | one of 4 MB | 0.44 ms | 0.45 ms |
 
-The turns of a visit share a check, so a hot room keeps up, but it takes a core, and its answers come a check or two later. The first check of an instance reads all of it, so a replay takes one load more. The log has some twenty
+The turns of a visit share a check, so a hot room keeps up, but it takes a core, and its answers come a check or two later. The first check of an instance reads all of it, so the first visit after a move takes as long as a save. At first a replay ended with a whole check, and `a_replayed_leaderboard_of_250_mb_drains` then failed once in three runs on a busy machine. The log has some twenty
 more bytes for each group, in a new sort of entry.
 
 **The fix caused a bug,** which a tester of the core found. A deterministic kind wrote its `HashMap` as a list of pairs, and so halted after a crash: the digest counted that list's order. Leaving out all order

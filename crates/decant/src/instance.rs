@@ -133,6 +133,10 @@ impl<A: Actor> Instance for Typed<A> {
     fn check(&mut self) -> Result<typed::Summary, String> {
         self.state.check()
     }
+
+    fn digest(&mut self) -> Result<typed::Digest, String> {
+        typed::digest(&self.state.actor).map_err(|why| why.to_string())
+    }
 }
 
 fn sender_of(call: Call<'_>) -> Sender<'_> {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use decant::{Address, Code, Failure, Rng};
 use decant_core::api::game::{Call, Game, Instance, Output, Turn, catching};
-use decant_wire::typed::Summary;
+use decant_wire::typed::{Digest, Summary};
 
 use crate::clock;
 use crate::envoy::{self, Envoy};
@@ -146,6 +146,10 @@ impl Instance for Checked {
 
     fn check(&mut self) -> Result<Summary, String> {
         self.instance.check()
+    }
+
+    fn digest(&mut self) -> Result<Digest, String> {
+        self.instance.digest()
     }
 }
 

@@ -558,8 +558,8 @@ fn refusals_of_a_checker<T: Drawn>() -> usize {
     (0..40).filter(is_refused).count()
 }
 
-fn digest<T: Serialize + DeserializeOwned>(value: &T) -> typed::Digest {
-    Checker::default().check(value, usize::MAX).unwrap().digest
+fn digest<T: Serialize>(value: &T) -> typed::Digest {
+    typed::digest(value).unwrap()
 }
 
 #[test]

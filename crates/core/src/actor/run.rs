@@ -246,7 +246,7 @@ impl Actor {
             run.runner.worker.blame(name, caller);
         }
         if replays {
-            let digest = self.state.check(run.runner, (&self.runtime.address, SAVE))?;
+            let digest = self.state.check(run.runner, &self.runtime.address)?;
             self.state.saved = Bytes::new();
             return Ok(Outcome::Checked(digest));
         }

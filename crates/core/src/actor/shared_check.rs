@@ -9,7 +9,6 @@ use super::turn::Entry;
 use super::{Actor, Report};
 use crate::api::errors::Halt;
 use crate::api::tuning::turns::DEAR_CHECK;
-use crate::api::work::SAVE;
 use crate::encoding::{Rope, encode_into};
 use crate::stored::Snapshot;
 
@@ -34,7 +33,7 @@ impl Actor {
             self.rebuild_state(runner, image, report.entries.split_at(from))?;
             self.halt().cloned().map_or(Ok(()), Err)?;
         }
-        let digest = self.state.check(runner, (&self.runtime.address, SAVE));
+        let digest = self.state.check(runner, &self.runtime.address);
         encode_into(
             &mut report.entries,
             &Entry::Digest(digest.map_err(|it| Halt::Broken(it.reason))?),

@@ -283,29 +283,33 @@ impl State {
         Ok(bytes.into())
     }
 
-    /// The digest of the state. It fails if a save would, and runs as `task`.
+    /// The digest of the state. It fails if a save would.
     pub(super) fn check(
         &mut self,
         runner: &mut GameRunner,
-        (address, task): (&Address, &str),
+        address: &Address,
     ) -> Result<Digest, Failure> {
         let instance = self.instance.as_mut().ok_or_else(not_loaded)?;
         let began = runner.worker.now();
-        let result = runner.run(address, task, || instance.check());
+        let result = runner.run(address, SAVE, || instance.check());
         self.check_time = runner.worker.now().since(began);
         let summary = result.map_err(|why| why.reason).flatten();
         let summary = summary.map_err(|why| unsaved(Code::Panicked, why))?;
         require_fit(summary.bytes).map(|()| summary.digest)
     }
 
-    /// The same for a state that was rebuilt. It is read back whole, and so gets the time of a load.
-    pub(super) fn check_anew(
+    /// The digest alone, of a state that was rebuilt. It gets the time of a load.
+    pub(super) fn digest(
         &mut self,
         runner: &mut GameRunner,
         address: &Address,
     ) -> Result<Digest, Failure> {
+        let instance = self.instance.as_mut().ok_or_else(not_loaded)?;
+        let began = runner.worker.now();
         runner.worker.expect_state(self.saved.len());
-        self.check(runner, (address, LOAD))
+        let result = runner.run(address, LOAD, || instance.digest());
+        self.check_time = runner.worker.now().since(began);
+        result.map_err(|why| why.reason).flatten().map_err(|why| unsaved(Code::Panicked, why))
     }
 
     /// Notes that `bytes` are the state now.

@@ -81,6 +81,11 @@ pub trait Instance: Send {
         self.save(&mut state)?;
         Ok(Summary { digest: Digest { contents: xxh3_64(&state), order: 0 }, bytes: state.len() })
     }
+
+    /// The digest that [`check`](Self::check) would give. A replay needs no more, and a move waits for it.
+    fn digest(&mut self) -> Result<Digest, String> {
+        self.check().map(|it| it.digest)
+    }
 }
 
 /// The client behind a session.

@@ -62,9 +62,10 @@ impl Checker {
         T: Serialize + DeserializeOwned,
     {
         let mut bytes = Vec::new();
-        let (frame, Excerpt { batches, all, order, kept, left_out, has_twin_keys, .. }) =
+        let (frame, excerpt) =
             Writer::excerpt(Some(&mut bytes), Excerpt::without(&self.known), value)?;
-        let digest = Digest { contents: frame.and(all).0, order };
+        let digest = excerpt.digest(frame);
+        let Excerpt { batches, kept, left_out, has_twin_keys, .. } = excerpt;
         let summary = Summary { digest, bytes: bytes.len() + left_out };
         if summary.bytes > most_bytes {
             return Ok(summary);
@@ -79,6 +80,13 @@ impl Checker {
         self.known = batches;
         Ok(summary)
     }
+}
+
+/// The digest that a [`Checker`] would give, without its check.
+pub fn digest<T: Serialize>(value: &T) -> Result<Digest, BodyError> {
+    let nothing = HashSet::new();
+    let (frame, excerpt) = Writer::excerpt(None, Excerpt::without(&nothing), value)?;
+    Ok(excerpt.digest(frame))
 }
 
 /// Whether an excerpt is read as what was `written`. That can't be said of one with an untagged enum, whose
@@ -142,6 +150,10 @@ impl<'a> Excerpt<'a> {
             collections: 0,
             open: None,
         }
+    }
+
+    fn digest(&self, frame: Fingerprint) -> Digest {
+        Digest { contents: frame.and(self.all).0, order: self.order }
     }
 
     /// Returns whether the collection whose elements begin at `start` is an outermost one.

@@ -16,7 +16,7 @@ use memchr::memmem;
 use serde::de::{self, DeserializeOwned, DeserializeSeed};
 use serde::{Serialize, ser};
 
-pub use self::checker::{Checker, Digest, Summary};
+pub use self::checker::{Checker, Digest, Summary, digest};
 use self::reader::Reader;
 use self::writer::Writer;
 pub use self::writer::hash_in_any_order;
