@@ -27,3 +27,5 @@ Such a state needs a `migrate`, and such a message a retired field or a new name
 `variants_may_be_renamed_if_their_elements_keep_their_places_or_can_be_told_apart` guards that. A value with displaced fields that a release has changed takes four more walks.
 
 **Second reading** of the first fix. Read only. Every fact of the old bytes has its count before it is looked up, and a value of the same build ends at the comparison of outlines. I found no fault.
+
+**Superseded.** Both fixes had holes, and [elements are now tried alone](bug-elements-were-paired-by-guesses.md).

@@ -59,8 +59,8 @@ impl<'a> Comparison<'a> {
                 self.within(Segment::Element(0), old, new)
             }
             (Map(old_key, old), Map(new_key, new)) => {
-                self.within(Segment::Key(0), old_key, new_key)?;
-                self.within(Segment::Value(0), old, new)
+                self.within(Segment::Key, old_key, new_key)?;
+                self.within(Segment::Value, old, new)
             }
             (Tuple(old), Tuple(new)) if old.len() == new.len() => {
                 let mut pairs = old.iter().zip(new);

@@ -7,10 +7,12 @@
 
 mod compare;
 mod history;
+mod pairing;
 mod reader;
 mod schema;
 mod shape;
 mod trace;
+mod tree;
 
 pub use history::{Conflict, History, Record};
 pub use reader::Reader;

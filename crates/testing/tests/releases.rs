@@ -88,6 +88,87 @@ fn a_timer_runs_without_a_field_that_is_retired() {
     assert_eq!(wealth(&world), (1, 0));
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type")]
+enum Item {
+    Sword { level: u8 },
+    Shield { armor: u8 },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Loot<I>(Vec<I>);
+
+impl<I: Serialize + DeserializeOwned + 'static> decant::Message for Loot<I> {
+    const NAME: &str = "loot";
+    type Reply = ();
+}
+
+/// How many items of a timer arrive at a build that reads them as this type.
+macro_rules! items_that_arrive_as {
+    ($new:ty) => {{
+        #[derive(Default, Serialize, Deserialize)]
+        struct Squire<const NEW: bool>(usize);
+
+        impl<const NEW: bool> Actor for Squire<NEW> {
+            const KIND: &str = "squire";
+
+            fn register(inbox: &mut Inbox<Self>) {
+                if NEW { inbox.internal::<Loot<$new>>() } else { inbox.internal::<Loot<Item>>() }
+                    .public::<Promise>();
+            }
+        }
+
+        impl<const NEW: bool> Handle<Promise> for Squire<NEW> {
+            fn handle(&mut self, _: Promise, cx: &mut Context<Self>) {
+                let shield = |armor| Item::Shield { armor };
+                cx.after(HOUR, Loot(vec![shield(0), shield(1), Item::Sword { level: 0 }]));
+            }
+        }
+
+        impl<const NEW: bool, I> Handle<Loot<I>> for Squire<NEW>
+        where
+            Loot<I>: decant::Message<Reply = ()>,
+        {
+            fn handle(&mut self, loot: Loot<I>, _: &mut Context<Self>) {
+                self.0 += loot.0.len();
+            }
+        }
+
+        let mut world = World::new(Game::new(2).actor::<Squire<false>>());
+        world.allow_warnings();
+        world.ask_as_actor(&Squire::<false>::at(1), Promise).unwrap();
+        world.move_to(Game::new(3).actor::<Squire<true>>()).unwrap();
+        world.advance(HOUR);
+        world.state(&Squire::<true>::at(1)).unwrap().0
+    }};
+}
+
+#[test]
+fn a_timer_waits_if_a_field_has_changed_its_variant_and_runs_if_it_has_an_alias() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Moved {
+        Sword {},
+        Shield {
+            armor: u8,
+            #[serde(default)]
+            level: u8,
+        },
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Renamed {
+        Sword {
+            #[serde(alias = "level")]
+            rank: u8,
+        },
+        Shield {
+            armor: u8,
+        },
+    }
+    assert_eq!((items_that_arrive_as!(Moved), items_that_arrive_as!(Renamed)), (0, 3));
+}
+
 #[test]
 #[should_panic(expected = "before retiring `gems`")]
 fn a_field_cannot_be_retired_from_a_type_that_nobody_reads() {

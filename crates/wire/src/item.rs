@@ -7,8 +7,9 @@ use rmp::Marker;
 pub(crate) const SOME_NIL: i8 = 127;
 
 /// A whole scalar, or the head of a container.
-#[derive(Clone, Copy)]
-pub(crate) enum Item<'a> {
+#[derive(Debug, Clone, Copy)]
+#[allow(missing_docs, reason = "these are the terms of MessagePack")]
+pub enum Item<'a> {
     Nil,
     /// A nil inside this many `Some`.
     SomeNil(u8),
@@ -30,7 +31,7 @@ pub(crate) enum Item<'a> {
 
 /// Takes the next item, unless the body ends first.
 #[inline]
-pub(crate) fn take<'a>(body: &mut &'a [u8]) -> Option<Item<'a>> {
+pub fn take<'a>(body: &mut &'a [u8]) -> Option<Item<'a>> {
     let whole = *body;
     let extension = |body: &mut &'a [u8], length: u32| {
         Some(match (i8::from_be_bytes(fixed(body)?), bytes(body, length)?) {

@@ -5,7 +5,7 @@ pub mod binary;
 mod depth;
 mod error;
 mod frame;
-mod item;
+pub mod item;
 pub mod json;
 pub mod typed;
 

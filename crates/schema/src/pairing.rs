@@ -1,0 +1,408 @@
+//! Pairs each part of a value with what a type made of it, and so finds the parts that were lost.
+//!
+//! The old bytes and the new ones don't say which element became which: a set comes back in another
+//! order, and a release may rename, add and drop fields at once. So nothing is guessed from what looks
+//! alike. Unless a part has come back as it was, the type is asked in a *trial*: it reads the value with
+//! that one element in its collection, and what it writes there is what it makes of that element.
+
+use std::cell::Cell;
+use std::collections::HashSet;
+
+use decant_wire::item::Item;
+
+use crate::shape::Segment;
+use crate::tree::{ABSENT, Node, head, join};
+use crate::{Format, Reader};
+
+/// The trials of one value may read this much, and [`TRIAL_BYTES_PER_BYTE`] more for each byte of it.
+const TRIAL_BYTES: usize = 32 << 20;
+const TRIAL_BYTES_PER_BYTE: usize = 32;
+
+/// Serde has no longer array or tuple, and few structs have more fields.
+const MOST_FIXED_PARTS: usize = 32;
+
+/// Reads a whole value, and writes it again.
+pub(crate) type Rewrite<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<u8>>;
+
+/// Fails if `old` has a field or an element that `new`, which `rewrite` made of it, lacks.
+pub(crate) fn require_kept(
+    reader: &Reader,
+    rewrite: Rewrite,
+    old: &[u8],
+    new: &[u8],
+) -> Result<(), String> {
+    let bytes_left = Cell::new(TRIAL_BYTES + TRIAL_BYTES_PER_BYTE * old.len());
+    let (old, new) = Node::parse(old).zip(Node::parse(new)).ok_or("it is no MessagePack")?;
+    let pairing = Pairing { reader, rewrite, bytes_left };
+    let root = Place { path: Vec::new(), format: &reader.shape().root, frame: Frame::default() };
+    if pairing.is_clearly_kept(root.format, &old, &new) {
+        return Ok(());
+    }
+    pairing.require_kept(&root, &old, &new)
+}
+
+struct Pairing<'a> {
+    reader: &'a Reader,
+    rewrite: Rewrite<'a>,
+    bytes_left: Cell<usize>,
+}
+
+/// Where a part is in the whole value.
+struct Place<'a> {
+    path: Vec<Segment<'a>>,
+    format: &'a Format,
+    frame: Frame,
+}
+
+/// A whole value with a gap for one part, and with as little else as the type will read.
+#[derive(Default)]
+struct Frame {
+    before: Vec<u8>,
+    after: Vec<u8>,
+    /// Leads to the gap in what is written again.
+    route: Vec<Turn>,
+}
+
+#[derive(Clone)]
+enum Turn {
+    /// To this one of [`Node::parts`].
+    Part(usize),
+    /// To the value of the key with these bytes.
+    Key(Vec<u8>),
+}
+
+impl Frame {
+    fn narrow(&self, before: &[u8], after: &[u8], turn: Turn) -> Self {
+        Self {
+            before: [&self.before, before].concat(),
+            after: [after, &self.after].concat(),
+            route: [&self.route[..], &[turn]].concat(),
+        }
+    }
+}
+
+impl Pairing<'_> {
+    /// Whether that can be seen without a trial.
+    fn is_clearly_kept(&self, format: &Format, old: &Node, new: &Node) -> bool {
+        self.is_safe(format, old) || old.is_within(new)
+    }
+
+    /// Whether the shape has a place for all of it, and it has no elements that could be merged.
+    fn is_safe(&self, format: &Format, old: &Node) -> bool {
+        let shape = self.reader.shape();
+        let is_placed = |segment, part: &Node| {
+            part.is_nil() || shape.enter(format, segment).is_some_and(|it| self.is_safe(it, part))
+        };
+        match (old.item, shape.unwrap(format)) {
+            (Item::Bytes(_), Format::Set(_)) => false,
+            (Item::Map(_), Format::Struct(_) | Format::Enum(_)) => {
+                old.entries().iter().all(|[key, value]| is_placed(segment_of(key), value))
+            }
+            (Item::List(_), Format::Tuple(_) | Format::Struct(_) | Format::Bytes) => {
+                (0..).zip(&old.parts).all(|(index, it)| is_placed(Segment::Element(index), it))
+            }
+            _ => old.length().unwrap_or(0) == 0,
+        }
+    }
+
+    fn require_kept(&self, place: &Place, old: &Node, new: &Node) -> Result<(), String> {
+        // This spares a large set its trials in the most common release.
+        if old.length() > Some(MOST_FIXED_PARTS) && old.has_only_gained(new) {
+            return Ok(());
+        }
+        let format = self.reader.shape().unwrap(place.format);
+        let is_collection = match old.item {
+            Item::Map(_) => {
+                self.require_entries(place, old, new)?;
+                matches!(format, Format::Map(..))
+            }
+            _ => {
+                self.require_elements(place, old, new)?;
+                !matches!(format, Format::Struct(_))
+            }
+        };
+        let length = if let Item::Bytes(it) = old.item { Some(it.len()) } else { old.length() };
+        // One that isn't written at all is a matter of fields.
+        let is_shorter = is_collection && new.length().is_some_and(|it| Some(it) < length);
+        let each = || [&place.path[..], &[Segment::Element(0)]].concat();
+        match is_shorter && !self.reader.is_retired(&each()) {
+            true => Err(self.refusal("would drop or merge some of", &each())),
+            false => Ok(()),
+        }
+    }
+
+    fn require_elements(&self, place: &Place, old: &Node, new: &Node) -> Result<(), String> {
+        let format = self.reader.shape().unwrap(place.format);
+        if matches!(new.item, Item::List(_)) && !matches!(format, Format::Tuple(_)) {
+            let outlines = HashSet::from_iter(new.parts.iter().map(|it| it.outline));
+            let mut all = old.parts.iter().map(|it| self.require_alone(place, &[it], &outlines));
+            match all.find(|it| it != &Some(Ok(()))) {
+                None => return Ok(()),
+                Some(Some(lost)) => return lost,
+                Some(None) if self.keeps_order(place, old, new) => {}
+                Some(None) => return Err(self.doubt(place)),
+            }
+        }
+        (0..old.parts.len()).try_for_each(|index| {
+            let (turn, part) = match new.entries().get(index) {
+                // A struct can be read from a list.
+                Some([key, value]) => (Turn::Key(key.bytes.into()), value),
+                None => (Turn::Part(index), new.parts.get(index).unwrap_or(&ABSENT)),
+            };
+            self.require_part(place, old, index, turn, part)
+        })
+    }
+
+    /// Whether a list that can't be tried one element at a time, such as a tuple, is no set.
+    fn keeps_order(&self, place: &Place, old: &Node, new: &Node) -> bool {
+        match self.reader.shape().unwrap(place.format) {
+            Format::Set(_) => false,
+            // Only a set makes the same of it if an element is there twice.
+            Format::Opaque => {
+                let longer = join(false, old.parts.iter().chain(old.parts.last()));
+                !self.gives(&place.frame, &longer, new) && self.gives(&place.frame, old.bytes, new)
+            }
+            _ => true,
+        }
+    }
+
+    fn require_entries(&self, place: &Place, old: &Node, new: &Node) -> Result<(), String> {
+        let shape = self.reader.shape();
+        let (format, same_keys) = (shape.unwrap(place.format), old.same_keys(new));
+        let mut unpaired = vec![true; new.entries().len()];
+        same_keys.iter().flatten().for_each(|at| unpaired[*at] = false);
+        let (mut is_map, mut outlines) = (None, None);
+        for (index, (entry @ [key, value], at)) in old.entries().iter().zip(same_keys).enumerate() {
+            let segment = segment_of(key);
+            let path = || [&place.path[..], &[segment]].concat();
+            let is_placed = shape.enter(format, segment).is_some();
+            let at = match (format, key.text()) {
+                (Format::Enum(_), _) if is_placed => new.entries().first().map(|_| 0),
+                (Format::Struct(fields), Some(name)) if is_placed => {
+                    let own = fields.iter().find(|it| it.is_read_from(name)).map(|it| &*it.name);
+                    new.entries().iter().position(|[key, _]| key.text() == own).or(at)
+                }
+                _ if at.is_some() => at,
+                _ if self.reader.is_retired(&path()) => continue,
+                (_, Some(_)) if value.is_nil() && !is_placed => continue,
+                _ if new.is_map() && *is_map.get_or_insert_with(|| self.is_map(place)) => {
+                    let all = || new.parts.iter().map(|it| it.outline).collect();
+                    let alone =
+                        self.require_alone(place, &[key, value], outlines.get_or_insert_with(all));
+                    alone.unwrap_or_else(|| Err(self.doubt(place)))?;
+                    if old.length() > new.length() && !is_placed && !value.is_nil() {
+                        return Err(self.refusal("would drop or merge some of", &path()));
+                    }
+                    continue;
+                }
+                (Format::Opaque, _) if new.is_map() => self.alias(place, entry, new, &unpaired),
+                _ => None,
+            };
+            let (turn, part) = at.map_or((Turn::Part(usize::MAX), &ABSENT), |at| {
+                unpaired[at] = false;
+                let [key, value] = &new.entries()[at];
+                (Turn::Key(key.bytes.into()), value)
+            });
+            // A type that has a place for a field need not write it.
+            if part.is_nil() && !value.is_nil() && !is_placed && !self.reader.is_retired(&path()) {
+                return Err(match self.bytes_left.get() {
+                    0 => self.doubt(place),
+                    _ => self.refusal("doesn't know its field", &path()),
+                });
+            }
+            self.require_part(place, old, 2 * index + 1, turn, part)?;
+        }
+        Ok(())
+    }
+
+    /// Whether it is a map and no struct, so that each entry can be tried alone.
+    fn is_map(&self, place: &Place) -> bool {
+        match self.reader.shape().unwrap(place.format) {
+            Format::Map(..) => true,
+            Format::Opaque => {
+                self.trial(&place.frame, &head(true, 0), |it| it.length() == Some(0)) == Some(true)
+            }
+            _ => false,
+        }
+    }
+
+    /// The entry of `new` that an old one was read as. Serde skips a field that it doesn't know, and
+    /// refuses one that it is given twice. So an alias can't stand beside its field, but in its place.
+    fn alias(
+        &self,
+        place: &Place,
+        old: &[Node; 2],
+        new: &Node,
+        unpaired: &[bool],
+    ) -> Option<usize> {
+        let fits_without = |left_out: Option<usize>| {
+            let others = (0..).zip(new.entries()).filter(|(at, _)| Some(*at) != left_out);
+            self.gives(&place.frame, &join(true, others.flat_map(|it| it.1).chain(old)), new)
+        };
+        if fits_without(None) {
+            return None;
+        }
+        let mut candidates = (0..unpaired.len()).filter(|at| unpaired[*at]);
+        candidates.find(|at| self.bytes_left.get() > 0 && fits_without(Some(*at)))
+    }
+
+    /// Checks an element, or a key and its value, against what it becomes as the only one in its collection.
+    /// There is no verdict unless that has one of the `outlines` that came back among the others.
+    fn require_alone(
+        &self,
+        place: &Place,
+        parts: &[&Node],
+        outlines: &HashSet<u64>,
+    ) -> Option<Result<(), String>> {
+        let is_map = parts.len() == 2;
+        let segment = |index| match (is_map, index) {
+            (false, _) => Segment::Element(0),
+            (true, 0) => Segment::Key,
+            (true, _) => segment_of(parts[0]),
+        };
+        let format = |index| self.format_of(place, segment(index));
+        let is_exempt = |index| {
+            let path = [&place.path[..], &[segment(index)]].concat();
+            self.is_safe(format(index), parts[index]) || self.reader.is_retired(&path)
+        };
+        let is_typed = self.reader.shape().unwrap(place.format) != &Format::Opaque;
+        if (is_typed || !is_map) && (0..parts.len()).all(is_exempt) {
+            return Some(Ok(()));
+        }
+        let alone = join(is_map, parts.iter().copied());
+        self.trial(&place.frame, &alone, |new| {
+            if new.length() == Some(0) {
+                let path = [&place.path[..], &[segment(parts.len() - 1)]].concat();
+                return Some(Err(self.refusal("would drop or merge some of", &path)));
+            }
+            let is_alike = new.parts.iter().all(|it| outlines.contains(&it.outline));
+            (new.parts.len() == parts.len() && is_alike).then_some(())?;
+            let mut before = head(is_map, 1);
+            Some((0..).zip(parts).zip(&new.parts).try_for_each(|((index, old), new)| {
+                if !is_exempt(index) && !old.is_within(new) {
+                    let after = parts.get(index + 1).map_or(&[][..], |it| it.bytes);
+                    let frame = place.frame.narrow(&before, after, Turn::Part(index));
+                    let path = [&place.path[..], &[segment(index)]].concat();
+                    self.require_kept(&Place { path, format: format(index), frame }, old, new)?;
+                }
+                before.extend(old.bytes);
+                Ok(())
+            }))
+        })?
+    }
+
+    /// Checks the part of `whole` at `index`, which is known to have become `new`.
+    fn require_part(
+        &self,
+        place: &Place,
+        whole: &Node,
+        index: usize,
+        turn: Turn,
+        new: &Node,
+    ) -> Result<(), String> {
+        let (old, segment) = (&whole.parts[index], segment_at(whole, index));
+        let format = self.format_of(place, segment);
+        if self.is_clearly_kept(format, old, new) {
+            return Ok(());
+        }
+        let path = [&place.path[..], &[segment]].concat();
+        if self.reader.is_retired(&path) {
+            return Ok(());
+        }
+        let needs_trials = !old.parts.is_empty() && !new.is_nil() && self.bytes_left.get() > 0;
+        let frame = needs_trials.then(|| self.frame(place, whole, index, turn, new));
+        self.require_kept(&Place { path, format, frame: frame.unwrap_or_default() }, old, new)
+    }
+
+    /// The smallest frame in which that part still becomes `new`. Each trial within it reads all the rest.
+    fn frame(&self, place: &Place, whole: &Node, index: usize, turn: Turn, new: &Node) -> Frame {
+        let fits = |frame: &Frame| self.gives(frame, whole.parts[index].bytes, new);
+        if whole.is_map() {
+            let before = [&head(true, 1), whole.parts[index - 1].bytes].concat();
+            let alone = place.frame.narrow(&before, &[], turn.clone());
+            if fits(&alone) {
+                return alone;
+            }
+        }
+        let among = |write: &dyn Fn(usize, &mut Vec<u8>)| {
+            let (mut before, mut after) =
+                (head(whole.is_map(), whole.length().unwrap_or(0)), vec![]);
+            (0..index).for_each(|at| write(at, &mut before));
+            (index + 1..whole.parts.len()).for_each(|at| write(at, &mut after));
+            place.frame.narrow(&before, &after, turn.clone())
+        };
+        let hollow = among(&|at, out| self.hollow(place.format, whole, at, out));
+        if fits(&hollow) { hollow } else { among(&|at, out| out.extend(whole.parts[at].bytes)) }
+    }
+
+    /// Writes the part of `whole` at `index`, without what its type can probably do without.
+    fn hollow(&self, around: &Format, whole: &Node, index: usize, out: &mut Vec<u8>) {
+        let (shape, node) = (self.reader.shape(), &whole.parts[index]);
+        let format = shape.enter(around, segment_at(whole, index)).unwrap_or(&Format::Opaque);
+        let is_large = node.bytes.len() > 256 && !(whole.is_map() && index.is_multiple_of(2));
+        let is_collection = match shape.unwrap(format) {
+            Format::List(_) | Format::Set(_) | Format::Map(..) => true,
+            Format::Opaque => node.length() > Some(MOST_FIXED_PARTS),
+            _ => false,
+        };
+        match (node.item, node.length()) {
+            (_, Some(_)) if is_collection => out.extend(head(node.is_map(), 0)),
+            (_, Some(length)) if !node.parts.is_empty() => {
+                out.extend(head(node.is_map(), length));
+                (0..node.parts.len()).for_each(|at| self.hollow(format, node, at, out));
+            }
+            (Item::Text(_), _) if is_large => out.push(0xa0),
+            (Item::Bytes(_), _) if is_large => out.extend([0xc4, 0]),
+            _ => out.extend(node.bytes),
+        }
+    }
+
+    /// Whether the type makes the like of `new` of `part`.
+    fn gives(&self, frame: &Frame, part: &[u8], new: &Node) -> bool {
+        self.trial(frame, part, |it| it.outline == new.outline) == Some(true)
+    }
+
+    /// Shows `look` what the type makes of `part` in this frame, if it reads that.
+    fn trial<T>(&self, frame: &Frame, part: &[u8], look: impl FnOnce(&Node) -> T) -> Option<T> {
+        let cost = frame.before.len() + part.len() + frame.after.len();
+        self.bytes_left.set(self.bytes_left.get().saturating_sub(cost));
+        if self.bytes_left.get() == 0 {
+            return None;
+        }
+        let again = (self.rewrite)(&[&frame.before, part, &frame.after].concat())?;
+        let whole = Node::parse(&again)?;
+        let found = frame.route.iter().try_fold(&whole, |node, turn| match turn {
+            Turn::Part(index) => node.parts.get(*index),
+            Turn::Key(key) => node.entries().iter().find(|it| it[0].bytes == key).map(|it| &it[1]),
+        });
+        found.map(look)
+    }
+
+    fn format_of<'p>(&'p self, place: &Place<'p>, segment: Segment) -> &'p Format {
+        self.reader.shape().enter(place.format, segment).unwrap_or(&Format::Opaque)
+    }
+
+    fn doubt(&self, place: &Place) -> String {
+        match self.bytes_left.get() {
+            0 => self.refusal("changes too much to be checked for losses in", &place.path),
+            _ => self.refusal("can't read one element alone, and so may lose some of", &place.path),
+        }
+    }
+
+    fn refusal(&self, verdict: &str, path: &[Segment]) -> String {
+        format!("this build {verdict} `{:.100}`", self.reader.shape().describe(path))
+    }
+}
+
+fn segment_of<'a>(key: &Node<'a>) -> Segment<'a> {
+    key.text().map_or(Segment::Value, Segment::Name)
+}
+
+/// The step from `whole` to one of its [`Node::parts`].
+fn segment_at<'a>(whole: &Node<'a>, index: usize) -> Segment<'a> {
+    match whole.is_map() {
+        true if index.is_multiple_of(2) => Segment::Key,
+        true => segment_of(&whole.parts[index - 1]),
+        false => Segment::Element(index),
+    }
+}
