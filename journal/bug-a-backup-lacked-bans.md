@@ -9,4 +9,8 @@ And `decant parked` listed 1,000 of an actor's 1,500 inputs, so a `discard` drop
 
 **Tests.** `a_backup_has_a_ban_that_its_first_node_has_missed` and `the_list_of_parked_inputs_says_how_many_it_leaves_out`, in `e2e/tests/operator`. Both failed before.
 
+**The first fix left a window.** A tester of that fix found that a node says for some 4 s that it reaches a directory that it has lost, and 9 of 12 backups in that time lacked the ban.
+Now every node is asked for its view, and the one with the newest closes the backup. `a_backup_has_a_ban_though_its_first_node_has_yet_to_miss_the_directory` shows it.
+That costs a copy of the directory from each node, and up to 8 s if one doesn't answer.
+
 **What is left.** The inputs beyond the first 1,000 can be seen only once earlier ones are gone.

@@ -93,35 +93,38 @@ impl Cluster {
         Ok(self.ask_any(async |_| Ok(())).await?.0)
     }
 
-    /// A node that reaches the directory. If none does, the one that has seen most of it.
+    /// The node that has seen most of the directory, and of several the first.
+    ///
+    /// All are asked, since a node that has lost the directory takes some seconds to notice.
     pub(crate) async fn best_informed_node(&self) -> Result<Client, ClientError> {
-        let has_directory = async |node: &Client| match node.cluster().await?.directory_reachable {
-            true => Ok(()),
-            false => Err(Refusal::DirectoryUnreachable.into()),
-        };
-        let failure = match self.ask_any(has_directory).await {
-            Ok((node, ())) => return Ok(node),
-            Err(failure) => failure,
-        };
-        let ask = async |member: &MemberStatus| {
-            let node = self.entry.at(&member.identity.admin_address);
+        let ask = async |address: String| {
+            let node = self.entry.at(&address);
+            node.ready().await.ok()?.then_some(())?;
             Some((node.directory_memory().await.ok()?.freshness(), node))
         };
-        let answers = join_all(self.live().map(ask)).await.into_iter().flatten();
-        answers.max_by(|one, other| one.0.cmp(&other.0)).map(|(_, node)| node).ok_or(failure)
+        let answers = join_all(self.addresses().into_iter().map(ask)).await.into_iter().flatten();
+        match answers.rev().max_by(|one, other| one.0.cmp(&other.0)) {
+            Some((_, node)) => Ok(node),
+            None => Err(self.ready_node().await.err().unwrap_or(Refusal::NotReady.into())),
+        }
+    }
+
+    /// That of the entry, and then those of all live nodes.
+    fn addresses(&self) -> Vec<String> {
+        let mut addresses = vec![self.entry.address().to_owned()];
+        addresses.extend(self.live().map(|member| member.identity.admin_address.clone()));
+        addresses
     }
 
     async fn ask_any<T>(
         &self,
         ask: impl AsyncFn(&Client) -> Result<T, ClientError>,
     ) -> Result<(Client, T), ClientError> {
-        let mut addresses = vec![self.entry.address().to_owned()];
-        addresses.extend(self.live().map(|member| member.identity.admin_address.clone()));
         let ask = async |node: &Client| match node.ready().await? {
             true => ask(node).await,
             false => Err(Refusal::NotReady.into()),
         };
-        first_answer(&self.entry, &addresses, ask).await
+        first_answer(&self.entry, &self.addresses(), ask).await
     }
 }
 

@@ -266,6 +266,21 @@ fn a_backup_has_a_ban_that_its_first_node_has_missed() -> Result<()> {
 }
 
 #[test]
+fn a_backup_has_a_ban_though_its_first_node_has_yet_to_miss_the_directory() -> Result<()> {
+    let cluster = Cluster::start(plan(3))?;
+    let at_n2 =
+        |order| decant(&cluster, &format!("{order} --admin {}", cluster.admin_address("n2")));
+    cluster.cut("n1", Cut::Directory, false)?;
+    std::thread::scope(|scope| {
+        // It waits for n1, which may notice in that time.
+        scope.spawn(|| at_n2("ban eve").output());
+        eventually(|| has(&at_n2("bans").exits_with(0)?, "eve"))?;
+        decant(&cluster, &format!("backup {}", url(&cluster, "backup"))).exits_with(0)?;
+        has(&fs::read_to_string(folder(&cluster, "backup").join("manifest.json"))?, "eve")
+    })
+}
+
+#[test]
 fn a_backup_that_lacks_an_object_is_refused() -> Result<()> {
     let mut cluster = Cluster::start(plan(3))?;
     ask_each(&cluster, AWAKE, |_| Mint(1))?;
