@@ -11,7 +11,10 @@ called off because "the target doesn't answer", and a shard was fenced for 33 s.
   The answers of replicas and targets waited there for longer than the 8 s that a source allows.
 
 **The fix.** The age of a target's answer is counted in the source's own pings, as a watcher counts silence in its own ticks. A pass that is 200 ms late reads all that has come. Mail gets 200 ms of a pass, or as
-long as all else took. The rest is put off, up to 32 MB, and other messages overtake it (`peers/intake.rs`). The simulator has always let them do that.
+long as all else took. The rest is put off, up to 32 MB and 7.5 s, and other messages overtake it (`peers/intake.rs`). The simulator has always let them do that.
+
+At first only the bytes had a bound. But a letter that is held for too long could come when its stream is forgotten, and run twice. So the time is now a part of the three eighths of
+`session_timeout` that a link has. That was found by reading, and no run showed it.
 
 No deadline was made longer. That would have ended the aborts, and left each step of a move waiting for 8 s and more.
 
@@ -24,9 +27,10 @@ No deadline was made longer. That would have ended the aborts, and left each ste
 | the most that was seen in a socket | 7.3 MB | 0.2 MB |
 
 **The tests.** The story `the_doors_leave_a_node_that_takes_long_to_read_what_has_come`, for which the simulator's passes can now take time, `a_door_leaves_a_source_that_takes_a_second_to_read_what_has_come`,
-and `a_node_that_is_behind_finds_a_message_behind_all_the_mail_in_its_socket`. Each fails without its fix. The order and the bound of what is put off have unit tests.
+and `a_node_that_is_behind_finds_a_message_behind_all_the_mail_in_its_socket`. Each fails without its fix. The order and the bounds of what is put off have unit tests.
 
-**What stays.** Less CPU time still makes a drain longer. With 0.03 cores, a 27th of what the node had used, it took 69 s. With 0.02, a 45th, it missed its 90 s and said so early, though no move was
-called off. Once 32 MB are put off, the sockets fill as they did.
+**What stays.** Less CPU time still makes a drain longer. A second run with 0.035 cores took 37 s, and two with 0.03 took 69 and 83 s, since doors leave one after the other. With 0.02, a 45th of what the node had used, it missed its 90 s and said so early, though no move was
+called off. Once either bound is reached, the sockets fill as they did.
 
 **The cost.** The loop looks at the clock once for each message from a peer. A node that is far behind holds up to 32 MB more, and its mail gets only half of its time.
+A link whose mail stands still breaks after 18 to 36 s, not 22 to 43.

@@ -4,7 +4,10 @@
 //! queues in its sockets, where a commit or an answer in a move would wait behind seconds of mail. So
 //! such a node reads on, and puts off the mail for which a pass has no time.
 
-use std::collections::VecDeque;
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use super::PeerEvent;
 use crate::tuning::peers::MOST_PUT_OFF_BYTES;
@@ -12,13 +15,27 @@ use crate::tuning::peers::MOST_PUT_OFF_BYTES;
 /// Each event comes with the memory that it takes, roughly.
 pub(super) struct Intake<M> {
     fresh: VecDeque<(PeerEvent<M>, usize)>,
-    put_off: VecDeque<(PeerEvent<M>, usize)>,
+    /// Each with the time from which it may wait no longer.
+    put_off: VecDeque<(PeerEvent<M>, usize, Instant)>,
     bytes: usize,
+    patience: Duration,
+    pass_began: Instant,
 }
 
 impl<M> Intake<M> {
-    pub(super) fn new() -> Self {
-        Self { fresh: VecDeque::new(), put_off: VecDeque::new(), bytes: 0 }
+    pub(super) fn new(patience: Duration, now: Instant) -> Self {
+        Self {
+            fresh: VecDeque::new(),
+            put_off: VecDeque::new(),
+            bytes: 0,
+            patience,
+            pass_began: now,
+        }
+    }
+
+    /// Returns when the pass before began.
+    pub(super) fn begin_pass(&mut self, now: Instant) -> Instant {
+        std::mem::replace(&mut self.pass_began, now)
     }
 
     pub(super) fn push(&mut self, event: PeerEvent<M>, bytes: usize) {
@@ -31,14 +48,17 @@ impl<M> Intake<M> {
         self.fresh.is_empty() && self.put_off.is_empty()
     }
 
+    /// Whether it holds too much, or mail that is too old. A letter that came very late could run twice.
     pub(super) fn is_full(&self) -> bool {
         self.bytes > MOST_PUT_OFF_BYTES
+            || self.put_off.front().is_some_and(|(.., due)| *due <= self.pass_began)
     }
 
     /// The oldest event. Without time, and while there is room for the rest, the oldest that is no mail.
     pub(super) fn pop(&mut self, has_time: bool, is_mail: fn(&M) -> bool) -> Option<PeerEvent<M>> {
         let (event, bytes) = if has_time || self.is_full() {
-            self.put_off.pop_front().or_else(|| self.fresh.pop_front())?
+            let oldest = self.put_off.pop_front().map(|(event, bytes, _)| (event, bytes));
+            oldest.or_else(|| self.fresh.pop_front())?
         } else {
             self.overtake_mail(is_mail)?
         };
@@ -50,11 +70,13 @@ impl<M> Intake<M> {
         loop {
             let next = self.fresh.pop_front()?;
             match &next.0 {
-                PeerEvent::Message(_, message) if is_mail(message) => self.put_off.push_back(next),
+                PeerEvent::Message(_, message) if is_mail(message) => {
+                    self.put_off.push_back((next.0, next.1, self.pass_began + self.patience));
+                }
                 PeerEvent::Message(..) => return Some(next),
                 // Nothing of an old link may follow the new one. It is lost, like what was still unread.
                 PeerEvent::Up(node) => {
-                    self.put_off.retain(|(event, bytes)| {
+                    self.put_off.retain(|(event, bytes, _)| {
                         let is_lost = matches!(event, PeerEvent::Message(from, _) if from == node);
                         self.bytes -= if is_lost { *bytes } else { 0 };
                         !is_lost
@@ -74,6 +96,7 @@ mod tests {
 
     const A: NodeId = NodeId(1);
     const B: NodeId = NodeId(2);
+    const PATIENCE: Duration = Duration::from_secs(2);
 
     fn take(intake: &mut Intake<u8>, has_time: bool) -> Vec<PeerEvent<u8>> {
         std::iter::from_fn(|| intake.pop(has_time, |it| *it >= 10)).collect()
@@ -81,7 +104,7 @@ mod tests {
 
     #[test]
     fn mail_is_overtaken_only_for_lack_of_time_and_keeps_its_order() {
-        let intake = &mut Intake::new();
+        let intake = &mut Intake::new(PATIENCE, Instant::now());
         [10, 1].into_iter().for_each(|it| intake.push(Message(A, it), 1));
         assert_eq!(take(intake, true), [Message(A, 10), Message(A, 1)]);
         [11, 2, 12, 3].into_iter().for_each(|it| intake.push(Message(A, it), 1));
@@ -93,7 +116,7 @@ mod tests {
 
     #[test]
     fn no_mail_of_an_old_link_follows_the_new_one() {
-        let intake = &mut Intake::new();
+        let intake = &mut Intake::new(PATIENCE, Instant::now());
         let events = [Message(A, 10), Message(B, 11), Up(A), Message(A, 12)];
         events.into_iter().for_each(|it| intake.push(it, 1));
         assert_eq!(take(intake, false), [Up(A)]);
@@ -102,8 +125,20 @@ mod tests {
     }
 
     #[test]
+    fn mail_is_not_put_off_for_longer_than_a_link_may_hold_it() {
+        let began = Instant::now();
+        let intake = &mut Intake::new(PATIENCE, began);
+        let passes = [0, 1, 2].map(|second| {
+            intake.begin_pass(began + Duration::from_secs(second.into()));
+            intake.push(Message(A, 10 + second), 1);
+            take(intake, false)
+        });
+        assert_eq!(passes, [vec![], vec![], vec![Message(A, 10)]]);
+    }
+
+    #[test]
     fn what_is_put_off_is_bounded() {
-        let intake = &mut Intake::new();
+        let intake = &mut Intake::new(PATIENCE, Instant::now());
         (10..14).for_each(|it| intake.push(Message(A, it), MOST_PUT_OFF_BYTES * 2 / 5));
         assert_eq!(take(intake, false), [Message(A, 10), Message(A, 11)]);
     }

@@ -16,13 +16,17 @@ pub(crate) struct Patience {
     /// It also breaks if the kernel can't deliver anything for this long.
     #[cfg_attr(not(linux), allow(dead_code))]
     pub(super) unacknowledged: Duration,
+    /// Its receiver may put mail off for this long.
+    pub(super) put_off: Duration,
 }
 
 impl Patience {
     pub(crate) fn within(session_timeout: Duration) -> Self {
         let eighth = session_timeout / 8;
         let unacknowledged = eighth.min(LONGEST_UNACKNOWLEDGED);
-        let between_looks = ((eighth * 3 - unacknowledged) / 2).min(LONGEST_BETWEEN_LOOKS);
-        Self { between_looks, unacknowledged }
+        let put_off = eighth / 2;
+        let between_looks =
+            ((eighth * 3 - unacknowledged - put_off) / 2).min(LONGEST_BETWEEN_LOOKS);
+        Self { between_looks, unacknowledged, put_off }
     }
 }
