@@ -5,7 +5,9 @@ The record is of four ledgers as `drive --matches --plain --steady` loads them. 
 
 import copy
 import json
+import re
 from datetime import datetime, timezone
+from pathlib import Path
 
 from . import verdict
 from .findings import Findings
@@ -13,6 +15,8 @@ from .matches import MatchRecord
 from .test_planted import Planting, lines_of
 
 MATCH, VICTIM = "d-0m", "n3"
+# The node's own words, so that these tests notice when they change.
+WARNING = re.search(r'"(.*)"\s*\)]\s*TakenBack', (Path(__file__).parents[3] / "crates/core/src/api/warning.rs").read_text())[1]
 
 
 class Rewinds(Planting):
@@ -176,7 +180,7 @@ class Rewinds(Planting):
         summary = verdict.judge_lines(json.dumps(event).replace(MATCH, key) for event in events)
         summary.rewinds = [it for it in summary.rewinds if "witness" in it.what]
         stamp = datetime.fromtimestamp(rewound_at - 0.05 + warned[1], timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
-        log = f"{stamp}  WARN the real-time actor match/{warned[0]} goes back to its last save: why\n"
+        log = f"{stamp}  WARN {WARNING.format(actor=f'match/{warned[0]}', why='why')}\n"
         whole = {"start": 0, "end": self.events[-1][0]}
         before = summary.findings.violations["rewound"]
         verdict.judge_rewinds(summary, [{**whole, "victims": [], "bounds": [{**whole, "seconds": bound_s}]}], log)

@@ -103,7 +103,7 @@ def follows_a_panic(rewind, warnings, episodes):
 def judge_rewinds(summary, episodes, log=""):
     """A match may go back only after a panic, or if a node that ran it was harmed meanwhile. A clean stop is no such harm."""
     warnings = collections.defaultdict(list)
-    for at, actor in re.findall(r"(\d{4}-[\d-]+T[\d:.]+Z) +WARN the real-time actor (\S+) goes back to its last save", log):
+    for at, actor in re.findall(r"(\d{4}-[\d-]+T[\d:.]+Z) +WARN (\S+) goes back to what its log has", log):
         warnings[actor].append(datetime.fromisoformat(at).timestamp())
     for rewind in summary.rewinds:
         during = [each for each in episodes if each["start"] <= rewind.end and rewind.start <= each["end"]]
