@@ -451,3 +451,14 @@ these cores, beside another run. Its drain took 86.7 s, and the run was stopped 
     16c2fea3 mended it. The checker now refuses it, and at 27b627d7 none of 12,043 answers did so.
 42. **Three failures were the recorder's own.** It took an ask that the TypeScript library had refused at once for one that was sent, as in 33. It blamed a clean stop for the rewind of the kill before it, which a client that
     had stopped reading heard late. Both records pass with that mended. And it ordered a drain before the nodes had noticed that etcd had room again, and was rightly refused. It now waits for that.
+
+### A second reading of the checks for 37 and 38
+
+The reader wrote neither. **Both old checks were wrong, and both new ones are as strict as the promises.** One had a mistake, which is mended.
+
+- **37.** The old check laid the load's own stall to the cluster. No bound or wait is judged otherwise now. Only an episode that ends with no promise is made longer, by 10 s at most, and
+  only while a process of the load misses its own clock, in which no answer of the cluster has a part. The price is that a slow cluster isn't timed during that stall either, when no clock of the load could be trusted.
+- **38.** G20a allows a rewind that the node has warned of, and names no time within which a panic must have run. The old check failed such a rewind, and passed one with no warning, which G20a forbids.
+  The new one needs both a panic and that match's warning. It allows more than 1 s only for a panic that was never acknowledged, within one stretch that promises no time.
+- **The mistake.** The warning got other words in fab5a0cc, just before the check that looked for the old ones. So every rewind after a panic would have failed the audit, unless its node was harmed too. The check's tests
+  passed, since they had their own copy of the words. f93d836b mended both. With the new words, a run of three drains (seed 1227898837) passed, and its clients heard of 24 rewinds after panics.
