@@ -283,7 +283,7 @@ impl Departure {
             self.act(cx, DoorAction::Thaw);
         }
         for (id, session) in mem::take(&mut self.batch) {
-            session.into_iter().for_each(|session| gateway.import(cx, id, &session));
+            session.into_iter().for_each(|session| gateway.take_back(cx, id, &session));
         }
     }
 

@@ -9,6 +9,7 @@ use decant_harness::{
     crowd::Crowd,
     raw::RawClient,
 };
+use decant_wire::DoorFrame;
 
 use crate::{GAME, eventually};
 
@@ -74,6 +75,24 @@ fn sockets_whose_target_dies_before_their_release_are_given_back() {
     cluster.drain("n1").unwrap();
     cluster.switch_off("n1", Disk::Empty).unwrap();
     crowd.finish_undisturbed().unwrap();
+}
+
+#[test]
+fn a_client_whose_socket_is_given_back_hears_of_no_move_until_it_has_moved() {
+    let Some(cluster) = start() else { return };
+    let mut player = player_at(&cluster, &doors_of(&cluster, "n1")[0].url, "1");
+    let Parked { target, .. } = park_first_batch(&cluster);
+    cluster.kill(&target).unwrap();
+    eventually("the move is undone", || {
+        cluster.log("n1").contains("the target is dead").then_some(())
+    });
+    cluster.unpark().unwrap();
+    cluster.drain("n1").unwrap();
+    let holder = player.wait_for(|frame| match frame {
+        DoorFrame::Moved { node } => Some(node),
+        _ => None,
+    });
+    assert_ne!(holder.unwrap(), "n1");
 }
 
 #[test]
