@@ -17,3 +17,5 @@ C# writes and reads automatic properties, and refuses an object whose fields are
 
 **What a second tester found.** The new writer took any object with an iterator for a list, so a vector of three.js reached its struct by position, with its fields swapped. Now `toJSON` comes first, then
 an object's own fields, and only then its iterator. An object that has only getters is refused. In C#, a `Stack<T>` came back upside down, and a property was left out whose override had one accessor. Each has its test.
+
+**What a third found.** C# too sent a class with fields and an enumerator as a list. Either form can lose something there, as for a `List<T>` with a name, so it is refused.

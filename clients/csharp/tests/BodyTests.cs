@@ -50,6 +50,15 @@ namespace Decant.Tests
             public override int Keys { set { base.Keys = value; } }
         }
 
+        sealed class Deck : List<int>
+        {
+        }
+
+        sealed class NamedDeck : List<int>
+        {
+            public string Name = "fire";
+        }
+
 #pragma warning disable 649 // The mapper sets these.
         sealed class Sparse
         {
@@ -148,6 +157,19 @@ namespace Decant.Tests
 
         public static void AStackComesBackWithTheSameTop() =>
             Check.Same(Body.From(new Stack<int>(new[] { 1, 2, 3 })).As<Stack<int>>().Peek(), 3);
+
+        static IEnumerable<int> UpTo(int last)
+        {
+            for (var number = 1; number <= last; number++) yield return number;
+        }
+
+        public static void ACollectionThatHasMembersOfItsOwnIsRefused()
+        {
+            Check.Same(Body.From(new Deck { 1 }).Bytes, Cases.FromHex("91 01"));
+            Check.Same(Body.From(new[] { 0 }.Select(it => it + 1)).Bytes, Cases.FromHex("91 01"));
+            Check.Same(Body.From(UpTo(1)).Bytes, Cases.FromHex("91 01"));
+            Check.Throws<ArgumentException>(() => Body.From(new NamedDeck { 1 }));
+        }
 
         public static void ANilInsideRustsSomeIsNull() =>
             Check.That(new Body(Cases.FromHex("d4 7f 01")).As<int?>() == null, "it is not null");

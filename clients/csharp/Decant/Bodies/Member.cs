@@ -19,6 +19,8 @@ namespace Decant.Bodies
         public readonly Type Type;
         /// <summary>Whether a body may lack it.</summary>
         public readonly bool IsOptional;
+        /// <summary>Whether a collection may have it and still be no more than its items.</summary>
+        public readonly bool IsOfAnyCollection;
         public readonly Func<object, object> Get;
         public readonly Action<object, object> Set;
 
@@ -28,6 +30,8 @@ namespace Decant.Bodies
             Name = GivenName(field) ?? (field.IsLiteral ? field.Name : SnakeCase(field.Name));
             Type = field.FieldType;
             IsOptional = MayBeAbsent(field, Type);
+            // An iterator that the compiler makes can have its arguments as fields.
+            IsOfAnyCollection = field.DeclaringType.IsDefined(typeof(CompilerGeneratedAttribute), false);
             Get = field.GetValue;
             Set = field.SetValue;
         }
@@ -37,6 +41,8 @@ namespace Decant.Bodies
             Name = GivenName(property) ?? SnakeCase(property.Name);
             Type = property.PropertyType;
             IsOptional = MayBeAbsent(property, Type);
+            IsOfAnyCollection = property.Name == "Count" || property.Name == "Capacity"
+                || (property.DeclaringType.Namespace + ".").StartsWith("System.", StringComparison.Ordinal);
             var whole = WithBothAccessors(property);
             var field = whole == null ? BackingField(property) : null;
             Get = (whole ?? property).GetValue;

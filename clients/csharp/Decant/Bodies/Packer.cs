@@ -36,10 +36,16 @@ namespace Decant.Bodies
             else if (value is Body body) Raw(body.Bytes);
             // To `is`, an array of sbyte or of a small enum is one of bytes too.
             else if (value.GetType() == typeof(byte[])) Binary((byte[])value);
+            else if (value is IEnumerable && HasMembersBesideItems(value.GetType()))
+                throw new ArgumentException($"a {value.GetType()} has both items and members; send a type that has only one sort");
             else if (value is IDictionary map) Map(map, depth);
             else if (value is IEnumerable items) List(items.Cast<object>().ToArray(), depth);
             else Record(value, depth);
         }
+
+        /// <summary>As a list it would lose them, and an actor would fill its own struct from the items by position.</summary>
+        static bool HasMembersBesideItems(Type type) =>
+            !type.IsArray && Member.Of(type).Any(it => !it.IsOfAnyCollection);
 
         static string VariantName(object value) =>
             Member.Of(value.GetType()).FirstOrDefault(variant => value.Equals(variant.Get(null)))?.Name
