@@ -144,7 +144,7 @@ impl Objects {
                 let (backup, store) = (backup.clone(), store.clone());
                 let (from, key) = (format!("{old_home}{key}"), format!("{home}{key}"));
                 async move {
-                    if store.backend.size(&key).await.is_ok() {
+                    if store.has(&key).await? {
                         return Ok(());
                     }
                     let size = patiently(|| backup.backend.size(&from)).await?;

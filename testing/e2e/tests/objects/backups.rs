@@ -127,3 +127,19 @@ fn a_restore_copies_nothing_into_a_folder_that_is_unmounted() {
     fs::rename(&away, path(&new)).unwrap();
     assert_eq!(restore(&to, &place).unwrap(), "precious");
 }
+
+/// A write that an unmount has cut into leaves such a file.
+#[test]
+fn a_restore_takes_no_stray_file_in_a_mount_point_for_an_object_that_it_has_copied() {
+    let root = tempdir().unwrap();
+    let [old, new, place] = ["old", "new", "backup"].map(|name| options(root.path(), name));
+    let (by, to) = (Client::founder(old), Client::founder(new.clone()));
+    let manifest = write_part(&by, &place, 1, "precious");
+    let part = manifest.parts[0].clone();
+    wait(by.objects.close_backup(place.clone(), Some(manifest))).unwrap();
+    assert_eq!(restore(&to, &place).unwrap(), "precious");
+
+    fs::remove_dir_all(path(&new).join("_cluster")).unwrap();
+    let objects = part.keys().zip(part.checksums.clone()).collect();
+    assert_eq!(wait(to.objects.import(place, objects)), Err(Error::Unmarked));
+}
