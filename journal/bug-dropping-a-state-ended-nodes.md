@@ -20,3 +20,6 @@ The other drops are nobody's: at rest, after a replay, of a twin, and of an acto
 **Second reading.** The tester found that the fix holds for saved kinds. At a real-time actor the save fails after the turn, so the first drop is nobody's and only the second is the player's.
 The two quarantines then added up to one of every task. Now that of `(drop)` gives way to the next (`a_drop_that_is_then_traced_to_a_players_turn_stops_nobody_else`).
 It still costs two restarts there. Leaking the second state too would save one, but would bar nobody, and leak again with each message.
+
+A tester of that fix found that a second player's drop still adds up to a quarantine of every task. It can't just give way too, since only its quarantine has the state leaked. That needs a flag of its own
+beside the task, which isn't built (`known_issue_a_second_players_drop_stops_only_the_handler_behind_it`).

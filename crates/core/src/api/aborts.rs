@@ -154,6 +154,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it stops every handler")]
+    fn known_issue_a_second_players_drop_stops_only_the_handler_behind_it() {
+        let (actor, mut found) = ("room/1".parse().unwrap(), Vec::new());
+        for abort in [abort("say", Some("eve"), 0), abort(DROP, None, 1)] {
+            found = abort.write(&actor, &found).unwrap().write;
+        }
+        let quarantine: Option<Quarantine> =
+            found.iter().find(|it| it.0.starts_with(QUARANTINE)).and_then(read);
+        assert!(
+            !quarantine.unwrap().stops("look", Caller::Player("ann")),
+            "it stops every handler"
+        );
+    }
+
+    #[test]
     fn it_takes_three_causes_in_a_short_time_to_close_a_task() {
         assert!(closes(["a", "b", "c"].map(|player| abort("say", Some(player), 0))));
         assert!(closes([0, 5, 10].map(|minutes| abort("say", None, minutes))));
