@@ -44,6 +44,11 @@ impl<C: Clone> WaitingLine<C> {
         place.is_some_and(|it| it.called_at.is_some() && message.seq <= it.awaited.seq)
     }
 
+    /// Whether an earlier message of its sender was turned away. Its actor would then drop this one.
+    pub(crate) fn awaits_one_before(&self, message: Numbered) -> bool {
+        self.places.get(&message.origin).is_some_and(|it| it.awaited.seq < message.seq)
+    }
+
     /// Notes that a message got in. What follows the awaited one is of no use before that has come.
     pub(crate) fn let_in(&mut self, message: Numbered) {
         if self.places.get(&message.origin).is_some_and(|it| message.seq <= it.awaited.seq) {

@@ -159,3 +159,31 @@ fn a_distant_player_gets_its_turn_at_a_full_actor_while_a_near_one_floods() {
     tell_with(small_pool, story);
     tell_with(|plan| plan.config.tuning.credit.mailbox_bytes = POOL_BYTES, story);
 }
+
+/// The node has room for one message at a time. A gateway that is called back for one sends its
+/// whole backlog again, of which the actor can use nothing before that one.
+#[test]
+fn the_rest_of_a_backlog_takes_no_room_from_those_whose_turn_it_is() {
+    let adjust = |plan: &mut Plan| {
+        let credit = &mut plan.config.tuning.credit;
+        (credit.allowance_bytes, credit.mail_pool_bytes) = (0, 1);
+        (plan.actors, plan.latency, plan.turn_time) = (12, 4 * MILLISECOND, None);
+    };
+    tell_with(adjust, |world| {
+        let actors = [0, 1, 3, 4, 6, 7, 9, 10];
+        actors.into_iter().try_for_each(|actor| world.place(actor, 1))?;
+        let seats = (0..32).map(|it| world.sit_at(2 + it % 3, actors[it % actors.len()]));
+        let seats = seats.collect::<Result<Vec<_>, _>>()?;
+        for &seat in &seats {
+            (0..150).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
+        }
+        let served =
+            |world: &World| Vec::from_iter(seats.iter().map(|it| world.log_of(*it).acknowledged));
+        world.run_for(SECOND)?;
+        let before = served(world);
+        world.run_for(3 * SECOND)?;
+        let least = served(world).into_iter().zip(before).map(|(now, then)| now - then).min();
+        ensure!(least >= Some(5), Progress, "one session had only {least:?} turns in 3 s");
+        Ok(())
+    });
+}

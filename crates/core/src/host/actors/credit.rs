@@ -59,9 +59,12 @@ impl Credit {
         let (tuning, account) = (&cx.config.tuning.credit, &mut slot.account);
         let backlog = account.backlog_of(message) as usize;
         let held = account.held[backlog];
-        let is_called = account.lines.as_ref().is_some_and(|it| it[backlog].has_room_for(message));
+        let line = account.lines.as_ref().map(|lines| &lines[backlog]);
+        let is_called = line.is_some_and(|it| it.has_room_for(message));
+        // The rest of a resent backlog would take the last room from those who were called for it.
+        let is_of_use = !line.is_some_and(|it| it.awaits_one_before(message));
         // What waits for the object store may stay for long, and would keep large mail from the rest.
-        let is_next = is_called || (held == 0 && slot.image.is_loaded());
+        let is_next = is_called || (held == 0 && is_of_use && slot.image.is_loaded());
         let admits = held + message.weight <= self.room(tuning)
             || (is_next && self.mail.may_be_overdrawn(tuning.mail_pool_bytes));
         if admits {
