@@ -6,7 +6,8 @@
 //! is answered. Each change of the way is like a new link: what is unacknowledged is sent again. So a
 //! node that is only slow must start none.
 //!
-//! Logs and handoffs take no detour. They choose another node.
+//! The collector of garbage needs every node's answer, and takes detours too. Logs and handoffs take
+//! none. They choose another node.
 
 use crate::api::tuning::detours::{ANSWERS_APART, HEAD_START, KNOCK_EVERY, NO_WAY_FOR};
 use crate::cluster::view::Member;
@@ -94,6 +95,7 @@ fn unpack(cx: &mut Context, from: NodeId, via: NodeId, freight: Freight) -> Opti
         Freight::Redirect(route, mail) => return Some(Traffic::Redirect(route, mail)),
         Freight::Door(ownership, message) => return Some(Traffic::Door(ownership, message)),
         Freight::Announcement(announcement) => return Some(Traffic::Announcement(announcement)),
+        Freight::Garbage(message) => return Some(Traffic::Garbage(message)),
         Freight::Knock { has_detour } => {
             cx.send(via, Freight::Answer.to(from));
             if has_detour {

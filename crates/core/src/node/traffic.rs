@@ -85,7 +85,12 @@ impl Node {
             Traffic::Garbage(answer @ (GarbageMessage::Pinned(_) | GarbageMessage::InUse(..))) => {
                 self.collector.handle(from, answer);
             }
-            Traffic::Garbage(question) => host.answer_collector(cx, log, from, question),
+            Traffic::Garbage(question) => {
+                if let GarbageMessage::Collect(_) = question {
+                    self.collector.note_stand_in(cx);
+                }
+                host.answer_collector(cx, log, from, question)
+            }
             Traffic::ToSource(id, message) => {
                 self.recovery.handle_at_source(cx, id, &message);
                 self.handoffs.handle_at_source(&mut Parts { cx, log, host }, from, id, &message);

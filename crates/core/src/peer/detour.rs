@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::door::DoorMessage;
+use super::store::GarbageMessage;
 use super::{Announcement, Traffic};
 use crate::api::door::Ownership;
 use crate::cluster::routes::Route;
@@ -20,7 +21,7 @@ pub(crate) enum DetourMessage {
     From(NodeId, Box<Freight>),
 }
 
-/// The traffic that players wait for. It may be lost, and overtaken by what comes the other way.
+/// The traffic for which no other node will do. It may be lost, and overtaken by what comes the other way.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Freight {
     ToActor(Envelope),
@@ -36,6 +37,7 @@ pub(crate) enum Freight {
     Answer,
     /// The sender's link to the third node is new, and mail may have been lost with the old one.
     LinkUp,
+    Garbage(GarbageMessage),
 }
 
 impl Traffic {
@@ -47,6 +49,7 @@ impl Traffic {
                 | Self::Redirect(..)
                 | Self::Door(..)
                 | Self::Announcement(_)
+                | Self::Garbage(_)
         )
     }
 
@@ -58,6 +61,7 @@ impl Traffic {
             Self::Redirect(route, fingerprint) => Freight::Redirect(route, fingerprint),
             Self::Door(ownership, message) => Freight::Door(ownership, message),
             Self::Announcement(announcement) => Freight::Announcement(announcement),
+            Self::Garbage(message) => Freight::Garbage(message),
             other => unreachable!("{other:?} takes no detour"),
         };
         freight.to(to)

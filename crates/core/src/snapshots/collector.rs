@@ -23,6 +23,7 @@ use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Standing;
 use crate::api::tuning::objects::{ANSWERS_WITHIN, LONGEST_WAIT_FOR_COLLECTION};
 use crate::cluster::records;
+use crate::cluster::view::Member;
 use crate::cluster::writes::Write;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -86,13 +87,15 @@ pub(crate) struct Collector {
 }
 
 impl Collector {
-    /// The first active node collects. Two at once would only waste work.
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
+    /// The first active node collects, and the next stands in while that `is_cut_off` from the
+    /// directory. Two at once would only waste work.
+    pub(crate) fn tick(&mut self, cx: &mut Context, is_cut_off: impl Fn(NodeId) -> bool) {
         self.follow_deletion(cx);
         let due = *self.rests_since.get_or_insert(cx.now.instant) + self.pause(cx);
         // Until a cluster is founded, nobody refers to the objects that it is restored from.
-        let is_first =
-            cx.view.is_founded() && cx.view.active().next().is_some_and(|it| it.id() == cx.me.id);
+        let is_passed_over = |node: NodeId| cx.view.reachable && is_cut_off(node);
+        let first = cx.view.active().map(Member::id).find(|node| !is_passed_over(*node));
+        let is_first = cx.view.is_founded() && first == Some(cx.me.id);
         self.owes_since = is_first.then(|| self.owes_since.unwrap_or(cx.now.instant));
         if let Some(round) = &mut self.round {
             self.was_dropped = match round.advance(cx, &mut self.deleting) {
@@ -102,6 +105,7 @@ impl Collector {
             };
             if self.was_dropped {
                 self.obstacle = round.obstacle(cx);
+                round.doubt_the_silent(cx);
             } else if self.deleting.is_none() {
                 (self.owes_since, self.obstacle) = (None, None);
             }
@@ -109,6 +113,13 @@ impl Collector {
             (self.round, self.rests_since) = (None, None);
         } else if is_first && cx.is_past(due) && cx.view.reachable && self.deleting.is_none() {
             self.round = Some(Round::new(cx));
+        }
+    }
+
+    /// A round of another node's has got past the directory, so this one needn't sound the alarm.
+    pub(crate) fn note_stand_in(&mut self, cx: &Context) {
+        if !cx.view.reachable {
+            self.owes_since = None;
         }
     }
 
@@ -240,6 +251,14 @@ impl Round {
         let silent: Vec<_> =
             self.members.difference(&self.answered).map(|it| cx.view.name(*it)).collect();
         (!silent.is_empty()).then(|| format!("no answer comes from {}", silent.join(", ")))
+    }
+
+    /// A link may bring a member's other messages, and carry nothing the other way.
+    fn doubt_the_silent(&self, cx: &mut Context) {
+        let me = cx.me.id;
+        for &member in self.members.difference(&self.answered).filter(|it| **it != me) {
+            cx.paths.doubt(member, cx.now.instant);
+        }
     }
 
     fn take_listing(&mut self, cx: &Context, objects: &[(String, u64)]) {

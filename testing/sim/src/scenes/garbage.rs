@@ -10,9 +10,9 @@ use decant_wire::Code;
 
 use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
 use crate::agenda::SECOND;
-use crate::check::ensure;
+use crate::check::{Verdict, ensure};
 use crate::game::Deed;
-use crate::world::World;
+use crate::world::{Host, World};
 
 /// The target answers before it has the pointer, and the source after it has let go. Only the pin
 /// makes the source remember.
@@ -142,6 +142,61 @@ fn a_round_that_meets_a_death_is_soon_made_up_for() {
             Ok(())
         },
     );
+}
+
+/// An actor at `host` is uploaded again and again, beside a sleeper that must outlast it all.
+fn require_collection(world: &mut World, host: Host, strike: impl Fn(&mut World)) -> Verdict {
+    [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.place(actor, host))?;
+    world.put_to_bed(REPLAYED)?;
+    let seat = world.sit_at(host, SAVED)?;
+    world.run_for(A_ROUND)?;
+    let before = world.packs();
+
+    strike(world);
+    for _ in 0..40 {
+        world.ask(seat, Deed::Resize(20_000))?;
+        world.run_for(SECOND / 2)?;
+    }
+    world.run_for(2 * A_ROUND)?;
+    let new = world.packs().iter().filter(|pack| !before.contains(pack)).count();
+    ensure!(new <= 4, Garbage, "{new} packs are kept for one actor");
+    world.ask_for_statuses()?;
+    let overdue = world.operator.statuses.values().find(|it| it.garbage_overdue_ms > 0);
+    ensure!(overdue.is_none(), Garbage, "a false alarm: {overdue:?}");
+    world.cut_for_good(&[]);
+    Ok(())
+}
+
+#[test]
+fn garbage_is_collected_though_the_collector_is_cut_from_a_node() {
+    for ways in [0..1, 1..2, 0..2] {
+        tell_with(
+            |_| {},
+            |world| {
+                let (collector, others) = world.collector_and_others()?;
+                let both = [(collector, others[0]), (others[0], collector)];
+                require_collection(world, others[0], |it| it.cut_for_good(&both[ways.clone()]))
+            },
+        );
+    }
+}
+
+#[test]
+fn garbage_is_collected_though_the_collector_lacks_the_directory() {
+    tell(|world| {
+        let (collector, others) = world.collector_and_others()?;
+        require_collection(world, others[0], |world| world.cut_directory(collector, u64::MAX))
+    });
+}
+
+/// The directory says where its recovery would begin, and that still refers to them.
+#[test]
+#[should_panic(expected = "packs are kept for one actor")]
+fn known_issue_garbage_of_a_node_without_the_directory_is_collected() {
+    tell(|world| {
+        let (_, others) = world.collector_and_others()?;
+        require_collection(world, others[0], |world| world.cut_directory(others[0], u64::MAX))
+    });
 }
 
 /// The source has sent a pointer and then uploaded the actor's turns anew. While that pointer is on
