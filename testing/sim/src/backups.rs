@@ -27,6 +27,8 @@ const LONGEST_ATTEMPT: Micros = 14 * SECOND;
 pub(crate) struct Backups {
     last_number: CutNumber,
     attempt: Option<Attempt>,
+    /// When the last attempt ended.
+    ended: Option<Micros>,
     objects: BTreeMap<String, Bytes>,
     pub(crate) finished: Option<Finished>,
 }
@@ -101,6 +103,11 @@ impl World {
         self.backups.attempt.is_some()
     }
 
+    /// Whether a node's status may still tell of a backup.
+    pub(crate) fn has_just_backed_up(&self) -> bool {
+        self.is_backing_up() || self.backups.ended.is_some_and(|at| self.now() < at + SECOND)
+    }
+
     pub(crate) fn poll_backup(&mut self) {
         let Some(mut attempt) = self.backups.attempt.take() else { return };
         let has_failed = attempt.steps.values().any(|step| matches!(step, BackupStep::Failed(_)));
@@ -140,6 +147,7 @@ impl World {
     fn end_backup(&mut self, outcome: &'static str) {
         self.note(|| format!("one more of the {outcome}"));
         self.totals.count(outcome, 1);
+        self.backups.ended = Some(self.now());
         let end = Command::Backup(BackupOrder::End(self.backups.last_number));
         self.running().into_iter().for_each(|host| self.order(host, end.clone()));
     }

@@ -173,7 +173,7 @@ impl World {
         let order = self.operator.orders.remove(&ticket);
         ensure!(order.is_some(), Contract, "n{host} replied twice to {ticket:?}");
         // A stalled node may say "safe" just before it takes up an `uncordon` that has waited.
-        if matches!(order, Some(Command::Uncordon)) {
+        if matches!(order, Some(Command::Uncordon)) && reply.is_ok() {
             self.operator.safe.remove(&host);
         }
         match (order.expect("just checked"), reply) {
@@ -225,7 +225,9 @@ impl World {
         let claim = status.problems.iter().find(tells_of_loss);
         ensure!(has_lost_data || claim.is_none(), Progress, "no disk lost anything: {claim:?}");
         let mut said = status.problems.iter().chain(&status.warnings);
-        if let Some(alarm) = said.find(|it| it.contains("for ten seconds")) {
+        // A drain does stand still for as long as a backup needs its log.
+        let is_due = |it: &str| it.contains("a backup has yet") && self.has_just_backed_up();
+        if let Some(alarm) = said.find(|it| it.contains("for ten seconds") && !is_due(it)) {
             self.operator.standstill.get_or_insert_with(|| format!("n{host}: {alarm}"));
         }
         if self.operator.stopping.contains_key(&status.id) && status.all_saved {

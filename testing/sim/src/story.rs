@@ -61,9 +61,7 @@ impl World {
     pub(crate) fn check_for_false_alarms(&self) -> Verdict {
         let keeps_busy = [Fault::ORDERS, Fault::OF_SLOWNESS, &[Fault::Backup]].concat();
         let is_only_busy = self.plan.faults.iter().all(|it| keeps_busy.contains(it));
-        // A backup does stand still if a node leaves before its cut, until it is given up.
-        let is_false = |it: &&String| is_only_busy && !it.contains("a backup has yet");
-        let alarm = self.operator.standstill.as_ref().filter(is_false);
+        let alarm = self.operator.standstill.as_ref().filter(|_| is_only_busy);
         ensure!(alarm.is_none(), Undisturbed, "a false alarm: {alarm:?}");
         Ok(())
     }
