@@ -305,11 +305,11 @@ fn a_damaged_object_stops_only_its_own_actors_until_it_is_restored() {
         assert!(world.status(1)?.problems.iter().any(|problem| problem.contains("the store")));
         world.sit(REPLAYED)?;
         world.power_off(1)?;
-        world.sit(REPLAYED)?;
+        world.sit_at(2, REPLAYED)?;
 
         world.objects.heal();
         world.run_for(SECOND)?;
-        world.sit(SAVED).map(drop)
+        world.sit_at(2, SAVED).map(drop)
     });
 }
 
