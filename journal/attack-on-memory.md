@@ -18,4 +18,4 @@ the 100 MB which tests allow, or else of the worst.
 - Resumes held, and are tests now, in `attacks/indirect.rs`.
 - What a thousand accounts leave is bounded only for each of them, and takes [several times its size](bug-kept-deliveries-take-twice-their-size.md). That is not mended, and two `known_issue_` tests there show it.
   Taking the 256 KiB from each actor once the pool is empty was weighed, and not built. A mob would spread 32 KiB at a time instead, and honest games with many timers would be refused sooner.
-- Timers that broadcast 100 MB a second, all of which is logged, let no actor leave in 90 s. The machine was short of CPU, and the cause wasn't looked for.
+- Timers that broadcast 100 MB a second, all of which is logged, let no actor leave in 90 s. [Checkpoints kept restarting those turns' writes](bug-checkpoints-restarted-large-turns.md), which is mended. The nodes still grow.

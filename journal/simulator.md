@@ -165,6 +165,22 @@ They lacked one node that loses the directory for good, and now draw that too, u
 [a writer that kept dead replicas](bug-a-writer-without-the-directory-kept-dead-replicas.md), [a recovery that waited for one node](bug-a-recovery-waited-for-the-last-of-a-build.md), and
 [a claim that won unheard](bug-a-recovered-shard-was-claimed-unheard.md). None failed once those were mended.
 
+### Of that reader's own changes, and of two stories of clients
+
+A third person read these, and wrote none of them.
+
+| change | was the test wrong? | is it as strict now? |
+| --- | --- | --- |
+| The lasting cuts from the store and from the directory never strike one node. | No. It showed a fault of the system, which is open: `known_issue_a_node_without_the_store_or_the_directory_keeps_its_actors`, and a line in the README. | Only that pair is left out, and only where both last. Draw it again once that story passes. |
+| The operator cancels no drain of a node without the store. | Yes. The runbook has `uncordon` forbid a node to empty itself, so the run gave an order and then demanded its opposite. | No check changed. Another drain is cancelled in its place, and `an_operator_can_keep_a_sick_node_or_drain_it_for_good` has the order itself. |
+| An `uncordon` voids an earlier "safe". | Yes. A node that was told to stay may take shards again. | Nearly: a refused one voided it too. Now only one that was carried out does. |
+| An alarm that names a backup isn't false. | Yes. The drain does wait, and rightly. The simulated operator takes 14 s to give up a backup that a node has left, where `decant backup` tries again at once. | It wasn't. A node that held its log for a backup long over would have passed, and since only a run's first alarm is kept, so would any later one. Now that alarm is excused only during a backup and for a second after, and hides no other. |
+| `…left_unread_for_sending_too_much_has_no_excuse` became two stories. | Yes. Its client read everything, and it demanded that this one be closed. | Yes. One that asks too fast and doesn't read must still be closed as `too_slow`, and one that reads must get every answer. |
+| The mutant `bug-absence-counts-from-the-last-refresh` was refitted. | Only its context was out of date. | It changes the same value. It was run, and its story catches it. |
+
+That reader changed one story too. `a_damaged_object_stops_only_its_own_actors_until_it_is_restored` failed in 2 of 60 seeds once the collector's detours had shifted the draws. In the one that was traced, its last player dialled the balancer
+three times without an answer, since that also leads to the machine that the story switches off. Its last two players now dial a node that runs, with the same limits, and 100 seeds pass. Nobody else has read that.
+
 ## What it doesn't do
 
 - The time that work takes is made up, so it says little about overload or delay, and a process is only ever paused between passes.

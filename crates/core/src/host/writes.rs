@@ -39,7 +39,7 @@ struct Write {
 pub(super) struct Writes {
     queue: VecDeque<Write>,
     begun: u64,
-    /// The write that a checkpoint lets finish first, so that it isn't restarted for ever.
+    /// The last of the writes that a checkpoint lets finish first, so that none is restarted twice.
     awaited: Option<u64>,
 }
 
@@ -52,7 +52,7 @@ impl Writes {
     /// a recovery may begin after its first pieces.
     pub(super) fn make_way_for_cut(&mut self) -> bool {
         if let Some(oldest) = self.queue.iter().map(|write| write.number).min()
-            && *self.awaited.get_or_insert(oldest) == oldest
+            && oldest <= *self.awaited.get_or_insert(self.begun)
         {
             return false;
         }
@@ -160,5 +160,31 @@ impl Host {
                 self.follow(id, &[]);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn begin(writes: &mut Writes) {
+        writes.begun += 1;
+        let (payload, bytes) = (Payload::Entries, Bytes::from(vec![0; 2 * PIECE_BYTES]));
+        let pieces = Pieces::new(ActorId(1), payload, bytes.clone().into());
+        let number = writes.begun;
+        writes.queue.push_back(Write { number, payload, bytes, pieces, then: Then::Follow });
+    }
+
+    #[test]
+    fn a_checkpoint_waits_for_all_writes_that_were_under_way_and_for_no_later_one() {
+        let mut writes = Writes::default();
+        (0..3).for_each(|_| begin(&mut writes));
+        let may_cut = [(); 4].map(|()| {
+            let may_cut = writes.make_way_for_cut();
+            writes.queue.pop_front();
+            begin(&mut writes);
+            may_cut
+        });
+        assert_eq!(may_cut, [false, false, false, true]);
     }
 }
