@@ -64,3 +64,6 @@ goes on for letters and results, which may come again at any time. The tests are
 
 **The mutants** about replay, exports and snapshots were run again, 18 of them, and one survived: `no-first-stop-for-exports`. The source in its story is alone in its build, so it has saved the actor after each
 turn ever since [that fix](bug-a-lone-build-left-actors-waiting.md), and exported nothing. The story is now also told with a second old node. The simulator keeps that actor's checks as quick as its turns.
+
+**The shared check caused three bugs,** which a third tester found on real nodes. Each has its own entry: [a lost state](bug-a-new-life-lost-its-state.md), [a check that blamed nobody](bug-a-shared-check-blamed-nobody.md)
+and [a room that stayed slow](bug-a-room-stayed-careful.md). Some 79,000 messages with panics, unsaveable turns, drains and kills showed nothing else.

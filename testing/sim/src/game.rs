@@ -113,6 +113,8 @@ pub(crate) enum Deed {
     Answer(AskId),
     /// Sets timers of over 1 GiB in all. Only stories do this.
     Hoard,
+    /// Leaves a state that can't be saved. Only stories do this.
+    Spoil,
     /// Pushes this many bytes. Only stories do this.
     Shout(usize),
 }
@@ -132,7 +134,7 @@ impl Deed {
     }
 
     pub(crate) fn fails(&self) -> bool {
-        matches!(self, Self::Refuse | Self::Hoard | Self::Panic | Self::Hang)
+        matches!(self, Self::Refuse | Self::Hoard | Self::Spoil | Self::Panic | Self::Hang)
     }
 
     /// Whether it fails even when the bugs are mended, and every node runs this version.
@@ -215,7 +217,7 @@ impl Game for Witness {
 
     fn create(&self, _: &Address) -> Result<Box<dyn Instance>, Failure> {
         let state = State { checksum: xxh3_64(&[]), ..State::default() };
-        Ok(Box::new(Actor { witness: self.clone(), state }))
+        Ok(Box::new(Actor { witness: self.clone(), state, is_spoiled: false }))
     }
 
     fn load(&self, _: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String> {
@@ -225,7 +227,7 @@ impl Game for Witness {
         } else if xxh3_64(&state.ballast) != state.checksum {
             return Err("its bytes are not those that were saved".into());
         }
-        Ok(Box::new(Actor { witness: self.clone(), state }))
+        Ok(Box::new(Actor { witness: self.clone(), state, is_spoiled: false }))
     }
 }
 
@@ -241,9 +243,13 @@ struct State {
     checksum: u64,
 }
 
+/// Why the state that [`Deed::Spoil`] has left can't be saved.
+pub(crate) const SPOILED: &str = "spoiled as asked";
+
 struct Actor {
     witness: Witness,
     state: State,
+    is_spoiled: bool,
 }
 
 impl Instance for Actor {
@@ -263,6 +269,10 @@ impl Instance for Actor {
             // The damage must not outlive the panic. This way of panicking prints nothing.
             self.state.last = Some(TurnId(0));
             std::panic::resume_unwind(Box::new("panicked as asked"));
+        }
+        if deed == Deed::Spoil {
+            self.is_spoiled = true;
+            return Ok(None);
         }
         if deed == Deed::Hoard {
             self.state.last = Some(TurnId(0));
@@ -299,6 +309,9 @@ impl Instance for Actor {
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
+        if self.is_spoiled {
+            return Err(SPOILED.into());
+        }
         out.extend(postcard::to_stdvec(&self.state).map_err(|error| error.to_string())?);
         Ok(())
     }

@@ -168,7 +168,8 @@ impl Actor {
         {
             group.extend(self.run_handler(run, input));
         }
-        if replays && self.puts_off_its_check(run, &group) {
+        // Unless the instance is ahead, the saved bytes are the state, and must stay.
+        if replays && self.is_ahead() && self.puts_off_its_check(run, &group) {
             run.report.unchecked_from.get_or_insert(run.report.entries.len());
             self.state.saved = Bytes::new();
             return group.into_iter().for_each(|turn| self.book(run, turn.replayed_if(true)));
@@ -191,6 +192,7 @@ impl Actor {
             }
             Err(why) => {
                 group[0].result = Err(why);
+                run.report.has_failed_a_check |= replays;
                 Outcome::Same
             }
         };
@@ -219,6 +221,7 @@ impl Actor {
             && group[0].ran_handler()
             && (self.waiting() > 0 || !self.is_loaded() || is_due())
             && self.may_share_a_save(run, &group[0])
+            && self.may_risk_a_shared_check(run)
     }
 
     /// A save that several callers share is nobody's, so players' rations don't bound how many hang, nor

@@ -4,17 +4,27 @@
 //! runtime state. So these turns are booked *unchecked*, and the state is checked once, before the visit ends.
 //! If that fails, the whole visit is taken back. Its inputs come again, and each group is then checked by itself.
 
+use super::run::Run;
 use super::state::GameRunner;
 use super::turn::Entry;
 use super::{Actor, Report};
 use crate::api::errors::Halt;
 use crate::api::tuning::turns::DEAR_CHECK;
+use crate::api::work::{Admission, Caller, SHARED_CHECK};
 use crate::encoding::{Rope, encode_into};
 use crate::stored::Snapshot;
 
 impl Actor {
     pub(super) fn has_dear_checks(&self) -> bool {
         self.state.check_time >= DEAR_CHECK
+    }
+
+    /// One that hangs or aborts names no turn. Its quarantine only ends the sharing, so that the turn
+    /// has a check of its own when it comes again. Any other does too, since the two would add up.
+    pub(super) fn may_risk_a_shared_check(&self, run: &mut Run) -> bool {
+        !run.runner.setup.quarantined.contains_key(self.address())
+            && run.runner.worker.admit(self.address(), SHARED_CHECK, Caller::Other)
+                == Admission::Now
     }
 
     /// Checks the state that the visit's unchecked turns have left. An `Err` means that none of it counts.
@@ -33,6 +43,7 @@ impl Actor {
             self.rebuild_state(runner, image, report.entries.split_at(from))?;
             self.halt().cloned().map_or(Ok(()), Err)?;
         }
+        runner.worker.blame(SHARED_CHECK, Caller::Other);
         let digest = self.state.check(runner, &self.runtime.address);
         encode_into(
             &mut report.entries,

@@ -129,6 +129,8 @@ pub const SAVE: &str = "(save)";
 pub const REPLAY: &str = "(replay)";
 /// The task of freeing a state. While it is in quarantine, that memory is leaked.
 pub const DROP: &str = "(drop)";
+/// What is blamed for a check that several turns share. While it is in quarantine, none is shared.
+pub(crate) const SHARED_CHECK: &str = "(shared check)";
 /// How the task of running an effect begins.
 const EFFECT: &str = "(effect ";
 /// In a quarantine, this stands for every task of the actor.
@@ -216,10 +218,10 @@ impl Quarantine {
             }
     }
 
-    /// The narrowest quarantine that covers both, since an actor has only one. That of [`DROP`] stops no
-    /// turn, so it gives way to one that names the turn behind it.
+    /// The narrowest quarantine that covers both, since an actor has only one. That of [`DROP`] or
+    /// [`SHARED_CHECK`] stops no turn, so it gives way to one that names the turn behind it.
     pub(crate) fn and(&self, other: &Self) -> Self {
-        if self.task() == DROP {
+        if [DROP, SHARED_CHECK].contains(&self.task()) {
             return other.clone();
         }
         let task = if self.task() == other.task() { self.task() } else { EVERY_TASK };

@@ -145,6 +145,7 @@ impl Host {
         cx.meter.turn_cpu += report.cpu_time;
         cx.counters.turns += u64::from(report.turns);
         let slot = self.actors.get_mut(id).expect("it is visited");
+        slot.was_taken_back &= !report.has_failed_a_check;
         slot.usage.note_visit(&report, lane, self.shards.is_closing(id));
         self.storage.note_use(cx, slot, &report);
         let entries = std::mem::take(&mut report.entries);

@@ -224,6 +224,23 @@ fn a_player_whose_replayed_state_aborts_when_it_is_saved_is_barred_at_once() -> 
 }
 
 #[test]
+fn a_player_who_hides_in_a_shared_check_that_aborts_is_barred_and_halts_no_room() -> Result<()> {
+    let cluster = start()?;
+    let at = |subject| player_at(&cluster, subject, "replayed-counter/1".into());
+    let ((mut ada, actor), (mut eve, _)) = (at("ada")?, at("eve")?);
+    let mut bob = log_in(&cluster, "n1", &token_of(&cluster, "bob"))?;
+    // Eve's message and Bob's join wait for a long turn, and then share a check, since that is slow.
+    ada.call(&SlowSaves(()))?;
+    ada.post(None, "dawdle", "/dev/null");
+    thread::sleep(Duration::from_millis(200));
+    eve.post(None, "abort_in_save", ());
+    thread::sleep(Duration::from_millis(50));
+    bob.join(&actor)?;
+    eventually(|| has(&decant(&cluster, "bans").exits_with(0)?, "eve"))?;
+    bob.call(&Read(None)).map(drop).map_err(Into::into)
+}
+
+#[test]
 fn a_player_who_hides_behind_others_in_saves_that_abort_is_barred_after_three() -> Result<()> {
     let cluster = start()?;
     for number in 1..=4 {

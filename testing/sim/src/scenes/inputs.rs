@@ -78,6 +78,49 @@ fn a_panic_costs_the_messages_before_it_no_dear_check_each() {
     });
 }
 
+#[test]
+fn answers_share_a_dear_check_again_once_the_turn_that_spoiled_one_has_failed() {
+    tell_with(quick_game, |world| {
+        let seat = sit_at_a_room_with_dear_checks(world)?;
+        let soon = Deed::Later(Occasion::Timer { ms: 60, repeats: false }, Deed::Nothing.into());
+        world.send_from(seat, soon)?;
+        world.run_for(50 * MILLISECOND)?;
+        // By its turn the timer is due, so they share a check.
+        world.send_from(seat, Deed::Spoil)?;
+        world.run_for(4 * SECOND)?;
+        let one = Deed::Later(Occasion::AnswerOf(SAVED), Deed::Nothing.into());
+        world.ask(seat, (0..6).fold(one, |it, _| Deed::Both(it.clone().into(), it.into())))?;
+        world.run_for(2 * SECOND)?;
+        let ran = world.history().count_turns(|turn| matches!(turn.input, Input::Answer { .. }));
+        world.slow_checks = None;
+        ensure!(ran >= 64, Progress, "only {ran} have run");
+        Ok(())
+    });
+}
+
+/// The new life's first turn is saved, and the next one leaves the state as it is.
+#[test]
+fn an_actor_that_starts_anew_behind_unchecked_turns_keeps_its_new_state() {
+    let plan = |plan: &mut Plan| {
+        quick_game(plan);
+        plan.replay_from_bytes = 1;
+    };
+    tell_with(plan, |world| {
+        // Only a match can end, and this one is replayed.
+        const MATCH: u32 = 2;
+        let (room, other) = (world.sit(MATCH)?, world.sit(SAVED)?);
+        world.slow_checks = Some(100 * MILLISECOND);
+        (0..2).try_for_each(|_| world.ask(room, Deed::Nothing))?;
+        let deeds = [Deed::Nothing, Deed::End, Deed::Nothing, Deed::Panic, Deed::Nothing];
+        let letters = deeds.map(|it| Deed::Tell(MATCH, it.into()));
+        let all = letters.into_iter().reduce(|all, it| Deed::Both(all.into(), it.into()));
+        world.ask(other, all.expect("there are some"))?;
+        world.run_for(2 * SECOND)?;
+        world.slow_checks = None;
+        Ok(())
+    });
+}
+
 /// The log grows long during a move, when no snapshot is taken.
 #[test]
 fn panics_in_a_row_do_not_each_cost_a_long_replay() {

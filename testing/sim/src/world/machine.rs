@@ -20,7 +20,7 @@ use super::disk::Reads;
 use super::{Disk, Happening, Host, Slowness, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Record, Verdict, ensure};
-use crate::game::{CHANGED_KIND, Note, Witness, is_deterministic};
+use crate::game::{CHANGED_KIND, Note, SPOILED, Witness, is_deterministic};
 use crate::lasting::Handicap;
 use crate::plan::pick;
 
@@ -402,6 +402,8 @@ impl World {
             Warning::ClientsClosed { why, .. } if why.contains("deadline") => {
                 self.has_closed_clients |= !self.plan.is_gentle();
             }
+            // Nobody has seen the turns of a shared check, so this excuses no rewind.
+            Warning::TakenBack { why, .. } if why.to_string().contains(SPOILED) => {}
             Warning::TakenBack { actor, .. } => {
                 ensure!(!is_deterministic(actor), Rewinds, "n{host}: {warning}");
                 self.totals.count("replays that were given up", 1);

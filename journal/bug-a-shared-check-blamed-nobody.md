@@ -1,0 +1,12 @@
+# A shared check that hung or aborted halted its room, and barred nobody
+
+**How it showed.** A player's message left a state whose read-back aborts, while a join waited behind it. `(save)` was quarantined, so the room halted for everybody, and she went on to the next.
+A tester of [the shared check](bug-a-replay-was-not-checked.md) found it on real nodes.
+
+**The cause.** A group's check is blamed on its handler. The shared one had no such blame, and in a busy room no single turn could have had it.
+
+**The fix.** It is blamed as `(shared check)`, whose quarantine stops no turn. An actor with any quarantine shares no check, so the turn comes again with its own, and its quarantine takes that one's place.
+
+**The test.** `a_player_who_hides_in_a_shared_check_that_aborts_is_barred_and_halts_no_room`, on real nodes.
+
+**What it costs.** Two restarts instead of one. And a hot room with a large state can fall behind for as long as it has a quarantine.
