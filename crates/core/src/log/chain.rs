@@ -256,13 +256,16 @@ impl Chain {
             return;
         }
         self.unwanted.extend(unwanted);
+        // The proxy names itself if it drains, and others only if they are dead.
+        let replicas = || self.replicas().iter().map(|it| it.id);
+        let alive = replicas().filter(|it| *it == proxy || !unwanted.contains(it)).count();
+        let wants_another = replicas().any(|it| unwanted.contains(&it) || choice::was_slow(cx, it));
         if let Some(choice) = choice
             && let [writer, others @ ..] = &choice.replicas[..]
             && writer.id == cx.me.id
-            && self
-                .replicas()
-                .iter()
-                .any(|it| unwanted.contains(&it.id) || choice::was_slow(cx, it.id))
+            && !self.is_closed()
+            && (choice.replicas.len() > alive
+                || (wants_another && choice.replicas.len() == cx.config.replicas))
             && self.pending.is_none()
         {
             let is_unfit = |it: &NodeId| !self.linked.contains(it) || choice::was_slow(cx, *it);

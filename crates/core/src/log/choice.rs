@@ -61,7 +61,7 @@ pub(super) fn score(cx: &Context, replicas: &[ReplicaRecord]) -> Score {
 }
 
 /// Nobody waits to switch off a node that only empties itself, so that may free one for which somebody does.
-fn stays(member: &Member) -> bool {
+pub(super) fn stays(member: &Member) -> bool {
     member.standing == Standing::Active || member.health == Health::Emptying
 }
 

@@ -13,14 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::choice::{self};
 use crate::api::directory::{Outcome, SHARD, Txn, TxnId};
-use crate::api::operator::Standing;
 use crate::cluster::records::{self, ShardRecord};
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
-use crate::peer::log::ProxyMessage;
+use crate::peer::log::{Choice, ProxyMessage};
 use crate::time::Instant;
 
 /// The other node's side. The writer's is in `chain`.
@@ -41,17 +40,21 @@ impl Proxy {
         }
         self.next_offer = cx.after(cx.config.tuning.log.between_offers);
         let offer = |writer: &Member| {
-            let fits = |it: &Member| {
-                it.standing == Standing::Active && !self.avoided.contains(&(writer.id(), it.id()))
-            };
+            let fits =
+                |it: &Member| choice::stays(it) && !self.avoided.contains(&(writer.id(), it.id()));
             let choice = choice::best(cx, writer.identity(), fits);
-            (writer.id(), Some(choice).filter(|it| it.replicas.len() == cx.config.replicas))
+            // A drain must not end beside a log that has too few.
+            let replicas = cx.config.replicas;
+            let least = if holds_up_a_drain(cx, writer) { replicas } else { replicas / 2 + 1 };
+            (writer.id(), Some(choice).filter(|it| it.replicas.len() >= least))
         };
         let kept = cx.is_emptying().then(|| cx.view.writers_kept_by(&cx.me.name));
         let writers = kept.into_iter().flatten().chain(cut_off.filter_map(|it| cx.view.member(it)));
         let offers: BTreeMap<_, _> = writers.map(offer).collect();
         // With too few left it tries them all again, since a cut may have healed.
-        self.avoided.retain(|(writer, _)| offers.get(writer).is_some_and(Option::is_some));
+        let is_full = |it: &Choice| it.replicas.len() == cx.config.replicas;
+        self.avoided
+            .retain(|(writer, _)| offers.get(writer).and_then(Option::as_ref).is_some_and(is_full));
         for (writer, choice) in offers {
             let unwanted = unwanted_replicas(cx, writer);
             cx.send(writer, Traffic::Proxy(ProxyMessage::Offer { choice, unwanted }));
@@ -93,6 +96,12 @@ impl Proxy {
             false
         });
     }
+}
+
+fn holds_up_a_drain(cx: &Context, writer: &Member) -> bool {
+    let replicas = writer.record.segments.iter().flat_map(|segment| &segment.replicas);
+    let mut keepers = replicas.filter_map(|it| cx.view.member(cx.view.live_id(&it.name)?));
+    keepers.any(|it| it.id() != writer.id() && !choice::stays(it))
 }
 
 fn unwanted_replicas(cx: &Context, writer: NodeId) -> Vec<NodeId> {

@@ -579,6 +579,53 @@ fn a_writer_without_the_directory_goes_on_though_both_its_replicas_restart() {
     });
 }
 
+/// Two nodes are all that n1 can be offered, until the third is back.
+#[test]
+fn a_writer_without_the_directory_goes_on_with_two_of_three_nodes() {
+    tell_with(
+        |plan| plan.nodes = 3,
+        |world| {
+            world.place(SAVED, 1)?;
+            let (id, seat) = (world.node_on(1).expect("it runs"), world.sit_at(1, SAVED)?);
+            world.power_off(0)?;
+            world.run_for(5 * SECOND)?;
+            world.cut_directory(1, u64::MAX);
+            world.run_for(2 * SECOND)?;
+            world.crash(2, SECOND)?;
+            world.ask(seat, Deed::Nothing)?;
+
+            world.start(0);
+            world.run_for(10 * SECOND)?;
+            let record = &world.directory.keys[&format!("member/{id}")];
+            let third = world.node_on(0).expect("it runs").to_string();
+            ensure!(record.contains(&third), Progress, "its log still lacks n0: {record}");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_node_that_has_emptied_itself_is_offered_to_a_writer_without_the_directory() {
+    tell_with(
+        |plan| plan.nodes = 4,
+        |world| {
+            world.place(SAVED, 1)?;
+            world.sit_at(1, SAVED)?;
+            world.machines[0].handicap.lacks_store = true;
+            world.wait_until("n0 doesn't empty itself", |world| {
+                Ok((world.status(0)?.health.state != Health::Emptying).then(String::new))
+            })?;
+            world.run_for(30 * SECOND)?;
+            world.cut_directory(1, u64::MAX);
+            world.run_for(2 * SECOND)?;
+            world.order_drain(2, Command::Drain);
+            world.until_safe(2, 45 * SECOND)?;
+            world.machines[0].handicap.lacks_store = false;
+            Ok(())
+        },
+    );
+}
+
 fn require_three_replicas(world: &World, writer: NodeId, drained: Host) -> Verdict {
     let keeps = |host: &Host| {
         let segments = world.machines[*host].disk.inventory().segments;

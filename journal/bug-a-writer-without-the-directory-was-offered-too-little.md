@@ -1,0 +1,12 @@
+# A writer without the directory was offered replicas only if two other nodes were active
+
+**How it showed.** A tester of the fixes for [such writers](bug-a-writer-without-the-directory-kept-dead-replicas.md) found two waits on real nodes. Of three nodes one was off and another restarted, and the writer's actors
+stopped until the first was back. And a drain didn't end where the only substitute had emptied itself.
+
+**Cause.** A proxy chose more strictly than a writer does for itself: only active nodes, and only a whole set.
+
+**Fix.** It also offers a node that empties itself, and a bare majority unless a draining node keeps any of that log. The writer takes a short set only if that is more than it has alive, and takes a larger one when that comes.
+
+**Tests.** `a_writer_without_the_directory_goes_on_with_two_of_three_nodes` and `a_node_that_has_emptied_itself_is_offered_to_a_writer_without_the_directory`. Both failed before.
+
+**What is left.** Such a writer still waits if it can be offered only two nodes while a draining node keeps its log. A safe drain was put first.
