@@ -4,6 +4,9 @@
 //! order, and a release may rename, add and drop fields at once. So nothing is guessed from what looks
 //! alike. Unless a part has come back as it was, the type is asked in a *trial*: it reads the value with
 //! that one element in its collection, and what it writes there is what it makes of that element.
+//!
+//! An untagged or a catch-all variant may read a trial in place of the variant that read the real value. So a
+//! trial is believed only if what it gives is in the real result, with the same names and the same values.
 
 use std::cell::Cell;
 use std::collections::HashSet;
@@ -11,7 +14,7 @@ use std::collections::HashSet;
 use decant_wire::item::Item;
 
 use crate::shape::Segment;
-use crate::tree::{ABSENT, Node, head, join};
+use crate::tree::{ABSENT, Node, content, hash, head, join};
 use crate::{Format, Reader};
 
 /// The trials of one value may read this much, and [`TRIAL_BYTES_PER_BYTE`] more for each byte of it.
@@ -69,6 +72,26 @@ enum Turn {
     Part(usize),
     /// To the value of the key with these bytes.
     Key(Vec<u8>),
+}
+
+/// The elements or the entries that a collection has really come back with.
+struct Results {
+    outlines: HashSet<u64>,
+    contents: HashSet<u64>,
+}
+
+impl Results {
+    fn of(new: &Node) -> Self {
+        let each = new.parts.chunks(if new.is_map() { 2 } else { 1 });
+        Self {
+            outlines: new.parts.iter().map(|it| it.outline).collect(),
+            contents: each.map(Self::content_of).collect(),
+        }
+    }
+
+    fn content_of(parts: &[Node]) -> u64 {
+        parts.iter().fold(0, |before, it| hash((before, content(it.bytes))))
+    }
 }
 
 impl Frame {
@@ -134,14 +157,17 @@ impl Pairing<'_> {
     fn require_elements(&self, place: &Place, old: &Node, new: &Node) -> Result<(), String> {
         let format = self.reader.shape().unwrap(place.format);
         if matches!(new.item, Item::List(_)) && !matches!(format, Format::Tuple(_)) {
-            let outlines = HashSet::from_iter(new.parts.iter().map(|it| it.outline));
-            let mut all = old.parts.iter().map(|it| self.require_alone(place, &[it], &outlines));
+            let results = Results::of(new);
+            let mut all = old.parts.iter().map(|it| self.require_alone(place, &[it], &results));
             match all.find(|it| it != &Some(Ok(()))) {
                 None => return Ok(()),
                 Some(Some(lost)) => return lost,
                 Some(None) if self.keeps_order(place, old, new) => {}
                 Some(None) => return Err(self.doubt(place)),
             }
+        }
+        if self.sorts(place, old, new) {
+            return Err(self.doubt(place));
         }
         (0..old.parts.len()).try_for_each(|index| {
             let (turn, part) = match new.entries().get(index) {
@@ -166,12 +192,28 @@ impl Pairing<'_> {
         }
     }
 
+    /// Whether the type puts the elements in an order of its own, so that their places say nothing.
+    fn sorts(&self, place: &Place, old: &Node, new: &Node) -> bool {
+        let order = |list: &Node| Vec::from_iter(list.parts.iter().map(|it| content(it.bytes)));
+        let format = |index| self.format_of(place, Segment::Element(index));
+        if new.is_map() || (1..old.parts.len()).any(|index| format(index) != format(0)) {
+            return false;
+        }
+        // Among elements that are all alike, it doesn't matter which became which.
+        let differs = |order: &[u64]| order.iter().any(|it| *it != order[0]);
+        let real = order(new);
+        differs(&order(old)) && differs(&real) && {
+            let rotated = join(false, old.parts[1..].iter().chain(&old.parts[..1]));
+            self.trial(&place.frame, &rotated, order) == Some(real)
+        }
+    }
+
     fn require_entries(&self, place: &Place, old: &Node, new: &Node) -> Result<(), String> {
         let shape = self.reader.shape();
         let (format, same_keys) = (shape.unwrap(place.format), old.same_keys(new));
         let mut unpaired = vec![true; new.entries().len()];
         same_keys.iter().flatten().for_each(|at| unpaired[*at] = false);
-        let (mut is_map, mut outlines) = (None, None);
+        let (mut is_map, mut results) = (None, None);
         for (index, (entry @ [key, value], at)) in old.entries().iter().zip(same_keys).enumerate() {
             let segment = segment_of(key);
             let path = || [&place.path[..], &[segment]].concat();
@@ -186,14 +228,20 @@ impl Pairing<'_> {
                 _ if self.reader.is_retired(&path()) => continue,
                 (_, Some(_)) if value.is_nil() && !is_placed => continue,
                 _ if new.is_map() && *is_map.get_or_insert_with(|| self.is_map(place)) => {
-                    let all = || new.parts.iter().map(|it| it.outline).collect();
-                    let alone =
-                        self.require_alone(place, &[key, value], outlines.get_or_insert_with(all));
-                    alone.unwrap_or_else(|| Err(self.doubt(place)))?;
-                    if old.length() > new.length() && !is_placed && !value.is_nil() {
-                        return Err(self.refusal("would drop or merge some of", &path()));
+                    let results = results.get_or_insert_with(|| Results::of(new));
+                    match self.require_alone(place, &[key, value], results) {
+                        // It may be a struct after all, beside a variant that reads any map.
+                        None if format == &Format::Opaque && key.text().is_some() => {
+                            self.alias(place, entry, new, &unpaired)
+                        }
+                        alone => {
+                            alone.unwrap_or_else(|| Err(self.doubt(place)))?;
+                            if old.length() > new.length() && !is_placed && !value.is_nil() {
+                                return Err(self.refusal("would drop or merge some of", &path()));
+                            }
+                            continue;
+                        }
                     }
-                    continue;
                 }
                 (Format::Opaque, _) if new.is_map() => self.alias(place, entry, new, &unpaired),
                 _ => None,
@@ -235,24 +283,32 @@ impl Pairing<'_> {
         new: &Node,
         unpaired: &[bool],
     ) -> Option<usize> {
-        let fits_without = |left_out: Option<usize>| {
+        let fits = |left_out: Option<usize>, added: &[Node]| {
             let others = (0..).zip(new.entries()).filter(|(at, _)| Some(*at) != left_out);
-            self.gives(&place.frame, &join(true, others.flat_map(|it| it.1).chain(old)), new)
+            self.gives(&place.frame, &join(true, others.flat_map(|it| it.1).chain(added)), new)
         };
-        if fits_without(None) {
+        if fits(None, old) {
             return None;
         }
+        // The two may also select another variant together. Then the field has its default, with or without `old`.
+        let has_its_value = |at: usize| {
+            let value = &new.entries()[at][1];
+            old[1].is_within(value)
+                || content(old[1].bytes) == content(value.bytes)
+                || (!fits(Some(at), &[]) && self.bytes_left.get() > 0)
+        };
         let mut candidates = (0..unpaired.len()).filter(|at| unpaired[*at]);
-        candidates.find(|at| self.bytes_left.get() > 0 && fits_without(Some(*at)))
+        candidates
+            .find(|at| self.bytes_left.get() > 0 && fits(Some(*at), old) && has_its_value(*at))
     }
 
     /// Checks an element, or a key and its value, against what it becomes as the only one in its collection.
-    /// There is no verdict unless that has one of the `outlines` that came back among the others.
+    /// There is no verdict unless that is one of the `results` that came back among the others.
     fn require_alone(
         &self,
         place: &Place,
         parts: &[&Node],
-        outlines: &HashSet<u64>,
+        results: &Results,
     ) -> Option<Result<(), String>> {
         let is_map = parts.len() == 2;
         let segment = |index| match (is_map, index) {
@@ -275,8 +331,10 @@ impl Pairing<'_> {
                 let path = [&place.path[..], &[segment(parts.len() - 1)]].concat();
                 return Some(Err(self.refusal("would drop or merge some of", &path)));
             }
-            let is_alike = new.parts.iter().all(|it| outlines.contains(&it.outline));
+            let is_alike = new.parts.iter().all(|it| results.outlines.contains(&it.outline));
             (new.parts.len() == parts.len() && is_alike).then_some(())?;
+            let is_real = results.contents.contains(&Results::content_of(&new.parts));
+            (is_real || self.varies(&place.frame, &alone, new)).then_some(())?;
             let mut before = head(is_map, 1);
             Some((0..).zip(parts).zip(&new.parts).try_for_each(|((index, old), new)| {
                 if !is_exempt(index) && !old.is_within(new) {
@@ -359,7 +417,15 @@ impl Pairing<'_> {
 
     /// Whether the type makes the like of `new` of `part`.
     fn gives(&self, frame: &Frame, part: &[u8], new: &Node) -> bool {
-        self.trial(frame, part, |it| it.outline == new.outline) == Some(true)
+        let is_real = |it: &Node| it.bytes == new.bytes || content(it.bytes) == content(new.bytes);
+        let is_like =
+            |it: &Node| it.outline == new.outline && (is_real(it) || self.varies(frame, part, it));
+        self.trial(frame, part, is_like) == Some(true)
+    }
+
+    /// Whether a trial gives other values than at `first`, as a random default does. Then only its outline can count.
+    fn varies(&self, frame: &Frame, part: &[u8], first: &Node) -> bool {
+        self.trial(frame, part, |it| content(it.bytes) != content(first.bytes)) == Some(true)
     }
 
     /// Shows `look` what the type makes of `part` in this frame, if it reads that.

@@ -150,6 +150,27 @@ impl<'a> Node<'a> {
     }
 }
 
+/// Hashes the names and the values in a [`Node`]'s bytes. Order doesn't count, not even within a text, which may be made of a set.
+pub(crate) fn content(mut bytes: &[u8]) -> u64 {
+    fn take(rest: &mut &[u8]) -> u64 {
+        let whole = *rest;
+        let sum = |sum: u64, it| sum.wrapping_add(it);
+        match item::take(rest) {
+            Some(Item::List(count)) => hash(("list", (0..count).map(|_| take(rest)).fold(0, sum))),
+            Some(Item::Map(count)) => {
+                hash(("map", (0..count).map(|_| hash((take(rest), take(rest)))).fold(0, sum)))
+            }
+            Some(Item::Text(bytes) | Item::Bytes(bytes)) => {
+                let mut sorted = bytes.to_vec();
+                sorted.sort_unstable();
+                hash(("text", sorted))
+            }
+            _ => hash(&whole[..whole.len() - rest.len()]),
+        }
+    }
+    take(&mut bytes)
+}
+
 /// How a list or a map of this length begins.
 pub(crate) fn head(is_map: bool, length: usize) -> Vec<u8> {
     [&[if is_map { 0xdf } else { 0xdd }][..], &(length as u32).to_be_bytes()].concat()

@@ -110,6 +110,14 @@ struct Flat<T> {
     rest: T,
 }
 
+/// Whatever a trial leaves out, one of its variants reads the rest.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Open<T> {
+    Known(T),
+    Unknown(serde_json::Value),
+}
+
 struct Dice(u64);
 
 impl Dice {
@@ -164,6 +172,12 @@ fn in_all_collections<O: Item, N: Item>(item: fn(&mut Dice) -> O, loses: fn(&O) 
         Hidden<Vec<HashSet<N>>> = |all| hidden(sets(all));
         Hidden<HashMap<N, N>> = |all| hidden(keys(all));
         Hidden<(u8, BTreeSet<N>)> = |all| hidden((1, set(all)));
+        Vec<Open<N>> = <[O]>::to_vec;
+        Open<Hidden<Vec<N>>> = |all| hidden(all.to_vec());
+        Open<Hidden<Vec<HashSet<N>>>> = |all| hidden(sets(all));
+        Open<Hidden<Vec<Open<[N; 2]>>>> = |all| {
+            hidden(Vec::from_iter(all.chunks(2).map(|it| [it[0].clone(), it[it.len() - 1].clone()])))
+        };
         Flat<HashMap<String, N>> = |all| {
             let named = slots(all).into_iter().map(|(slot, it)| (slot.to_string(), it));
             Flat { id: 1, rest: BTreeMap::from_iter(named) }
