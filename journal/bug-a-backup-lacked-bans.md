@@ -13,4 +13,7 @@ And `decant parked` listed 1,000 of an actor's 1,500 inputs, so a `discard` drop
 Now every node is asked for its view, and the one with the newest closes the backup. `a_backup_has_a_ban_though_its_first_node_has_yet_to_miss_the_directory` shows it.
 That costs a copy of the directory from each node, and up to 8 s if one doesn't answer.
 
+**The second left out drained nodes,** which are not ready. A tester of that fix found that a backup lacked a ban that only such a node had seen. Now all are asked, and readiness only breaks a tie.
+`a_backup_has_a_ban_that_only_a_drained_node_has_seen` shows it.
+
 **What is left.** The inputs beyond the first 1,000 can be seen only once earlier ones are gone.

@@ -93,14 +93,15 @@ impl Cluster {
         Ok(self.ask_any(async |_| Ok(())).await?.0)
     }
 
-    /// The node that has seen most of the directory, and of several the first.
+    /// The node that has seen most of the directory, and of several the first that is ready.
     ///
-    /// All are asked, since a node that has lost the directory takes some seconds to notice.
+    /// All are asked, since a node that has lost the directory takes some seconds to notice, and a
+    /// drained one may be the only one that still reaches it.
     pub(crate) async fn best_informed_node(&self) -> Result<Client, ClientError> {
         let ask = async |address: String| {
             let node = self.entry.at(&address);
-            node.ready().await.ok()?.then_some(())?;
-            Some((node.directory_memory().await.ok()?.freshness(), node))
+            let is_ready = node.ready().await.ok()?;
+            Some(((node.directory_memory().await.ok()?.freshness(), is_ready), node))
         };
         let answers = join_all(self.addresses().into_iter().map(ask)).await.into_iter().flatten();
         match answers.rev().max_by(|one, other| one.0.cmp(&other.0)) {

@@ -281,6 +281,24 @@ fn a_backup_has_a_ban_though_its_first_node_has_yet_to_miss_the_directory() -> R
 }
 
 #[test]
+fn a_backup_has_a_ban_that_only_a_drained_node_has_seen() -> Result<()> {
+    let cluster = Cluster::start(plan(4))?;
+    let at_n4 =
+        |order| decant(&cluster, &format!("{order} --admin {}", cluster.admin_address("n4")));
+    decant(&cluster, "drain n4").exits_with(0)?;
+    for node in ["n1", "n2", "n3"] {
+        cluster.cut(node, Cut::Directory, false)?;
+    }
+    std::thread::scope(|scope| {
+        // It waits in vain for the others.
+        scope.spawn(|| at_n4("ban eve").output());
+        eventually(|| has(&at_n4("bans").exits_with(0)?, "eve"))?;
+        decant(&cluster, &format!("backup {}", url(&cluster, "backup"))).exits_with(0)?;
+        has(&fs::read_to_string(folder(&cluster, "backup").join("manifest.json"))?, "eve")
+    })
+}
+
+#[test]
 fn a_backup_that_lacks_an_object_is_refused() -> Result<()> {
     let mut cluster = Cluster::start(plan(3))?;
     ask_each(&cluster, AWAKE, |_| Mint(1))?;
