@@ -6,6 +6,7 @@
 //! can't show is caught value by value, by a [`Reader`].
 
 mod compare;
+mod gains;
 mod history;
 mod pairing;
 mod reader;

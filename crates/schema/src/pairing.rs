@@ -15,11 +15,14 @@ use decant_wire::item::Item;
 
 use crate::shape::Segment;
 use crate::tree::{ABSENT, Node, content, hash, head, join};
-use crate::{Format, Reader};
+use crate::{Format, Reader, gains};
 
-/// The trials of one value may read this much, and [`TRIAL_BYTES_PER_BYTE`] more for each byte of it.
+/// The trials of one value may read or write this much, and [`TRIAL_BYTES_PER_BYTE`] more for each byte of it.
 const TRIAL_BYTES: usize = 32 << 20;
 const TRIAL_BYTES_PER_BYTE: usize = 32;
+
+/// A frame that costs no more than this is not worth the search for a smaller one.
+const SMALL_FRAME_BYTES: usize = 256;
 
 /// Serde has no longer array or tuple, and few structs have more fields.
 const MOST_FIXED_PARTS: usize = 32;
@@ -34,6 +37,9 @@ pub(crate) fn require_kept(
     old: &[u8],
     new: &[u8],
 ) -> Result<(), String> {
+    if gains::has_only_gained(reader.shape(), old, new) {
+        return Ok(());
+    }
     let bytes_left = Cell::new(TRIAL_BYTES + TRIAL_BYTES_PER_BYTE * old.len());
     let (old, new) = Node::parse(old).zip(Node::parse(new)).ok_or("it is no MessagePack")?;
     let pairing = Pairing { reader, rewrite, bytes_left };
@@ -375,11 +381,22 @@ impl Pairing<'_> {
     /// The smallest frame in which that part still becomes `new`. Each trial within it reads all the rest.
     fn frame(&self, place: &Place, whole: &Node, index: usize, turn: Turn, new: &Node) -> Frame {
         let fits = |frame: &Frame| self.gives(frame, whole.parts[index].bytes, new);
+        let cost_if_fit = |frame: &Frame| {
+            let before = self.bytes_left.get();
+            fits(frame).then(|| before - self.bytes_left.get())
+        };
+        let mut costly = None;
         if whole.is_map() {
             let before = [&head(true, 1), whole.parts[index - 1].bytes].concat();
             let alone = place.frame.narrow(&before, &[], turn.clone());
-            if fits(&alone) {
-                return alone;
+            // The fields that are left out come back with their defaults, which may be large.
+            let may_be_struct = whole.length() <= Some(MOST_FIXED_PARTS)
+                || matches!(self.reader.shape().unwrap(place.format), Format::Struct(_));
+            let usual = whole.parts[index].bytes.len().max(new.bytes.len()) + SMALL_FRAME_BYTES;
+            match cost_if_fit(&alone) {
+                Some(cost) if may_be_struct && cost > usual => costly = Some((cost, alone)),
+                Some(_) => return alone,
+                None => {}
             }
         }
         let among = |write: &dyn Fn(usize, &mut Vec<u8>)| {
@@ -390,7 +407,11 @@ impl Pairing<'_> {
             place.frame.narrow(&before, &after, turn.clone())
         };
         let hollow = among(&|at, out| self.hollow(place.format, whole, at, out));
-        if fits(&hollow) { hollow } else { among(&|at, out| out.extend(whole.parts[at].bytes)) }
+        let fitting = costly.into_iter().chain(cost_if_fit(&hollow).map(|cost| (cost, hollow)));
+        match fitting.min_by_key(|it| it.0) {
+            Some((_, cheapest)) => cheapest,
+            None => among(&|at, out| out.extend(whole.parts[at].bytes)),
+        }
     }
 
     /// Writes the part of `whole` at `index`, without what its type can probably do without.
@@ -436,6 +457,9 @@ impl Pairing<'_> {
             return None;
         }
         let again = (self.rewrite)(&[&frame.before, part, &frame.after].concat())?;
+        // This trial is paid for by now, so only a later one fails if that was too much.
+        let excess = again.len().saturating_sub(cost);
+        self.bytes_left.set(self.bytes_left.get().saturating_sub(excess));
         let whole = Node::parse(&again)?;
         let found = frame.route.iter().try_fold(&whole, |node, turn| match turn {
             Turn::Part(index) => node.parts.get(*index),

@@ -1,0 +1,136 @@
+//! What the check for losses may cost in a sound release.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, HashSet};
+use std::process::Command;
+use std::{env, fs, thread};
+
+use decant_schema::Reader;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+macro_rules! types {
+    ($($item:item)*) => {$(
+        #[derive(Serialize, Deserialize, PartialEq, Eq, Hash)]
+        $item
+    )*};
+}
+
+types! {
+    struct OldUnit { hp: u32, bag: Vec<u8> }
+    struct Unit { #[serde(alias = "hp")] health: u32, bag: Vec<u8> }
+    #[serde(tag = "type")] enum OldItem { Sword { hp: u32 } }
+    #[serde(tag = "type")] enum Item { Sword { #[serde(alias = "hp")] health: u32 } }
+    struct Beside<T, U> { units: T, terrain: U }
+}
+
+fn check<T: Serialize + DeserializeOwned>(value: impl Serialize) -> Result<(), String> {
+    let (reader, bytes) = (Reader::of::<T>(), rmp_serde::to_vec_named(&value).unwrap());
+    DEFAULTS.set(0);
+    reader.require_whole(&bytes, &rmp_serde::from_slice::<T>(&bytes).unwrap())
+}
+
+fn units(count: u32) -> Vec<OldUnit> {
+    (0..count).map(|hp| OldUnit { hp, bag: vec![1] }).collect()
+}
+
+fn items(count: u32) -> Vec<OldItem> {
+    (0..count).map(|hp| OldItem::Sword { hp }).collect()
+}
+
+thread_local!(static DEFAULTS: Cell<usize> = const { Cell::new(0) });
+
+fn terrain() -> Vec<u8> {
+    DEFAULTS.set(DEFAULTS.get() + 1);
+    vec![0; 4096]
+}
+
+types! { struct World<T> { units: Vec<T>, #[serde(default = "terrain")] terrain: Vec<u8> } }
+
+#[test]
+fn a_large_default_is_not_built_for_each_renamed_element() {
+    check::<World<Unit>>(Beside { units: units(200), terrain: terrain() }).unwrap();
+    assert_eq!(DEFAULTS.get(), 0);
+    check::<World<Item>>(Beside { units: items(200), terrain: terrain() }).unwrap();
+    assert!(DEFAULTS.get() < 5, "it was built {} times", DEFAULTS.get());
+}
+
+#[test]
+fn a_large_set_may_have_a_field_renamed_beside_an_array_but_not_dropped() {
+    types! { struct Bare { #[serde(alias = "hp")] health: u32 } }
+    let board = |count| Beside { units: units(count), terrain: [[0_u8; 32]; 32] };
+    check::<Beside<HashSet<Unit>, [[u8; 32]; 32]>>(board(60_000)).unwrap();
+    let said = check::<Beside<HashSet<Bare>, [[u8; 32]; 32]>>(board(100)).unwrap_err();
+    assert!(said.contains("`units[].bag`"), "{said}");
+}
+
+/// Runs the calling test in a process of its own, since the peak is that of a whole process.
+fn assert_takes_little_memory(test: impl FnOnce()) {
+    let name = thread::current().name().unwrap().to_owned();
+    if env::var_os(&name).is_none() {
+        let mut alone = Command::new(env::current_exe().unwrap());
+        let done = alone.args(["--exact", "--nocapture", &name]).env(&name, "").output().unwrap();
+        let said = String::from_utf8_lossy(&done.stderr);
+        return assert!(done.status.success() && said.is_empty(), "{said}");
+    }
+    test();
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let peak = status.split_whitespace().skip_while(|it| *it != "VmHWM:").nth(1).unwrap();
+    assert!(peak.parse::<u32>().unwrap() < 50_000, "it took too much memory: {peak} kB");
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+fn a_field_is_added_beside_a_large_grid_in_little_memory() {
+    types! {
+        struct Tile { height: u8 }
+        struct Old { grid: Vec<Option<Tile>> }
+        struct New { #[serde(default)] season: u8, grid: Vec<Option<Tile>> }
+    }
+    let tile = |at| (at % 1000 == 0).then_some(Tile { height: 1 });
+    assert_takes_little_memory(|| {
+        check::<New>(Old { grid: (0..1_000_000).map(tile).collect() }).unwrap();
+    });
+}
+
+types! { struct OldTree { r#type: String, kids: Vec<OldTree>, hp: u8 } }
+
+fn deep_tree() -> OldTree {
+    let fork = |kids| OldTree { r#type: "Fork".into(), kids, hp: 1 };
+    let leaves = fork((0..5000).map(|_| fork(Vec::new())).collect());
+    (0..25).fold(leaves, |kid, _| fork(vec![kid]))
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+fn a_field_is_renamed_in_a_deep_tree_in_little_memory() {
+    types! { struct Tree { r#type: String, kids: Vec<Tree>, #[serde(alias = "hp")] health: u8 } }
+    assert_takes_little_memory(|| check::<Tree>(deep_tree()).unwrap());
+}
+
+/// Each level holds its trial, taken apart, while those below it are tried.
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+#[should_panic(expected = "it took too much memory")]
+fn known_issue_a_field_is_renamed_in_a_deep_tagged_tree_in_little_memory() {
+    types! {
+        #[serde(tag = "type")] enum Tree { Fork { kids: Vec<Tree>, #[serde(alias = "hp")] health: u8 } }
+    }
+    assert_takes_little_memory(|| check::<Tree>(deep_tree()).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "changes too much to be checked")]
+fn known_issue_many_tagged_items_may_have_a_field_renamed_beside_an_array() {
+    let board = Beside { units: items(12_000), terrain: [[u32::MAX; 32]; 32] };
+    check::<Beside<Vec<Item>, [[u32; 32]; 32]>>(board).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "doesn't know its field")]
+fn known_issue_a_variant_that_is_the_key_of_a_flattened_map_may_be_renamed() {
+    types! {
+        #[derive(PartialOrd, Ord)] enum Metal { #[serde(alias = "Copper")] Bronze }
+        struct Purse<T: Ord> { id: u8, #[serde(flatten)] coins: BTreeMap<T, u8> }
+    }
+    check::<Purse<Metal>>(Purse { id: 1, coins: [("Copper", 5)].into() }).unwrap();
+}
