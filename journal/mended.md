@@ -3,90 +3,156 @@
 Each entry says how the bug showed, what caused it, how it was mended, which test shows it and what the fix costs. What is left of a bug is in
 its entry, and among the [known issues](../README.md#known-issues).
 
+- [A `migrate` ran again under turns that were acknowledged](bug-migrate-ran-again.md)
 - [A backup in an outage of the store never ended, and blocked drains](bug-backup-in-an-outage.md)
+- [A backup lacked a ban, and a list of parked inputs ended without a word](bug-a-backup-lacked-bans.md)
 - [A bar held only once the directory had it](bug-bars-waited-for-the-directory.md)
+- [A busy log never replaced a replica that it couldn't reach](bug-a-busy-log-kept-a-silent-replica.md)
+- [A busy node could take a client for away that had answered its ping](bug-a-pong-was-read-and-not-heard.md)
+- [A catch-all variant hid a lost field](bug-another-variant-answered-a-trial.md)
 - [A chain of large links overflowed the stack](bug-large-links.md)
 - [A changed handler replayed the turns of the old one](bug-a-changed-handler-replayed-old-turns.md)
+- [A client heard of a move that was taken back](bug-a-socket-that-stayed-was-said-to-move.md)
+- [A client that came back in time lost the last deliveries of a session that had been closed meanwhile](bug-a-closed-session-was-forgotten-early.md)
+- [A client that had gone stayed present for up to a minute](bug-the-end-of-a-connection-went-unheard.md)
+- [A client that read everything was closed as too slow for a burst of asks](bug-a-burst-of-asks-was-too-slow.md)
+- [A client that timed its reading was never to blame](bug-timed-reading-earned-excuses.md)
+- [A client was closed as too slow after a slow handover](bug-closed-after-a-slow-handover.md)
+- [A client was closed as too slow in a slow handover](bug-closed-in-a-slow-handover.md)
+- [A client was closed for confirmations that its node hadn't read, or that it had had no time for](bug-closed-for-unread-confirmations.md)
 - [A cloned machine evicted the running node](bug-clone-takes-the-name.md)
 - [A closed session could miss the last broadcast of a key](bug-last-keyed-broadcast.md)
+- [A copy of a data folder took the bookmark of its running original, and was later trusted](bug-a-copy-took-its-originals-bookmark.md)
+- [A dead node's shard never opened if its target lost the directory just as it claimed](bug-a-recovered-shard-was-claimed-unheard.md)
 - [A deep body held up other players' letters](bug-a-deep-body-in-a-letter.md)
 - [A delivery that took over 5 s to download never arrived](bug-long-downloads.md)
 - [A delta took quadratic time when a state shrank](bug-shrinking-state.md)
 - [A delta was applied to another state than it was made from](bug-a-delta-met-another-state.md)
+- [A discarded visit made a connected client look away](bug-attach-in-a-discarded-visit.md)
 - [A door stayed dead if its source died while its target lacked the directory](bug-dark-door.md)
+- [A download that a proxy had buffered cost a reconnect](bug-a-proxy-hid-a-download.md)
+- [A drain never ended if every target was slow to claim](bug-slow-target-never-claims.md)
 - [A drain offered its shards to the same two refusing nodes for ever](bug-same-refusing-nodes.md)
 - [A drain said "safe" while a log had two replicas](bug-safe-with-two-replicas.md)
 - [A drain spread its clients unevenly](bug-uneven-handovers.md)
+- [A drain that waited for a backup blamed its moves, or another node's links](bug-a-drain-did-not-name-a-backup.md)
+- [A drain waited for ever, though a node that had emptied itself could have taken its replicas](bug-a-drain-waited-beside-an-emptied-node.md)
 - [A drain waited without a word for a target that had lost the directory](bug-unsettled-move.md)
 - [A few accounts held up every large message on a node](bug-stalled-uploads.md)
 - [A flood on the admin port failed health checks, and cut the node from the directory](bug-flood-on-the-admin-port.md)
 - [A game that seeded its dice lost timers and results](bug-seeded-dice.md)
+- [A handover looked like a drop once its drain was cancelled](bug-cancelled-handover-looked-like-a-drop.md)
 - [A hello that waited for a provider's key was lost if its socket moved](bug-hello-lost-in-a-move.md)
+- [A jump of the clocks fired timers early for some seconds after a move or a recovery](bug-timers-early-after-a-move.md)
 - [A key file that was missing or half written ended every session](bug-half-written-key-file-ended-sessions.md)
 - [A large folder stopped garbage collection for good](bug-large-folder.md)
 - [A late manifest ruined a backup that had succeeded](bug-late-manifest.md)
 - [A later build dropped the fields of letters and timers](bug-a-later-build-dropped-fields.md)
+- [A letter overtook the answer that its turn had given before it](bug-an-answer-was-overtaken.md)
 - [A letter ran twice after a long move](bug-letter-waits-at-target.md)
 - [A library resumed late if it asked a node that lacked the directory](bug-late-resume.md)
+- [A load had no more time than its save](bug-a-load-had-no-more-time-than-its-save.md)
 - [A long outage of the directory stopped every actor](bug-outage-of-the-directory-stops-turns.md)
+- [A lost field hid behind one that another element gained](bug-a-lost-field-hid-behind-a-gained-one.md)
 - [A mob that hung several handlers stalled everybody](bug-a-mob-stalled-all-workers.md)
 - [A move closed clients that had read everything, and reported quiet ones as away](bug-restored-sessions.md)
 - [A move ran a long turn on two nodes at once](bug-turn-given-up.md)
 - [A node closed clients that read steadily](bug-steady-readers-were-closed.md)
 - [A node closed clients whose large messages it had itself left unread](bug-unread-senders-were-closed.md)
+- [A node hung up on clients that read JSON steadily](bug-json-readers-were-hung-up.md)
 - [A node said that it had saved all while its log still held a shard](bug-all-saved-was-said-too-early.md)
 - [A node stayed with a member of etcd that lagged](bug-lagging-etcd-member.md)
+- [A node that alone lacked the directory stopped for good once its two replicas had restarted](bug-a-writer-without-the-directory-kept-dead-replicas.md)
 - [A node that restarted itself could die of SIGPIPE](bug-sigpipe-in-a-restart.md)
 - [A node that was "safe to switch off" took actors and replicas again](bug-drained-node-comes-back.md)
+- [A node that was short of CPU time reported a silent player late](bug-a-starved-node-noticed-silence-late.md)
+- [A node tried only once to save its memory of the directory](bug-memory-saved-only-once.md)
 - [A node whose own disk hung kept its whole log in memory](bug-hung-disk-fills-the-memory.md)
 - [A node without the directory never found an actor that had left a drained node](bug-lookups-in-a-cut.md)
 - [A pattern reached another user's rooms](bug-a-pattern-reached-another-users-rooms.md)
 - [A player could multiply its rate by the number of gateways](bug-rates-were-per-gateway.md)
 - [A player's hung turns were counted for each node](bug-hung-turns-counted-for-each-node.md)
+- [A real-time actor was rewound for ever by an effect's result](bug-a-slow-result-rewound-for-ever.md)
+- [A recovery gave actors to a node that had just lost the object store](bug-recovery-to-a-node-without-the-store.md)
 - [A recovery ignored the one sound replica](bug-last-replica-is-ignored.md)
 - [A recovery never ended if one actor's turns took over 10 s to log](bug-long-tail-is-never-recovered.md)
+- [A recovery waited for ever for the last node of the dead one's build](bug-a-recovery-waited-for-the-last-of-a-build.md)
 - [A release that dropped a kind hung its roll](bug-a-dropped-kind-hung-its-roll.md)
+- [A renewal that covered other actors dropped the answers of asks that had run](bug-a-renewal-dropped-answers.md)
+- [A replayed actor that ended and started anew in one visit lost its new state](bug-a-new-life-lost-its-state.md)
+- [A reset left a halted actor's effects unfinished](bug-a-reset-left-effects-unfinished.md)
+- [A restore copied into a folder that was unmounted](bug-restore-into-an-unmounted-folder.md)
 - [A restore kept one bad read of a sound backup](bug-bad-read-in-a-restore.md)
 - [A restore that was begun anew restored the first backup](bug-restore-from-another-backup.md)
 - [A resume with false numbers stopped everybody's large messages](bug-false-numbers-in-a-resume.md)
 - [A roll from one replica to three never settled](bug-roll-to-more-replicas.md)
 - [A save that hung after two messages was nobody's](bug-a-shared-save-was-nobodys.md)
+- [A second join under the same number was told that messages had run which never did](bug-a-second-join-got-old-acknowledgements.md)
 - [A session kept the rights of a token that no longer held it](bug-rights-outlasted-their-token.md)
+- [A session that a turn had closed got what the turn sent afterwards](bug-a-closed-session-heard-more.md)
 - [A set merged the elements of a list](bug-a-set-merged-the-elements-of-a-list.md)
 - [A shard stayed fenced through an outage, though its source reached its target](bug-forgotten-renunciation.md)
+- [A shard stayed fenced while only its source lacked the directory](bug-a-source-alone-lacked-the-directory.md)
+- [A shard waits if its target dies at its claim while the directory is out](bug-target-dies-in-an-outage.md)
+- [A shared check that hung or aborted halted its room, and barred nobody](bug-a-shared-check-blamed-nobody.md)
 - [A sick node that was needed began and stopped emptying several times a second](bug-a-sick-node-flapped.md)
+- [A slow node filled a whole actor, and its clients were closed for that](bug-a-slow-node-filled-an-actor.md)
+- [A slow node kept one without the store from emptying itself](bug-one-place-for-two-sick-nodes.md)
 - [A slow replica counted as unreadable, and a salvage then discarded a sound log](bug-slow-replica-counts-as-lost.md)
 - [A slow target kept a shard fenced without limit](bug-endless-fence.md)
 - [A socket's move began its client's silence anew](bug-silence-begins-anew.md)
+- [A starved node kept its doors, and took idle targets for silent](bug-a-starved-node-kept-its-doors.md)
 - [A starved node took detours, and drowned in mail that was sent again](bug-a-starved-node-took-detours.md)
 - [A stop of all nodes saved nothing if etcd stopped too](bug-stop-with-etcd.md)
 - [A test waited in vain for a node to save its memory](bug-test-of-saved-memories.md)
 - [A token that the door had refused ended the session in the next drain](bug-refused-token-ended-the-session.md)
+- [A turn that was killed for its memory ended each node that ran it](bug-killed-for-memory.md)
+- [A writer without the directory was offered replicas only if two other nodes were active](bug-a-writer-without-the-directory-was-offered-too-little.md)
+- [Aborts in saves, loads and replays never came to an end](bug-aborts-in-saves-never-ended.md)
 - [After a lift, an actor's effects still waited behind the one that had hung](bug-a-lift-left-effects-waiting.md)
 - [After a salvage, letters of turns that weren't lost ran twice](bug-salvage-repeats-letters.md)
+- [After one failed shared check, a hot replayed room fell behind for good](bug-a-room-stayed-careful.md)
+- [An actor stayed held after it had closed the client that held it](bug-a-hold-outlasted-its-client.md)
+- [An actor took a client for away because its old node was gone](bug-away-for-an-old-node.md)
+- [An answer for a deleted actor ran in the next one at its address](bug-answers-reached-the-next-life.md)
 - [An earlier build rounded the numbers of a later one](bug-an-earlier-build-rounded-numbers.md)
+- [An effect that keeps panicking stays behind on each node](bug-effects-stay-behind.md)
 - [An effect's result of over 4 MiB was thrown away](bug-large-result.md)
 - [An etcd whose writes took over 0.7 s counted as down](bug-slow-etcd.md)
 - [An expired token brought a lost right back](bug-an-expired-token-brought-a-right-back.md)
 - [An expired token locked its owner out](bug-an-expired-token-locked-its-owner-out.md)
 - [An interrupted `directory recover` couldn't be run again](bug-an-interrupted-recovery-could-not-be-repeated.md)
+- [An operator was shown turns that a crash took back](bug-unsaved-turns-were-shown.md)
+- [An order about parked letters was forgotten in a crash](bug-an-order-about-parked-letters-was-forgotten.md)
 - [An order to interrupt a shard was lost with its node](bug-interruption-is-lost.md)
+- [An untagged variant came back as an earlier one that looks the same](bug-untagged-variants-that-look-alike.md)
 - [An upload that was damaged on its way was taken as saved](bug-damaged-upload.md)
 - [Any unusable file blocked the revocation of a leaked key](bug-revocation-blocked-by-other-files.md)
+- [Banning a player set off the timers that its bar had held up](bug-a-ban-ended-a-bar.md)
 - [Behind HAProxy, two things kept everybody out](bug-balancer-kept-everybody-out.md)
 - [Chat in a large room filled its node](bug-chat-filled-a-large-room.md)
+- [Checkpoints restarted large turns' writes for ever, and no shard left](bug-checkpoints-restarted-large-turns.md)
 - [Clients hung at a node whose event loop was stuck](bug-stuck-event-loop.md)
 - [Clients that had read everything were closed as too slow](bug-late-acknowledgements.md)
+- [Clients that hung up filled a node](bug-hang-ups-filled-a-node.md)
+- [Dropping a failed turn's state ended node after node](bug-dropping-a-state-ended-nodes.md)
+- [Four accounts got every player barred whose effect was slow](bug-a-siege-barred-slow-effects.md)
 - [Four stories passed only with their ten seeds](bug-stories-that-depended-on-their-draws.md)
 - [From a slow store, large actors never woke](bug-slow-reads.md)
 - [In C#, a loading screen ended a new session](bug-loading-screen.md)
+- [Keys that had become equal were merged under one version](bug-equal-keys-were-merged.md)
 - [Large shapes didn't fit into the directory](bug-large-shapes-did-not-fit-the-directory.md)
 - [Letters that came back filled a node](bug-letters-that-came-back-filled-a-node.md)
 - [Mail between two nodes that had lost only each other waited for ever](bug-two-nodes-cut.md)
+- [Mail for a node that had died long ago kept a roll from beginning](bug-mail-for-a-forgotten-node.md)
+- [Nobody answered for a letter, a timer or an effect](bug-nobody-answered-for-a-timer.md)
 - [Nothing kept an image under 4 GiB](bug-image-over-4-gib.md)
+- [Nothing looked at the state of a large replayed actor](bug-a-replay-was-not-checked.md)
+- [One client's burst stopped a room for ten seconds](bug-one-burst-stopped-a-room.md)
 - [One failed read at a node's start erased its log](bug-refused-read-erases-a-log.md)
 - [One handshake by a stranger got a node declared dead](bug-forged-chain-stalled-the-loop.md)
 - [One key in a player's body made a state unloadable](bug-a-key-that-json-values-reserve.md)
+- [One lost link, or one node without the directory, stopped all collection of garbage](bug-one-nodes-trouble-stopped-the-collector.md)
 - [One lost machine and one stall stopped a node's actors until an operator acted](bug-own-restart-is-distrusted.md)
 - [One message ended node after node](bug-one-message-ended-node-after-node.md)
 - [One node without the object store stopped the actors of others](bug-one-node-without-the-store.md)
@@ -94,29 +160,50 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [One player restarted nodes at will](bug-one-player-restarted-nodes-at-will.md)
 - [One player's closed sessions slowed a whole room](bug-closed-sessions-slowed-a-room.md)
 - [One player's name broke every TypeScript client in the room](bug-a-name-that-broke-typescript.md)
+- [One player's timers filled a node by way of many actors](bug-timers-spread-over-actors.md)
+- [One player's timers filled a node, and its parked inputs stopped others](bug-timers-filled-a-node.md)
 - [One wall clock that was ahead fired timers early](bug-clock-ahead.md)
 - [One wrong bit in a manifest restored every actor empty](bug-unchecked-manifest.md)
+- [Orders that were refused took effect](bug-refused-orders-took-effect.md)
 - [Other mail on a link could stop a room for good](bug-other-mail-stopped-a-room.md)
 - [Players who read at once lost their channels because their node was slow](bug-closed-for-a-slow-node.md)
 - [Quarantines took the event loop time by the square of their number](bug-quarantines-took-quadratic-time.md)
+- [Queuing the news of many absences took quadratic time](bug-news-of-many-absences-took-long.md)
 - [Raising `VERSION` zeroed a renamed field](bug-a-renamed-field-was-zeroed.md)
 - [Renewals filled a link](bug-renewals-filled-a-link.md)
+- [Restarted nodes wait for a witness without the store](bug-the-only-witness.md)
 - [Resumes that were made up were remembered without a limit](bug-made-up-resumes.md)
+- [Rooms starved behind links that stayed full](bug-rooms-starved-behind-full-links.md)
 - [SIGTERM exited with 0 before a node had joined](bug-sigterm-before-joining.md)
+- [Small states were replayed, and ran all of replay's risks for nothing](bug-small-states-were-replayed.md)
 - [Spare dials fed an overload](bug-dials-fed-an-overload.md)
+- [Status said "problems none" while something stood still](bug-standstills-were-not-named.md)
 - [The JSON door changed floats by their last bit](bug-floats-at-the-json-door.md)
+- [The Rust library didn't say whether an answer or a push came first](bug-rust-lost-the-order-of-answers-and-pushes.md)
+- [The TypeScript and C# libraries sent other values than they were given](bug-libraries-sent-other-values.md)
 - [The TypeScript library handed an answer over after the pushes of later turns](bug-answer-after-later-pushes.md)
+- [The check for lost fields guessed which element had become which](bug-elements-were-paired-by-guesses.md)
 - [The check for lost fields missed those in lists, tuples and keys](bug-lost-fields-in-lists-and-keys.md)
+- [The check for lost fields took a gigabyte, and stalled, in sound releases](bug-the-check-for-losses-swelled.md)
 - [The libraries left a live node whose thread for clients was slow](bug-slow-clients-thread.md)
 - [The loss of a build's only node left its replayed actors waiting](bug-a-lone-build-left-actors-waiting.md)
+- [The reason of a refusal had no limit](bug-a-refusal-had-no-size-limit.md)
 - [The recovery of one busy actor filled the disks](bug-recovery-fills-the-disks.md)
+- [The rest of a backlog took a node's last room from those whose turn it was](bug-a-backlog-took-the-room-of-those-in-line.md)
 - [The test of a shooter raced its own drain](bug-shooter-test-races-its-drain.md)
 - [The tests of states beyond their limit were starved](bug-starved-test-of-large-states.md)
 - [The token that only reads got the address key](bug-monitoring-saw-the-address-key.md)
+- [Thousands of accounts took a handler from everybody](bug-a-mob-took-a-handler.md)
+- [Three kinds of connection that no fix can keep](bug-connections-that-no-fix-can-keep.md)
 - [Three slow downloads held up every larger delivery of their node](bug-slow-downloads-held-up-others.md)
+- [Timers with the same delay fired in a random order](bug-timers-fired-in-a-random-order.md)
 - [Too many letters for one node broke its link again and again](bug-too-many-letters.md)
+- [Two bad pointers at once ended a process for good](bug-two-faults-at-once.md)
+- [Two drains waited for another node, which alone lacked the directory](bug-drains-waited-for-a-node-without-the-directory.md)
 - [Values that were acknowledged, and didn't come back](bug-values-that-do-not-come-back.md)
 - [What closed connections had sent filled a link](bug-closed-connections-filled-a-link.md)
+- [What is kept for absent players takes twice its size](bug-kept-deliveries-take-twice-their-size.md)
+- [`Some(())` and `Some(None)` became `None` between a Rust client and an actor](bug-some-became-none-at-a-client.md)
 - [`decant credentials` didn't sync its files](bug-unsynced-credentials.md)
 - [`directory recover` wrote a directory that the nodes had outlived](bug-an-outlived-directory-was-recovered.md)
 - [`leave()` and `close()` reported success for messages that failed or never ran](bug-false-success-of-leave-and-close.md)
