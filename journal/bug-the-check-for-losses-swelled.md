@@ -10,9 +10,12 @@ it read, so the cheapest frame seemed to be the one that left out all other fiel
 hash in any order. It passes a value only if all of it is in the new one, and leaves every other to the trials. A trial is now charged for what it writes, if that is more than it reads, and of two
 frames the cheaper is taken.
 
-**The tests** are in `crates/schema/tests/costs.rs`. `generated.rs` still demands a refusal exactly where something is lost.
+**The tests** are in `crates/schema/tests/costs.rs`. Four failed before. The tester's grid now takes 102 MB, the recursive struct 30, and the set and the large `Default` load in 0.2 s or less.
+`generated.rs` still demands a refusal exactly where something is lost.
 
-**What it costs.** A value that needs trials is read once more before them. One whose trials write much more than they read may now be refused, where it was slow.
+**What it costs.** A value that needs trials is read once more before them. One whose trials write much more than they read may now be refused, where it was slow. And it is
+paired by position sooner, which can hide a loss in a list that sorts itself.
 
-**What is left,** for lack of time. A value with any other change, or with a reordered set that the shape can't see or that gains a name which it has elsewhere, is still taken apart whole. Three
-`known_issue_` tests there show the memory of a deep tagged tree, the limit on trials beside an array, and a renamed key of a flattened map. No count of bytes sees a costly `from`, or the default of a skipped field.
+**What is left,** for lack of time. A value with any other change, or with a reordered set that the shape can't see or that gains a name which it has elsewhere, is still taken apart whole. Five
+`known_issue_` tests there show the memory of a deep tagged tree, the limit on trials beside an array and in a flattened map, a renamed key of such a map, and the default of a skipped
+field, which no count of bytes sees.

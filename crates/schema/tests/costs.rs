@@ -134,3 +134,20 @@ fn known_issue_a_variant_that_is_the_key_of_a_flattened_map_may_be_renamed() {
     }
     check::<Purse<Metal>>(Purse { id: 1, coins: [("Copper", 5)].into() }).unwrap();
 }
+
+/// The frame of each entry holds all the others.
+#[test]
+#[should_panic(expected = "changes too much to be checked")]
+fn known_issue_a_flattened_map_of_many_tagged_items_may_have_a_field_renamed() {
+    types! { struct Shelf<T> { id: u8, #[serde(flatten)] slots: BTreeMap<String, T> } }
+    let slots = (0..).map(|at| format!("{at:0200}")).zip(items(400)).collect();
+    check::<Shelf<Item>>(Shelf { id: 1, slots }).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "it was built")]
+fn known_issue_the_default_of_a_skipped_field_is_not_built_for_each_tagged_item() {
+    types! { struct Cached { units: Vec<Item>, #[serde(skip, default = "terrain")] paths: Vec<u8> } }
+    check::<Cached>(BTreeMap::from([("units", items(200))])).unwrap();
+    assert!(DEFAULTS.get() < 5, "it was built {} times", DEFAULTS.get());
+}
