@@ -462,3 +462,20 @@ The reader wrote neither. **Both old checks were wrong, and both new ones are as
   The new one needs both a panic and that match's warning. It allows more than 1 s only for a panic that was never acknowledged, within one stretch that promises no time.
 - **The mistake.** The warning got other words in fab5a0cc, just before the check that looked for the old ones. So every rewind after a panic would have failed the audit, unless its node was harmed too. The check's tests
   passed, since they had their own copy of the words. f93d836b mended both. With the new words, a run of three drains (seed 1227898837) passed, and its clients heard of 24 rewinds after panics.
+
+## A repeat at 94233ae
+
+A tester who wrote none of the fixes repeated a part of the check. No run lost, repeated or reordered a message.
+
+| run | seed | verdict |
+| --- | --- | --- |
+| The audit, 30 episodes at 1,600 messages a second | 2783676728 | passed, with 871,188 acknowledged |
+| The recorder, with doors, kills, cuts, outages and a restore | 71004 | passed, with 115,092 turns |
+| The recorder, with nodes that were starved or paused again and again | 71001, 71002, 71003 | **failed**, with 644,221 turns in all |
+| A node with 0.03 cores drained, and its links were reset six times | 2287923805 | **failed**: not safe in 90 s, twice. Once it was declared dead, and 98 connections broke in all. |
+
+In the recorder's failed runs, `on_away` came late or not at all while a node was starved (G15a). Of 16 absences that it flagged, 15 were of its own raw clients, which had timed out. One is unexplained:
+a listener was away for 1.3 s just after its socket had left a paused node. One message counted as acknowledged and never ran, which the tester lays to the recorder: its ask had failed visibly, and the next flush succeeded.
+
+The last run had no control, so we don't know whether the resets matter. We suspect that pings wait behind mail again once the mail that is put off has reached its bound. Mail may also be put off for 7.5 s,
+while a new owner waits 5 s for attaches. Neither has been tried.
