@@ -9,4 +9,4 @@ A tester of [the shared check](bug-a-replay-was-not-checked.md) found it on real
 
 **The test.** `a_player_who_hides_in_a_shared_check_that_aborts_is_barred_and_halts_no_room`, on real nodes.
 
-**What it costs.** Two restarts instead of one. And a hot room with a large state can fall behind for as long as it has a quarantine.
+**What it costs.** Two restarts instead of one. A tester of the fix saw four if the player is connected to the room's own node and sends nothing again, and by then no actor of the kind shares a check. And a hot room with a large state can fall behind for as long as it has a quarantine.

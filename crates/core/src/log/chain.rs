@@ -259,7 +259,10 @@ impl Chain {
         // The proxy names itself if it drains, and others only if they are dead.
         let replicas = || self.replicas().iter().map(|it| it.id);
         let alive = replicas().filter(|it| *it == proxy || !unwanted.contains(it)).count();
-        let wants_another = replicas().any(|it| unwanted.contains(&it) || choice::was_slow(cx, it));
+        // One that has emptied itself is unwanted, and yet in the choice if there is no other.
+        let is_chosen = |id| choice.iter().flat_map(|it| &it.replicas).any(|it| it.id == id);
+        let wants_another = replicas()
+            .any(|it| (unwanted.contains(&it) && !is_chosen(it)) || choice::was_slow(cx, it));
         if let Some(choice) = choice
             && let [writer, others @ ..] = &choice.replicas[..]
             && writer.id == cx.me.id

@@ -626,6 +626,30 @@ fn a_node_that_has_emptied_itself_is_offered_to_a_writer_without_the_directory()
     );
 }
 
+#[test]
+fn a_writer_without_the_directory_does_not_replace_an_emptied_replica_with_itself() {
+    tell_with(
+        |plan| plan.nodes = 3,
+        |world| {
+            world.place(SAVED, 1)?;
+            let (id, _) = (world.node_on(1).expect("it runs"), world.sit_at(1, SAVED)?);
+            world.machines[0].handicap.lacks_store = true;
+            world.wait_until("n0 doesn't empty itself", |world| {
+                Ok((world.status(0)?.health.state != Health::Emptying).then(String::new))
+            })?;
+            world.run_for(30 * SECOND)?;
+            world.cut_directory(1, u64::MAX);
+            world.run_for(5 * SECOND)?;
+            let record = |world: &World| world.directory.keys[&format!("member/{id}")].clone();
+            let before = record(world);
+            world.run_for(5 * SECOND)?;
+            ensure!(record(world) == before, Progress, "it opens segments: {}", record(world));
+            world.machines[0].handicap.lacks_store = false;
+            Ok(())
+        },
+    );
+}
+
 fn require_three_replicas(world: &World, writer: NodeId, drained: Host) -> Verdict {
     let keeps = |host: &Host| {
         let segments = world.machines[*host].disk.inventory().segments;
