@@ -24,3 +24,10 @@ A list whose elements can't be tried alone was paired by position, which hid a l
 
 **Still open,** each with a `known_issue_` test there: a field that becomes `skip_deserializing`, and the second cause where the lost value equals the gained field's default.
 A list that sorts itself is also still paired by position once the trials are used up, which has no test. Nobody else has read this fix.
+
+**What a tester of this fix found.** Four more releases lose data and pass, each shown on real nodes, and none is mended yet. Each has a `known_issue_` test in `changes.rs`.
+
+- Where a default varies, only a trial's outline is compared, which lacks the key's name. The trial's key should be among the real keys all the same.
+- A trial is compared in any order of letters and of a tuple's parts. Comparing keys exactly would mend that too.
+- In a tagged type, a map's entry whose value is nil is taken for a field that is `None`.
+- An array that sorts itself with ties isn't seen to sort. It should count as sorting unless the rotated array gives the rotated result.
