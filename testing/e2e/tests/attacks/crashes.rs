@@ -13,7 +13,7 @@ use decant_harness::{
     raw::{CHANNEL, RawClient},
     stage::Stage,
 };
-use decant_wire::Code;
+use decant_wire::{ClientFrame, Code};
 
 use crate::{
     command::{Exits, decant, has},
@@ -235,8 +235,12 @@ fn a_player_who_hides_in_a_shared_check_that_aborts_is_barred_and_halts_no_room(
     thread::sleep(Duration::from_millis(200));
     eve.post(None, "abort_in_save", ());
     thread::sleep(Duration::from_millis(50));
-    bob.join(&actor)?;
+    bob.send(&ClientFrame::Join { channel: CHANNEL, actor: actor.parse()?, subscribe: false });
+    // The second restart is of whichever node has recovered the room, which may be their gateway.
+    settles_after(&cluster, 2)?;
     eventually(|| has(&decant(&cluster, "bans").exits_with(0)?, "eve"))?;
+    let mut bob = log_in(&cluster, "n1", &token_of(&cluster, "bob"))?;
+    bob.join(&actor)?;
     bob.call(&Read(None)).map(drop).map_err(Into::into)
 }
 
