@@ -1,18 +1,19 @@
-# Restarted nodes wait for a witness without the store
+# Restarted nodes waited for a witness without the store
 
-This is a known issue.
-
-**How it showed.** In a seed with [faults that last](simulator.md#faults-that-last), one node lost the object store, and all others then restarted. They
-reached the store and each other, and said for 90 s that they had not proved that they share it. No dead node was recovered.
+**How it showed.** The simulator found it, in a seed with [faults that last](simulator.md#faults-that-last). One node lost the object store, and all others then restarted. They
+reached the store and each other, and said for 90 s that they had not proved that they share it. No dead node was recovered. It was first left to an operator, who restarted
+that node. Seed 9820757 then met it at a point where the simulated operator doesn't.
 
 **Cause.** The cluster's store is the one that its proven nodes use, however many newcomers have another. The only proven node could read no challenge, so it
-said neither yes nor no.
+said neither yes nor no. The newcomers see the same if they were all started on a stale copy while the real store is down, and neither a time limit nor a majority tells the two apart.
 
-**Why it stays.** The newcomers see the same as in another case: they were all started on a stale copy, and the real store is down. Then the one old node is right, and
-going on without it would recover actors from the copy and trim their logs. Neither a time limit nor a majority tells the two apart, since a copy has every marker of
-the original and the old node can write to neither. Waiting loses nothing, so the choice is left to an operator. Nothing was built.
+**Fix.** A proven witness that the store has refused for 5 s names the last object that it wrote. If the asker's store has that, it has all that this witness knows of, and the witness abstains.
+If all proven ones do, most of the witnesses decide, as after a stop of all nodes. An idle node's last write is its challenge, which it now keeps until the next.
 
-**The way out.** Mend that node's access, or restart it. Then no node is proven, and the store that most of them have is the cluster's. The runbook says so.
+**What a copy can still do.** It passes if it was made after that last write, most witnesses were restarted on it, and no proven one reaches the real store. A restart of all nodes
+on it has always passed. What others wrote to the real store since is then named as missing, and the runbook says how to copy it.
 
-**Tests.** `known_issue_restarted_nodes_wait_for_the_last_proven_one_though_it_cannot_reach_the_store` and `they_go_on_once_that_node_is_restarted_too`, in
-`scenes/neighbours.rs`. In the seeds, the operator restarts that node if another has said so and no message has been acknowledged for a minute.
+**Tests.** `restarted_nodes_go_on_though_the_last_proven_one_cannot_reach_the_store`, which was an expected failure, and `they_wait_for_it_on_a_copy_that_lacks_its_last_write`. The simulated operator no longer
+restarts such a node. With the fix held back for a minute, seed 9820757 ran as before until then, and passed. The story that proofs leave nothing now demands one object for each running node, after a crash too.
+
+**Cost.** One object of five bytes for each node, and a new message between peers.

@@ -132,7 +132,7 @@ Half of these seeds have no other fault but orders and perhaps crashes. Without 
 | seeds | cause |
 | --- | --- |
 | 8 | [A node without the store couldn't empty itself](bug-one-place-for-two-sick-nodes.md), since one with a slow disk had, or too few were well. |
-| 1 | [Restarted nodes wait for the last proven one](bug-the-only-witness.md). That is a known issue, and the simulated operator now does what the runbook says. |
+| 1 | [Restarted nodes wait for the last proven one](bug-the-only-witness.md). That was mended later. |
 | 2 | The judge. With disks of 250 ms and credit for one message, a backlog passed steadily and took over 90 s. It now demands an acknowledgement in every 90 s, until all have come. |
 
 A cut or a node without the store always has a spare node beside it, since a drain may wait if a log reaches no substitute replica.

@@ -30,6 +30,8 @@ pub(crate) struct Requests {
     pub(crate) is_proven: bool,
     /// Whether the store has changed since a proof last began.
     pub(crate) was_replaced: bool,
+    /// The key of the last object that it stored, leaving out the receipts of proofs, which others delete.
+    pub(crate) last_write: Option<String>,
     answered_at: Instant,
     stored_at: Instant,
     read_at: Instant,
@@ -80,7 +82,14 @@ impl Requests {
                 } else if is_get {
                     (self.read_at, self.unreadable_since) = (now, None);
                 }
-                self.open.remove(&id);
+                if let Some(Open {
+                    request: ObjectRequest::Put { key, .. },
+                    needs_proof: true,
+                    ..
+                }) = self.open.remove(&id)
+                {
+                    self.last_write = Some(key);
+                }
                 if self.probe != Some(id) {
                     self.replies.insert(id, reply.ok());
                 }

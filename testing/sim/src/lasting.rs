@@ -2,8 +2,6 @@
 //!
 //! Each strikes at most once in a run, and they leave enough nodes that are well for every log.
 
-use decant_core::api::operator::NodeStatus;
-
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::Verdict;
 use crate::faults::Fault;
@@ -113,30 +111,11 @@ impl World {
     fn let_players_finish(&mut self) -> Verdict {
         let done = |world: &Self| world.players.logs.iter().map(|it| it.acknowledged).sum::<u64>();
         while self.players_left()?.is_some() {
-            let (before, since) = (done(self), self.now());
+            let before = done(self);
             self.wait_until("in a lasting fault, the players can't finish", |world| {
-                world.restart_the_only_witness(since)?;
                 Ok(world.players_left()?.filter(|_| done(world) == before))
             })?;
             self.run_for(SECOND / 2)?;
-        }
-        Ok(())
-    }
-
-    /// If only the node without the store has proved which store is the cluster's, the others must
-    /// wait for it. The runbook then has the operator restart it.
-    fn restart_the_only_witness(&mut self, since: Micros) -> Verdict {
-        let witness = self.running().into_iter().find(|it| self.machines[*it].handicap.lacks_store);
-        let Some(witness) = witness.filter(|_| self.now() > since + 60 * SECOND) else {
-            return Ok(());
-        };
-        self.ask_for_statuses()?;
-        let is_unproven =
-            |it: &NodeStatus| it.problems.iter().any(|it| it.contains("has not proved"));
-        let mut others = self.operator.statuses.iter().filter(|(host, _)| **host != witness);
-        if self.operator.restarted && others.any(|(_, status)| is_unproven(status)) {
-            self.totals.count("restarts of the only witness", 1);
-            self.crash(witness, 0)?;
         }
         Ok(())
     }

@@ -21,6 +21,8 @@ pub(crate) enum ProofMessage {
     Challenge(u32),
     /// What the witness has found so far. It says that they share once its receipt is stored.
     Answer(u32, Testimony),
+    /// A proven witness that can't reach the store names the last object that it wrote there.
+    LastWrite(u32, String),
     /// The store refuses the sender's uploads. It wants to know whether it takes the receiver's.
     Doubt,
 }

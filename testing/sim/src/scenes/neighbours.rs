@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use decant_core::api::operator::{Command, Health};
 
-use super::stage::{SAVED, Seat, tell, tell_with};
+use super::stage::{A_ROUND, SAVED, Seat, tell, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::Deed;
@@ -219,29 +219,52 @@ fn one_of_three_nodes_gives_up_its_sleepers_if_it_cannot_reach_the_store() {
     );
 }
 
-/// The others can't tell this from an outage of the real store while they have all been started on a copy.
 #[test]
-#[should_panic(expected = "has not proved that it shares the store")]
-fn known_issue_restarted_nodes_wait_for_the_last_proven_one_though_it_cannot_reach_the_store() {
-    tell(restart_all_but_a_node_without_the_store);
+fn restarted_nodes_go_on_though_the_last_proven_one_cannot_reach_the_store() {
+    for (nodes, is_busy) in [(5, false), (5, true), (3, false)] {
+        tell_with(
+            |plan| plan.nodes = nodes,
+            |world| {
+                world.place(SAVED, 2)?;
+                world.run_for(A_ROUND)?;
+                if is_busy {
+                    world.put_to_bed(SAVED)?;
+                }
+                world.machines[2].no_store_until = u64::MAX;
+                let mut others = (0..nodes).filter(|host| *host != 2);
+                others.try_for_each(|host| world.crash(host, SECOND))?;
+                world.run_for(30 * SECOND)?;
+                require_proofs(world)
+            },
+        );
+    }
 }
 
+/// The real store is down, and the copy lacks an actor of n2, or a later proof.
 #[test]
-fn they_go_on_once_that_node_is_restarted_too() {
-    tell(|world| {
-        _ = restart_all_but_a_node_without_the_store(world);
-        world.crash(2, 0)?;
-        world.run_for(15 * SECOND)?;
-        require_proofs(world)
-    });
-}
-
-fn restart_all_but_a_node_without_the_store(world: &mut World) -> Verdict {
-    world.place(SAVED, 2)?;
-    world.machines[2].no_store_until = u64::MAX;
-    [0, 1, 3, 4].into_iter().try_for_each(|host| world.crash(host, SECOND))?;
-    world.run_for(60 * SECOND)?;
-    require_proofs(world)
+fn they_wait_for_it_on_a_copy_that_lacks_its_last_write() {
+    for is_busy in [false, true] {
+        tell_with(
+            |_| {},
+            |world| {
+                world.place(SAVED, 2)?;
+                world.run_for(A_ROUND)?;
+                let copy = world.objects.copy();
+                if is_busy {
+                    world.put_to_bed(SAVED)?;
+                } else {
+                    world.run_for(35 * SECOND)?;
+                }
+                world.objects.down_until = u64::MAX;
+                [0, 1, 3, 4].into_iter().try_for_each(|host| world.crash(host, SECOND))?;
+                world.objects.share_copy(&[0, 1, 3, 4], copy);
+                world.run_for(60 * SECOND)?;
+                let problems = world.status(0)?.problems.concat();
+                ensure!(problems.contains("has not proved"), Garbage, "n0 says only {problems:?}");
+                Ok(())
+            },
+        );
+    }
 }
 
 fn require_proofs(world: &mut World) -> Verdict {

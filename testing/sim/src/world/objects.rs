@@ -17,8 +17,8 @@ pub(crate) struct Objects {
     pub(crate) stored: BTreeMap<String, Bytes>,
     /// What the nodes write to prove that they share the store.
     pub(crate) proofs: BTreeMap<String, Bytes>,
-    /// The machines that reach a copy of the store instead, and what each has.
-    copies: BTreeMap<Host, BTreeMap<String, Bytes>>,
+    /// Copies of the store, each with the machines that reach it instead.
+    copies: Vec<(Vec<Host>, BTreeMap<String, Bytes>)>,
     /// In a story, the machine that was given its copy while it ran, until it begins a new proof.
     pub(crate) remounted: Option<Host>,
     /// The objects whose reads fail, and those that can't be deleted.
@@ -59,8 +59,15 @@ fn is_of_proof(request: &ObjectRequest) -> bool {
 impl Objects {
     /// From now on the machine reaches a copy of the store as it is.
     pub(crate) fn copy_for(&mut self, host: Host) {
-        self.copies
-            .insert(host, self.stored.clone().into_iter().chain(self.proofs.clone()).collect());
+        self.share_copy(&[host], self.copy());
+    }
+
+    pub(crate) fn copy(&self) -> BTreeMap<String, Bytes> {
+        self.stored.clone().into_iter().chain(self.proofs.clone()).collect()
+    }
+
+    pub(crate) fn share_copy(&mut self, hosts: &[Host], copy: BTreeMap<String, Bytes>) {
+        self.copies.push((hosts.into(), copy));
     }
 
     pub(crate) fn has_copy(&self) -> bool {
@@ -143,7 +150,8 @@ impl World {
         request: ObjectRequest,
     ) -> Verdict {
         let host = self.hosts[&node];
-        let Some(copy) = self.objects.copies.get_mut(&host) else {
+        let Some((_, copy)) = self.objects.copies.iter_mut().rfind(|it| it.0.contains(&host))
+        else {
             self.request_of_store(node, id, request);
             return Ok(());
         };
@@ -152,7 +160,9 @@ impl World {
             self.post(host, Event::Object(id, Err(ObjectError::Replaced)));
             return Ok(());
         }
-        ensure!(is_of_proof(&request), Garbage, "n{host} uses a copy of the store");
+        // A proof also looks for a witness's last write. No other read is of a single byte.
+        let is_look = matches!(&request, ObjectRequest::Get { range, .. } if *range == Some(0..1));
+        ensure!(is_of_proof(&request) || is_look, Garbage, "n{host} uses a copy of the store");
         self.totals.count("proofs on a copy of the store", 1);
         let (reply, delay) = (serve(copy, request), self.store_delay());
         self.linger(delay, Happening::Post(node, Event::Object(id, reply)));

@@ -6,11 +6,15 @@
 //!
 //! Until the proof is made, the node's other requests wait, as they do in an outage. So an unproven
 //! node trims no log, deletes nothing, and calls no object missing.
+//!
+//! A proven witness that has lost the store can say neither yes nor no. It *abstains* if the asker's
+//! store has the last object that it wrote, and so all that it knows of. Each node therefore leaves its
+//! last challenge in the store.
 
 mod verdict;
 mod witness;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use self::verdict::Verdict;
 use self::witness::Witness;
@@ -62,6 +66,9 @@ pub(crate) struct Proof {
     began: Instant,
     heard: BTreeMap<NodeId, Testimony>,
     receipts: BTreeMap<NodeId, RequestId>,
+    /// The look for each witness's last write, and the witnesses for which that has found it.
+    looks: BTreeMap<NodeId, RequestId>,
+    abstaining: BTreeSet<NodeId>,
     /// If the last verdict was against this node, the names of those that don't share its store.
     apart_from: Option<String>,
     witness: Witness,
@@ -69,9 +76,19 @@ pub(crate) struct Proof {
 
 impl Proof {
     pub(crate) fn new() -> Self {
-        let (due, began, heard, receipts, apart_from, witness) = Default::default();
-        let (step, since) = (Step::Resting, Instant::NEVER);
-        Self { step, number: 0, due, since, began, heard, receipts, apart_from, witness }
+        Self {
+            step: Step::Resting,
+            number: 0,
+            due: Instant::default(),
+            since: Instant::NEVER,
+            began: Instant::default(),
+            heard: BTreeMap::new(),
+            receipts: BTreeMap::new(),
+            looks: BTreeMap::new(),
+            abstaining: BTreeSet::new(),
+            apart_from: None,
+            witness: Witness::default(),
+        }
     }
 
     /// Whether this node is known to have another store than the cluster.
@@ -99,10 +116,14 @@ impl Proof {
         match message {
             ProofMessage::Challenge(number) => self.witness.examine(cx, from, number),
             ProofMessage::Doubt => self.hurry(),
+            ProofMessage::Answer(number, _) | ProofMessage::LastWrite(number, _)
+                if number != self.number || !matches!(self.step, Step::Asking) => {}
+            ProofMessage::LastWrite(..) if cx.store.is_proven => {}
+            ProofMessage::LastWrite(_, key) => {
+                let look = ObjectRequest::Get { key, range: Some(0..1) };
+                self.looks.entry(from).or_insert_with(|| cx.request_for_proof(look));
+            }
             ProofMessage::Answer(number, mut testimony) => {
-                if number != self.number || !matches!(self.step, Step::Asking) {
-                    return;
-                }
                 if testimony.shares == Some(true) {
                     // That counts only once the receipt is read.
                     testimony.shares = self.heard.get(&from).and_then(|it| it.shares);
@@ -154,6 +175,7 @@ impl Proof {
         match self.step {
             Step::Writing(put) if cx.store.reply(put).is_some() => {
                 (self.step, self.due) = (Step::Asking, cx.after(PROVE_EVERY));
+                cx.store.last_write = Some(challenge_key(cx.me.id, self.number));
                 self.ask(cx);
             }
             Step::Asking => {
@@ -162,11 +184,14 @@ impl Proof {
                     self.heard.entry(*witness).or_default().shares = Some(receipt.is_some());
                     false
                 });
+                for (&witness, &look) in &self.looks {
+                    self.abstaining.extend(cx.store.reply(look).flatten().map(|_| witness));
+                }
                 self.judge(cx);
             }
             Step::Listing(list) => {
                 let Some(listing) = cx.store.reply(list) else { return };
-                let keys = leftovers(cx, listing);
+                let keys = leftovers(cx, listing, self.number);
                 self.step = Step::Deleting(cx.request_for_proof(ObjectRequest::Delete { keys }));
             }
             Step::Deleting(delete) if cx.store.reply(delete).is_some() => self.step = Step::Resting,
@@ -183,8 +208,8 @@ impl Proof {
     }
 
     fn judge(&mut self, cx: &mut Context) {
-        let verdict = verdict::reach(cx, &self.heard).filter(|_| !cx.store.was_replaced);
-        let Some(verdict) = verdict else { return };
+        let verdict = verdict::reach(cx, &self.heard, &self.abstaining);
+        let Some(verdict) = verdict.filter(|_| !cx.store.was_replaced) else { return };
         let had_failed = self.has_failed();
         self.apart_from = match verdict {
             Verdict::Shares => None,
@@ -204,15 +229,18 @@ impl Proof {
 
     fn forget_answers(&mut self, cx: &mut Context) {
         self.heard.clear();
-        std::mem::take(&mut self.receipts).into_values().for_each(|get| cx.store.abandon(get));
+        self.abstaining.clear();
+        let gets = [&mut self.receipts, &mut self.looks].into_iter().flat_map(std::mem::take);
+        gets.for_each(|(_, get)| cx.store.abandon(get));
     }
 }
 
-/// What is left of this node's proofs, and of those of dead nodes. A node that the view doesn't
-/// know may be new, and in the middle of its proof.
-fn leftovers(cx: &Context, listing: Option<ObjectReply>) -> Vec<String> {
+/// What is left of this node's proofs but its `last` challenge, and of those of dead nodes. A node that
+/// the view doesn't know may be new, and in the middle of its proof.
+fn leftovers(cx: &Context, listing: Option<ObjectReply>, last: u32) -> Vec<String> {
     let Some(ObjectReply::Listed(objects)) = listing else { return Vec::new() };
     let asker = |key: &str| key.strip_prefix(PREFIX)?.split('-').next()?.parse().ok();
     let is_over = |key: &String| asker(key).is_some_and(|it| it == cx.me.id || cx.view.is_dead(it));
-    objects.into_iter().map(|(key, _)| key).filter(is_over).collect()
+    let kept = challenge_key(cx.me.id, last);
+    objects.into_iter().map(|(key, _)| key).filter(|key| is_over(key) && *key != kept).collect()
 }

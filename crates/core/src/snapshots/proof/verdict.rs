@@ -1,9 +1,10 @@
 //! Whom a node asks, and what follows from their answers.
 //!
 //! The cluster's store is the one that its proven nodes use, however many newcomers have another.
-//! After a stop of all nodes none is proven, and then it is the one that most witnesses have.
+//! After a stop of all nodes none is proven, and then it is the one that most witnesses have. So it
+//! is if all that are proven abstain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::operator::Standing;
 use crate::api::tuning::objects::WITNESSES;
@@ -29,11 +30,18 @@ pub(super) fn witnesses(cx: &Context) -> Vec<NodeId> {
     alive.iter().take(WITNESSES).map(|it| it.id()).collect()
 }
 
-pub(super) fn reach(cx: &Context, heard: &BTreeMap<NodeId, Testimony>) -> Option<Verdict> {
+pub(super) fn reach(
+    cx: &Context,
+    heard: &BTreeMap<NodeId, Testimony>,
+    abstaining: &BTreeSet<NodeId>,
+) -> Option<Verdict> {
     let own = Testimony { is_proven: cx.store.is_proven, shares: Some(true) };
     let said = |node: &NodeId| if *node == cx.me.id { Some(own) } else { heard.get(node).copied() };
     let witnesses = witnesses(cx);
-    let any_is_proven = witnesses.iter().filter_map(said).any(|it| it.is_proven);
+    let abstains = |node: &NodeId, it: Testimony| it.shares.is_none() && abstaining.contains(node);
+    let any_is_proven = witnesses
+        .iter()
+        .any(|node| said(node).is_some_and(|it| it.is_proven && !abstains(node, it)));
     let those_with = |shares| -> Vec<_> {
         let counts = |it: Testimony| it.shares == Some(shares) && (it.is_proven || !any_is_proven);
         witnesses.iter().filter(|it| said(it).is_some_and(counts)).copied().collect()
