@@ -84,6 +84,12 @@ impl Inputs {
         self.insert((first..self.all.len()).find(is_free).unwrap_or(self.all.len()), news);
     }
 
+    fn withdraw_absence(&mut self, id: SessionId) {
+        let before = self.all.len();
+        self.all.retain(|input| !matches!(*input, Input::Away(session) if session == id));
+        self.news -= before - self.all.len();
+    }
+
     pub(super) fn extend(&mut self, inputs: impl IntoIterator<Item = Input>) {
         inputs.into_iter().for_each(|input| self.push_back(input));
     }
@@ -460,8 +466,10 @@ impl Actor {
         let open = |id| self.runtime.sessions.get(id).filter(|it| it.is_open());
         match *input {
             Input::Join { session: id, ref client, ref key, holder } => {
-                if self.runtime.sessions.get(id).is_none() {
-                    return true;
+                let Some(session) = self.runtime.sessions.get(id) else { return true };
+                // News that is still behind this join came after it, from the node that the client had left.
+                if session.going_away && holder.epoch > session.holder.epoch {
+                    self.mailbox.from_clients.withdraw_absence(id);
                 }
                 self.runtime.sessions.with(id, |session, feed| session.hear(feed, 0));
                 let attachment = Attachment { by: holder, delivered: 0, wanted: Wanted::UpTo(0) };
