@@ -151,9 +151,14 @@ impl Chain {
             return true;
         }
         // If no substitute is found, the log returns to the draining node, which ends this wait. Only a
-        // node that has just failed to store it is let go, or the log might never be trimmed.
+        // node that has just failed to store it, or can't even be tried, is let go. Otherwise the log
+        // might never be trimmed.
         let is_overdue = self.holds_up_a_drain.has_lasted(WAIT_FOR_NEW_REPLICAS, cx.now.instant);
-        self.draining_keepers(cx).any(|it| !(is_overdue && choice::was_slow(cx, it)))
+        self.draining_keepers(cx).any(|it| !(is_overdue && self.is_unfit(cx, it)))
+    }
+
+    fn is_unfit(&self, cx: &Context, replica: NodeId) -> bool {
+        !self.linked.contains(&replica) || choice::was_slow(cx, replica)
     }
 
     /// The draining nodes that dropping the older segments would let go. One that has restarted counts
@@ -271,7 +276,7 @@ impl Chain {
                 || (wants_another && choice.replicas.len() == cx.config.replicas))
             && self.pending.is_none()
         {
-            let is_unfit = |it: &NodeId| !self.linked.contains(it) || choice::was_slow(cx, *it);
+            let is_unfit = |it: &NodeId| self.is_unfit(cx, *it);
             let unfit: Vec<_> = others.iter().map(|it| it.id).filter(is_unfit).collect();
             match unfit.is_empty() {
                 true => self.extend(cx, log, choice),

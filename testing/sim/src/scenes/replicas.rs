@@ -812,6 +812,28 @@ fn one_lost_machine_and_a_stall_of_another_need_no_operator() {
     });
 }
 
+/// The restarted node may be about to drain, and the only substitute stores nothing.
+#[test]
+fn a_log_is_trimmed_though_its_writer_reaches_neither_a_restarted_replica_nor_a_substitute() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.failure_timeout) = (4, 2 * NOBODY_IS_GIVEN_UP),
+        |world| {
+            let Writer { id, replicas: [restarted, other], .. } = world.writer()?;
+            let substitute = (0..4).find(|it| ![1, restarted, other].contains(it));
+            for host in [restarted, substitute.expect("four run")] {
+                world.cut(1, host, 3600 * SECOND);
+                world.cut(host, 1, 3600 * SECOND);
+            }
+            world.crash(restarted, 0)?;
+            world.run_for(60 * SECOND)?;
+            let segments = world.machines[1].disk.inventory().segments;
+            let kept = segments.iter().filter(|(segment, _)| segment.writer == id).count();
+            ensure!(kept == 1, Progress, "the log of n1 isn't trimmed, and has {kept} segments");
+            Ok(())
+        },
+    );
+}
+
 #[test]
 fn one_lost_machine_and_a_kill_of_another_need_no_operator() {
     lose_one_machine_and_restart_another(Death::Killed);
