@@ -9,7 +9,8 @@ stopped until the first was back. And a drain didn't end where the only substitu
 
 **Tests.** `a_writer_without_the_directory_goes_on_with_two_of_three_nodes` and `a_node_that_has_emptied_itself_is_offered_to_a_writer_without_the_directory`. Both failed before.
 
-**What is left.** Such a writer still waits if it can be offered only two nodes while a draining node keeps its log. A safe drain was put first.
+**Beside a draining node.** The fix's author noted that such a writer still waited if it could be offered only two nodes while a draining node kept its log. That node is now offered too, as the last resort, so the drain stays
+unsafe and the actors go on. No other draining node is. `a_writer_without_the_directory_goes_on_beside_one_active_node_and_a_draining_one` failed before.
 
 **What a tester of this fix found.** On three real nodes, an emptied node now offered itself while it still named itself as unwanted. So the writer opened a segment on the same three twice a second. A replica that
 is in the choice now gives no cause to take it (`a_writer_without_the_directory_does_not_replace_an_emptied_replica_with_itself`).

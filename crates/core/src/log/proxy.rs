@@ -40,8 +40,10 @@ impl Proxy {
         }
         self.next_offer = cx.after(cx.config.tuning.log.between_offers);
         let offer = |writer: &Member| {
-            let fits =
-                |it: &Member| choice::stays(it) && !self.avoided.contains(&(writer.id(), it.id()));
+            let fits = |it: &Member| {
+                (choice::stays(it) || is_kept_by(writer, it))
+                    && !self.avoided.contains(&(writer.id(), it.id()))
+            };
             let choice = choice::best(cx, writer.identity(), fits);
             // A drain must not end beside a log that has too few.
             let replicas = cx.config.replicas;
@@ -52,7 +54,10 @@ impl Proxy {
         let writers = kept.into_iter().flatten().chain(cut_off.filter_map(|it| cx.view.member(it)));
         let offers: BTreeMap<_, _> = writers.map(offer).collect();
         // With too few left it tries them all again, since a cut may have healed.
-        let is_full = |it: &Choice| it.replicas.len() == cx.config.replicas;
+        let is_full = |choice: &Choice| {
+            let others = choice.replicas.iter().skip(1).filter_map(|it| cx.view.member(it.id));
+            1 + others.filter(|it| choice::stays(it)).count() == cx.config.replicas
+        };
         self.avoided
             .retain(|(writer, _)| offers.get(writer).and_then(Option::as_ref).is_some_and(is_full));
         for (writer, choice) in offers {
@@ -96,6 +101,13 @@ impl Proxy {
             false
         });
     }
+}
+
+/// A draining node that keeps some of the log waits for it anyway, and is the last resort. Any other
+/// must not be drawn in.
+fn is_kept_by(writer: &Member, node: &Member) -> bool {
+    let mut replicas = writer.record.segments.iter().flat_map(|segment| &segment.replicas);
+    replicas.any(|it| it.name == node.identity().name)
 }
 
 fn holds_up_a_drain(cx: &Context, writer: &Member) -> bool {

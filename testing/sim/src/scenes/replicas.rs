@@ -604,6 +604,40 @@ fn a_writer_without_the_directory_goes_on_with_two_of_three_nodes() {
     );
 }
 
+/// The drain waits for n1, which is offered too few nodes that stay.
+#[test]
+fn a_writer_without_the_directory_goes_on_beside_one_active_node_and_a_draining_one() {
+    tell_with(
+        |plan| plan.nodes = 4,
+        |world| {
+            let Writer { id, replicas: [draining, active], .. } = world.writer()?;
+            let spare = (0..4).find(|it| ![1, draining, active].contains(it)).expect("four run");
+            let seat = world.sit_at(1, SAVED)?;
+            world.cut_directory(1, u64::MAX);
+            world.cut(1, spare, 3600 * SECOND);
+            world.run_for(2 * SECOND)?;
+            world.order_drain(draining, Command::Drain);
+            world.run_for(5 * SECOND)?;
+            world.power_off(spare)?;
+            world.run_for(5 * SECOND)?;
+            world.crash(active, 0)?;
+            world.run_for(5 * SECOND)?;
+            world.ask(seat, Deed::Nothing)?;
+            world.run_for(10 * SECOND)?;
+            ensure!(!world.drain_status(draining)?.safe, NothingLost, "its log has two copies");
+            let record = |world: &World| world.directory.keys[&format!("member/{id}")].clone();
+            let before = record(world);
+            world.run_for(5 * SECOND)?;
+            ensure!(record(world) == before, Progress, "it opens segments: {}", record(world));
+
+            let newcomer = world.add_machine();
+            world.start(newcomer);
+            world.until_safe(draining, 60 * SECOND)?;
+            require_three_replicas(world, id, draining)
+        },
+    );
+}
+
 #[test]
 fn a_node_that_has_emptied_itself_is_offered_to_a_writer_without_the_directory() {
     tell_with(
@@ -781,6 +815,28 @@ fn a_log_is_trimmed_though_its_writer_reaches_neither_of_two_draining_nodes() {
     );
 }
 
+/// The restarted node may be about to drain, and the only substitute stores nothing.
+#[test]
+fn a_log_is_trimmed_though_its_writer_reaches_neither_a_restarted_replica_nor_a_substitute() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.failure_timeout) = (4, 2 * NOBODY_IS_GIVEN_UP),
+        |world| {
+            let Writer { id, replicas: [restarted, other], .. } = world.writer()?;
+            let substitute = (0..4).find(|it| ![1, restarted, other].contains(it));
+            for host in [restarted, substitute.expect("four run")] {
+                world.cut(1, host, 3600 * SECOND);
+                world.cut(host, 1, 3600 * SECOND);
+            }
+            world.crash(restarted, 0)?;
+            world.run_for(60 * SECOND)?;
+            let segments = world.machines[1].disk.inventory().segments;
+            let kept = segments.iter().filter(|(segment, _)| segment.writer == id).count();
+            ensure!(kept == 1, Progress, "the log of n1 isn't trimmed, and has {kept} segments");
+            Ok(())
+        },
+    );
+}
+
 #[test]
 fn a_roll_from_one_replica_to_three_settles_after_each_node() {
     tell_with(
@@ -810,28 +866,6 @@ fn one_lost_machine_and_a_stall_of_another_need_no_operator() {
         world.until("the restart", |world| world.node_on(1).is_some_and(|run| run != id))?;
         world.ask(seat, Deed::Nothing)
     });
-}
-
-/// The restarted node may be about to drain, and the only substitute stores nothing.
-#[test]
-fn a_log_is_trimmed_though_its_writer_reaches_neither_a_restarted_replica_nor_a_substitute() {
-    tell_with(
-        |plan| (plan.nodes, plan.config.failure_timeout) = (4, 2 * NOBODY_IS_GIVEN_UP),
-        |world| {
-            let Writer { id, replicas: [restarted, other], .. } = world.writer()?;
-            let substitute = (0..4).find(|it| ![1, restarted, other].contains(it));
-            for host in [restarted, substitute.expect("four run")] {
-                world.cut(1, host, 3600 * SECOND);
-                world.cut(host, 1, 3600 * SECOND);
-            }
-            world.crash(restarted, 0)?;
-            world.run_for(60 * SECOND)?;
-            let segments = world.machines[1].disk.inventory().segments;
-            let kept = segments.iter().filter(|(segment, _)| segment.writer == id).count();
-            ensure!(kept == 1, Progress, "the log of n1 isn't trimmed, and has {kept} segments");
-            Ok(())
-        },
-    );
 }
 
 #[test]
