@@ -12,6 +12,7 @@ gave that doubt up only for a peer that it knew to be dead. It knows only of the
 
 **What failed on the way.** Nothing.
 
-**What is left.** A node without the directory still names such a peer, for ten seconds after the last such mail. It has a worse problem to report then.
+**Without the directory.** A tester saw such a node blame the network for a peer that had restarted. It can't know of that, and sends to the old run until its actors give up the sessions there, for about a minute. No mail is lost, and the
+problem now says that the peer may only have restarted (`a_node_without_the_directory_says_that_a_silent_peer_may_only_have_restarted`).
 
 **What it costs.** Mail for a new node that the view doesn't list yet takes no detour until it does.

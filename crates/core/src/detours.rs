@@ -161,10 +161,16 @@ pub(crate) fn problem(cx: &Context) -> Option<String> {
         cx.is_past(it.detour.map_or(it.since, |(_, worked_at)| worked_at) + NO_WAY_FOR)
     });
     let names: Vec<_> = lost.map(|(node, _)| cx.view.name(*node)).take(5).collect();
+    let advice = match cx.view.reachable {
+        true => "look at the network, and whether the directory is there to declare a death",
+        false => {
+            "that node may only have restarted or died, which this one doesn't hear without the directory"
+        }
+    };
     (!names.is_empty()).then(|| {
         format!(
             "its mail for {} waits, since no answer comes from there, directly or through another \
-             node; look at the network, and whether the directory is there to declare a death",
+             node; {advice}",
             names.join(", ")
         )
     })

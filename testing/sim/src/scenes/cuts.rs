@@ -305,3 +305,30 @@ fn mail_for_a_node_that_died_long_ago_is_no_problem() {
         },
     );
 }
+
+/// It goes on sending to the holder of a session, until its actor gives that up.
+#[test]
+fn a_node_without_the_directory_says_that_a_silent_peer_may_only_have_restarted() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let listener = world.add_plain_player_at(0);
+        world.join(listener, crate::game::address(SAVED), true);
+        world.drive(listener)?;
+        let seat = world.sit_at(2, SAVED)?;
+        world.cut_directory(1, u64::MAX);
+        world.run_for(2 * SECOND)?;
+        world.crash(0, SECOND)?;
+        for (seconds, is_named) in [(20, true), (60, false)] {
+            for _ in 0..seconds {
+                world.ask(seat, Deed::Broadcast)?;
+                world.run_for(SECOND)?;
+            }
+            let problems = world.all_problems()?;
+            let is_right = ["its mail for n0", "may only have restarted"]
+                .iter()
+                .all(|words| problems.contains(words) == is_named);
+            ensure!(is_right, Progress, "the nodes say {problems:?}");
+        }
+        Ok(())
+    });
+}
