@@ -14,6 +14,4 @@ stops its alarm whenever another's round gets as far as collecting.
 
 **Cost.** A detour has one more sort of freight, so the peers' layout changed. A node that hears nothing else from the collector knocks there after each round.
 
-**Open.** A node without the directory frees none of its own objects, since the directory says where its recovery begins: `known_issue_garbage_of_a_node_without_the_directory_is_collected`. Its neighbours
-could run that write, as they do when it replaces a replica. It would then have to forget objects by its own record, and not by its view, and a mistake there loses actors. That was not tried.
-Only a node's three watchers hear its pongs, so no later node stands in for it.
+The cases that this left were [mended later](bug-garbage-stayed-beside-a-node-without-the-directory.md).

@@ -51,6 +51,8 @@ pub(crate) struct Chain {
     holds_up_a_drain: TrueSince,
     /// The replicas that other nodes have asked it to replace while it lacked the directory.
     unwanted: BTreeSet<NodeId>,
+    /// Until when the last of their offers counts, so that one of them would run a write.
+    offered_until: Instant,
     active_at: Instant,
     urgency: Urgency,
     /// When the newest segment was opened, and when the record last changed.
@@ -72,6 +74,7 @@ impl Chain {
             opening: TrueSince::default(),
             holds_up_a_drain: TrueSince::default(),
             unwanted: BTreeSet::new(),
+            offered_until: cx.now.instant,
             active_at: cx.now.instant,
             urgency: Urgency::Routine,
             opened_at: cx.now.instant,
@@ -115,7 +118,8 @@ impl Chain {
         if old.is_empty() {
             let gap = (cx.config.tuning.log.trim_gap_per_node * cx.view.member_count() as u32)
                 .max(cx.config.garbage_interval / 2);
-            let is_due = cx.is_past(self.changed_at + gap) && cx.view.reachable;
+            let can_write = cx.view.reachable || !cx.is_past(self.offered_until);
+            let is_due = cx.is_past(self.changed_at + gap) && can_write;
             if !is_due || log_start == self.record.log_start || !frees_objects(log_start.batch) {
                 return;
             }
@@ -245,6 +249,7 @@ impl Chain {
         if record.segments.len() <= 1 {
             log.older_bytes = 0;
         }
+        log.start = record.log_start.batch;
         (self.record, self.changed_at) = (record, cx.now.instant);
     }
 
@@ -260,6 +265,7 @@ impl Chain {
         if cx.view.reachable {
             return;
         }
+        self.offered_until = cx.after(cx.config.tuning.log.between_offers);
         self.unwanted.extend(unwanted);
         // The proxy names itself if it drains, and others only if they are dead.
         let replicas = || self.replicas().iter().map(|it| it.id);

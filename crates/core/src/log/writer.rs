@@ -60,6 +60,8 @@ pub(crate) struct Log {
     holds: RangeMap<Generation>,
     /// The last batch at which a recovery may start, or 0.
     checkpoint: Index,
+    /// The batch before which no recovery begins, since the directory has said so.
+    pub(super) start: Index,
     /// How much was ever written, and how much of that before the last cut and the checkpoint.
     bytes: u64,
     bytes_before_cut: u64,
@@ -222,6 +224,10 @@ impl Log {
         assert!(batch <= self.committed, "checkpoint {batch:?} is not committed");
         (self.checkpoint, self.bytes_before_checkpoint) = (batch, self.bytes_before_cut);
         self.segment.iter_mut().for_each(|segment| segment.checkpoint = batch);
+    }
+
+    pub(crate) fn start(&self) -> Index {
+        self.start
     }
 
     pub(crate) fn checkpoint(&self) -> Index {

@@ -87,7 +87,7 @@ impl Node {
             }
             Traffic::Garbage(question) => {
                 if let GarbageMessage::Collect(_) = question {
-                    self.collector.note_stand_in(cx);
+                    self.collector.note_round(cx, from);
                 }
                 host.answer_collector(cx, log, from, question)
             }

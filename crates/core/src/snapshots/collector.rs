@@ -77,6 +77,8 @@ pub(crate) struct Collector {
     /// When the last round ended, or the node started.
     rests_since: Option<Instant>,
     was_dropped: bool,
+    /// Since when it has had the directory, and no round of a node before it.
+    unserved_since: Option<Instant>,
     /// The dead members that the last round spared objects for.
     spared_for: BTreeSet<NodeId>,
     deleting: Option<RequestId>,
@@ -87,15 +89,18 @@ pub(crate) struct Collector {
 }
 
 impl Collector {
-    /// The first active node collects, and the next stands in while that `is_cut_off` from the
-    /// directory. Two at once would only waste work.
-    pub(crate) fn tick(&mut self, cx: &mut Context, is_cut_off: impl Fn(NodeId) -> bool) {
+    /// `has_directory` is what a node has said of that, which only its watchers hear.
+    pub(crate) fn tick(
+        &mut self,
+        cx: &mut Context,
+        has_directory: impl Fn(NodeId) -> Option<bool>,
+    ) {
         self.follow_deletion(cx);
         let due = *self.rests_since.get_or_insert(cx.now.instant) + self.pause(cx);
+        self.unserved_since =
+            cx.view.reachable.then(|| self.unserved_since.unwrap_or(cx.now.instant));
         // Until a cluster is founded, nobody refers to the objects that it is restored from.
-        let is_passed_over = |node: NodeId| cx.view.reachable && is_cut_off(node);
-        let first = cx.view.active().map(Member::id).find(|node| !is_passed_over(*node));
-        let is_first = cx.view.is_founded() && first == Some(cx.me.id);
+        let is_first = cx.view.is_founded() && self.is_its_turn(cx, has_directory);
         self.owes_since = is_first.then(|| self.owes_since.unwrap_or(cx.now.instant));
         if let Some(round) = &mut self.round {
             self.was_dropped = match round.advance(cx, &mut self.deleting) {
@@ -116,8 +121,26 @@ impl Collector {
         }
     }
 
-    /// A round of another node's has got past the directory, so this one needn't sound the alarm.
-    pub(crate) fn note_stand_in(&mut self, cx: &Context) {
+    /// The first active node collects, and a sick one only if all are. A node stands in if those before it
+    /// lack the directory. Those that it can't hear must be taken to, once no round has come from them for
+    /// long. Two at once would only waste work.
+    fn is_its_turn(&self, cx: &Context, has_directory: impl Fn(NodeId) -> Option<bool>) -> bool {
+        let Some(me) = cx.view.member(cx.me.id).filter(|it| it.takes_actors()) else {
+            return false;
+        };
+        let are_silent = self.unserved_since.is_some_and(|it| cx.is_past(it + allowed_time(cx)));
+        let is_passed_over = |node: &Member| {
+            cx.view.reachable && has_directory(node.id()).map_or(are_silent, |has_it| !has_it)
+        };
+        cx.view.active().filter(|it| rank(it) < rank(me)).all(is_passed_over)
+    }
+
+    /// A round of that node's has got past the directory, so this one needn't stand in, or sound the alarm.
+    pub(crate) fn note_round(&mut self, cx: &Context, collector: NodeId) {
+        let rank_of = |node| cx.view.member(node).map(rank);
+        if rank_of(collector) < rank_of(cx.me.id) {
+            self.unserved_since = None;
+        }
         if !cx.view.reachable {
             self.owes_since = None;
         }
@@ -134,9 +157,9 @@ impl Collector {
         }
     }
 
-    /// For how long the garbage has stayed beyond the time that a few rounds may take.
+    /// For how long the garbage has stayed beyond the time that is allowed.
     pub(crate) fn overdue(&self, cx: &Context) -> Duration {
-        let allowed = (cx.config.garbage_interval + ANSWERS_WITHIN) * 2;
+        let allowed = allowed_time(cx);
         self.owes_since.map_or(Duration::ZERO, |since| cx.now.instant.since(since + allowed))
     }
 
@@ -192,6 +215,16 @@ impl Collector {
         }
         round.answered.insert(from);
     }
+}
+
+/// The order in which nodes take on the collection.
+fn rank(member: &Member) -> (bool, NodeId) {
+    (!member.is_well(), member.id())
+}
+
+/// The time that a few rounds may take.
+fn allowed_time(cx: &Context) -> Duration {
+    (cx.config.garbage_interval + ANSWERS_WITHIN) * 2
 }
 
 impl Round {

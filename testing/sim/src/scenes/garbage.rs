@@ -189,14 +189,43 @@ fn garbage_is_collected_though_the_collector_lacks_the_directory() {
     });
 }
 
-/// The directory says where its recovery would begin, and that still refers to them.
+/// The directory says where its recovery would begin, so its neighbours must write that for it. The
+/// story's end recovers it from there.
 #[test]
-#[should_panic(expected = "packs are kept for one actor")]
-fn known_issue_garbage_of_a_node_without_the_directory_is_collected() {
+fn garbage_of_a_node_without_the_directory_is_collected() {
     tell(|world| {
         let (_, others) = world.collector_and_others()?;
-        require_collection(world, others[0], |world| world.cut_directory(others[0], u64::MAX))
+        require_collection(world, others[0], |world| world.cut_directory(others[0], u64::MAX))?;
+        world.power_off(others[0])
     });
+}
+
+/// The fifth node watches only the three before it.
+#[test]
+fn garbage_is_collected_though_the_first_four_nodes_lack_the_directory() {
+    tell_with(
+        |plan| plan.nodes = 8,
+        |world| {
+            let (first, _) = world.collector_and_others()?;
+            let ring = world.ring_after(first);
+            require_collection(world, ring[4], |world| {
+                [first].iter().chain(&ring[..3]).for_each(|it| world.cut_directory(*it, u64::MAX));
+            })
+        },
+    );
+}
+
+#[test]
+fn garbage_is_collected_though_the_collector_lacks_the_store_and_keeps_its_actors() {
+    tell_with(
+        |plan| plan.config.self_emptying = false,
+        |world| {
+            let (collector, others) = world.collector_and_others()?;
+            require_collection(world, others[0], |world| {
+                world.machines[collector].no_store_until = u64::MAX;
+            })
+        },
+    );
 }
 
 /// The source has sent a pointer and then uploaded the actor's turns anew. While that pointer is on

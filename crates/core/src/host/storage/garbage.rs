@@ -51,7 +51,7 @@ impl Storage {
         if shards.iter().all(|shard| shard.is_idle()) {
             // A drained node has no log to be recovered from, and no checkpoint would free them.
             let is_closed = !log.is_open() && me.record.segments.is_empty();
-            let start = if is_closed { log.open_batch().next() } else { me.record.log_start.batch };
+            let start = if is_closed { log.open_batch().next() } else { log.start() };
             self.references.forget_before(start, cx.now.instant);
         }
     }
