@@ -10,6 +10,7 @@ which was so refunded for what another had sent, though the runbook said that it
 parked, and only an operator's `retry` gives it to the present one. A count of lives wouldn't do, since an ended actor is forgotten within minutes, and an answer can take hours.
 
 **The tests.** `neither_an_answer_nor_a_letter_that_comes_back_reaches_the_next_life_of_an_actor` in the test kit. The simulator's judge had excused any answer to an actor that had ended. It now
-demands that an answer runs in the life that asked, and accepts a parked letter that has come back to an earlier life.
+demands that an answer runs in the life that asked, and accepts a parked letter that has come back to an earlier life. A second reader noted that it still let such a letter run in a later life. It now
+forbids that unless the operator has ordered a retry there, and 2 of 39 seeds catch the mutant `bug-letter-comes-back-to-a-later-life`.
 
 **What it costs.** Four bytes for each letter and each actor, in the log and between nodes. A letter that comes back to an ended actor now waits for an operator even if its address is used again.

@@ -44,6 +44,9 @@ impl World {
     }
 
     pub(crate) fn treat_parked(&mut self, actor: ActorName, action: ParkedAction) -> Verdict {
+        if let (ActorName::Address(actor), ParkedAction::Retry) = (&actor, action) {
+            self.history().retried.insert(actor.clone());
+        }
         let remedy = Remedy::Parked(ParkedOrder { action, only: None });
         self.ask_owner(Command::Treat(actor, remedy)).map(drop)
     }

@@ -129,6 +129,8 @@ pub(crate) struct History {
     pub(crate) is_mended: bool,
     /// Whether all that could run by itself has had the time to.
     pub(crate) is_at_rest: bool,
+    /// The actors at which the operator has had parked inputs retried.
+    pub(crate) retried: BTreeSet<Address>,
     /// What the operator found parked in the end.
     pub(crate) parked: Leftovers,
     /// How many turns were replayed, and how many of those by another version.

@@ -38,11 +38,15 @@ impl<'a> Post<'a> {
     pub(super) fn add(&mut self, history: &History, turn: &'a Record) -> Verdict {
         let me = &turn.actor;
         self.ended.extend(turn.ends().then_some(me));
+        let is_its_own = |letter: &Stamp| matches!(letter, Stamp::Turn(sent, _) if history.get(*sent).life == turn.life);
         match &turn.input {
             Input::Letter { from, stamp } => self.between(from, me).run.push(*stamp),
             Input::Undelivered { to, stamp } => {
                 let is_new = self.between(me, to).returned.insert(*stamp);
                 ensure!(is_new, OnceInOrder, "{stamp:?} came back to {me} twice");
+                // Only an operator may give it to a later life.
+                let is_due = is_its_own(stamp) || history.retried.contains(me);
+                ensure!(is_due, OnceInOrder, "{stamp:?} came back to {me} in a later life");
             }
             Input::Answer { from, to, answer } => {
                 if let Some(Stamp::Turn(answer, _)) = answer {
@@ -50,9 +54,11 @@ impl<'a> Post<'a> {
                     let fits = history.get(*answer).input == question;
                     ensure!(fits, OnceInOrder, "{me} got {answer:?} as the answer to {to:?}");
                 }
-                let is_its_own =
-                    matches!(to, Stamp::Turn(asked, _) if history.get(*asked).life == turn.life);
-                ensure!(is_its_own, OnceInOrder, "{me} got the answer to {to:?} in a later life");
+                ensure!(
+                    is_its_own(to),
+                    OnceInOrder,
+                    "{me} got the answer to {to:?} in a later life"
+                );
                 let mail = self.between(me, from);
                 mail.returned.extend(answer.is_none().then_some(*to));
                 mail.answered.push(*to);
