@@ -18,9 +18,7 @@ jump together. Nobody can tell whether they were wrong before or after, but the 
 timers by as much, and logs that. After a jump of over a second a node visits every actor that has a timer, and wakes the sleepers among them, so that none moves with
 its old timers. Holding the actors' time back instead was rejected: after a right correction, `cx.now()` would stay wrong for weeks.
 
-**What stays, and why.** No monotonic clock spans a change of nodes. If the clocks jump while an actor's node is dead, the next owner sees just what it would see after a long
-outage, when the timers *are* due. The same holds for a move from nodes that agree on one time to nodes that agree on a later one: a sleeper's row says only when it is due.
-`known_issue_no_timer_fires_early_if_all_clocks_jump_ahead_while_its_node_is_dead` shows the first.
+**What this left.** A jump while the actor's node is dead was [mended later](bug-a-dead-node-missed-a-jump.md).
 
 **Tests.** The three stories whose names begin with `no_timer_fires_early_because`, and the unit tests in `core/src/cluster/clocks.rs`. The story of a
 sleeper's timer after such a clock now sets all clocks ahead, since one alone would no longer reach its case.

@@ -8,4 +8,4 @@
 
 **The test.** `no_timer_fires_early_because_all_clocks_jump_just_after_a_move_or_a_recovery`.
 
-**What stays.** The tester also killed a node within half a second of a jump, before it had woken its sleepers. That is the known issue of a jump while the node is down, whose line now says so.
+**What this left.** The tester also killed a node within half a second of a jump, before it had woken its sleepers. That was [mended later](bug-a-dead-node-missed-a-jump.md).

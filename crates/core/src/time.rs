@@ -102,3 +102,18 @@ impl RoundTrip {
         self.estimate.map(|(usual, deviation)| usual * 2 + deviation * 4)
     }
 }
+
+/// A jump ahead of the wall clocks, which a node has seen against its monotonic one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Jump {
+    pub(crate) to: WallTime,
+    pub(crate) by: Duration,
+}
+
+impl Jump {
+    /// How much of it an actor has missed whose timers agreed with the time `last`. Nodes jump at
+    /// different moments, so a time just before `to` is that of a node which had jumped already.
+    pub(crate) fn missed_since(self, last: WallTime) -> Duration {
+        if self.to.since(last) > self.by / 2 { self.by } else { Duration::ZERO }
+    }
+}

@@ -3,14 +3,17 @@
 //! Each pong says what its sender's wall clock reads. That is noted against this node's monotonic
 //! clock, so a jump of its own wall clock shows at once. A clock that is behind is overruled
 //! too, or the timers that were set by it would fire early on another node.
+//!
+//! A jump of all clocks is remembered for a while, for the actors of a node that died before it saw that.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::api::tuning::liveness::{
-    CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, LARGE_JUMP, READING_COUNTS_FOR,
+    CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, JUMP_COUNTS_FOR, LARGE_JUMP, READING_COUNTS_FOR,
 };
 use crate::ids::NodeId;
-use crate::time::{Instant, Now, WallTime};
+use crate::time::{Instant, Jump, Now, WallTime};
 
 /// How many microseconds a wall clock is ahead of this node's monotonic one.
 #[derive(Debug, Clone, Copy)]
@@ -30,7 +33,10 @@ pub(crate) struct Clocks {
     lowest: Option<i128>,
     /// That of the time which the node last went by.
     followed: Option<i128>,
+    /// The same, when all peers last agreed. A rise back to that only mends a clock that was behind.
+    agreed: Option<i128>,
     has_jumped: bool,
+    last_jump: Option<Jump>,
 }
 
 impl Clocks {
@@ -44,8 +50,22 @@ impl Clocks {
             _ => own,
         };
         let rise = followed - self.followed.replace(followed).unwrap_or(followed);
-        self.has_jumped |= rise > LARGE_JUMP.as_micros() as i128;
-        Now { wall: WallTime((i128::from(now.instant.0) + followed).max(0) as u64), ..now }
+        let wall = WallTime((i128::from(now.instant.0) + followed).max(0) as u64);
+        let large = LARGE_JUMP.as_micros() as i128;
+        self.has_jumped |= rise > large;
+        if rise.abs() > large {
+            let by = self.agreed.map(|agreed| rise.min(followed - agreed)).filter(|by| *by > large);
+            self.last_jump = by.map(|by| Jump { to: wall, by: Duration::from_micros(by as u64) });
+        }
+        if self.furthest.zip(self.lowest).is_some_and(|(high, low)| high.least - low < large) {
+            self.agreed = Some(followed);
+        }
+        Now { wall, ..now }
+    }
+
+    /// The jump that an arriving actor may have missed.
+    pub(crate) fn recent_jump(&self, now: Now) -> Option<Jump> {
+        self.last_jump.filter(|jump| now.wall.since(jump.to) < JUMP_COUNTS_FOR)
     }
 
     /// Whether the time to go by has jumped far ahead since this was last asked.
@@ -109,6 +129,30 @@ mod tests {
         assert_eq!(time(NOON, &[NOON + HOUR], 0), NOON);
         assert_eq!(time(NOON, &[NOON - HOUR, NOON - HOUR, NOON], 0), NOON);
         assert_eq!(time(NOON, &[NOON - HOUR], 0), NOON);
+    }
+
+    /// The jump that is remembered after these readings of its own clock and of two peers'.
+    fn jump_after(readings: &[[u64; 3]]) -> Option<u64> {
+        let (mut clocks, instant) = (Clocks::default(), Instant(0));
+        for &[own, first, second] in readings {
+            let now = Now { instant, wall: WallTime(own) };
+            for (peer, wall) in [(1, first), (2, second)] {
+                clocks.correct(now);
+                clocks.note(NodeId(peer), WallTime(wall), instant, instant);
+            }
+            clocks.correct(now);
+        }
+        clocks.last_jump.map(|jump| jump.by.as_micros() as u64)
+    }
+
+    #[test]
+    fn only_a_jump_from_a_time_that_all_agreed_on_is_remembered() {
+        let (late, early) = (NOON + HOUR, NOON - HOUR);
+        assert_eq!(jump_after(&[[NOON; 3], [late; 3]]), Some(HOUR));
+        assert_eq!(jump_after(&[[NOON; 3], [NOON, late, late], [late; 3]]), Some(HOUR));
+        assert_eq!(jump_after(&[[NOON; 3], [late; 3], [NOON; 3]]), None);
+        assert_eq!(jump_after(&[[early, NOON, NOON], [NOON; 3]]), None);
+        assert_eq!(jump_after(&[[NOON; 3], [early, early, NOON], [NOON; 3]]), None);
     }
 
     #[test]

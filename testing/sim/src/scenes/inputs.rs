@@ -306,13 +306,54 @@ fn no_timer_fires_early_because_it_was_set_by_a_clock_that_is_behind() {
     });
 }
 
-/// Nothing tells the next owner that an hour hasn't passed.
+/// Its next owner has seen the jump. The actor then moves once more, and must not be postponed twice.
 #[test]
-#[should_panic(expected = "it fired early")]
-fn known_issue_no_timer_fires_early_if_all_clocks_jump_ahead_while_its_node_is_dead() {
+fn no_timer_fires_early_because_all_clocks_jump_ahead_as_its_node_dies() {
+    for (sleeps, lives_on) in
+        [false, true].into_iter().flat_map(|it| [0, 150, 300].map(|ms| (it, ms)))
+    {
+        tell_with(
+            |plan| plan.config.sleep_after *= if sleeps { 1 } else { 300 },
+            |world| {
+                expect_timer_on_time(world, |world| {
+                    if sleeps {
+                        world.until_asleep(SAVED)?;
+                    }
+                    // The nodes have only just started, and have yet to compare their clocks.
+                    world.run_for(SECOND)?;
+                    set_all_clocks_ahead(world);
+                    world.run_for(lives_on * MILLISECOND)?;
+                    world.crash(1, 60 * SECOND)?;
+                    world.run_for(10 * SECOND)?;
+                    let next = if world.owner(SAVED)? == 2 { 3 } else { 2 };
+                    world.place(SAVED, next)
+                })
+            },
+        );
+    }
+}
+
+/// Two neighbours overrule neither each other nor the rest.
+#[test]
+fn no_timer_fires_early_because_it_moves_to_one_of_two_nodes_whose_clocks_have_jumped() {
     tell(|world| {
         expect_timer_on_time(world, |world| {
-            world.crash(1, 60 * SECOND)?;
+            world.run_for(SECOND)?;
+            let ring = world.ring_after(1);
+            ring[..2].iter().for_each(|it| world.machines[*it].wall_offset = 3600 * SECOND as i64);
+            world.run_for(SECOND)?;
+            world.place(SAVED, ring[1])
+        })
+    });
+}
+
+/// No clock is left that could tell the nodes that an hour hasn't passed.
+#[test]
+#[should_panic(expected = "it fired early")]
+fn known_issue_no_timer_fires_early_if_all_clocks_jump_ahead_while_all_nodes_are_down() {
+    tell(|world| {
+        expect_timer_on_time(world, |world| {
+            (0..5).try_for_each(|host| world.crash(host, SECOND))?;
             set_all_clocks_ahead(world);
             Ok(())
         })

@@ -35,7 +35,10 @@ pub(crate) const CLOCK_TOLERANCE: Duration = ms(100);
 /// After a jump of more than this, every actor that has a timer is woken to postpone it. Otherwise it
 /// would do so only at its next visit, and might move before that.
 pub(crate) const LARGE_JUMP: Duration = ms(1000);
-/// How many peers that takes, since one alone may as well be the one that is wrong.
+/// How long such a jump postpones the timers of arriving actors that have missed it. A machine that was
+/// suspended sees one too, and must not put them off for ever.
+pub(crate) const JUMP_COUNTS_FOR: Duration = ms(3_600_000);
+/// How many peers it takes to overrule a clock, since one alone may as well be the one that is wrong.
 pub(crate) const CLOCKS_TO_OVERRULE: usize = 2;
 /// How long a peer's reading of its wall clock counts.
 pub(crate) const READING_COUNTS_FOR: Duration = ms(10_000);

@@ -4,12 +4,13 @@
 //! a shard that runs. So a move, a recovery or a restore has nothing to set again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use crate::actor::Clock;
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::ids::{ActorId, Range};
 use crate::stored::{Sleep, Wake};
-use crate::time::{Instant, Now, WallTime};
+use crate::time::{Instant, Jump, Now, WallTime};
 
 #[derive(Default)]
 pub(in crate::host) struct Agenda {
@@ -39,13 +40,25 @@ impl Agenda {
     }
 
     /// Replaces the alarm of an actor that has a new row in the catalog.
-    pub(in crate::host) fn note_row(&mut self, id: ActorId, wake: Wake, now: Now) {
+    pub(in crate::host) fn note_row(
+        &mut self,
+        id: ActorId,
+        wake: Wake,
+        now: Now,
+        jump: Option<Jump>,
+    ) {
         self.forget_sleep(id);
         let sleep = if let Wake::Later(sleep) = wake { sleep } else { Sleep::default() };
         self.note_parked(id, sleep.parked);
         if let Some(due) = sleep.due {
             let clock = Clock::of_sleeper(sleep, now);
-            let left = clock.when(due, now).since(now.instant);
+            // It must postpone its timers while this node remembers why.
+            let has_missed_it = jump.is_some_and(|it| !it.missed_since(sleep.own_time).is_zero());
+            let left = if has_missed_it {
+                Duration::ZERO
+            } else {
+                clock.when(due, now).since(now.instant)
+            };
             let rings = now.instant + left.saturating_sub(WAKE_EARLY);
             self.sleepers.insert(id, (clock, rings));
             self.alarms.insert((rings, id));
