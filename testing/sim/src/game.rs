@@ -322,6 +322,12 @@ impl Instance for Actor {
         self.save(&mut state)?;
         Ok(Summary { digest: Digest { contents: xxh3_64(&state), order: 0 }, bytes: state.len() })
     }
+
+    fn digest(&mut self) -> Result<Digest, String> {
+        let Summary { digest, bytes } = self.check()?;
+        let has_time = bytes <= self.witness.history().expected_bytes;
+        has_time.then_some(digest).ok_or("it had only the time of a smaller state".into())
+    }
 }
 
 fn read(call: Call<'_>) -> (Input, Deed) {

@@ -298,7 +298,8 @@ impl State {
         require_fit(summary.bytes).map(|()| summary.digest)
     }
 
-    /// The digest alone, of a state that was rebuilt. It gets the time of a load.
+    /// The digest alone, of a state that was rebuilt. Nothing says how much its replay has added, so it
+    /// gets the time of the largest load.
     pub(super) fn digest(
         &mut self,
         runner: &mut GameRunner,
@@ -306,7 +307,7 @@ impl State {
     ) -> Result<Digest, Failure> {
         let instance = self.instance.as_mut().ok_or_else(not_loaded)?;
         let began = runner.worker.now();
-        runner.worker.expect_state(self.saved.len());
+        runner.worker.expect_state(MAX_STATE_BYTES);
         let result = runner.run(address, LOAD, || instance.digest());
         self.check_time = runner.worker.now().since(began);
         result.map_err(|why| why.reason).flatten().map_err(|why| unsaved(Code::Panicked, why))

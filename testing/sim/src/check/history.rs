@@ -125,6 +125,8 @@ pub(crate) struct History {
     pub(crate) hangs: bool,
     /// Set in the same way by a check, which is the same task as a save.
     pub(crate) is_checking: bool,
+    /// The size of state for which the worker was last told to allow time.
+    pub(crate) expected_bytes: usize,
     /// Whether the handlers that panic or hang by mistake have stopped doing so.
     pub(crate) is_mended: bool,
     /// Whether all that could run by itself has had the time to.

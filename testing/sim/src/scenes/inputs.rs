@@ -98,6 +98,17 @@ fn answers_share_a_dear_check_again_once_the_turn_that_spoiled_one_has_failed() 
     });
 }
 
+/// The simulator's game gives no digest unless the watchdog expects a state of that size.
+#[test]
+fn a_replay_that_outgrows_its_snapshot_has_time_for_its_digest() {
+    tell(|world| {
+        let seat = world.sit(REPLAYED)?;
+        world.ask(seat, Deed::Resize(100_000))?;
+        world.ask(seat, Deed::Panic)?;
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
 /// The new life's first turn is saved, and the next one leaves the state as it is.
 #[test]
 fn an_actor_that_starts_anew_behind_unchecked_turns_keeps_its_new_state() {

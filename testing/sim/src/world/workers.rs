@@ -54,6 +54,10 @@ impl Worker for Thread {
         self.history.lock().expect("the history never panics").call_time = self.per_call;
     }
 
+    fn expect_state(&mut self, bytes: usize) {
+        self.history.lock().expect("the history never panics").expected_bytes = bytes;
+    }
+
     fn leave(&mut self) {
         let Some((actor, task)) = self.inside.clone() else { return };
         let history = &self.history;
