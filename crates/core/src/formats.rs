@@ -28,7 +28,7 @@ const WALKS: u64 = 20_000;
 fn the_log_changes_only_with_its_format() {
     let layout = [layout::<Record>(), layout::<Entry>(), layout::<RuntimeState>()];
     let advice = "raise LOG_FORMAT and PEER_VERSIONS, and go on reading the old records";
-    let pinned = (6, [0xd435aacd5fd5cc6f, 0x552676c7fcff59d6, 0xd0840cc6dc27f927]);
+    let pinned = (7, [0xd435aacd5fd5cc6f, 0x4ba1beefa4ec5fa0, 0xd3e11f3159b78e6f]);
     assert_eq!((LOG_FORMAT, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 
@@ -62,7 +62,7 @@ fn objects_change_only_with_the_format() {
     let advice = "raise LOG_FORMAT, and go on reading the old objects";
     assert_eq!(
         (LOG_FORMAT, Vec::from_iter(objects)),
-        (6, pinned.map(String::from).into()),
+        (7, pinned.map(String::from).into()),
         "{advice}"
     );
 }

@@ -130,7 +130,7 @@ impl RuntimeState {
             self.send_back(input, Failure::new(Code::Ended, reason), sink);
         }
         // None of those that stay is to be tried any more.
-        self.parking.try_all_again();
+        self.parking.cancel_retries();
     }
 
     fn send_back(&mut self, input: Unrun, why: Failure, sink: &mut Sink) {

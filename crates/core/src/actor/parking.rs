@@ -56,6 +56,8 @@ pub(super) struct Parked {
     pub(super) since: WallTime,
     /// Why it didn't run the last time.
     pub(super) why: Failure,
+    /// Whether an operator has ordered a try that it would not get by itself, and that is yet to come.
+    is_ordered: bool,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -99,6 +101,10 @@ impl Parked {
 
     pub(super) fn is_orphan_in(&self, life: Life) -> bool {
         matches!(&self.input, Unrun::Letter { content, .. } if content.is_orphan_in(life))
+    }
+
+    fn needs_order(&self, life: Life) -> bool {
+        !self.is_ordered && (self.may_have_run() || self.is_orphan_in(life))
     }
 }
 
@@ -207,7 +213,7 @@ impl Parking {
             }
         }
         self.last = id;
-        self.inputs.insert(id, Parked { input, instigator, since, why });
+        self.inputs.insert(id, Parked { input, instigator, since, why, is_ordered: false });
     }
 
     /// Takes out an input that has run. Of a repeating timer that is one firing.
@@ -225,7 +231,7 @@ impl Parking {
         if !may_run_later(&why) {
             self.leave_line(id);
         }
-        self.inputs.entry(id).and_modify(|parked| parked.why = why);
+        self.inputs.entry(id).and_modify(|parked| (parked.why, parked.is_ordered) = (why, false));
     }
 
     pub(super) fn remove(&mut self, id: ParkedId) -> Option<Parked> {
@@ -276,8 +282,17 @@ impl Parking {
         self.to_try = None;
     }
 
-    pub(super) fn try_all_by_order(&mut self) {
-        self.to_try = Some(self.not_held_up().collect());
+    /// Has the inputs tried again. Of those that need an order, that is all or `only` one.
+    pub(super) fn order_retry(&mut self, only: Option<ParkedId>, life: Life) {
+        let meant = self.inputs.iter_mut().filter(|(id, _)| only.is_none_or(|it| it == **id));
+        meant.for_each(|(_, parked)| parked.is_ordered |= parked.needs_order(life));
+        self.try_all_again();
+    }
+
+    /// An order holds only for the life that it was given in.
+    pub(super) fn cancel_retries(&mut self) {
+        self.inputs.values_mut().for_each(|parked| parked.is_ordered = false);
+        self.try_all_again();
     }
 
     fn not_held_up(&self) -> impl Iterator<Item = ParkedId> {
@@ -292,8 +307,7 @@ impl Parking {
 
     pub(super) fn next_to_try(&mut self, life: Life) -> Option<ParkedId> {
         if self.to_try.is_none() {
-            let needs_order = |it: &Parked| it.may_have_run() || it.is_orphan_in(life);
-            let to_try = self.not_held_up().filter(|id| !needs_order(&self.inputs[id]));
+            let to_try = self.not_held_up().filter(|id| !self.inputs[id].needs_order(life));
             self.to_try = Some(to_try.collect());
         }
         self.to_try.as_ref()?.first().copied()
@@ -338,7 +352,8 @@ mod tests {
         parking.add(letter, Instigator::default(), Failure::new(Code::Expired, ""), WallTime(0));
         parking.try_all_again();
         assert_eq!((parking.next_to_try(Life::default()), parking.lines.len()), (None, 0));
-        parking.try_all_by_order();
+        parking.order_retry(None, Life::default());
+        parking.try_all_again();
         assert_eq!(parking.next_to_try(Life::default()), Some(ParkedId(1)));
     }
 

@@ -399,7 +399,10 @@ impl Actor {
     ) {
         let parking = &mut self.runtime.parking;
         let input: fn(ParkedId) -> Input = match action {
-            ParkedAction::Retry => return parking.try_all_by_order(),
+            ParkedAction::Retry => {
+                encode_into(&mut run.report.entries, &Entry::RetryOrdered(only));
+                return parking.order_retry(only, self.runtime.life);
+            }
             ParkedAction::Return => Input::GiveUp,
             ParkedAction::Discard => Input::Discard,
         };

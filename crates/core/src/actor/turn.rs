@@ -121,6 +121,8 @@ pub(crate) enum Entry<'a> {
     Digest(Digest),
     /// An operator wants this done with the letters that are in line, which may take many visits.
     LinesCleared(ParkedAction),
+    /// An operator wants the parked inputs tried again, or only this one. That may take as many.
+    RetryOrdered(Option<ParkedId>),
 }
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.

@@ -71,8 +71,8 @@ pub enum Remedy {
 pub struct ParkedOrder {
     /// What to do.
     pub action: ParkedAction,
-    /// The one input to return or discard. Without it all are meant, but for letters that were only
-    /// held up, which run.
+    /// The one input to retry, return or discard. Without it all are meant, but for letters that were
+    /// only held up, which run.
     pub only: Option<ParkedId>,
 }
 

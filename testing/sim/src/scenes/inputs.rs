@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use decant_core::api::actors::{ActorName, Condition, ParkedAction, Remedy};
+use decant_core::api::actors::{ActorName, Condition, ParkedAction, ParkedOrder, Remedy};
 use decant_core::api::operator::{Command, Phase};
+use decant_core::ids::ParkedId;
 
 use super::handoff::quick_game;
 use super::stage::{A_ROUND, REPLAYED, SAVED, Seat, tell, tell_with};
@@ -453,6 +454,49 @@ fn an_order_about_many_parked_letters_outlasts_a_crash() {
         let left = world.parked_at(REPLAYED)?;
         ensure!(left == 0, Progress, "{left} letters are still parked");
         Ok(())
+    });
+}
+
+/// Has 16 letters come back to a match that has ended, and starts it anew. They wait for an order.
+fn park_letters_of_an_earlier_life(world: &mut World) -> Result<ActorName, Violation> {
+    const MATCH: u32 = 2;
+    world.place(MATCH, 1)?;
+    let one = Deed::Later(Occasion::ReturnFrom(SAVED), Deed::Nothing.into());
+    let many = (0..4).fold(one, |it, _| Deed::Both(it.clone().into(), it.into()));
+    let seat = world.sit(REPLAYED)?;
+    world.ask(seat, Deed::Tell(MATCH, Deed::Both(many.into(), Deed::End.into()).into()))?;
+    world.run_for(2 * SECOND)?;
+    world.sit(MATCH)?;
+    assert_eq!(world.parked_at(MATCH)?, 16);
+    Ok(ActorName::Address(address(MATCH)))
+}
+
+#[test]
+fn an_order_to_retry_many_parked_letters_outlasts_a_crash() {
+    let slow_turns = |plan: &mut Plan| plan.turn_time = Some(20 * MILLISECOND);
+    tell_with(slow_turns, |world| {
+        let name = park_letters_of_an_earlier_life(world)?;
+        world.treat_parked(name, ParkedAction::Retry)?;
+        world.power_off(1)?;
+        world.start(1);
+        world.run_for(10 * SECOND)?;
+        let left = world.parked_at(2)?;
+        ensure!(left == 0, Progress, "{left} letters are still parked");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_order_to_retry_one_parked_letter_runs_no_other() {
+    tell(|world| {
+        let name = park_letters_of_an_earlier_life(world)?;
+        let order = ParkedOrder { action: ParkedAction::Retry, only: Some(ParkedId(3)) };
+        world.order(1, Command::Treat(name.clone(), Remedy::Parked(order)));
+        world.run_for(2 * SECOND)?;
+        let ran = world.history().count_turns(|turn| has_come_back(&turn.input));
+        ensure!(ran == 1, Contract, "{ran} letters have run");
+        assert_eq!(world.parked_at(2)?, 15);
+        world.treat_parked(name, ParkedAction::Retry)
     });
 }
 
