@@ -99,6 +99,29 @@ fn answers_share_a_dear_check_again_once_the_turn_that_spoiled_one_has_failed() 
     });
 }
 
+/// A move puts snapshots off, so each restore replays, and ends with a slow digest.
+#[test]
+fn a_turn_that_spoils_a_shared_check_fails_by_itself_however_long_the_restore_takes() {
+    tell_with(quick_game, |world| {
+        world.place(REPLAYED, 1)?;
+        let seat = sit_at_a_room_with_dear_checks(world)?;
+        let later =
+            |deed: Deed| Deed::Later(Occasion::Timer { ms: 1000, repeats: false }, deed.into());
+        world.order(1, Command::Park(Phase::Prepared));
+        world.order_move(REPLAYED, 2)?;
+        world.until_step("accepted")?;
+        world.ask(seat, Deed::Both(later(Deed::Spoil).into(), later(Deed::Nothing).into()))?;
+        world.slow_checks = Some(2500 * MILLISECOND);
+        world.until("the good timer", |world| world.has_run(is_timer))?;
+        world.run_for(20 * SECOND)?;
+        let count = world.totals.covered["shared checks that failed"];
+        ensure!(count == 1, Progress, "it was taken back {count} times");
+        world.slow_checks = None;
+        world.order(1, Command::Unpark);
+        world.ask(seat, Deed::CancelTimer)
+    });
+}
+
 /// The simulator's game gives no digest unless the watchdog expects a state of that size.
 #[test]
 fn a_replay_that_outgrows_its_snapshot_has_time_for_its_digest() {

@@ -403,7 +403,9 @@ impl World {
                 self.has_closed_clients |= !self.plan.is_gentle();
             }
             // Nobody has seen the turns of a shared check, so this excuses no rewind.
-            Warning::TakenBack { why, .. } if why.to_string().contains(SPOILED) => {}
+            Warning::TakenBack { why, .. } if why.to_string().contains(SPOILED) => {
+                self.totals.count("shared checks that failed", 1);
+            }
             Warning::TakenBack { actor, .. } => {
                 ensure!(!is_deterministic(actor), Rewinds, "n{host}: {warning}");
                 self.totals.count("replays that were given up", 1);
