@@ -15,7 +15,7 @@ use std::time::Duration;
 use decant_wire::{Address, Message};
 
 use crate::api::{backup, client, directory, disk, door, objects, operator, trust, work};
-use crate::ids::{ActorId, ConnectionId, EffectId, NodeId};
+use crate::ids::{ActorId, ConnectionId, EffectId, NodeId, Range};
 pub use crate::jobs::{Done, Job};
 pub use crate::peer::{PEER_VERSIONS, PeerMessage};
 
@@ -103,7 +103,8 @@ pub enum Action {
     OpenEntrance,
     /// Use a door.
     Door(door::Ownership, door::DoorAction),
-    /// Start outside work, and report it with [`Event::EffectDone`]. `player` has set it off.
+    /// Start outside work, and report it with [`Event::EffectDone`]. `player` has set it off. It takes
+    /// the place of an earlier start of the same effect.
     RunEffect {
         actor: ActorId,
         address: Address,
@@ -111,6 +112,9 @@ pub enum Action {
         work: Message,
         player: Option<String>,
     },
+    /// This node no longer has these actors, so none of their effects that it has started needs another
+    /// try. Whoever runs such an actor next starts them anew, even if that is this node.
+    DropEffects(Range),
     /// Answer an operator.
     Reply(operator::Ticket, Result<operator::Reply, operator::Refusal>),
     /// Tell the logs and the metrics.

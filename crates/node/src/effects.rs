@@ -1,14 +1,18 @@
 //! Runs effects, which are the work that actors ask for outside the cluster. They have threads of
 //! their own, so that an effect that blocks stalls no turn.
 
-use std::{io, pin::Pin, sync::Arc};
+use std::{collections::BTreeMap, io, pin::Pin, sync::Arc};
 
 use decant_core::{
     driver::Event,
-    ids::{ActorId, EffectId},
+    ids::{ActorId, EffectId, Range},
 };
 use decant_wire::{Address, Message};
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::oneshot,
+    time::timeout,
+};
 
 use crate::tuning::effects::{FIRST_RETRY, MOST_THREADS, SLOWEST_RETRY, THREADS, WORRYING_RETRY};
 use crate::tuning::workers::STACK_BYTES;
@@ -39,6 +43,10 @@ pub(crate) struct Effects {
     watch: EffectWatch,
     /// Started by the first effect, since many games have none.
     runtime: Option<Runtime>,
+    /// An effect is tried again only for as long as its sender is here. A try that is under way goes on.
+    wanted: BTreeMap<(ActorId, EffectId), oneshot::Sender<()>>,
+    /// At this length, those that are done are taken out.
+    prune_at: usize,
 }
 
 impl Effects {
@@ -48,7 +56,15 @@ impl Effects {
         health: Health,
         roster: &Roster,
     ) -> Self {
-        Self { runner, inbox, health, watch: EffectWatch::new(roster), runtime: None }
+        Self {
+            runner,
+            inbox,
+            health,
+            watch: EffectWatch::new(roster),
+            runtime: None,
+            wanted: BTreeMap::new(),
+            prune_at: 0,
+        }
     }
 
     pub(crate) fn start(
@@ -76,13 +92,27 @@ impl Effects {
         };
         let (runner, inbox, health) =
             ((self.runner.clone(), self.watch.clone()), self.inbox.clone(), self.health.clone());
+        if self.wanted.len() >= self.prune_at {
+            self.wanted.retain(|_, it| !it.is_closed());
+            self.prune_at = 2 * self.wanted.len();
+        }
+        let (wanted, dropped) = oneshot::channel();
+        self.wanted.insert((actor, effect), wanted);
         runtime.spawn(async move {
             let report = |failure| health.note_effect((actor, effect), Some(failure));
-            let result = run_until_done(runner, owner, effect, work, report).await;
+            let result = run_until_done(runner, owner, effect, work, report, dropped).await;
             health.note_effect((actor, effect), None);
-            inbox.post(Input::Event(Event::EffectDone { actor, effect, result }));
+            if let Some(result) = result {
+                inbox.post(Input::Event(Event::EffectDone { actor, effect, result }));
+            }
         });
         Ok(())
+    }
+
+    /// Gives up the effects of actors that have left.
+    pub(crate) fn drop_all(&mut self, range: Range) {
+        let keys = (range.first, EffectId(0))..=(range.last, EffectId(u128::MAX));
+        self.wanted.extract_if(keys, |_, _| true).for_each(drop);
     }
 }
 
@@ -96,13 +126,15 @@ impl Drop for Effects {
     }
 }
 
+/// Returns nothing if the effect is `dropped` between two tries.
 async fn run_until_done(
     runner: (Arc<dyn EffectRunner>, EffectWatch),
     (actor, player): (Address, Option<String>),
     effect: EffectId,
     work: Message,
     report: impl Fn(String),
-) -> Message {
+    mut dropped: oneshot::Receiver<()>,
+) -> Option<Message> {
     let mut pause = FIRST_RETRY;
     loop {
         let attempt = (runner.clone(), actor.clone(), player.clone(), work.clone());
@@ -113,7 +145,7 @@ async fn run_until_done(
             watch.run(&actor, player.as_deref(), &name, future).await
         });
         match task.await {
-            Ok(result) => return result,
+            Ok(result) => return Some(result),
             Err(why) if why.is_panic() => {
                 tracing::error!(%actor, work = work.name, %why, ?pause, "an effect will run again");
                 if pause >= WORRYING_RETRY {
@@ -122,7 +154,7 @@ async fn run_until_done(
             }
             Err(_) => {}
         }
-        tokio::time::sleep(pause).await;
+        timeout(pause, &mut dropped).await.err()?;
         pause = (pause * 2).min(SLOWEST_RETRY);
     }
 }

@@ -125,22 +125,34 @@ fn effects_that_a_player_has_started_fill_no_node() -> Result<()> {
     start_work(|text| Order::Start(Chore { journal: "/dev/null".into(), gate: text.into() }))
 }
 
-/// Its actor's new node runs it too, so each move leaves one more copy behind.
 #[test]
-#[should_panic(expected = "its old node still tries it")]
-fn known_issue_an_effect_that_keeps_failing_is_given_up_by_a_node_that_its_actor_has_left() {
-    let cluster = start(&[]).unwrap();
-    let actor = actors_on(&cluster, TARGET, "puppet", 1).unwrap().remove(0);
-    let chore = Order::Start(Chore { journal: "/dev/null".into(), gate: "/".into() });
-    RawClient::joined(&cluster, "n1", &actor).call(&chore).unwrap();
-    eventually(|| cluster.move_actor(&actor.parse()?, "n3", Default::default())).unwrap();
-    let tries = || cluster.log(TARGET).matches("an effect will run again").count();
-    // One may have been under way.
-    let most = tries() + 1;
-    assert!(
-        eventually(|| check!(tries() > most, "not yet")).is_err(),
-        "its old node still tries it"
-    );
+fn an_effect_that_keeps_failing_is_given_up_by_a_node_that_its_actor_has_left() -> Result<()> {
+    let cluster = start(&["protocol.rebalance=false"])?;
+    let actor = "puppet/1";
+    let move_to =
+        |node| eventually(|| cluster.move_actor(&actor.parse()?, node, Default::default()));
+    let mut player = RawClient::joined(&cluster, "n1", actor);
+    move_to(TARGET)?;
+    player.call(&Order::Start(Chore { journal: "/dev/null".into(), gate: "/".into() }))?;
+    let tries = |node| cluster.log(node).matches("an effect will run again").count();
+    let is_named_by_one = || {
+        let problems = cluster.problems()?.join("\n");
+        check!(
+            problems.matches("effects keep failing").count() == 1 && problems.contains("1 effects"),
+            "{problems}"
+        )
+    };
+    for (from, to) in [(TARGET, "n3"), ("n3", TARGET)] {
+        let before = tries(to);
+        move_to(to)?;
+        // By then the move has settled.
+        eventually(|| check!(tries(to) >= before + 4, "its new node doesn't try it"))?;
+        let most = tries(from);
+        eventually(|| check!(tries(to) >= before + 7, "its new node has stopped"))?;
+        check!(tries(from) == most, "its old node still tries it")?;
+        eventually(is_named_by_one)?;
+    }
+    Ok(())
 }
 
 /// No actor has more than it always may.

@@ -1,6 +1,6 @@
 //! A machine, and the event loop of the node that runs on it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use decant_core::Node;
@@ -11,8 +11,7 @@ use decant_core::api::errors::{BackupError, DataError, Halt};
 use decant_core::api::operator::{Command, Notice, Reply, Ticket};
 use decant_core::api::warning::Warning;
 use decant_core::driver::{Action, Event, RestartReason};
-use decant_core::ids::BuildId;
-use decant_core::ids::NodeId;
+use decant_core::ids::{ActorId, BuildId, EffectId, NodeId};
 use decant_core::time::{Instant, Now, WallTime};
 
 use super::directory::Watch;
@@ -52,6 +51,8 @@ pub(crate) struct Machine {
     pub(crate) unheard_until: Micros,
     /// The share that its node is given, if that is a canary.
     pub(crate) canary_millionths: Option<u32>,
+    /// The effects that it has started and not dropped, with their actors.
+    pub(super) effects: BTreeMap<EffectId, ActorId>,
     /// In a story, how long each effect takes.
     pub(crate) effect_time: Option<Micros>,
     /// In a story, how long the next job that runs a turn takes.
@@ -106,6 +107,7 @@ impl World {
             handicap: Handicap::default(),
             unheard_until: 0,
             canary_millionths: None,
+            effects: BTreeMap::new(),
             effect_time: None,
             next_turn_takes: None,
             turn_time: None,
@@ -338,7 +340,14 @@ impl World {
                 let delay = self.rng.u64(..SECOND) >> self.rng.u8(..8);
                 let delay = self.machines[host].effect_time.unwrap_or(delay);
                 let done = Event::EffectDone { actor, effect, result: work };
+                self.machines[host].effects.insert(effect, actor);
                 self.agenda.after(delay, Happening::EffectEnds(id, effect, done));
+            }
+            // Half of them were between two tries, and so give no result.
+            Action::DropEffects(range) => {
+                let goes_on =
+                    |it: &EffectId, actor| it.0.is_multiple_of(2) || !range.contains(actor);
+                self.machines[host].effects.retain(|it, actor| goes_on(it, *actor));
             }
             Action::Reply(ticket, reply) => self.hear_reply(host, ticket, reply)?,
             Action::Notice(Notice::Commit(_) | Notice::Pause(_) | Notice::EarlyPause(_)) => {}

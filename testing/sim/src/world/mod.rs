@@ -225,7 +225,9 @@ impl World {
             Happening::Work(node, job) => self.work(node, job)?,
             Happening::Request(asker, request) => self.serve_request(asker, request)?,
             Happening::EffectEnds(node, effect, done) => {
-                if let Some(host) = self.host_of(node) {
+                if let Some(host) = self.host_of(node)
+                    && self.machines[host].effects.contains_key(&effect)
+                {
                     self.history().effects.insert(effect);
                     self.post(host, done);
                 }
