@@ -33,8 +33,6 @@ pub(super) struct Mailbox {
     /// A message or a letter that may not run yet, and all that came after it from its session or on its
     /// stream. They stand aside, so that they hold up no other sender.
     pub(super) postponed: BTreeMap<Origin, Inputs>,
-    /// Whether an input was parked only because it may not run yet.
-    pub(super) retries_parked: bool,
     /// The sessions whose next message found no room.
     pub(super) line: WaitingLine<SessionId>,
     /// Timers, clients and the rest take turns at going first.
@@ -133,7 +131,7 @@ impl Mailbox {
     }
 
     pub(super) fn has_postponed(&self) -> bool {
-        !self.postponed.is_empty() || self.retries_parked
+        !self.postponed.is_empty()
     }
 
     /// A join is dropped instead, since its gateway repeats it until it is answered.

@@ -79,6 +79,9 @@ pub(super) struct Parking {
     /// The inputs that are to be tried. After a load that is all of them, which `None` stands for.
     #[serde(skip)]
     to_try: Option<BTreeSet<ParkedId>>,
+    /// Those whose try has to wait for overdue turns. That is no failure, so nothing gives them up.
+    #[serde(skip)]
+    postponed: BTreeSet<ParkedId>,
     /// What an operator wants done with the letters in line up to this one, if they can't run.
     order: Option<(ParkedId, ParkedAction)>,
 }
@@ -86,6 +89,11 @@ pub(super) struct Parking {
 /// Whether no handler ran, so that another build or a lifted quarantine may run the input.
 pub(super) fn may_run_later(why: &Failure) -> bool {
     matches!(why.code, Code::Unknown | Code::Malformed | Code::Halted)
+}
+
+/// Why a timer or a result is parked that has had no try yet.
+pub(super) fn waits_for_its_turn() -> Failure {
+    Failure::new(Code::Halted, "it waits, since many turns of its handler are overdue")
 }
 
 /// Whether a letter's turn was refused because its receiver can't know if it has had one before.
@@ -168,7 +176,7 @@ impl Parking {
 
     /// The end of the oldest letter's wait in line, and when that is due.
     pub(super) fn next_end(&self, timeout: Duration) -> Option<(WallTime, Input)> {
-        let id = *self.in_line.first()?;
+        let id = *self.in_line.first().filter(|id| !self.postponed.contains(id))?;
         Some(match self.order.filter(|(last, _)| id <= *last) {
             Some((_, ParkedAction::Discard)) => (WallTime(0), Input::Discard(id)),
             Some(_) => (WallTime(0), Input::GiveUp(id)),
@@ -177,10 +185,12 @@ impl Parking {
     }
 
     /// Has the letters that are in line now wait no longer. Each is tried first, since most may only
-    /// be held up. Returns the inputs that are in no line.
+    /// be held up. Returns the inputs that are in no line, and have had a try.
     pub(super) fn clear_lines(&mut self, action: ParkedAction) -> Vec<ParkedId> {
         self.order = Some((self.last, action));
-        self.inputs.keys().filter(|id| !self.in_line.contains(id)).copied().collect()
+        let waits = waits_for_its_turn();
+        let failed = self.iter().filter(|(id, it)| !self.in_line.contains(id) && it.why != waits);
+        failed.map(|(id, _)| id).collect()
     }
 
     pub(super) fn add(
@@ -190,15 +200,18 @@ impl Parking {
         why: Failure,
         since: WallTime,
     ) {
-        let id = ParkedId(self.last.0 + 1);
+        let mut id = ParkedId(self.last.0 + 1);
         if let Unrun::Timer { id: timer, .. } = input {
-            let first = *self.timers.entry(timer).or_insert(id);
-            if let Some(Parked { input: Unrun::Timer { firings, .. }, why: last, .. }) =
-                self.inputs.get_mut(&first)
-            {
-                (*firings, *last) = (*firings + 1, why);
-                return;
-            }
+            id = *self.timers.entry(timer).or_insert(id);
+        }
+        if why == waits_for_its_turn() {
+            self.postpone(id);
+        }
+        if let Some(Parked { input: Unrun::Timer { firings, .. }, why: last, .. }) =
+            self.inputs.get_mut(&id)
+        {
+            (*firings, *last) = (*firings + 1, why);
+            return;
         }
         if let Some((sender, weight)) = input.place_in_line().filter(|_| may_run_later(&why)) {
             self.lines.entry(sender.clone()).or_default().insert(id);
@@ -227,7 +240,7 @@ impl Parking {
 
     /// Notes that an input has failed again, and stays.
     pub(super) fn note_failure(&mut self, id: ParkedId, why: Failure) {
-        self.to_try.iter_mut().for_each(|to_try| _ = to_try.remove(&id));
+        self.end_try(id);
         if !may_run_later(&why) {
             self.leave_line(id);
         }
@@ -236,7 +249,7 @@ impl Parking {
 
     pub(super) fn remove(&mut self, id: ParkedId) -> Option<Parked> {
         self.leave_line(id);
-        self.to_try.iter_mut().for_each(|to_try| _ = to_try.remove(&id));
+        self.end_try(id);
         let parked = self.inputs.remove(&id)?;
         if let Unrun::Timer { id: timer, .. } = parked.input {
             self.timers.remove(&timer);
@@ -278,8 +291,28 @@ impl Parking {
         }
     }
 
+    fn end_try(&mut self, id: ParkedId) {
+        self.to_try.iter_mut().for_each(|to_try| _ = to_try.remove(&id));
+        self.postponed.remove(&id);
+    }
+
+    pub(super) fn postpone(&mut self, id: ParkedId) {
+        if let Some(to_try) = &mut self.to_try {
+            to_try.remove(&id);
+            self.postponed.insert(id);
+        }
+    }
+
+    pub(super) fn has_postponed(&self) -> bool {
+        !self.postponed.is_empty()
+    }
+
+    pub(super) fn resume_postponed(&mut self) {
+        self.to_try.iter_mut().for_each(|to_try| to_try.append(&mut self.postponed));
+    }
+
     pub(super) fn try_all_again(&mut self) {
-        self.to_try = None;
+        (self.to_try, self.postponed) = Default::default();
     }
 
     /// Has the inputs tried again. Of those that need an order, that is all or `only` one.

@@ -14,6 +14,7 @@ use decant_wire::{Code, Failure, typed::Digest};
 use rustc_hash::FxHashSet;
 
 use super::fan_out::{deliveries_of, payer_of};
+use super::parking::waits_for_its_turn;
 use super::runtime_state::{RuntimeState, Sink};
 use super::sessions::Sessions;
 use super::state::{GameRunner, State};
@@ -311,9 +312,11 @@ impl Actor {
         match run.runner.admits(&runtime.address, call.name(), caller) {
             Ok(true) => {}
             Ok(false) if input.comes_from_the_actor() => {
-                mailbox.retries_parked = true;
-                let reason = format!("it waits, since many turns of {} are overdue", call.name());
-                let result = Err(Failure::new(Code::Halted, reason));
+                if let Input::Retry(id) = input {
+                    runtime.parking.postpone(id);
+                    return None;
+                }
+                let result = Err(waits_for_its_turn());
                 return Some(TurnRecord { time, seed, input, result, replay: None });
             }
             Ok(false) => {

@@ -71,7 +71,7 @@ pub enum Remedy {
 pub struct ParkedOrder {
     /// What to do.
     pub action: ParkedAction,
-    /// The one input to retry, return or discard. Without it all are meant, but for letters that were
+    /// The one input to retry, return or discard. Without it all are meant, but for those that were
     /// only held up, which run.
     pub only: Option<ParkedId>,
 }

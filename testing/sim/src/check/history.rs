@@ -125,6 +125,8 @@ pub(crate) struct History {
     pub(crate) hangs: bool,
     /// Set in the same way by a check, which is the same task as a save.
     pub(crate) is_checking: bool,
+    /// In a story, whether all but clients' own messages must wait, as for too many overdue turns.
+    pub(crate) rations_are_used_up: bool,
     /// The size of state for which the worker was last told to allow time.
     pub(crate) expected_bytes: usize,
     /// Whether the handlers that panic or hang by mistake have stopped doing so.

@@ -480,6 +480,45 @@ fn an_order_about_many_parked_letters_outlasts_a_crash() {
     });
 }
 
+#[test]
+fn an_order_about_parked_letters_spares_a_good_one_whose_try_has_to_wait() {
+    tell(|world| {
+        world.sit(REPLAYED)?;
+        world.ask_and_let_sleep(SAVED, new_letter_and_old(REPLAYED))?;
+        world.history().rations_are_used_up = true;
+        world.treat_parked(ActorName::Address(address(REPLAYED)), ParkedAction::Return)?;
+        world.run_for(SECOND)?;
+        world.place(REPLAYED, 1)?;
+        world.place(REPLAYED, 2)?;
+        world.history().rations_are_used_up = false;
+        world.until("the good letter", |world| world.has_run(is_letter))?;
+        world.run_for(SECOND)?;
+        assert_eq!(world.parked_at(REPLAYED)?, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_order_to_discard_spares_timers_and_results_that_only_wait_for_their_turn() {
+    for occasion in [Occasion::Timer { ms: 10, repeats: false }, Occasion::Result] {
+        tell_with(
+            |_| {},
+            |world| {
+                let seat = world.sit(SAVED)?;
+                world.history().rations_are_used_up = true;
+                world.ask(seat, Deed::Later(occasion, Deed::Nothing.into()))?;
+                world.run_for(2 * SECOND)?;
+                assert_eq!(world.parked_at(SAVED)?, 1);
+                world.treat_parked(ActorName::Address(address(SAVED)), ParkedAction::Discard)?;
+                world.history().rations_are_used_up = false;
+                world.until("its turn", |world| {
+                    world.has_run(|it| matches!(it, Input::Timer(_) | Input::Effect(_)))
+                })
+            },
+        );
+    }
+}
+
 /// Has 16 letters come back to a match that has ended, and starts it anew. They wait for an order.
 fn park_letters_of_an_earlier_life(world: &mut World) -> Result<ActorName, Violation> {
     const MATCH: u32 = 2;
@@ -506,6 +545,18 @@ fn an_order_to_retry_many_parked_letters_outlasts_a_crash() {
         let left = world.parked_at(2)?;
         ensure!(left == 0, Progress, "{left} letters are still parked");
         Ok(())
+    });
+}
+
+#[test]
+fn an_order_to_retry_outlasts_a_wait_for_its_turn() {
+    tell(|world| {
+        let name = park_letters_of_an_earlier_life(world)?;
+        world.history().rations_are_used_up = true;
+        world.treat_parked(name, ParkedAction::Retry)?;
+        world.run_for(SECOND)?;
+        world.history().rations_are_used_up = false;
+        world.until("a letter", |world| world.has_run(has_come_back))
     });
 }
 

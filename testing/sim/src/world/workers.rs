@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use decant_core::api::game::catching;
-use decant_core::api::work::{DROP, Hung, SAVE, Worker};
+use decant_core::api::work::{Admission, Caller, DROP, Hung, SAVE, Worker};
 use decant_core::driver::{Event, Job};
 use decant_core::ids::NodeId;
 use decant_core::time::Instant;
@@ -52,6 +52,12 @@ impl Worker for Thread {
             self.slow_down_for(actor);
         }
         self.history.lock().expect("the history never panics").call_time = self.per_call;
+    }
+
+    fn admit(&mut self, _: &Address, _: &str, caller: Caller) -> Admission {
+        let history = self.history.lock().expect("the history never panics");
+        let waits = history.rations_are_used_up && !caller.is_direct();
+        if waits { Admission::Later } else { Admission::Now }
     }
 
     fn expect_state(&mut self, bytes: usize) {
