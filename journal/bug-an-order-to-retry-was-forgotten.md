@@ -5,6 +5,7 @@
 - `decant parked retry` is answered after one visit, and the tries can take many. After a crash, 15 of 16 letters stayed parked, though the order was said to be done. A move, a visit that was
   taken back, a lift and the end of any bar did the same. It hit only the letters that need an order: those that may have run, and those that have come back to an earlier life.
 - The admin API takes `only` with `retry`, as its own example does, and ran all 16. So a letter that had run already could run twice, though the operator had named another.
+  A tester of the operator's tools found that too, and read that a `discard` with `id` in place of `only` drops all inputs. Such a request is now refused.
 
 **The cause.** The order was only a list in memory, which each "try all again" replaced. [That of `return` and `discard`](bug-an-order-about-parked-letters-was-forgotten.md) had been mended alone.
 

@@ -168,7 +168,8 @@ impl Client {
 
     /// Retries, returns or discards an actor's parked inputs.
     pub async fn treat_parked(&self, actor: &ActorName, order: ParkedOrder) -> Answer<()> {
-        let request = ParkedRequest { actor: actor.clone(), order };
+        let request =
+            ParkedRequest { actor: actor.clone(), action: order.action, only: order.only };
         self.allowing(ACTOR_TIME).post("/v1/actors/parked", &request).await
     }
 

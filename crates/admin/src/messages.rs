@@ -1,11 +1,12 @@
 //! The bodies of requests and answers, beyond those that the protocol defines.
 
-use decant_core::api::actors::{ActorName, ParkedOrder};
+use decant_core::api::actors::{ActorName, ParkedAction};
 use decant_core::api::backup::Manifest;
 use decant_core::api::{
     access::Ban,
     operator::{ClusterStatus, Command, NodeStatus, Phase},
 };
+use decant_core::ids::ParkedId;
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
@@ -195,11 +196,13 @@ pub(crate) struct DrainRequest {
     pub(crate) within_ms: Option<u64>,
 }
 
+/// With `only` misspelt, it would be an order for all inputs.
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct ParkedRequest {
     pub(crate) actor: ActorName,
-    #[serde(flatten)]
-    pub(crate) order: ParkedOrder,
+    pub(crate) action: ParkedAction,
+    pub(crate) only: Option<ParkedId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -210,4 +213,18 @@ pub(crate) struct AcceptReplayRequest {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Accepted {
     pub(crate) resumed: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_order_about_one_parked_input_is_never_taken_for_one_about_all() {
+        let read = |key| {
+            let text = format!(r#"{{"actor": "room/7", "action": "discard", "{key}": 3}}"#);
+            serde_json::from_str::<ParkedRequest>(&text).map(|it| it.only).ok()
+        };
+        assert_eq!([read("only"), read("id")], [Some(Some(ParkedId(3))), None]);
+    }
 }

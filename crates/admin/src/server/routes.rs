@@ -12,7 +12,7 @@ use axum::{
 };
 use decant_core::api::{
     access::{Ban, ConnectionFilter, ConnectionList},
-    actors::{ActorDetails, ActorPage, ListRequest, Remedy},
+    actors::{ActorDetails, ActorPage, ListRequest, ParkedOrder, Remedy},
     directory::QUARANTINE,
     operator::{ClusterStatus, Command, Location, NodeStatus, Refusal, Reply},
     work::{Caller, Quarantine},
@@ -262,7 +262,8 @@ async fn treat(
 }
 
 async fn treat_parked(here: Here, Body(body): Body<ParkedRequest>) -> Answer<Json<()>> {
-    treat(here, Body(ActorRequest { actor: body.actor }), Remedy::Parked(body.order)).await
+    let ParkedRequest { actor, action, only } = body;
+    treat(here, Body(ActorRequest { actor }), Remedy::Parked(ParkedOrder { action, only })).await
 }
 
 async fn accept_replay(
