@@ -31,3 +31,5 @@ A list that sorts itself is also still paired by position once the trials are us
 - A trial is compared in any order of letters and of a tuple's parts. Comparing keys exactly would mend that too.
 - In a tagged type, a map's entry whose value is nil is taken for a field that is `None`.
 - An array that sorts itself with ties isn't seen to sort. It should count as sorting unless the rotated array gives the rotated result.
+
+**Superseded.** All of these are mended, since [the check now passes only what it has shown to be kept](bug-the-check-for-losses-guessed.md).

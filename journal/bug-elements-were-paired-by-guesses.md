@@ -28,3 +28,5 @@ where it took 1.3 to 1.6 s. It holds both values as trees, at some 70 bytes for 
 
 **What is refused though it may be sound.** Trials may read 32 MB and 32 times the value's size, and a set's type may decline to read one element. Both end in a refusal that says so. So does
 a field inside an opaque type that a release no longer writes if it has its default. A list of a known shape whose elements can't be tried is paired by position, which is wrong only if its type sorts it anew.
+
+**Superseded.** [The check now passes only what it has shown to be kept](bug-the-check-for-losses-guessed.md), and tries names instead of elements.

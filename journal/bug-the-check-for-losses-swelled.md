@@ -19,3 +19,5 @@ paired by position sooner, which can hide a loss in a list that sorts itself.
 **What is left,** for lack of time. A value with any other change, or with a reordered set that the shape can't see or that gains a name which it has elsewhere, is still taken apart whole. Five
 `known_issue_` tests there show the memory of a deep tagged tree, the limit on trials beside an array and in a flattened map, a renamed key of such a map, and the default of a skipped
 field, which no count of bytes sees.
+
+**Superseded.** [The check now passes only what it has shown to be kept](bug-the-check-for-losses-guessed.md), and tries names instead of elements.

@@ -6,14 +6,15 @@
 //! can't show is caught value by value, by a [`Reader`].
 
 mod compare;
-mod gains;
 mod history;
+mod kept;
 mod pairing;
+mod piece;
 mod reader;
 mod schema;
 mod shape;
 mod trace;
-mod tree;
+mod trials;
 
 pub use history::{Conflict, History, Record};
 pub use reader::Reader;

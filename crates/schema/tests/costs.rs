@@ -107,11 +107,9 @@ fn a_field_is_renamed_in_a_deep_tree_in_little_memory() {
     assert_takes_little_memory(|| check::<Tree>(deep_tree()).unwrap());
 }
 
-/// Each level holds its trial, taken apart, while those below it are tried.
 #[test]
 #[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
-#[should_panic(expected = "it took too much memory")]
-fn known_issue_a_field_is_renamed_in_a_deep_tagged_tree_in_little_memory() {
+fn a_field_is_renamed_in_a_deep_tagged_tree_in_little_memory() {
     types! {
         #[serde(tag = "type")] enum Tree { Fork { kids: Vec<Tree>, #[serde(alias = "hp")] health: u8 } }
     }
@@ -119,15 +117,13 @@ fn known_issue_a_field_is_renamed_in_a_deep_tagged_tree_in_little_memory() {
 }
 
 #[test]
-#[should_panic(expected = "changes too much to be checked")]
-fn known_issue_many_tagged_items_may_have_a_field_renamed_beside_an_array() {
+fn many_tagged_items_may_have_a_field_renamed_beside_an_array() {
     let board = Beside { units: items(12_000), terrain: [[u32::MAX; 32]; 32] };
     check::<Beside<Vec<Item>, [[u32; 32]; 32]>>(board).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "doesn't know its field")]
-fn known_issue_a_variant_that_is_the_key_of_a_flattened_map_may_be_renamed() {
+fn a_variant_that_is_the_key_of_a_flattened_map_may_be_renamed() {
     types! {
         #[derive(PartialOrd, Ord)] enum Metal { #[serde(alias = "Copper")] Bronze }
         struct Purse<T: Ord> { id: u8, #[serde(flatten)] coins: BTreeMap<T, u8> }
@@ -135,18 +131,15 @@ fn known_issue_a_variant_that_is_the_key_of_a_flattened_map_may_be_renamed() {
     check::<Purse<Metal>>(Purse { id: 1, coins: [("Copper", 5)].into() }).unwrap();
 }
 
-/// The frame of each entry holds all the others.
 #[test]
-#[should_panic(expected = "changes too much to be checked")]
-fn known_issue_a_flattened_map_of_many_tagged_items_may_have_a_field_renamed() {
+fn a_flattened_map_of_many_tagged_items_may_have_a_field_renamed() {
     types! { struct Shelf<T> { id: u8, #[serde(flatten)] slots: BTreeMap<String, T> } }
     let slots = (0..).map(|at| format!("{at:0200}")).zip(items(400)).collect();
     check::<Shelf<Item>>(Shelf { id: 1, slots }).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "it was built")]
-fn known_issue_the_default_of_a_skipped_field_is_not_built_for_each_tagged_item() {
+fn the_default_of_a_skipped_field_is_not_built_for_each_tagged_item() {
     types! { struct Cached { units: Vec<Item>, #[serde(skip, default = "terrain")] paths: Vec<u8> } }
     check::<Cached>(BTreeMap::from([("units", items(200))])).unwrap();
     assert!(DEFAULTS.get() < 5, "it was built {} times", DEFAULTS.get());

@@ -236,7 +236,7 @@ fn a_type_that_refuses_a_trial_or_panics_in_it_is_still_checked() {
     let old = Hidden::Only { place: [1, 2], items };
     assert_eq!(verdict::<Hidden<Party<Renames>>>(&old), Ok(()));
     assert!(verdict::<Hidden<Party<Moves>>>(&old).unwrap_err().contains("level`"));
-    assert!(verdict::<Hidden<Guild<Moves>>>(&old).unwrap_err().contains("alone"));
+    assert!(verdict::<Hidden<Guild<Moves>>>(&old).unwrap_err().contains("level`"));
 }
 
 #[test]
@@ -251,15 +251,23 @@ fn a_struct_that_writes_nothing_by_default_may_drop_only_what_is_none() {
 }
 
 #[test]
-fn a_value_that_would_take_too_many_trials_is_refused_unless_it_has_only_gained_fields() {
+fn a_large_set_may_gain_fields_and_have_a_variant_renamed_beside_a_large_array() {
     types! {
         #[serde(tag = "type")] enum Old { Sword { id: u32 } }
         #[serde(tag = "type")] enum Gains { Sword { id: u32, #[serde(default)] wear: u8 } }
         #[serde(tag = "type")] enum Renames { #[serde(alias = "Sword")] Blade { id: u32 } }
     }
-    // No trial can do without the array.
     type Wide<T> = (Box<[[[u8; 32]; 32]; 32]>, HashSet<T>);
     let old: Wide<_> = (Box::default(), (0..2000).map(|id| Old::Sword { id }).collect());
     assert_eq!(verdict::<Wide<Gains>>(&old), Ok(()));
-    assert!(verdict::<Wide<Renames>>(&old).unwrap_err().contains("too much"));
+    assert_eq!(verdict::<Wide<Renames>>(&old), Ok(()));
+}
+
+#[test]
+fn a_value_that_would_take_too_many_trials_is_refused() {
+    types! { enum New { #[serde(other)] Unknown } }
+    // Each name needs trials of its own, and each trial reads them all.
+    let names = |count| Vec::from_iter((0..count).map(|it: u32| format!("{it:01000}")));
+    assert_eq!(verdict::<Vec<New>>(names(10)), Ok(()));
+    assert!(verdict::<Vec<New>>(names(1000)).unwrap_err().contains("too much"));
 }

@@ -5,6 +5,7 @@
 
 mod bulk;
 mod checker;
+mod labels;
 mod reader;
 mod variants;
 mod writer;
@@ -17,6 +18,7 @@ use serde::de::{self, DeserializeOwned, DeserializeSeed};
 use serde::{Serialize, ser};
 
 pub use self::checker::{Checker, Digest, Summary, digest};
+pub use self::labels::{Label, Labels, Sort};
 use self::reader::Reader;
 use self::writer::Writer;
 pub use self::writer::hash_in_any_order;
@@ -161,6 +163,16 @@ where
 /// Appends the bytes that [`keep`] would, without its check.
 pub fn write<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) -> Result<(), BodyError> {
     value.serialize(&mut Writer::new(Some(out))).map(drop)
+}
+
+/// The same bytes, and what they leave out.
+pub fn write_with_labels<T: Serialize>(value: &T) -> Result<(Vec<u8>, Labels), BodyError> {
+    let (mut bytes, mut labels) = Default::default();
+    Writer::labelling(&mut bytes, &mut labels).part(value)?;
+    match u32::try_from(bytes.len()) {
+        Ok(_) => Ok((bytes, labels)),
+        Err(_) => Err(BodyError("it is too long".into())),
+    }
 }
 
 /// Reads a body. For a type that needs no fields, `null` and `{}` mean the same.

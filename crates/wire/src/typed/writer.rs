@@ -15,6 +15,7 @@ use serde::ser::{self, Error, Serialize, SerializeMap, SerializeSeq, Serializer}
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::checker::Excerpt;
+use super::labels::{Labels, Sort};
 use super::reader::too_much_stack;
 use super::variants::Untagged;
 use super::{BodyError, MAX_CHAIN_BYTES, MAX_LEVELS, too_deep};
@@ -46,7 +47,7 @@ impl Fingerprint {
     }
 
     #[inline]
-    fn of_name(name: &str) -> Self {
+    pub(super) fn of_name(name: &str) -> Self {
         Self(xxh3_64(name.as_bytes()))
     }
 
@@ -78,6 +79,9 @@ pub(super) struct Writer<'a> {
     is_loose: bool,
     /// The enums whose variants count, though they don't tell serde.
     untagged: Option<&'a Untagged>,
+    labels: Option<&'a mut Labels>,
+    /// Whether it has either, and so must look at the type of each part.
+    sees_types: bool,
     /// For each level below the shallow ones, the bytes in memory of its largest struct or tuple.
     widths: Vec<usize>,
     excerpt: Option<Excerpt<'a>>,
@@ -94,6 +98,8 @@ impl<'a> Writer<'a> {
             somes: 0,
             is_loose: false,
             untagged: None,
+            labels: None,
+            sees_types: false,
             widths: Vec::new(),
             excerpt: None,
         }
@@ -101,7 +107,11 @@ impl<'a> Writer<'a> {
 
     /// One that only takes a fingerprint.
     pub(super) fn comparing(untagged: &'a Untagged) -> Self {
-        Self { untagged: Some(untagged).filter(|it| !it.is_empty()), ..Self::new(None) }
+        Self { untagged: Some(untagged), sees_types: !untagged.is_empty(), ..Self::new(None) }
+    }
+
+    pub(super) fn labelling(out: &'a mut Vec<u8>, labels: &'a mut Labels) -> Self {
+        Self { labels: Some(labels), sees_types: true, ..Self::new(Some(out)) }
     }
 
     /// One whose fingerprint is the same however a text or bytes are ordered.
@@ -129,9 +139,27 @@ impl<'a> Writer<'a> {
     /// Writes a value, or any part of one.
     #[inline]
     pub(super) fn part<T: Serialize + ?Sized>(&mut self, value: &T) -> Written {
-        let variant = self.untagged.and_then(|it| it.variant_of(value));
-        let fingerprint = value.serialize(self)?;
+        if self.sees_types { self.part_with_type(value) } else { value.serialize(self) }
+    }
+
+    #[inline(never)]
+    fn part_with_type<T: Serialize + ?Sized>(&mut self, value: &T) -> Written {
+        let (start, variant) = (self.position(), self.untagged.and_then(|it| it.variant_of(value)));
+        let outer = self.labels.as_mut().map(|it| it.enter::<T>(start));
+        let fingerprint = value.serialize(&mut *self)?;
+        if let Some((labels, outer)) = self.labels.as_mut().zip(outer) {
+            labels.leave(outer);
+        }
         Ok(variant.map_or(fingerprint, |it| fingerprint.and(it)))
+    }
+
+    /// Labels the next item.
+    #[inline]
+    fn label(&mut self, sort: Sort, name: Name) -> &mut Self {
+        if let (Some(labels), Some(out)) = (&mut self.labels, &self.out) {
+            labels.add(out.len(), sort, name);
+        }
+        self
     }
 
     #[cold]
@@ -192,7 +220,7 @@ impl<'a> Writer<'a> {
     /// Begins the map of one entry that a variant with contents is.
     fn variant(&mut self, name: Name, variant: Name) -> Written {
         self.descend()?;
-        self.put(|out| encode::write_map_len(out, 1));
+        self.label(Sort::Variant, name).put(|out| encode::write_map_len(out, 1));
         Ok(Fingerprint::of_name(name).and(self.name(variant)?.0))
     }
 
@@ -361,7 +389,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     }
 
     fn serialize_unit_variant(self, name: Name, _: u32, variant: Name) -> Written {
-        Ok(Fingerprint::of_name(name).and(self.name(variant)?.0))
+        Ok(Fingerprint::of_name(name).and(self.label(Sort::Variant, name).name(variant)?.0))
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Written {
@@ -403,7 +431,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     }
 
     fn serialize_tuple(self, count: usize) -> Result<Container<'w, 'a>, BodyError> {
-        self.begin(LIST, count, Fingerprint::of(Term::Tuple))
+        self.label(Sort::Tuple, "").begin(LIST, count, Fingerprint::of(Term::Tuple))
     }
 
     fn serialize_tuple_struct(
@@ -411,7 +439,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
         name: Name,
         count: usize,
     ) -> Result<Container<'w, 'a>, BodyError> {
-        self.begin(LIST, count, Fingerprint::of_name(name))
+        self.label(Sort::Tuple, name).begin(LIST, count, Fingerprint::of_name(name))
     }
 
     fn serialize_tuple_variant(
@@ -422,12 +450,12 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
         count: usize,
     ) -> Result<Container<'w, 'a>, BodyError> {
         let fingerprint = self.variant(name, variant)?;
-        self.begin(LIST, count, fingerprint)
+        self.label(Sort::Tuple, variant).begin(LIST, count, fingerprint)
     }
 
     /// A hashed map comes this way if it is flattened.
     fn serialize_map(self, count: Option<usize>) -> Result<Container<'w, 'a>, BodyError> {
-        self.begin_collection((MAP, Term::Map), count, || false)
+        self.label(Sort::Map, "").begin_collection((MAP, Term::Map), count, || false)
     }
 
     fn collect_map<K: Serialize, V: Serialize, I>(self, entries: I) -> Written
@@ -436,6 +464,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     {
         let mut entries = entries.into_iter();
         let count = exact_length(&entries);
+        self.label(Sort::Map, "");
         let mut map = self.begin_collection((MAP, Term::Map), count, || !is_hashed::<I>())?;
         entries.try_for_each(|(key, value)| map.serialize_entry(&key, &value))?;
         map.finish(1)
@@ -443,7 +472,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
 
     #[inline]
     fn serialize_struct(self, name: Name, count: usize) -> Result<Container<'w, 'a>, BodyError> {
-        self.begin(MAP, count, Fingerprint::of_name(name))
+        self.label(Sort::Struct, name).begin(MAP, count, Fingerprint::of_name(name))
     }
 
     fn serialize_struct_variant(
@@ -454,7 +483,7 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
         count: usize,
     ) -> Result<Container<'w, 'a>, BodyError> {
         let fingerprint = self.variant(name, variant)?;
-        self.begin(MAP, count, fingerprint)
+        self.label(Sort::Struct, variant).begin(MAP, count, fingerprint)
     }
 }
 
@@ -524,6 +553,9 @@ impl Container<'_, '_> {
         if let Some(out) = self.writer.out.as_mut().filter(|_| count != self.announced) {
             let mut head = Vec::new();
             (self.head)(&mut head, count).map_err(BodyError::custom)?;
+            if let Some(labels) = &mut self.writer.labels {
+                labels.shift(self.place.start, self.place.len(), head.len());
+            }
             out.splice(self.place, head);
         }
         if self.writer.levels >= SHALLOW_LEVELS {
@@ -549,6 +581,14 @@ macro_rules! containers {
                 self.width += size_of_val(value);
                 self.$push($($name,)? value)
             }
+
+            $(#[inline]
+            fn skip_field(&mut self, $name: Name) -> Result<(), BodyError> {
+                if let Some(labels) = &mut self.writer.labels {
+                    labels.skip(self.place.start, $name);
+                }
+                Ok(())
+            })?
 
             fn end(self) -> Written {
                 self.finish($levels)

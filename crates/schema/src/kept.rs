@@ -1,0 +1,499 @@
+//! Shows that all of a value is in what a type has made of it. What can't be shown counts as lost.
+//!
+//! There is one rule: each old part needs a new part of its own, with the same value under the same name.
+//! So whatever passes is there in the new bytes, however the type came by it. These are all the exceptions:
+//!
+//! - A field or a variant may have another name if its shape or a [trial](crate::trials) shows the alias.
+//! - Order doesn't count in a list, a map or a text, since each may be made of a set. In a tuple it does.
+//! - A field may be missing if it was `None`, or if it was empty, and the type reads it and then leaves it out for that.
+//! - What is retired doesn't count.
+
+use std::collections::HashMap;
+
+use decant_wire::item::Item;
+use decant_wire::typed::{self, Label, Labels, Sort, hash_in_any_order};
+
+use crate::pairing::{Member, bytes_of, pair};
+use crate::piece::{Entry, Piece, hash};
+use crate::shape::Segment;
+use crate::trials::{Budget, Rewrite, Site, Spent, Trials};
+use crate::{Format, Reader, Shape};
+
+/// Fails unless `new`, which `rewrite` makes of `old`, has all of that.
+pub(crate) fn require_kept(
+    reader: &Reader,
+    rewrite: Rewrite,
+    old: &[u8],
+    new: &[u8],
+    labels: &Labels,
+) -> Result<(), String> {
+    let (old, new, shape) = (Piece(old), Piece(new), reader.shape());
+    // A body without fields is read in any of its spellings.
+    if matches!(old.item(), Item::Nil | Item::List(0) | Item::Map(0)) {
+        return Ok(());
+    }
+    let (trials, budget) = (Trials::new(rewrite, old, new), Budget::of(old));
+    let (renames, path, misfits) = Default::default();
+    let mut check =
+        Check { reader, shape, new, labels, trials, renames, budget, path, misfits, wasted: 0 };
+    check.part(&shape.root, old, new).map_err(|Loss { sort, path }| {
+        let place = shape.describe(&path);
+        match sort {
+            Lost::Value => format!("this build would change the value of `{place:.100}`"),
+            Lost::Elements => format!("this build would drop or merge some of `{place:.100}`"),
+            Lost::Field => format!("this build doesn't know its field `{place:.100}`"),
+            Lost::Digits(bits) => {
+                format!("this build would round {:?} at `{place:.100}`", f64::from_bits(bits))
+            }
+            Lost::Patience => {
+                format!("this build changes too much to be checked for losses in `{place:.100}`")
+            }
+        }
+    })
+}
+
+/// Where an element fits none of several, the greatest of these says best why.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lost {
+    Value,
+    Elements,
+    Field,
+    /// Of the `f64` with these bits.
+    Digits(u64),
+    Patience,
+}
+
+#[derive(Clone)]
+struct Loss<'a> {
+    sort: Lost,
+    path: Vec<Segment<'a>>,
+}
+
+type Verdict<'a> = Result<(), Loss<'a>>;
+
+struct Check<'a> {
+    reader: &'a Reader,
+    shape: &'a Shape,
+    new: Piece<'a>,
+    labels: &'a Labels,
+    trials: Trials<'a>,
+    /// The new keys of old ones, from maps that have turned out to be a pair.
+    renames: HashMap<(Site, &'a [u8]), Piece<'a>>,
+    /// For comparing elements that turn out to be no pair, and how many those were.
+    budget: Budget,
+    wasted: usize,
+    /// The costly ones, by their addresses. Each level of nested lists would otherwise compare them again.
+    misfits: HashMap<[usize; 2], Loss<'a>>,
+    path: Vec<Segment<'a>>,
+}
+
+/// An old map, and the new one in its place.
+#[derive(Clone, Copy)]
+struct Maps<'a> {
+    format: &'a Format,
+    old: Piece<'a>,
+    label: Label,
+    variant: Site,
+    /// The same with the keys that are gone. In a set the old map may be another variant, whose trials say nothing of this one.
+    site: Site,
+}
+
+impl<'a> Check<'a> {
+    fn part(&mut self, format: &'a Format, old: Piece<'a>, new: Piece<'a>) -> Verdict<'a> {
+        if old == new {
+            return Ok(());
+        }
+        let format = self.shape.unwrap(format);
+        match (old.item(), new.item()) {
+            (Item::List(count), Item::List(others)) => {
+                let is_tuple = self.label(new).is_some_and(|it| it.sort == Sort::Tuple);
+                match (count <= others).then(|| self.in_order(format, old, new.parts())) {
+                    Some(verdict)
+                        if verdict.is_ok() || is_tuple || count < others || count == 1 =>
+                    {
+                        verdict
+                    }
+                    _ => self.in_any_order(format, old, new, count > others),
+                }
+            }
+            // A struct can be read from a list.
+            (Item::List(count), Item::Map(others)) if count <= others => {
+                self.in_order(format, old, new.entries().map(|[_, value]| value))
+            }
+            (Item::Map(_), Item::Map(_)) => self.map(format, old, new),
+            (Item::Bytes(bytes), Item::List(count)) if bytes.len() > count as usize => {
+                self.within(Segment::Element(0), |it| Err(it.loss(Lost::Elements)))
+            }
+            (Item::Text(_), Item::Text(_)) if self.is_alias(old, old, new)? => Ok(()),
+            _ if self.label(new).is_some_and(|it| it.sort == Sort::Variant) => {
+                Err(self.loss(Lost::Value))
+            }
+            _ => self.scalar(old, new).map_err(|sort| self.loss(sort)),
+        }
+    }
+
+    /// Compares a number, a text or bytes, which may have been widened or be written in another way.
+    fn scalar(&self, old: Piece, new: Piece) -> Result<(), Lost> {
+        let bytes = |piece: Piece| match piece.item() {
+            Item::Text(bytes) | Item::Bytes(bytes) => Some(hash_in_any_order(bytes)),
+            Item::List(_) => {
+                let bytes = typed::read::<Vec<u8>>(piece.0).ok();
+                bytes.map(|it| hash_in_any_order(&it))
+            }
+            _ => None,
+        };
+        let is_kept = match (Number::of(old), Number::of(new), new.item()) {
+            (Some(old), Some(new), _) if old != new && old.is_rounded_to(new) => {
+                return Err(Lost::Digits(old.nearest().to_bits()));
+            }
+            (Some(old), Some(new), _) => old == new,
+            // This is how a number of 128 bits is written.
+            (Some(Number::Whole(old)), _, Item::Bytes(new)) => new == old.to_be_bytes(),
+            (.., Item::List(0) | Item::Map(0)) if old.is_nil() => true,
+            _ => bytes(old).is_some_and(|it| Some(it) == bytes(new)),
+        };
+        if is_kept { Ok(()) } else { Err(Lost::Value) }
+    }
+
+    fn in_order(
+        &mut self,
+        format: &'a Format,
+        old: Piece<'a>,
+        new: impl Iterator<Item = Piece<'a>>,
+    ) -> Verdict<'a> {
+        (0..).zip(old.parts().zip(new)).try_for_each(|(index, (old, new))| {
+            self.candidate([old], [new], |it| it.inner(format, Segment::Element(index), old, new))
+        })
+    }
+
+    fn in_any_order(
+        &mut self,
+        format: &'a Format,
+        old: Piece<'a>,
+        new: Piece<'a>,
+        is_shorter: bool,
+    ) -> Verdict<'a> {
+        let (each, members) =
+            (Segment::Element(0), |it: Piece<'a>| it.parts().map(|it| [it]).collect());
+        let sort = if is_shorter { Lost::Elements } else { Lost::Value };
+        self.pair(
+            [members(old), members(new)],
+            |it, [old], [new]| it.inner(format, each, old, new),
+            |it, _| it.within(each, |it| Err(it.loss(sort))),
+        )
+    }
+
+    fn map(&mut self, format: &'a Format, old: Piece<'a>, new: Piece<'a>) -> Verdict<'a> {
+        let mut entries = Vec::from_iter(new.entries());
+        entries.sort_by_key(|[key, _]| *key);
+        let (mut is_taken, mut unpaired) = (vec![false; entries.len()], Vec::new());
+        for entry @ [key, value] in old.entries() {
+            let first = entries.partition_point(|it| it[0] < key);
+            let mut same = (first..entries.len()).take_while(|at| entries[*at][0] == key);
+            let Some(at) = same.find(|at| !is_taken[*at]) else {
+                unpaired.push(entry);
+                continue;
+            };
+            is_taken[at] = true;
+            let (segment, partner) = (segment_of(key), entries[at][1]);
+            // A field that isn't read has its default, which may be the same in another order.
+            if value != partner
+                && matches!(format, Format::Struct(_))
+                && self.shape.enter(format, segment).is_none()
+            {
+                self.within(segment, |it| Err(it.loss(Lost::Field)))?;
+            }
+            self.inner(format, segment, value, partner)?;
+        }
+        // A new field has the name of a flattened one, and nothing says which of them has got the value.
+        let is_twin = |at: &usize| entries[at - 1][0] == entries[*at][0] && !is_taken[*at];
+        if let Some(at) = (1..entries.len()).find(is_twin) {
+            self.within(segment_of(entries[at][0]), |it| Err(it.loss(Lost::Value)))?;
+        }
+        if unpaired.is_empty() {
+            return Ok(());
+        }
+        let label = self.label(new).ok_or_else(|| self.loss(Lost::Value))?;
+        let gained = entries.into_iter().zip(is_taken).filter(|it| !it.1).map(|it| it.0);
+        let variant = self.site(new, label);
+        let site = unpaired.iter().map(|[key, _]| hash(key.0)).fold(variant, u64::wrapping_add);
+        self.other_keys(Maps { format, old, label, variant, site }, unpaired, gained)
+    }
+
+    /// Looks for the old entries whose keys are gone among those that the map has gained.
+    fn other_keys(
+        &mut self,
+        maps: Maps<'a>,
+        old: Vec<Entry<'a>>,
+        gained: impl Iterator<Item = Entry<'a>>,
+    ) -> Verdict<'a> {
+        let (mut named, keyed): (Vec<_>, _) =
+            gained.partition(|[key, _]| maps.label.sort != Sort::Map || self.is_name(*key));
+        let (mut unpaired, mut renames) = (Vec::new(), Vec::new());
+        for entry @ [key, value] in old {
+            let mut answers =
+                (0..).zip(&named).map(|(at, new)| (at, self.is_renamed(maps, entry, new[0])));
+            let Some((at, answer)) = answers.find(|it| !matches!(it.1, Ok(false))) else {
+                unpaired.push(entry);
+                continue;
+            };
+            self.afforded(answer)?;
+            let new = named.swap_remove(at);
+            self.inner(maps.format, segment_of(key), value, new[1])?;
+            renames.push(((maps.variant, key.0), new[0]));
+        }
+        self.pair(
+            [unpaired, keyed],
+            |it, [key, value], new| {
+                if !it.is_alias(key, value, new[0])? {
+                    it.inner(maps.format, Segment::Key, key, new[0])?;
+                }
+                it.inner(maps.format, segment_of(key), value, new[1])
+            },
+            |it, old| it.within(segment_of(old[0]), |it| it.missing(maps, old)),
+        )?;
+        self.renames.extend(renames);
+        Ok(())
+    }
+
+    /// Whether the key of an old entry is an alias of this field or variant.
+    fn is_renamed(
+        &mut self,
+        maps: Maps<'a>,
+        old: Entry<'a>,
+        new: Piece<'a>,
+    ) -> Result<bool, Spent> {
+        let Maps { format, label: Label { sort, .. }, site, .. } = maps;
+        if let Some(known) = self.renames.get(&(maps.variant, old[0].0)) {
+            return Ok(*known == new);
+        }
+        if self.reader.is_retired(&[&self.path[..], &[segment_of(old[0])]].concat()) {
+            return Ok(false);
+        }
+        if let Format::Struct(fields) = format {
+            // A shape lacks the aliases of a field for which no value can be made up, and lists them as fields.
+            match old[0].text().and_then(|name| fields.iter().find(|it| it.is_read_from(name))) {
+                Some(field) if field.aliases.is_empty() => {}
+                field => return Ok(field.is_some_and(|it| Some(&*it.name) == new.text())),
+            }
+        }
+        if sort != Sort::Variant && self.trials.is_field(site, maps.old, old)? {
+            return self.trials.is_field_alias(site, maps.old, old, new);
+        }
+        // The key of a flattened type may be a variant too.
+        Ok(sort != Sort::Struct && self.trials.is_variant_alias(site, old, new)?)
+    }
+
+    /// Whether an old entry may have no new one.
+    fn missing(&mut self, maps: Maps<'a>, entry @ [key, value]: Entry<'a>) -> Verdict<'a> {
+        if self.reader.is_retired(&self.path) {
+            return Ok(());
+        }
+        let Some(name) = key.text().filter(|_| !matches!(maps.format, Format::Map(..))) else {
+            return Err(self.loss(Lost::Elements));
+        };
+        let is_left_out = |own: &str| self.labels.left_out(maps.label).any(|it| it == own);
+        let place = self.shape.enter(maps.format, Segment::Name(name));
+        let may_be = match (maps.label.sort, maps.format) {
+            (Sort::Variant, _) => return Err(self.loss(Lost::Value)),
+            (Sort::Struct, _) if value.is_nil() => Ok(true),
+            (Sort::Struct, Format::Struct(fields)) => {
+                let field = fields.iter().find(|it| it.is_read_from(name));
+                Ok(field
+                    .is_some_and(|it| is_left_out(&it.name) && self.is_empty(&it.format, value)))
+            }
+            (Sort::Struct, _) if is_left_out(name) && self.is_empty(&Format::Opaque, value) => {
+                self.trials.is_field(maps.site, maps.old, entry)
+            }
+            // It was `None` in a flattened type, unless it was a map's entry, whose key counts.
+            (Sort::Map, _) if value.is_nil() => {
+                let is_field = self.trials.is_field(maps.site, maps.old, entry);
+                is_field.and_then(|it| Ok(it || self.trials.is_skipped(maps.site, entry)?))
+            }
+            _ => Ok(false),
+        };
+        match (self.afforded(may_be)?, place) {
+            (true, _) => Ok(()),
+            (false, Some(_)) => Err(self.loss(Lost::Value)),
+            (false, None) => Err(self.loss(Lost::Field)),
+        }
+    }
+
+    /// Whether it is what `skip_serializing_if` commonly leaves out.
+    fn is_empty(&self, format: &'a Format, piece: Piece) -> bool {
+        let is_empty = |segment, it| {
+            self.shape.enter(format, segment).is_some_and(|own| self.is_empty(own, it))
+        };
+        match (piece.item(), self.shape.unwrap(format)) {
+            (Item::Nil | Item::Bool(false) | Item::List(0) | Item::Map(0), _) => true,
+            (Item::Text(bytes) | Item::Bytes(bytes), _) => bytes.is_empty(),
+            (Item::List(_), Format::Tuple(_)) => {
+                (0..).zip(piece.parts()).all(|(at, it)| is_empty(Segment::Element(at), it))
+            }
+            (Item::Map(_), Format::Struct(_)) => {
+                piece.entries().all(|[key, it]| is_empty(segment_of(key), it))
+            }
+            _ => Number::of(piece) == Some(Number::Whole(0)),
+        }
+    }
+
+    /// Whether `new` is the name of a variant, and `old` its alias. The type must also read `read`.
+    fn is_alias(
+        &mut self,
+        old: Piece<'a>,
+        read: Piece<'a>,
+        new: Piece<'a>,
+    ) -> Result<bool, Loss<'a>> {
+        let Some(Label { sort: Sort::Variant | Sort::Name, origin, .. }) = self.label(new) else {
+            return Ok(false);
+        };
+        let is_alias = self.trials.is_variant_alias(origin, [old, read], new);
+        self.afforded(is_alias)
+    }
+
+    /// Finds a new member for each old one, unless that may be `missing`.
+    fn pair<const N: usize>(
+        &mut self,
+        [old, new]: [Vec<Member<'a, N>>; 2],
+        compare: impl Fn(&mut Self, Member<'a, N>, Member<'a, N>) -> Verdict<'a>,
+        missing: impl Fn(&mut Self, Member<'a, N>) -> Verdict<'a>,
+    ) -> Verdict<'a> {
+        let compare = |it: &mut Self, old, new| it.candidate(old, new, |it| compare(it, old, new));
+        let fits = |it: &mut Self, old, new| match compare(it, old, new) {
+            Err(loss) if loss.sort == Lost::Patience => Err(loss),
+            verdict => Ok(verdict.is_ok()),
+        };
+        let alone = |it: &mut Self, old, free: &[Member<'a, N>]| {
+            missing(it, old).map_err(|loss| {
+                let losses = free.iter().filter_map(|new| compare(it, old, *new).err());
+                let losses = losses.take_while(|it| it.sort != Lost::Patience);
+                losses.fold(loss, |a, b| std::cmp::max_by_key(b, a, |it| (it.sort, it.path.len())))
+            })
+        };
+        pair(self, old, new, fits, alone)
+    }
+
+    /// Compares two members that may be no pair, at a price if they aren't.
+    fn candidate<const N: usize>(
+        &mut self,
+        old: Member<'a, N>,
+        new: Member<'a, N>,
+        compare: impl FnOnce(&mut Self) -> Verdict<'a>,
+    ) -> Verdict<'a> {
+        let (addresses, wasted) = ([old, new].map(|it| it[0].0.as_ptr().addr()), self.wasted);
+        if let Some(loss) = self.misfits.get(&addresses) {
+            return Err(loss.clone());
+        }
+        let Err(loss) = compare(self) else { return Ok(()) };
+        let mut price = bytes_of(&old).min(bytes_of(&new)) + bytes_of(&new);
+        if self.wasted > wasted + MISFITS_TO_REPEAT {
+            self.misfits.insert(addresses, loss.clone());
+            price += size_of_val(&*loss.path);
+        }
+        self.wasted += 1;
+        let paid = self.budget.spend(price);
+        self.afforded(paid).and(Err(loss))
+    }
+
+    /// Compares the parts that `segment` leads to.
+    fn inner(
+        &mut self,
+        around: &'a Format,
+        segment: Segment<'a>,
+        old: Piece<'a>,
+        new: Piece<'a>,
+    ) -> Verdict<'a> {
+        let format = || self.shape.enter(around, segment).unwrap_or(&Format::Opaque);
+        match (old != new).then(format) {
+            Some(format) => self.within(segment, |it| it.part(format, old, new)),
+            None => Ok(()),
+        }
+    }
+
+    /// Goes one step further in, where a loss doesn't count if that place is retired.
+    fn within(
+        &mut self,
+        segment: Segment<'a>,
+        check: impl FnOnce(&mut Self) -> Verdict<'a>,
+    ) -> Verdict<'a> {
+        self.path.push(segment);
+        let verdict = check(self)
+            .or_else(|loss| if self.reader.is_retired(&self.path) { Ok(()) } else { Err(loss) });
+        self.path.pop();
+        verdict
+    }
+
+    fn is_name(&self, new: Piece) -> bool {
+        self.label(new).is_some_and(|it| it.sort == Sort::Name)
+    }
+
+    fn label(&self, new: Piece) -> Option<Label> {
+        self.labels.at(new.start_in(self.new))
+    }
+
+    /// A new map's type, with the tags and the fields that tell its variants apart.
+    fn site(&self, map: Piece, label: Label) -> Site {
+        let fixed = map.entries().filter(|it| label.sort == Sort::Struct || self.is_name(it[0]));
+        let written =
+            fixed.map(|[key, value]| (key.text(), self.is_name(value).then_some(value.0)));
+        let left_out = self.labels.left_out(label).map(|it| (Some(it), None));
+        written.chain(left_out).map(hash).fold(label.origin, u64::wrapping_add)
+    }
+
+    fn afforded<T>(&self, answer: Result<T, Spent>) -> Result<T, Loss<'a>> {
+        answer.map_err(|Spent| self.loss(Lost::Patience))
+    }
+
+    fn loss(&self, sort: Lost) -> Loss<'a> {
+        Loss { sort, path: self.path.clone() }
+    }
+}
+
+/// A misfit is remembered if it had more misfits than these within it.
+const MISFITS_TO_REPEAT: usize = 16;
+
+fn segment_of(key: Piece<'_>) -> Segment<'_> {
+    key.text().map_or(Segment::Value, Segment::Name)
+}
+
+/// A number, whatever its width and type.
+#[derive(Clone, Copy, PartialEq)]
+enum Number {
+    Whole(i128),
+    /// The bits of an `f64`, which are the same for all that is no number.
+    Other(u64),
+}
+
+impl Number {
+    fn of(piece: Piece) -> Option<Self> {
+        match piece.item() {
+            Item::Unsigned(number) => Some(Self::Whole(number.into())),
+            Item::Signed(number) => Some(Self::Whole(number.into())),
+            Item::F32(number) => Some(f64::from(number).into()),
+            Item::F64(number) => Some(number.into()),
+            _ => None,
+        }
+    }
+
+    fn nearest(self) -> f64 {
+        match self {
+            Self::Whole(number) => number as f64,
+            Self::Other(bits) => f64::from_bits(bits),
+        }
+    }
+
+    /// Serde rounds any number to a float without a word.
+    fn is_rounded_to(self, other: Self) -> bool {
+        [self.nearest(), (self.nearest() as f32).into()].map(Self::from).contains(&other)
+    }
+}
+
+impl From<f64> for Number {
+    fn from(number: f64) -> Self {
+        match number {
+            _ if number.is_nan() => Self::Other(f64::NAN.to_bits()),
+            _ if number.fract() == 0.0 && number.abs() < 1e38 => Self::Whole(number as i128),
+            _ => Self::Other(number.to_bits()),
+        }
+    }
+}

@@ -1,0 +1,38 @@
+# The check of a release passed what it had only guessed to be kept
+
+**How it showed.** Testers broke the check after each of its three changes. Seven releases still lost data and passed: a field with `skip_deserializing`, a dropped field whose value
+equalled a gained one's default, a default that varies, a name that is another's anagram, keys without values that merge, an array that sorts itself with ties, and a list that sorts itself
+once the trials were used up. A tester of the catch-all fix found four of them, and the authors of the earlier fixes the others. Reading the check found two more: a field with
+`skip_serializing`, and a new field with the name of a flattened one. Sound renames in large states were refused, or took 250 times their size in memory.
+
+**The cause.** The check compared names, and believed trials on cut-down copies to say which part had become which. Any mistake of a trial, and any value that changed under its name, was a pass.
+
+**The fix.** There is one rule (`crates/schema/src/kept.rs`): each old part needs a new part of its own, with the same value under the same name. So what passes is there in the new bytes.
+
+- Which element of a set became which is only proposed (`pairing.rs`), and each pair is then compared in full. A bad proposal can cause a refusal, and never a pass.
+- A trial now only answers whether one name is an alias for another (`trials.rs`), and the value under it must still be the same. The type reads the whole real value with one place changed, so
+  no other variant gets to answer. A field is read if it can't be given twice. A variant's name is read if something unreadable in its place is refused.
+- An answer holds wherever the same type writes the same variant, which the writer tells (`crates/wire/src/typed/labels.rs`). So the number of trials depends on the release, and not on the state.
+  The labels also tell a tuple from a list, a struct from a map, and a variant from a text.
+
+Frames, the trees of both values, the separate check for gains and the count of numbers are gone.
+
+**What failed.** The first draft let any empty field be missing if the type reads it. The new generated test showed at once that `Some(0)` with `skip_serializing` then passes. Now the type must also say
+that it has left the field out for its value. Comparing a trial's result by counts of names refused sound releases under a catch-all, so it is compared by its outline. Two hundred pairs of
+random types then let no loss pass, but showed two sound releases that were refused: a renamed field that holds a tagged enum, and a rename in one untagged variant of a set. Both have tests.
+The mends that were proposed for each case weren't made, since each would have left the guess in place.
+
+**The tests.** The six `known_issue_` tests in `crates/schema/tests/changes.rs` and the five in `costs.rs` are plain ones now, and `changes.rs` has new ones for the other losses.
+`attributes.rs` sends generated states through releases that change only serde's attributes, and learns what was lost from the fields in Rust. Two tests demanded the words "can't read one element
+alone", and now demand the lost field's name. One demanded that a sound rename beside a large array is refused. It now demands a pass, and another test spends the trials.
+
+**What it costs.** These sound releases are now refused, and need a `migrate`, or a new name for a message:
+
+- A `Deserialize` that converts or tidies what it reads, as a `from` for an old form does, or renames a text that is no derived variant.
+- A new `skip_serializing_if` that leaves out a value which isn't empty. In a flattened type it was always refused unless the value is `None`.
+- A rename of a tag or a flattened field that lies within a struct variant of a flattened enum, since serde buffers that and hides what its texts are.
+- A rename inside an untagged enum, or of a variant, beside a default whose keys or lengths are random.
+
+A value that is written again with other bytes is written once more, with 24 bytes for each struct, map, tuple and variant. The writer has one more branch for each of those. No format changed.
+
+**What it can't see.** Order counts only in a tuple. And the old type isn't known, so bytes that come back as they were count as kept, also if another variant reads them or they have another meaning now.
