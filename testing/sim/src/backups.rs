@@ -8,7 +8,6 @@ use decant_core::api::backup::{
     BackupOrder, BackupStatus, BackupStep, Cut, CutNumber, Export, Manifest, divide,
 };
 use decant_core::api::directory::RESTORED;
-use decant_core::api::disk::LOG_FORMAT;
 use decant_core::api::operator::Command;
 use decant_core::driver::Event;
 use decant_core::ids::{NodeId, Range};
@@ -75,7 +74,7 @@ impl Attempt {
         let first = cuts.values().min_by_key(|cut| cut.time)?;
         let shards = cuts.values().flat_map(|cut| &cut.shards);
         Some(Manifest {
-            format: LOG_FORMAT,
+            format: first.format,
             time: first.time,
             game_version: 1,
             address_key: first.address_key,

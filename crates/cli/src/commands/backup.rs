@@ -11,7 +11,6 @@ use decant_core::{
     api::{
         backup::{BackupOrder, BackupStatus, BackupStep, Cut, CutNumber, Manifest, Part, divide},
         config::Identity,
-        disk::LOG_FORMAT,
         operator::{Command, Refusal, Reply, Standing},
     },
     ids::{NodeId, Range},
@@ -126,7 +125,7 @@ impl Backup {
         let first = cuts.values().min_by_key(|cut| cut.time).expect("some node has the shards");
         let shards = cuts.values().flat_map(|cut| &cut.shards);
         Ok(Manifest {
-            format: LOG_FORMAT,
+            format: first.format,
             time: first.time,
             game_version: nodes.iter().map(|node| node.identity.game_version).max().unwrap_or(0),
             address_key: first.address_key,

@@ -71,6 +71,8 @@ pub struct Cut {
     pub departed: Vec<(Range, Generation)>,
     /// See [`Manifest::address_key`].
     pub address_key: AddressKey,
+    /// See [`Manifest::format`]. Only a node knows it, since the command may be of another release.
+    pub format: u32,
 }
 
 /// Decides which node writes which actors: the one that had them at the highest generation.

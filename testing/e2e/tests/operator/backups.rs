@@ -310,6 +310,23 @@ fn a_backup_that_lacks_an_object_is_refused() -> Result<()> {
     eventually(|| has(&cluster.log("n1"), "is missing or has the wrong size"))
 }
 
+/// So an earlier `decant` command would close it, which named its own format.
+#[test]
+fn a_backup_whose_manifest_names_another_format_is_not_completed() -> Result<()> {
+    let cluster = Cluster::start(plan(3))?;
+    let sound = decant(&cluster, &format!("backup --json {}", url(&cluster, "sound"))).json(0)?;
+    let sound: Manifest = serde_json::from_value(sound)?;
+    let close = |format| {
+        let manifest = Manifest { format, parts: Vec::new(), ..sound.clone() };
+        let (node, url) = (cluster.admin("n1"), url(&cluster, "backup"));
+        cluster.tasks().block_on(node.close_backup(&url, Some(&manifest)))
+    };
+    let refusal = close(sound.format - 1).err().context("it was completed")?;
+    has(&refusal.to_string(), "command of the nodes' release")?;
+    ensure!(!folder(&cluster, "backup").join("manifest.json").exists());
+    Ok(close(sound.format)?)
+}
+
 /// A folder in the manifest's place makes its upload fail, with an error that says nothing for sure.
 #[test]
 fn a_backup_does_not_say_that_it_failed_if_its_manifest_may_be_stored() -> Result<()> {
