@@ -37,6 +37,11 @@ pub struct Ownership {
     pub generation: Generation,
 }
 
+/// Follows a moving door's packets on their way through the source, so that the target learns how
+/// late they come. It has the time at which the target sent it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tracer(pub u64);
+
 /// The doors of the cluster. Every node has the same.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct DoorPool {
@@ -86,12 +91,17 @@ pub enum DoorAction {
     /// Connect to the door through the network, as a client does. Reports `Probed`. If the network
     /// sends that connection here, `Packets` are reported first.
     Probe,
+    /// Report `Traced` behind all packets that have come. A later one may take its place.
+    Trace(Tracer),
     /// Make silent sockets of these images, in place of any earlier batch. Reports `Restored`.
     Restore(Vec<Bytes>),
     /// Let the restored sockets send and receive. Its connections are not paused.
     Wake,
     /// Hand the kernel packets that the source passed on.
     Inject(Vec<Bytes>),
+    /// The packets that came to the source have been injected, up to so long ago. `None` means that no
+    /// more come that way. Until then a client isn't silent, nor slow, while its packets are late.
+    Lag(Option<Duration>),
     /// Close the door and its connections, which are reported as closed.
     Close,
 }
@@ -117,6 +127,8 @@ pub enum DoorEvent {
     Restored(Vec<ConnectionId>),
     /// IP packets for the target.
     Packets(Vec<Bytes>),
+    /// All packets that had come before this `Trace` have been reported.
+    Traced(Tracer),
     /// The connection was accepted, or else why not.
     Probed(Result<(), String>),
     /// `Open`, `Announce`, `Divert` or `Restore` failed, for this reason.

@@ -1,16 +1,20 @@
 //! The target's side of a door's move. It has no deadlines: only the source, or the source's death,
 //! decides what becomes of a batch.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::address::DoorAddress;
-use crate::api::door::{DoorAction, DoorEvent, Ownership};
+use crate::api::door::{DoorAction, DoorEvent, Ownership, Tracer};
+use crate::api::tuning::liveness::TICK;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::gateway::Gateway;
 use crate::ids::{ConnectionId, NodeId};
 use crate::peer::Traffic;
 use crate::peer::door::{Answer, BatchNumber, DoorMessage, Request};
+use crate::time::Instant;
 
 #[derive(Debug)]
 struct SilentBatch {
@@ -31,18 +35,34 @@ pub(super) struct Arrival {
     newest: BatchNumber,
     /// Whether another node has said that the source is dead.
     is_orphaned: bool,
+    /// While its clients' packets come by way of the source: when the next tracer is sent.
+    trace_at: Option<Instant>,
 }
 
 impl Arrival {
     pub(super) fn new(ownership: Ownership, source: NodeId) -> Self {
-        let newest = BatchNumber(0);
-        Self { ownership, source, batch: None, restoring: 0, newest, is_orphaned: false }
+        let (newest, trace_at) = (BatchNumber(0), None);
+        Self { ownership, source, batch: None, restoring: 0, newest, is_orphaned: false, trace_at }
+    }
+
+    pub(super) fn advance(&mut self, cx: &mut Context) {
+        if self.trace_at.is_some_and(|at| cx.is_past(at)) {
+            self.trace_at = Some(cx.after(TICK));
+            self.answer(cx, Answer::Trace(Tracer(cx.now.instant.0)));
+        }
+        self.trace_at.into_iter().for_each(|at| cx.wake_at(at));
+    }
+
+    fn report_lag(&mut self, cx: &mut Context, lag: Option<Duration>) {
+        self.trace_at = lag.map(|_| self.trace_at.unwrap_or(cx.now.instant));
+        cx.act(Action::Door(self.ownership, DoorAction::Lag(lag)));
     }
 
     /// Serves the door in place of a source that has died, as it would once the record said so. It
     /// announces the move's own generation, which any later claim outranks.
     pub(super) fn take_over(&mut self, cx: &mut Context, address: &mut DoorAddress) {
         if !std::mem::replace(&mut self.is_orphaned, true) {
+            self.report_lag(cx, None);
             if self.batch.take().is_some() {
                 address.open(cx, self.ownership);
             }
@@ -79,6 +99,10 @@ impl Arrival {
             Request::Inject(packets) => {
                 cx.act(Action::Door(self.ownership, DoorAction::Inject(packets)))
             }
+            Request::Traced(tracer) if self.trace_at.is_some() => {
+                self.report_lag(cx, tracer.map(|it| cx.now.instant.since(Instant(it.0))));
+            }
+            Request::Traced(_) => {}
             Request::TakeAddress => {
                 if address.is_announced() {
                     self.answer(cx, Answer::Announced);
@@ -88,8 +112,11 @@ impl Arrival {
         }
     }
 
-    fn wake(&self, cx: &mut Context, gateway: &mut Gateway, batch: SilentBatch) {
+    fn wake(&mut self, cx: &mut Context, gateway: &mut Gateway, batch: SilentBatch) {
         let connections = batch.connections.expect("a batch is released only once it is restored");
+        if self.trace_at.is_none() {
+            self.report_lag(cx, Some(Duration::ZERO));
+        }
         cx.act(Action::Door(self.ownership, DoorAction::Wake));
         for (id, session) in connections.into_iter().zip(batch.sessions) {
             session.into_iter().for_each(|session| gateway.import(cx, id, &session));

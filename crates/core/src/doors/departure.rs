@@ -313,6 +313,8 @@ impl Departure {
             (Answer::NotRestored(number, reason), Stage::Sent { .. }) if number == self.number => {
                 self.retry(cx, gateway, &reason);
             }
+            (Answer::Trace(_), Stage::Finished) => self.send(cx, Request::Traced(None)),
+            (Answer::Trace(tracer), _) => self.act(cx, DoorAction::Trace(tracer)),
             (Answer::Announced, Stage::Announcing) => {
                 self.enter(cx, Stage::Confirming(Confirmation::new(cx.now.instant)));
             }
@@ -354,6 +356,7 @@ impl Departure {
                 }
                 self.send(cx, Request::Inject(packets));
             }
+            (DoorEvent::Traced(tracer), _) => self.send(cx, Request::Traced(Some(tracer))),
             _ => {}
         }
     }

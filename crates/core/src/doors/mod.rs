@@ -361,7 +361,10 @@ impl Door {
     ) -> Option<NodeId> {
         match &mut self.role {
             Role::Serving => None,
-            Role::Arriving(arrival) => is_gone(&cx.view, arrival.source).then_some(cx.me.id),
+            Role::Arriving(arrival) => {
+                arrival.advance(cx);
+                is_gone(&cx.view, arrival.source).then_some(cx.me.id)
+            }
             Role::Leaving(departure) => {
                 if departure.ending().is_none() && is_gone(&cx.view, departure.target) {
                     departure.fail(cx, gateway, "the target is dead");

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::api::door::Tracer;
 use crate::ids::NodeId;
 
 /// Counts the batches of one move, from 1. A batch that is given back never has its number again.
@@ -33,6 +34,8 @@ pub(crate) enum Request {
     Inject(Vec<Bytes>),
     /// No connection is left at the source, so the target should announce the address.
     TakeAddress,
+    /// The target's tracer, behind the packets that had come before it. `None` if no more will come.
+    Traced(Option<Tracer>),
 }
 
 /// One connection on its way.
@@ -60,4 +63,5 @@ pub(crate) enum Answer {
     Restored(BatchNumber),
     NotRestored(BatchNumber, String),
     Announced,
+    Trace(Tracer),
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use decant_core::ids::ConnectionId;
+use decant_core::{api::door::Tracer, ids::ConnectionId};
 
 use super::{
     handshakes::{Handshakes, TIME_TO_FINISH},
@@ -30,6 +30,8 @@ const PACKETS_PER_PASS: usize = 256;
 const QUIET: Duration = Duration::from_millis(5);
 /// A connection that is never quiet by itself is made so, after this long, by holding its packets.
 const PATIENCE: Duration = Duration::from_millis(200);
+/// The tap is read at least this often, so that a sleep of its thread doesn't pass for a stall.
+pub(super) const READ_EVERY: Duration = Duration::from_millis(20);
 
 struct Candidate {
     connection: Accepted,
@@ -49,6 +51,8 @@ pub(super) struct Diversion {
     /// A pick waits for the next poll, so that its connections aren't held until they can be
     /// frozen.
     pub(super) pick_wanted: Option<usize>,
+    /// It waits until the tap is empty.
+    pub(super) tracer: Option<Tracer>,
     pub(super) steering: Steering,
     /// Set by the first release.
     pub(super) handshakes: Option<Handshakes>,
@@ -62,12 +66,13 @@ pub(super) struct Diversion {
 }
 
 impl Diversion {
-    pub(super) fn new(door: SocketAddrV4, tap: Tap, table: &Table) -> Self {
+    pub(super) fn new(door: SocketAddrV4, tap: Tap, table: &mut Table) -> Self {
         let mut diversion = Self {
             door,
             tap,
             readable: true,
             pick_wanted: None,
+            tracer: None,
             steering: Steering::new(door),
             handshakes: None,
             waiting: VecDeque::new(),
@@ -76,6 +81,7 @@ impl Diversion {
             images: None,
         };
         let now = Instant::now();
+        table.note_passage(door, Some(now));
         table.at_door(door).for_each(|(id, client)| diversion.add(id, client, now));
         diversion
     }
@@ -95,6 +101,7 @@ impl Diversion {
 
     pub(super) fn steer_packets(&mut self, kernel: &Kernel, buffer: &mut [u8]) {
         let now = Instant::now();
+        self.readable = true;
         for _ in 0..PACKETS_PER_PASS {
             let Some(packet) = self.tap.read(buffer) else { return self.readable = false };
             self.steering.steer(packet, kernel, now);

@@ -46,11 +46,17 @@ impl Door {
     /// Steers the packets that have come, and then picks a batch if one is wanted.
     pub(super) fn poll(&mut self, table: &mut Table, kernel: &Kernel, buffer: &mut [u8]) {
         let Some(diversion) = &mut self.diversion else { return };
-        if diversion.readable {
-            diversion.steer_packets(kernel, buffer);
+        let began = Instant::now();
+        diversion.steer_packets(kernel, buffer);
+        if !diversion.readable {
+            let until = diversion.steering.holds_since().unwrap_or(began);
+            table.note_passage(self.ownership.door.0, Some(until));
         }
+        let tracer = diversion.tracer.take_if(|_| !diversion.readable);
         let wanted = diversion.pick_wanted.take();
         self.pass_on(table);
+        let traced = tracer.map(|it| EdgeEvent::Door(self.ownership, DoorEvent::Traced(it)));
+        table.events.extend(traced);
         wanted.into_iter().for_each(|most| self.pick(most, table, kernel));
     }
 
@@ -132,6 +138,7 @@ impl Door {
         if let Some(mut diversion) = self.diversion.take() {
             diversion.undo(table, kernel);
             diversion.steer_packets(kernel, buffer);
+            table.note_passage(self.ownership.door.0, None);
             worker.submit(self.ownership, Job::CloseTap(diversion.tap));
         }
     }

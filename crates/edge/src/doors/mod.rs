@@ -16,7 +16,7 @@ use decant_core::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use mio::{Interest, Token, unix::SourceFd};
 
 use self::{
-    diversion::Diversion,
+    diversion::{Diversion, READ_EVERY},
     door::Door,
     steering::{Forwarding, Kernel},
     worker::{Announcer, Job, Report, Worker},
@@ -112,7 +112,8 @@ impl Doors {
     pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
         let deadlines = self.open.values().map(|door| match &door.diversion {
             Some(diversion) if diversion.readable || diversion.pick_wanted.is_some() => Some(now),
-            _ => door.listener.due,
+            Some(_) => door.listener.due.into_iter().chain([now + READ_EVERY]).min(),
+            None => door.listener.due,
         });
         deadlines.flatten().min()
     }
@@ -167,6 +168,7 @@ impl Doors {
         match action {
             DoorAction::Open => {
                 door.drop_restored(table);
+                table.note_passage(address, None);
                 door.diversion.iter_mut().for_each(|diversion| diversion.undo(table, &self.kernel));
                 self.worker.submit(ownership, Job::Deliver);
             }
@@ -196,6 +198,12 @@ impl Doors {
                 self.stop_answering(ownership.door);
             }
             DoorAction::Probe => self.worker.submit(ownership, Job::Probe),
+            DoorAction::Trace(tracer) => {
+                door.diversion.iter_mut().for_each(|it| it.tracer = Some(tracer))
+            }
+            DoorAction::Lag(lag) => {
+                table.note_passage(address, lag.and_then(|lag| Instant::now().checked_sub(lag)))
+            }
             DoorAction::Restore(images) => door.restore(&images, table),
             DoorAction::Wake => door.restored.drain(..).for_each(|(id, one)| table.wake(id, one)),
             DoorAction::Inject(packets) => {
@@ -229,6 +237,7 @@ impl Doors {
         let Some(mut door) = self.open.remove(&id) else { return };
         self.stop_answering(id);
         door.drop_restored(table);
+        table.note_passage(id.0, None);
         self.worker.submit(door.ownership, Job::Close);
         if let Some(mut diversion) = door.diversion {
             diversion.abandon(table);

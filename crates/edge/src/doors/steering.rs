@@ -4,6 +4,7 @@
 //! the kernel has, and none makes this module remember more than one bit.
 
 use std::{
+    collections::VecDeque,
     hash::{BuildHasher, RandomState},
     mem,
     net::SocketAddrV4,
@@ -92,6 +93,8 @@ pub(super) struct Steering {
     door: SocketAddrV4,
     forwarding: Forwarding,
     accepted: FxHashMap<SocketAddrV4, (ConnectionId, Destination)>,
+    /// Since when connections have been held, oldest first. Some may no longer be.
+    holds: VecDeque<(Accepted, Instant)>,
     /// The clients whose SYN went to the target.
     opened_at_target: ClientSet,
     pub(super) for_target: Vec<Bytes>,
@@ -103,6 +106,7 @@ impl Steering {
             door,
             forwarding: Forwarding::Nothing,
             accepted: FxHashMap::default(),
+            holds: VecDeque::new(),
             opened_at_target: ClientSet::default(),
             for_target: Vec::new(),
         }
@@ -183,6 +187,19 @@ impl Steering {
             && let Destination::Here { last_packet } = *destination
         {
             *destination = Destination::Held { last_packet, packets: Vec::new(), bytes: 0 };
+            self.holds.retain(|(other, _)| other.id != connection.id);
+            self.holds.push_back((connection, Instant::now()));
+        }
+    }
+
+    /// When the oldest hold began.
+    pub(super) fn holds_since(&mut self) -> Option<Instant> {
+        loop {
+            let (connection, since) = *self.holds.front()?;
+            if matches!(self.destination(connection), Some(Destination::Held { .. })) {
+                return Some(since);
+            }
+            self.holds.pop_front();
         }
     }
 

@@ -4,17 +4,21 @@
 use std::{
     fs,
     path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
+use decant::Actor;
 use decant_core::api::operator::Command;
+use decant_e2e::pitch::{News, Pitch};
 use decant_harness::{
     check,
     cluster::{Cluster, Disk, Namespace, Plan, tethered},
     crowd::Crowd,
     eventually,
+    raw::RawClient,
 };
 use decant_wire::{ClientFrame, DoorFrame};
 
@@ -96,22 +100,91 @@ fn wait_for_routes(cluster: &Cluster) -> Result<()> {
 
 /// A provider that changes the router's routes, but only while its gate is open. The hook waits for
 /// that, or, with `&` as its `ending`, returns at once.
-fn drain_waits_for_a_slow_provider(ending: &str, wait: Duration, why: &str) -> Result<()> {
-    let folder = tempfile::tempdir()?;
-    let (gate, path) = (folder.path().join("gate"), folder.path().display());
+fn behind_a_slow_provider(
+    folder: &Path,
+    ending: &str,
+    settings: &[&str],
+) -> Result<Option<Cluster>> {
+    let path = folder.display();
     let hook = format!(
         r#"[ $1 = announce ] || exit 0
            me=$(ip -4 -brief address show eth0 | grep -o '10[0-9.]*')
            until [ -s {path}/gate ]; do [ -d {path} ] || exit; sleep 0.1; done &&
                nsenter --net=$(cat {path}/gate) ip route replace $2 via $me {ending}"#
     );
-    let Some(cluster) = start(routed("", &["sh", "-c", &hook, "hook"]))? else { return Ok(()) };
+    let plan = routed("", &["sh", "-c", &hook, "hook"]).with(settings);
+    let Some(cluster) = start(plan)? else { return Ok(None) };
     become_router()?;
-    let router = Namespace::current()?;
-    let open_gate = || Ok(fs::write(&gate, router.path())?);
-    open_gate()?;
+    open_gate(folder)?;
     eventually(|| cluster.wait_settled().and_then(|()| wait_for_routes(&cluster)))?;
-    drain_waits_for_the_network(&cluster, || Ok(fs::remove_file(&gate)?), (wait, why), open_gate)
+    Ok(Some(cluster))
+}
+
+fn open_gate(folder: &Path) -> Result<()> {
+    // The path of this thread's network, which lasts as long as the thread does.
+    let router = Path::new("/proc").join(fs::read_link("/proc/thread-self")?).join("ns/net");
+    Ok(fs::write(folder.join("gate"), router.display().to_string())?)
+}
+
+fn close_gate(folder: &Path) -> Result<()> {
+    Ok(fs::remove_file(folder.join("gate"))?)
+}
+
+fn drain_waits_for_a_slow_provider(ending: &str, wait: Duration, why: &str) -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let folder = folder.path();
+    let Some(cluster) = behind_a_slow_provider(folder, ending, &[])? else { return Ok(()) };
+    drain_waits_for_the_network(&cluster, || close_gate(folder), (wait, why), || open_gate(folder))
+}
+
+/// The provider keeps the move at the step where the target has the socket, and the source gets its packets.
+#[test]
+fn a_client_is_not_away_while_its_packets_wait_at_the_source_of_its_door() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let settings = ["protocol.failure_timeout_ms=20000", "protocol.session_timeout_ms=600000"];
+    let Some(cluster) = behind_a_slow_provider(folder.path(), "&", &settings)? else {
+        return Ok(());
+    };
+    let (door, pitch) = (&cluster.doors()[0], Pitch::at(1));
+    let mut ann = RawClient::stranger_at(&cluster, door);
+    ann.hello(&cluster.token("ann", &["*"], false), None)?;
+    ann.subscribe(pitch.address())?;
+    let source = owner_of(&cluster, door)?;
+    let other = cluster.running().into_iter().find(|it| *it != source).context("no other node")?;
+    let news = || {
+        let mut backend = RawClient::stranger_at(&cluster, &cluster.client_url(&other));
+        backend.hello(&cluster.token("backend", &["*"], true), None)?;
+        backend.join(pitch.address().as_str())?;
+        let news = backend.call(&News)?.into_iter();
+        anyhow::Ok(Vec::from_iter(news.filter(|it| it.starts_with("ann"))))
+    };
+
+    let is_over = AtomicBool::new(false);
+    let heard = thread::scope(|scope| {
+        // Each ping ends a read.
+        scope.spawn(|| while ann.socket.read().is_ok_and(|_| !is_over.load(Relaxed)) {});
+        let stall_the_source = || {
+            close_gate(folder.path())?;
+            cluster.command(&source, Command::Drain)??;
+            eventually(|| {
+                let status = cluster.status(&source)?;
+                let waits = status.moves.iter().all(|it| it.step.ends_with("confirming"));
+                check!(waits && !status.moves.is_empty() && status.ranges.is_empty(), "{status:?}")
+            })?;
+            cluster.pause(&source)?;
+            thread::sleep(Duration::from_secs(6));
+            cluster.resume(&source)?;
+            thread::sleep(Duration::from_secs(3));
+            news()
+        };
+        let heard = stall_the_source();
+        is_over.store(true, Relaxed);
+        heard
+    })?;
+    ensure!(heard.is_empty(), "the pitch heard {heard:?}");
+
+    // A true silence doesn't wait for the move's end.
+    eventually(|| check!(news()? == ["ann away"], "the pitch heard {:?}", news()?))
 }
 
 #[test]

@@ -104,6 +104,8 @@ impl World {
                 None
             }
             Count => Some(DoorEvent::Counted(self.live_at(host, ownership.door).len())),
+            Trace(tracer) => Some(DoorEvent::Traced(tracer)),
+            Lag(_) => None,
             Probe => {
                 let reached = self.route_to(ownership.door).map(|(node, _)| node);
                 if reached == Some(node) {

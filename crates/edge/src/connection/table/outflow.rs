@@ -2,7 +2,7 @@
 //!
 //! A kernel takes megabytes at once and sends them for many seconds, so only it can tell.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use decant_core::{
     api::client::{Check, Outflow},
@@ -79,13 +79,16 @@ impl Connection {
 
 impl Table {
     pub(crate) fn check_outflow(&mut self, id: ConnectionId) {
+        let has_late_packets = self.has_late_packets(id, Instant::now());
         let Some(connection) = find(&mut self.slots, id) else { return };
         if connection.stage == Stage::Live {
             let sending = connection.sending();
             let left = sending.unacknowledged_bytes as u64;
             let before = std::mem::replace(&mut connection.untaken_bytes, left);
-            let (outflow, taken_bytes) =
-                (connection.outflow(&sending), before.saturating_sub(left));
+            // TCP's acknowledgements wait in a late passage too.
+            let outflow =
+                if has_late_packets { Outflow::Queued } else { connection.outflow(&sending) };
+            let taken_bytes = before.saturating_sub(left);
             let held_bytes = connection.stream.output_memory();
             let shut_for = connection.take_shut_time();
             let is_behind_with_input = (connection.backlog.is_lasting() && connection.may_read())

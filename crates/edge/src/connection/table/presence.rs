@@ -4,7 +4,7 @@
 //! answers unasked. So a client that keeps sending costs no packet. The kernel hears a client whatever
 //! this thread does, so a silence counts from the last byte that came. Only what keeps the client from
 //! answering puts it off: a ping that went out late or waits behind a download, input that is left
-//! unread, and a move.
+//! unread, and packets that a [move](super::passages) holds up.
 
 use std::time::{Duration, Instant};
 
@@ -82,7 +82,7 @@ impl Presence {
     }
 
     /// Notes that something may have kept the client from answering until now.
-    fn excuse(&mut self, now: impl FnOnce() -> Instant) {
+    pub(super) fn excuse(&mut self, now: impl FnOnce() -> Instant) {
         if let Some(quiet) = &mut self.quiet {
             quiet.free_since = quiet.free_since.max(now());
         }
@@ -158,7 +158,7 @@ impl Table {
     }
 
     pub(super) fn look(&mut self, id: ConnectionId, now: Instant) {
-        let step = self.step();
+        let (step, has_late_packets) = (self.step(), self.has_late_packets(id, now));
         let Some(connection) = find(&mut self.slots, id) else { return };
         let Presence { is_watched, is_silent, quiet, .. } = connection.presence;
         connection.presence.awaits_look = false;
@@ -167,7 +167,7 @@ impl Table {
             if std::mem::take(&mut quiet.may_be_longer) {
                 quiet.since = connection.last_input().map_or(quiet.since, |it| it.min(quiet.since));
             }
-            if connection.is_kept_from_answering() {
+            if has_late_packets || connection.is_kept_from_answering() {
                 quiet.free_since = now;
             } else if quiet.due(step) <= now {
                 connection.presence.is_silent = true;
