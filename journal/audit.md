@@ -478,4 +478,5 @@ In the recorder's failed runs, `on_away` came late or not at all while a node wa
 a listener was away for 1.3 s just after its socket had left a paused node. One message counted as acknowledged and never ran, which the tester lays to the recorder: its ask had failed visibly, and the next flush succeeded.
 
 The last run had no control, so we don't know whether the resets matter. We suspect that pings wait behind mail again once the mail that is put off has reached its bound. Mail may also be put off for 7.5 s,
-while a new owner waits 5 s for attaches. Neither has been tried.
+while a new owner waits 5 s for attaches. The causes turned out to be [handshakes that took too long](bug-a-starved-node-could-not-link-again.md) and [packets that waited in a door's move](bug-away-while-a-door-moved.md).
+The second suspicion was [a bug of its own](bug-away-behind-late-mail.md).

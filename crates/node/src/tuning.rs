@@ -225,9 +225,14 @@ pub(crate) mod peers {
     pub(crate) const HEAD_START: Duration = CONNECT_TIMEOUT.saturating_mul(2);
     /// TCP would repeat a lost SYN after a second, and then ever more rarely.
     pub(crate) const CONNECT_TIMEOUT: Duration = ms(500);
-    /// How long a new connection has to identify itself.
-    pub(crate) const HANDSHAKE_TIMEOUT: Duration = secs(5);
-    /// Few connections are accepted in one pass, for a handshake holds up the loop.
+    /// How long a new connection has to identify itself. A node that is short of CPU time needs several
+    /// passes of seconds each, and every dial that is given up leaves it one more handshake to work off.
+    pub(crate) const HANDSHAKE_TIMEOUT: Duration = secs(60);
+    /// Meanwhile the kernel asks this often whether the other machine is still there.
+    #[cfg(linux)]
+    pub(crate) const HANDSHAKE_KEEPALIVE: Duration = secs(1);
+    /// Few connections are accepted in one pass, for a handshake holds up the loop. A late pass accepts
+    /// as many as it may read.
     pub(crate) const ACCEPTS_PER_PASS: usize = 2;
     /// Nor are more of them read in one pass before they have identified themselves. A stranger may
     /// open many first, and then begin all their handshakes at once.

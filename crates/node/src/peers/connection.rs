@@ -24,7 +24,8 @@ fn tune(socket: &TcpStream, patience: Patience) -> io::Result<()> {
     let socket = socket2::SockRef::from(socket);
     socket.set_tcp_user_timeout(Some(patience.unacknowledged))?;
     socket.set_tcp_notsent_lowat(SHORT_QUEUE_BYTES as u32)?;
-    Ok(())
+    let every = crate::tuning::peers::HANDSHAKE_KEEPALIVE;
+    socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(every).with_interval(every))
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -71,6 +72,8 @@ impl Connection {
         socket.set_nodelay(true)?;
         #[cfg(linux)]
         tune(&socket, patience)?;
+        // To wait for its first event would cost a whole pass.
+        let is_ready = stage == Stage::Accepted;
         Ok(Self {
             socket,
             remote,
@@ -83,11 +86,18 @@ impl Connection {
             between_looks: patience.between_looks,
             wrote_at: now,
             tls: tls.map(Box::new),
-            connected: false,
-            readable: false,
-            writable: false,
+            connected: is_ready,
+            readable: is_ready,
+            writable: is_ready,
             closing: false,
         })
+    }
+
+    /// Ends its handshake. An idle link costs no packets.
+    pub(super) fn come_up(&mut self, node: NodeId) {
+        self.stage = Stage::Up(node);
+        #[cfg(linux)]
+        let _ = socket2::SockRef::from(&self.socket).set_keepalive(false);
     }
 
     /// Chooses the congestion control, as far as the system allows.

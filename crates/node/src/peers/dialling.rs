@@ -19,7 +19,7 @@ use super::{
     link::Link,
 };
 use crate::tuning::peers::{
-    ACCEPT_RETRY, ACCEPTS_PER_PASS, CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, HEAD_START, IDLE_DIAL_GAP,
+    ACCEPT_RETRY, CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, HEAD_START, IDLE_DIAL_GAP,
 };
 
 impl<M: Serialize + DeserializeOwned> Peers<M> {
@@ -92,8 +92,8 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         Ok(())
     }
 
-    pub(super) fn accept(&mut self, now: Instant) {
-        for _ in 0..ACCEPTS_PER_PASS {
+    pub(super) fn accept(&mut self, most: usize, now: Instant) {
+        for _ in 0..most {
             let accepted = self.listener.accept().and_then(|socket| {
                 let tls = self.tls.as_ref().map(|tls| tls.accept()).transpose()?;
                 self.watch(Connection::new(socket, tls, Stage::Accepted, self.patience, now)?, now)
@@ -116,6 +116,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         self.last_token.0 += 1;
         let (token, interest) = (self.last_token, Interest::READABLE | Interest::WRITABLE);
         self.registry.register(&mut connection.socket, token, interest)?;
+        self.busy.extend(connection.has_work().then_some(token));
         self.connections.insert(token, connection);
         self.shaking_hands.push_back(token);
         self.schedule(now + CONNECT_TIMEOUT);
@@ -144,7 +145,7 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         }
         let link = self.links.entry(node).or_insert_with(|| Link::new(now));
         connection.output.extend(mem::take(&mut link.waiting).bytes());
-        connection.stage = Stage::Up(node);
+        connection.come_up(node);
         (link.connection, link.serial, link.failures) = (Some(token), hello.serial, 0);
         self.shaking_hands.retain(|&other| other != token);
         self.intake.push(PeerEvent::Up(node), 0);

@@ -50,12 +50,16 @@ impl End {
     }
 
     fn pass(&mut self) {
+        self.pass_at(Instant::now());
+    }
+
+    fn pass_at(&mut self, now: Instant) {
         let mut events = Events::with_capacity(64);
         self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
         events.iter().for_each(|event| self.peers.note(event));
-        self.peers.read(Instant::now());
+        self.peers.read(now);
         self.heard.extend(std::iter::from_fn(|| self.peers.poll_event(true, |_| false)));
-        self.peers.flush(Instant::now());
+        self.peers.flush(now);
     }
 
     fn failed_dials(&self, to: NodeId) -> u32 {
@@ -99,6 +103,50 @@ fn dials_that_cross_make_one_link() {
             assert_eq!(end.heard, expected, "seed {seed}");
         }
     }
+}
+
+/// Its peers give it up after 15 s of silence. With either id, its own dials cross theirs.
+#[test]
+fn a_node_whose_passes_take_four_seconds_gets_its_links_before_it_is_given_up() {
+    let credentials = Credentials::generate(&[]).unwrap();
+    let files = certificates(&credentials, &credentials);
+    for id in [1, 9] {
+        let mut slow = End::new(id, "test", Some(&files));
+        let mut others = Vec::from_iter((2..8).map(|id| End::new(id, "test", Some(&files))));
+        for other in &mut others {
+            slow.link(other);
+            other.link(&slow);
+        }
+        let began = Instant::now();
+        for tenth in 1..150 {
+            let now = began + Duration::from_millis(100 * tenth);
+            if tenth % 40 == 0 {
+                slow.pass_at(now);
+            }
+            others.iter_mut().for_each(|other| other.pass_at(now));
+            // For a kernel that delivers on another thread.
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        for other in &others {
+            assert_eq!(other.heard, [Up(slow.id)], "{} heard of {}", other.id, slow.id);
+        }
+    }
+}
+
+/// Nothing else ends a handshake soon whose other side has vanished while it was its turn.
+#[cfg(linux)]
+#[test]
+fn only_a_handshake_is_kept_alive_by_the_kernel() {
+    let [mut a, mut b] = pair(true);
+    let is_kept_alive = |end: &End| {
+        let connection = end.peers.connections.values().next().unwrap();
+        socket2::SockRef::from(&connection.socket).keepalive().unwrap()
+    };
+    a.link(&b);
+    run(&mut a, &mut b, |_, b| !b.peers.connections.is_empty());
+    assert!(is_kept_alive(&a) && is_kept_alive(&b));
+    run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
+    assert!(!is_kept_alive(&a) && !is_kept_alive(&b));
 }
 
 #[test]
