@@ -12,7 +12,6 @@ and its window and the pool of input still bound them. A library stays within th
 **The tests.** `a_client_that_reads_is_not_closed_for_asking_faster_than_its_rate` fails without the fix. It replaces a story of the day before, which demanded the close of a reader that was over its rate, and so this very bug.
 `a_client_that_does_not_read_earns_no_excuse_by_asking_faster_than_its_rate` holds what was right in that, and `a_burst_of_asks_beyond_the_rate_of_messages_gets_all_its_answers` plays it on a real node.
 
-**What is left.** The rate of *bytes* pauses a connection in the same way (`known_issue_a_burst_of_asks_beyond_the_rate_of_bytes_gets_all_its_answers`). At the defaults that takes a player who sends over 1 MiB a second and is sent about twice as much.
-That rate is kept on the clients' thread, where reading is the very cost that it bounds. To read on there, the gateway would have to meter the bytes a second time and hold the messages back. We didn't build that.
+**What was left.** The rate of *bytes* paused a connection in the same way. That has [since been mended](bug-closed-behind-the-rate-of-bytes.md).
 
 **The cost.** Two additions for each delivery, and a division for each confirmation. A player who is over its rate and owes confirmations can have its whole window in the pool of input, as one could before with one large WebSocket message.

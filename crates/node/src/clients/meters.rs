@@ -1,9 +1,13 @@
 //! What each subject sends, and how often it has a token checked.
 //!
 //! Both are counted here, on the clients' thread, because that is where they cost time. A subject
-//! that sends too fast loses nothing: its connections are not read until it has paid off its debt.
+//! that sends too fast loses nothing: its connections are not read until it has paid off its debt. But
+//! its confirmations lie behind its messages, so the gateway may have it read ahead, and keep those waiting.
 
-use std::{collections::BTreeSet, time::Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use decant_core::{
     api::{
@@ -26,6 +30,9 @@ struct Meter {
     /// its rate.
     held_by_gateway: bool,
     slowed_until: Option<Instant>,
+    /// When the subject's debt is paid, as of this connection's last message, and how much of it is allowed.
+    paid_at: Instant,
+    allowed_debt: Duration,
 }
 
 pub(crate) struct Meters {
@@ -74,7 +81,10 @@ impl Meters {
 
     pub(super) fn add(&mut self, id: ConnectionId, payer: Payer) {
         self.remove(id);
-        self.meters.insert(id, Meter { payer, held_by_gateway: false, slowed_until: None });
+        let (paid_at, allowed_debt) = (self.start, Duration::ZERO);
+        let meter =
+            Meter { payer, held_by_gateway: false, slowed_until: None, paid_at, allowed_debt };
+        self.meters.insert(id, meter);
     }
 
     pub(super) fn change_payer(&mut self, id: ConnectionId, payer: Payer) {
@@ -87,21 +97,39 @@ impl Meters {
         }
     }
 
-    /// Counts what a connection sent, and says whether it must now be left unread.
-    pub(super) fn charge(&mut self, id: ConnectionId, bytes: usize, now: Instant) -> bool {
+    /// Counts what a connection sent. If its subject is in debt now, returns for how long.
+    pub(super) fn charge(
+        &mut self,
+        id: ConnectionId,
+        bytes: usize,
+        now: Instant,
+    ) -> Option<Duration> {
         let time = self.since_start(now);
-        let Some(meter) = self.meters.get_mut(&id) else { return false };
+        let meter = self.meters.get_mut(&id)?;
         let (subject, backend) = (meter.payer.at(Clock::wall()), meter.payer.backend);
         let rate = Rate::per_second(self.limits.of(backend).bytes_per_second);
         let debt = self.bytes.take(subject, bytes as u64, rate, time);
-        if debt.is_zero() {
-            return false;
-        }
-        if let Some(earlier) = meter.slowed_until.replace(now + debt) {
+        meter.paid_at = now + debt;
+        (!debt.is_zero()).then_some(debt)
+    }
+
+    /// Lets a connection overdraw by so many bytes.
+    pub(super) fn allow(&mut self, id: ConnectionId, bytes: usize) {
+        let Some(meter) = self.meters.get_mut(&id) else { return };
+        let rate = self.limits.of(meter.payer.backend).bytes_per_second;
+        meter.allowed_debt = Duration::from_secs_f64(bytes as f64 / rate as f64);
+    }
+
+    /// Says whether the connection may be read, after a change of its debt or of what is allowed.
+    pub(super) fn review(&mut self, id: ConnectionId, now: Instant) -> Option<bool> {
+        let meter = self.meters.get_mut(&id)?;
+        let too_much = meter.paid_at.saturating_duration_since(now + meter.allowed_debt);
+        let until = (!too_much.is_zero()).then(|| now + too_much);
+        if let Some(earlier) = std::mem::replace(&mut meter.slowed_until, until) {
             self.slowed.remove(&(earlier, id));
         }
-        self.slowed.insert((now + debt, id));
-        true
+        self.slowed.extend(until.map(|until| (until, id)));
+        Some(until.is_none() && !meter.held_by_gateway)
     }
 
     /// Notes whether the gateway wants more input, and says whether the connection may be read.

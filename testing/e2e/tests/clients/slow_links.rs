@@ -7,7 +7,10 @@ use std::{
 
 use anyhow::{Result, ensure};
 use decant_client::{Client, Config};
-use decant_e2e::puppet::{Noise, Order};
+use decant_e2e::{
+    puppet::{Noise, Order},
+    troublemaker::Add,
+};
 use decant_harness::{
     cluster::{Cluster, Plan},
     raw::RawClient,
@@ -132,11 +135,49 @@ fn a_burst_of_asks_beyond_the_rate_of_messages_gets_all_its_answers() -> Result<
     ask_a_thousand_times_at_once(1 << 20)
 }
 
-/// It shows only if most of the asks share a WebSocket message.
 #[test]
-fn known_issue_a_burst_of_asks_beyond_the_rate_of_bytes_gets_all_its_answers() {
-    match ask_a_thousand_times_at_once(9000) {
-        Ok(()) => println!("KNOWN ISSUE did not show: every ask was answered"),
-        Err(why) => assert!(why.to_string().contains("left unread"), "{why}"),
-    }
+fn a_burst_of_asks_beyond_the_rate_of_bytes_gets_all_its_answers() -> Result<()> {
+    ask_a_thousand_times_at_once(9000)
+}
+
+/// What it sends takes nine seconds at its rate, and another's pushes come to its limit in two.
+#[test]
+fn a_player_who_uploads_beyond_its_rate_is_not_closed_for_what_it_is_sent_meanwhile() -> Result<()>
+{
+    let settings =
+        ["limits.player.bytes_per_second=300000", "protocol.session_backlog_bytes=1048576"];
+    let cluster = Cluster::start(Plan { nodes: 1, ..plan() }.with(&settings))?;
+    cluster.tasks().block_on(async {
+        let ann = Client::connect(config(&cluster, cluster.token("ann", &["*"], false))).await?;
+        let shop = Client::connect(config(&cluster, cluster.token("shop", &["*"], true))).await?;
+        let (room, counter) =
+            (ann.subscribe("puppet/loud".parse()?).await?, ann.join("counter/1".parse()?).await?);
+        let (speaker, began) = (shop.join("puppet/loud".parse()?).await?, Instant::now());
+        let upload = async {
+            for _ in 0..330 {
+                counter.tell(&Add(Some("x".repeat(10_000)))).await?;
+            }
+            counter.flush().await?;
+            room.ask(&Order::Show).await?;
+            anyhow::Ok(())
+        };
+        let speak = async {
+            loop {
+                speaker.ask(&Order::Shout(10_000)).await?;
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let listen = async {
+            loop {
+                room.next_push().await?;
+            }
+        };
+        tokio::select! { end = upload => end, end = speak => end, end = listen => end }?;
+        ensure!(
+            began.elapsed() > Duration::from_secs(5),
+            "its rate held for only {:?}",
+            began.elapsed()
+        );
+        Ok(())
+    })
 }

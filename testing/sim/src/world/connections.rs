@@ -329,7 +329,8 @@ impl World {
             }
             ClientAction::PauseReading => self.socket(id).paused = true,
             ClientAction::ResumeReading => self.socket(id).paused = false,
-            ClientAction::Meter(_) | ClientAction::ChangePayer(_) | ClientAction::SetAside(_) => {}
+            ClientAction::Meter(_) | ClientAction::ChangePayer(_) => {}
+            ClientAction::SetAside(_) | ClientAction::ReadAhead(_) => {}
             ClientAction::Watch { is_silent } => {
                 self.socket(id).watched = true;
                 if is_silent != self.flows[flow].congested {

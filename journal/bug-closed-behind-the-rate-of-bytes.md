@@ -1,0 +1,16 @@
+# A player who sent faster than its rate of bytes was closed as too slow
+
+**How it showed.** The author of [the fix for a burst of asks](bug-a-burst-of-asks-was-too-slow.md) found it, and it was a known issue. A player who read everything was closed if it was sent 4 MB while its own uploads waited for its rate.
+
+**The cause.** The clients' thread leaves a connection unread while its subject is over its rate of bytes. Its confirmations lay in the socket, behind up to a whole window of messages.
+
+**The fix.** That thread now tells the gateway of each debt. While much is unconfirmed, the gateway has it *read ahead*, by a window and one WebSocket message at most. Each message that comes during a debt waits in the gateway until
+the moment at which it would have been read. So actors get no more than before, the library's window fills, and only confirmations follow. There is still one meter, and all that is read ahead is paid for.
+
+**What was not done.** To allow a larger debt and pass the messages on would help only once: a player who keeps sending would soon be at the new limit. To hold all messages until the latest debt is paid would let a
+player's other connections put them off for ever.
+
+**The tests.** In `e2e/tests/clients/slow_links.rs`, `a_burst_of_asks_beyond_the_rate_of_bytes_gets_all_its_answers` was the known issue.
+`a_player_who_uploads_beyond_its_rate_is_not_closed_for_what_it_is_sent_meanwhile` keeps sending for longer than one window, fails without the fix, and demands that the rate still holds.
+
+**The cost.** One comparison and 8 bytes for each message. A player who leaves 512 KB unconfirmed can be 3.5 MiB ahead of its rate, once. One who is over its rate can wait up to a tick longer.
