@@ -21,7 +21,7 @@ A pause for the client's rate of messages [turned out to be no fault of its own 
 
 **The first case.** `slow-gateway.toml` then passed three runs of three with no reconnect, on six cores of a very busy machine and with the optimised dev build. It had failed too rarely before for that to prove much.
 
-**What is left.** The limit of a whole actor still counts these bytes (`known_issue_confirmations_that_a_node_leaves_unread_do_not_fill_a_whole_actor`). Memory is finite, so the actor would have to wait.
+**What is left.** The limit of a whole actor still counts these bytes, though most of them [are now read](bug-unread-confirmations-filled-an-actor.md). Memory is finite, so the actor would have to wait.
 But a held actor acknowledges nothing, which is one way in which a pool of input stays empty. It would stop its room until the hold ends, and then close the same clients.
 
 **The cost.** A client that stops reading after its node was slow is closed up to 10 s later. Accounts that together keep a node's pool of input empty can read and not confirm, up to the limit of the actor and seven eighths of its node's pool.

@@ -2,7 +2,7 @@
 //!
 //! A pause takes effect only after a WebSocket message, which may hold thousands of frames. Queued
 //! for their actors, small ones take twenty times their size. So they wait here as they came, as if
-//! they were still in the socket.
+//! they were still in the socket. So do those of a connection that is read on for its confirmations.
 
 use bytes::Bytes;
 use decant_wire::{ClientFrame, binary};

@@ -458,8 +458,8 @@ fn a_held_actor_moves_at_once_and_closes_nobody() {
     });
 }
 
-/// A listener whose last message waits for a fenced actor, so that it isn't read any more.
-fn paused_listener(world: &mut World) -> Result<(Seat, Seat), Violation> {
+/// A listener whose message waits for a fenced actor, so that there is no room for the `more` that follow.
+fn paused_listener(world: &mut World, more: usize) -> Result<(Seat, Seat), Violation> {
     world.place(ROOM, 0)?;
     world.place(SAVED, 1)?;
     let (speaker, elsewhere) = (world.sit_at(0, ROOM)?, world.sit(SAVED)?);
@@ -472,6 +472,7 @@ fn paused_listener(world: &mut World) -> Result<(Seat, Seat), Violation> {
     world.send_from(elsewhere, Deed::Nothing)?;
     world.run_for(SECOND / 50)?;
     ensure!(!world.is_answered(elsewhere), Progress, "its message has not had to wait");
+    (0..more).try_for_each(|_| world.send_from(elsewhere, Deed::Nothing))?;
     Ok((speaker, listener))
 }
 
@@ -487,7 +488,7 @@ fn a_client_is_not_closed_for_confirmations_that_its_node_leaves_unread() {
         no_room_for_input(plan);
     };
     tell_with(adjust, |world| {
-        let (speaker, listener) = paused_listener(world)?;
+        let (speaker, listener) = paused_listener(world, 1)?;
         (0..20).try_for_each(|_| world.ask(speaker, burst_of(50)))?;
         world.run_for(2 * SECOND)?;
 
@@ -498,22 +499,38 @@ fn a_client_is_not_closed_for_confirmations_that_its_node_leaves_unread() {
     });
 }
 
-/// If the actor waited for that, its own hold could be what keeps the pool of input empty.
-#[test]
-#[should_panic(expected = "was closed as too slow")]
-fn known_issue_confirmations_that_a_node_leaves_unread_do_not_fill_a_whole_actor() {
+fn fill_an_actor_for_a_paused_listener(input_pool_bytes: usize, more: usize) {
     let adjust = |plan: &mut Plan| {
         small_actors(plan);
         no_room_for_input(plan);
+        plan.config.tuning.credit.input_pool_bytes = input_pool_bytes;
     };
     tell_with(adjust, |world| {
-        let (speaker, listener) = paused_listener(world)?;
+        let (speaker, listener) = paused_listener(world, more)?;
         (0..20).try_for_each(|_| world.ask(speaker, burst_of(50)))?;
         world.run_for(2 * SECOND)?;
         let log = world.log_of(listener);
         ensure!(!log.was_too_slow, Undisturbed, "{log} was closed as too slow");
         Ok(())
     });
+}
+
+#[test]
+fn confirmations_are_read_though_a_node_has_no_room_for_messages() {
+    fill_an_actor_for_a_paused_listener(1, 0);
+}
+
+/// The first message empties the pool, and leaves most of the reserve.
+#[test]
+fn confirmations_are_reached_behind_messages_that_the_pool_of_input_has_no_room_for() {
+    fill_an_actor_for_a_paused_listener(600, 3);
+}
+
+/// If the actor waited for that, its own hold could be what keeps the pool of input empty.
+#[test]
+#[should_panic(expected = "was closed as too slow")]
+fn known_issue_confirmations_behind_more_messages_than_the_reserve_holds_do_not_fill_an_actor() {
+    fill_an_actor_for_a_paused_listener(1, 1);
 }
 
 /// Its confirmations come behind the asks that its rate keeps waiting.

@@ -328,7 +328,10 @@ impl World {
                 self.post(host, Event::Client(id, checked));
             }
             ClientAction::PauseReading => self.socket(id).paused = true,
-            ClientAction::ResumeReading => self.socket(id).paused = false,
+            ClientAction::ResumeReading => {
+                self.socket(id).paused = false;
+                self.agenda.after(0, Happening::Upstream(flow));
+            }
             ClientAction::Meter(_) | ClientAction::ChangePayer(_) => {}
             ClientAction::SetAside(_) | ClientAction::ReadAhead(_) => {}
             ClientAction::Watch { is_silent } => {

@@ -62,7 +62,7 @@ pub(crate) const UNCONFIRMED_PARTS: usize = 8;
 /// It may then be over its rate of bytes by its window, and by the WebSocket message that began the debt.
 pub(crate) const READ_AHEAD_BYTES: usize = WINDOW_BYTES + (1 << 20);
 /// While the pool of output is empty, a subject that has none of it may take one part in this many of
-/// what is left of the reserve.
+/// what is left of the reserve. So may a connection that owes confirmations, while the pool of input is.
 pub(crate) const RESERVE_PARTS: usize = 4;
 /// The pool for the downloads that are set aside is this many times the pool of output.
 pub(crate) const OUTPUT_POOLS_FOR_DOWNLOADS: usize = 8;
