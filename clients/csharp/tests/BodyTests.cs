@@ -59,6 +59,23 @@ namespace Decant.Tests
             public string Name = "fire";
         }
 
+        class Listed : IEnumerable<int>
+        {
+            public bool IsReadOnly { get; } = true;
+            public IEnumerator<int> GetEnumerator() => UpTo(1).GetEnumerator();
+            System.Collections.IEnumerator System.Collections.IEnumerable.GetEnumerator() => GetEnumerator();
+        }
+
+        sealed class Hand : Listed, ICollection<int>
+        {
+            public int Count { get; } = 1;
+            public void Add(int item) => throw new NotSupportedException();
+            public bool Remove(int item) => throw new NotSupportedException();
+            public void Clear() => throw new NotSupportedException();
+            public bool Contains(int item) => item == 1;
+            public void CopyTo(int[] array, int index) => array[index] = 1;
+        }
+
 #pragma warning disable 649 // The mapper sets these.
         sealed class Sparse
         {
@@ -169,6 +186,12 @@ namespace Decant.Tests
             Check.Same(Body.From(new[] { 0 }.Select(it => it + 1)).Bytes, Cases.FromHex("91 01"));
             Check.Same(Body.From(UpTo(1)).Bytes, Cases.FromHex("91 01"));
             Check.Throws<ArgumentException>(() => Body.From(new NamedDeck { 1 }));
+        }
+
+        public static void APropertyThatACollectionsInterfaceDemandsIsNoMemberOfItsOwn()
+        {
+            Check.Same(Body.From(new Hand()).Bytes, Cases.FromHex("91 01"));
+            Check.Throws<ArgumentException>(() => Body.From(new Listed()));
         }
 
         public static void ANilInsideRustsSomeIsNull() =>

@@ -42,7 +42,8 @@ namespace Decant.Bodies
             Type = property.PropertyType;
             IsOptional = MayBeAbsent(property, Type);
             IsOfAnyCollection = property.Name == "Count" || property.Name == "Capacity"
-                || (property.DeclaringType.Namespace + ".").StartsWith("System.", StringComparison.Ordinal);
+                || IsIn("System.", property.DeclaringType)
+                || property.ReflectedType.GetInterfaces().Any(it => IsIn("System.Collections.", it) && it.GetProperty(property.Name) != null);
             var whole = WithBothAccessors(property);
             var field = whole == null ? BackingField(property) : null;
             Get = (whole ?? property).GetValue;
@@ -74,6 +75,8 @@ namespace Decant.Bodies
         /// <summary>The field that the compiler makes for a property such as <c>int Level { get; }</c>.</summary>
         static FieldInfo BackingField(PropertyInfo property) =>
             property.DeclaringType.GetField($"<{property.Name}>k__BackingField", BindingFlags.NonPublic | BindingFlags.Instance);
+
+        static bool IsIn(string space, Type type) => (type.Namespace + ".").StartsWith(space, StringComparison.Ordinal);
 
         static bool MayBeAbsent(MemberInfo member, Type type) =>
             Nullable.GetUnderlyingType(type) != null || member.IsDefined(typeof(MayBeAbsentAttribute), true);
