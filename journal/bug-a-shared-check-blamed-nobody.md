@@ -8,7 +8,7 @@ A tester of [the shared check](bug-a-replay-was-not-checked.md) found it on real
 **The fix.** It is blamed as `(shared check)`, whose quarantine stops no turn. An actor with any quarantine shares no check, so the turn comes again with its own, and its quarantine takes that one's place.
 
 **The test.** `a_player_who_hides_in_a_shared_check_that_aborts_is_barred_and_halts_no_room`, on real nodes. At first it needed its players' connections to last, and so failed now and then:
-the room may be recovered on their gateway, which the second restart then hits. It now asks over a new connection, and also demands exactly two restarts.
-A second reader found that it still catches the bug, though it no longer sees the join that had waited.
+the room may be recovered on their gateway, which the second restart then hits. It then asked over a new connection, and also demanded exactly two restarts.
+A second reader found that it no longer saw the join that had waited. So a join now waits at each of two gateways, and one whose gateway has lasted must be answered.
 
 **What it costs.** Two restarts instead of one. A tester of the fix saw four if the player is connected to the room's own node and sends nothing again, and by then no actor of the kind shares a check. And a hot room with a large state can fall behind for as long as it has a quarantine.

@@ -2,7 +2,7 @@
 
 use std::{fs, thread, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use decant_e2e::troublemaker::{
     AbortInSave, Add, Detour, Ending, Light, Peril, Read, Risk, RiskBy, SlowSaves,
 };
@@ -13,7 +13,7 @@ use decant_harness::{
     raw::{CHANNEL, RawClient},
     stage::Stage,
 };
-use decant_wire::{ClientFrame, Code};
+use decant_wire::{ClientFrame, Code, DoorFrame};
 
 use crate::{
     command::{Exits, decant, has},
@@ -228,19 +228,22 @@ fn a_player_who_hides_in_a_shared_check_that_aborts_is_barred_and_halts_no_room(
     let cluster = start()?;
     let at = |subject| player_at(&cluster, subject, "replayed-counter/1".into());
     let ((mut ada, actor), (mut eve, _)) = (at("ada")?, at("eve")?);
-    let mut bob = log_in(&cluster, "n1", &token_of(&cluster, "bob"))?;
-    // Eve's message and Bob's join wait for a long turn, and then share a check, since that is slow.
+    // The second restart is of whichever node has recovered the room, so one of these gateways lasts.
+    let bob_at = |node| anyhow::Ok((node, log_in(&cluster, node, &token_of(&cluster, "bob"))?));
+    let mut bobs = [bob_at("n1")?, bob_at("n3")?];
+    // Eve's message and Bob's joins wait for a long turn, and then share a check, since that is slow.
     ada.call(&SlowSaves(()))?;
     ada.post(None, "dawdle", "/dev/null");
     thread::sleep(Duration::from_millis(200));
     eve.post(None, "abort_in_save", ());
     thread::sleep(Duration::from_millis(50));
-    bob.send(&ClientFrame::Join { channel: CHANNEL, actor: actor.parse()?, subscribe: false });
-    // The second restart is of whichever node has recovered the room, which may be their gateway.
+    let join = ClientFrame::Join { channel: CHANNEL, actor: actor.parse()?, subscribe: false };
+    bobs.iter_mut().for_each(|(_, bob)| bob.send(&join));
     settles_after(&cluster, 2)?;
     eventually(|| has(&decant(&cluster, "bans").exits_with(0)?, "eve"))?;
-    let mut bob = log_in(&cluster, "n1", &token_of(&cluster, "bob"))?;
-    bob.join(&actor)?;
+    let has_lasted = |(node, _): &(&str, _)| !cluster.log(node).contains("restarting, because");
+    let (_, mut bob) = bobs.into_iter().find(has_lasted).context("both gateways restarted")?;
+    bob.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))?;
     bob.call(&Read(None)).map(drop).map_err(Into::into)
 }
 
