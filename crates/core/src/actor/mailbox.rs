@@ -344,22 +344,33 @@ impl Actor {
             SessionMail::Inquire => sessions.with(id, |session, feed| {
                 report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Reattach));
             }),
-            SessionMail::Away(epoch) => sessions.with(id, |session, feed| {
-                let is_outdated = epoch < session.holder.epoch || !session.is_open();
-                if !is_outdated {
-                    let by = Holder { node: via, epoch };
-                    if std::mem::replace(&mut session.holder, by) != by {
-                        encode_into(&mut report.entries, &Entry::Holder(id, by));
+            SessionMail::Away(epoch) | SessionMail::MayBeAway(epoch) => {
+                sessions.with(id, |session, feed| {
+                    let is_outdated = epoch < session.holder.epoch || !session.is_open();
+                    if !is_outdated {
+                        let by = Holder { node: via, epoch };
+                        if std::mem::replace(&mut session.holder, by) != by {
+                            encode_into(&mut report.entries, &Entry::Holder(id, by));
+                        }
+                        if matches!(mail, SessionMail::MayBeAway(_)) {
+                            report.doubts_a_holder |=
+                                !std::mem::replace(&mut session.is_deserted, true);
+                        } else {
+                            // A `Back` may be in the mailbox. If not, and it is away already, this is dropped.
+                            session.going_away = true;
+                            queue.push_news(id, Input::Away(id));
+                        }
                     }
-                    // A `Back` may be in the mailbox. If not, and it is away already, this is dropped.
-                    session.going_away = true;
-                    queue.push_news(id, Input::Away(id));
-                }
-                // Otherwise the turn says so.
-                if is_outdated || session.away.is_some() {
-                    report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Farewell));
-                }
-            }),
+                    // Otherwise the turn says so.
+                    if is_outdated || session.away.is_some() {
+                        report.outputs.push(Outgoing::news(
+                            via,
+                            session.receipt(feed),
+                            News::Farewell,
+                        ));
+                    }
+                })
+            }
             SessionMail::Leave => sessions.with(id, |session, feed| {
                 if session.is_open() {
                     let why = Failure::new(Code::Left, "the client left");

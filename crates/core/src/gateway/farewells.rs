@@ -24,6 +24,7 @@ struct Farewell {
     binding: Option<Binding>,
     /// The holder whose client may resume. Without one, the client has left.
     away: Option<Epoch>,
+    is_in_doubt: bool,
     /// For how many ticks it has had no answer, once it is sent.
     silent_ticks: Option<u32>,
     send_at: Instant,
@@ -51,6 +52,7 @@ impl Farewells {
                 actor: state.actor,
                 binding,
                 away: may_resume.then_some(epoch),
+                is_in_doubt,
                 silent_ticks: None,
                 send_at: if is_in_doubt { cx.after(LONGEST_RESEND) } else { cx.now.instant },
                 forget_at: cx.after(cx.config.session_timeout),
@@ -95,7 +97,8 @@ impl Farewells {
 impl Farewell {
     fn send(&mut self, cx: &mut Context, session: SessionId) {
         if let Some(binding) = self.binding.filter(|_| cx.is_past(self.send_at)) {
-            let news = self.away.map_or(SessionMail::Leave, SessionMail::Away);
+            let away = if self.is_in_doubt { SessionMail::MayBeAway } else { SessionMail::Away };
+            let news = self.away.map_or(SessionMail::Leave, away);
             cx.post(self.actor, Mail::Session(session, binding, news));
             self.silent_ticks.get_or_insert(0);
         }

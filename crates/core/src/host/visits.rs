@@ -141,6 +141,9 @@ impl Host {
             return self.take_back_unsaved(cx, id, why, report);
         }
         cx.counters.rewinds += u64::from(report.was_rewound);
+        if report.doubts_a_holder {
+            self.doubt_holders(cx);
+        }
         cx.meter.mail += u64::from(report.turns);
         self.rates.charge(cx, &report);
         cx.meter.turn_cpu += report.cpu_time;

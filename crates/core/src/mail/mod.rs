@@ -106,6 +106,8 @@ pub(crate) enum SessionMail {
     Inquire,
     /// The client of the holder with this epoch has dropped out, and may yet resume.
     Away(Epoch),
+    /// The same, unless it has handed over to a node that has yet to be heard.
+    MayBeAway(Epoch),
     Leave,
     /// The client's new token doesn't cover the actor. Unlike one that leaves, it still wants what is unread.
     Withdraw,

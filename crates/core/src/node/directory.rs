@@ -45,6 +45,9 @@ impl Node {
                 setup.key = if cx.view.is_founded() { cx.view.address_key() } else { setup.key };
             });
         }
+        if !changes.died.is_empty() {
+            self.host.doubt_holders(cx);
+        }
         self.quarantines.follow(cx, &mut self.host, &changes);
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
         self.update_links(changes.joined, changes.died);

@@ -52,15 +52,19 @@ impl Node {
                 cx.counters.redirects += count.min(1);
                 cx.counters.max_redirects_per_move = cx.counters.max_redirects_per_move.max(count);
             }
-            Traffic::Announcement(Announcement::Of(route)) => {
-                cx.routes.learn(route);
+            Traffic::Announcement(Announcement::Of(round, route)) => {
+                cx.send(from, Traffic::Announcement(Announcement::Coming(round)));
+                route.into_iter().for_each(|route| cx.routes.learn(route));
                 while let Some(range) = self.cx.routes.poll_changed() {
                     self.reroute(range);
                 }
-                self.gateway.answer_announcement(&mut self.cx, from, route);
+                self.gateway.answer_announcement(&mut self.cx, from, round);
             }
-            Traffic::Announcement(Announcement::Heard(route)) => {
-                host.take_answer_to_announcement(from, route)
+            Traffic::Announcement(Announcement::Coming(round)) => {
+                host.take_answer_to_announcement(cx, from, round, false)
+            }
+            Traffic::Announcement(Announcement::Heard(round)) => {
+                host.take_answer_to_announcement(cx, from, round, true)
             }
             Traffic::WhereIs(actor) => {
                 cx.routes

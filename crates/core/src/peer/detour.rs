@@ -82,6 +82,11 @@ impl DetourMessage {
 
     pub(super) fn is_mail(&self) -> bool {
         let (Self::To(_, freight) | Self::From(_, freight)) = self else { return false };
-        matches!(**freight, Freight::ToActor(_) | Freight::ToGateway(_) | Freight::Announcement(_))
+        matches!(
+            **freight,
+            Freight::ToActor(_)
+                | Freight::ToGateway(_)
+                | Freight::Announcement(Announcement::Heard(_))
+        )
     }
 }

@@ -31,6 +31,8 @@ pub(crate) struct Network {
     lasting_cuts: Vec<(Host, Host)>,
     /// In a story, whether links outlast every cut.
     keeps_links: bool,
+    /// In a story, the machine whose mail waits, both ways, and until when.
+    late_mail: Option<(Host, Micros)>,
 }
 
 impl Network {
@@ -94,7 +96,13 @@ impl World {
 
     fn enqueue(&mut self, from: NodeId, to: NodeId, event: Event) {
         let lag = self.link_lag(self.hosts[&from]) + self.link_lag(self.hosts[&to]);
-        let arrival = self.now() + self.delay() + lag;
+        let mut arrival = self.now() + self.delay() + lag;
+        if let Some((host, until)) = self.network.late_mail
+            && is_mail(&event)
+            && [from, to].iter().any(|node| self.hosts[node] == host)
+        {
+            arrival = arrival.max(until);
+        }
         let Some(pipe) = self.network.pipes.get_mut(&(from, to)) else { return };
         let overtakes =
             |(at, ahead): &&(Micros, Event)| *at > arrival && is_mail(ahead) && !is_mail(&event);
@@ -152,6 +160,12 @@ impl World {
     pub(crate) fn delay_packets(&mut self, from: Host, to: Host, span: Micros) {
         self.network.keeps_links = true;
         self.cut(from, to, span);
+    }
+
+    /// Has a node be so far behind that its mail waits, while all else goes on.
+    #[cfg(test)]
+    pub(crate) fn put_off_mail(&mut self, host: Host, span: Micros) {
+        self.network.late_mail = Some((host, self.now() + span));
     }
 
     /// Whether the packets between two machines are lost, either way.

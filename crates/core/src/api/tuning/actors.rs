@@ -55,3 +55,6 @@ pub(crate) const INSTIGATED_STEPS: u8 = 8;
 /// An actor that has just arrived may know only a client's old node. The new one gets this long to
 /// attach, before the death of the old one counts as the client's absence.
 pub(crate) const TIME_TO_NAME_HOLDERS: Duration = secs(1);
+/// A member that says that its answer to an announcement is in the mail is waited for this much longer. It is
+/// asked again within half of that.
+pub(crate) const TIME_FOR_LATE_MAIL: Duration = super::mail::LONGEST_RESEND.saturating_mul(2);
