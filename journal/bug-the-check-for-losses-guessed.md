@@ -30,9 +30,14 @@ alone", and now demand the lost field's name. One demanded that a sound rename b
 
 - A `Deserialize` that converts or tidies what it reads, as a `from` for an old form does, or renames a text that is no derived variant.
 - A new `skip_serializing_if` that leaves out a value which isn't empty. In a flattened type it was always refused unless the value is `None`.
-- A rename of a tag or a flattened field that lies within a struct variant of a flattened enum, since serde buffers that and hides what its texts are.
+- A rename of a tag or a flattened field that lies within a struct variant of a flattened enum, since serde buffers that and hides what its texts are. It has a `known_issue_` test.
 - A rename inside an untagged enum, or of a variant, beside a default whose keys or lengths are random.
 
 A value that is written again with other bytes is written once more, with 24 bytes for each struct, map, tuple and variant. The writer has one more branch for each of those. No format changed.
+A hashed map of 200,000 tagged items that comes back in another order, and a list of them, take about as long as before or less. A plain set whose 200,000 elements gain or rename a
+field takes three to seven times as long, which was 1 to 2 s on a crowded machine. A large value is allowed some 50 renamed variants in one release, and a dozen if they are the elements of one set.
+
+**Second look.** Measuring showed that each link of a chain read all those after it, which took 21 s for 5 MB, and that a large set of numbers took 20 times its size merely to come back
+in another order. Both are mended, with tests in `costs.rs`.
 
 **What it can't see.** Order counts only in a tuple. And the old type isn't known, so bytes that come back as they were count as kept, also if another variant reads them or they have another meaning now.

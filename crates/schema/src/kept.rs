@@ -14,7 +14,7 @@ use decant_wire::item::Item;
 use decant_wire::typed::{self, Label, Labels, Sort, hash_in_any_order};
 
 use crate::pairing::{Member, bytes_of, pair};
-use crate::piece::{Entry, Piece, hash};
+use crate::piece::{Entry, Piece, Value, hash};
 use crate::shape::Segment;
 use crate::trials::{Budget, Rewrite, Site, Spent, Trials};
 use crate::{Format, Reader, Shape};
@@ -27,7 +27,8 @@ pub(crate) fn require_kept(
     new: &[u8],
     labels: &Labels,
 ) -> Result<(), String> {
-    let (old, new, shape) = (Piece(old), Piece(new), reader.shape());
+    let values = [old, new].map(Value::of);
+    let ([old, new], shape) = (values.each_ref().map(Value::whole), reader.shape());
     // A body without fields is read in any of its spellings.
     if matches!(old.item(), Item::Nil | Item::List(0) | Item::Map(0)) {
         return Ok(());
@@ -35,7 +36,7 @@ pub(crate) fn require_kept(
     let (trials, budget) = (Trials::new(rewrite, old, new), Budget::of(old));
     let (renames, path, misfits) = Default::default();
     let mut check =
-        Check { reader, shape, new, labels, trials, renames, budget, path, misfits, wasted: 0 };
+        Check { reader, shape, labels, trials, renames, budget, path, misfits, wasted: 0 };
     check.part(&shape.root, old, new).map_err(|Loss { sort, path }| {
         let place = shape.describe(&path);
         match sort {
@@ -74,7 +75,6 @@ type Verdict<'a> = Result<(), Loss<'a>>;
 struct Check<'a> {
     reader: &'a Reader,
     shape: &'a Shape,
-    new: Piece<'a>,
     labels: &'a Labels,
     trials: Trials<'a>,
     /// The new keys of old ones, from maps that have turned out to be a pair.
@@ -105,21 +105,22 @@ impl<'a> Check<'a> {
         }
         let format = self.shape.unwrap(format);
         match (old.item(), new.item()) {
+            (Item::List(count), Item::List(others)) if count > others => {
+                self.in_any_order(format, old, new, Lost::Elements)
+            }
             (Item::List(count), Item::List(others)) => {
-                let is_tuple = self.label(new).is_some_and(|it| it.sort == Sort::Tuple);
-                match (count <= others).then(|| self.in_order(format, old, new.parts())) {
-                    Some(verdict)
-                        if verdict.is_ok() || is_tuple || count < others || count == 1 =>
-                    {
-                        verdict
-                    }
-                    _ => self.in_any_order(format, old, new, count > others),
+                let verdict = self.in_order(format, old, new.parts());
+                let is_tuple = || self.label(new).is_some_and(|it| it.sort == Sort::Tuple);
+                if verdict.is_ok() || count == 1 || count < others || is_tuple() {
+                    return verdict;
                 }
+                self.in_any_order(format, old, new, Lost::Value)
             }
             // A struct can be read from a list.
             (Item::List(count), Item::Map(others)) if count <= others => {
                 self.in_order(format, old, new.entries().map(|[_, value]| value))
             }
+            (Item::Map(_), Item::Map(_)) if old.is_reordered_as(new) => Ok(()),
             (Item::Map(_), Item::Map(_)) => self.map(format, old, new),
             (Item::Bytes(bytes), Item::List(count)) if bytes.len() > count as usize => {
                 self.within(Segment::Element(0), |it| Err(it.loss(Lost::Elements)))
@@ -171,11 +172,13 @@ impl<'a> Check<'a> {
         format: &'a Format,
         old: Piece<'a>,
         new: Piece<'a>,
-        is_shorter: bool,
+        sort: Lost,
     ) -> Verdict<'a> {
+        if old.is_reordered_as(new) {
+            return Ok(());
+        }
         let (each, members) =
             (Segment::Element(0), |it: Piece<'a>| it.parts().map(|it| [it]).collect());
-        let sort = if is_shorter { Lost::Elements } else { Lost::Value };
         self.pair(
             [members(old), members(new)],
             |it, [old], [new]| it.inner(format, each, old, new),
@@ -185,10 +188,10 @@ impl<'a> Check<'a> {
 
     fn map(&mut self, format: &'a Format, old: Piece<'a>, new: Piece<'a>) -> Verdict<'a> {
         let mut entries = Vec::from_iter(new.entries());
-        entries.sort_by_key(|[key, _]| *key);
+        entries.sort_by_key(|[key, _]| key.0);
         let (mut is_taken, mut unpaired) = (vec![false; entries.len()], Vec::new());
         for entry @ [key, value] in old.entries() {
-            let first = entries.partition_point(|it| it[0] < key);
+            let first = entries.partition_point(|it| it[0].0 < key.0);
             let mut same = (first..entries.len()).take_while(|at| entries[*at][0] == key);
             let Some(at) = same.find(|at| !is_taken[*at]) else {
                 unpaired.push(entry);
@@ -428,7 +431,7 @@ impl<'a> Check<'a> {
     }
 
     fn label(&self, new: Piece) -> Option<Label> {
-        self.labels.at(new.start_in(self.new))
+        self.labels.at(new.start())
     }
 
     /// A new map's type, with the tags and the fields that tell its variants apart.

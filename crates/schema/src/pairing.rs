@@ -4,6 +4,7 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::hash::{BuildHasherDefault, Hasher};
 
 use decant_wire::item::Item;
 use decant_wire::typed::hash_in_any_order;
@@ -12,6 +13,9 @@ use crate::piece::{Piece, hash};
 
 /// So few elements are simply compared each with each.
 const FEW: usize = 4;
+
+/// No clues are taken from further inside a member, since each level of a tree would take them again.
+const CLUE_LEVELS: usize = 16;
 
 /// An element, or a key and its value.
 pub(crate) type Member<'a, const N: usize> = [Piece<'a>; N];
@@ -45,7 +49,7 @@ pub(crate) fn pair<'a, C, E, const N: usize>(
         }
         let [mut olds, mut news] = marked(clue, [old, new]);
         // Those that have more go first, on both sides, since one that has less may fit their partners too.
-        olds.sort_unstable_by_key(|(mark, it)| (*mark, Reverse(bytes_of(it)), *it));
+        olds.sort_unstable_by_key(|(mark, it)| (*mark, Reverse(bytes_of(it)), it.map(|it| it.0)));
         news.sort_unstable_by_key(|(mark, it)| (*mark, bytes_of(it)));
         (old, new) = Default::default();
         let mut news = news.into_iter().peekable();
@@ -87,9 +91,12 @@ pub(crate) fn bytes_of(member: &[Piece]) -> usize {
 fn marked<const N: usize>(clue: Clue, sides: [Vec<Member<N>>; 2]) -> [Vec<(u64, Member<N>)>; 2] {
     let clues = |member: &Member<N>, note: &mut dyn FnMut(u64)| match clue {
         Clue::Nothing | Clue::Bytes => {}
-        _ => (0..).zip(member).for_each(|(place, it)| note_clues(clue, *it, place, note)),
+        _ => (1..)
+            .step_by(2)
+            .zip(member)
+            .for_each(|(place, it)| note_clues(clue, *it, place, CLUE_LEVELS, note)),
     };
-    let mut surplus = HashMap::<u64, i64>::new();
+    let mut surplus = HashMap::<u64, i64, BuildHasherDefault<Hashed>>::default();
     for (side, step) in sides.iter().zip([1, -1]) {
         side.iter().for_each(|it| clues(it, &mut |clue| *surplus.entry(clue).or_default() += step));
     }
@@ -102,20 +109,23 @@ fn marked<const N: usize>(clue: Clue, sides: [Vec<Member<N>>; 2]) -> [Vec<(u64, 
 }
 
 /// Notes each part both with and without its key, since the key may be renamed, or another field gain the same value.
-fn note_clues(clue: Clue, piece: Piece, key: u64, note: &mut dyn FnMut(u64)) {
+fn note_clues(clue: Clue, piece: Piece, key: u64, levels: usize, note: &mut dyn FnMut(u64)) {
     let item = piece.item();
     match item {
-        Item::List(_) => piece.parts().for_each(|it| note_clues(clue, it, key, note)),
+        _ if levels == 0 => {}
+        Item::List(_) => piece.parts().for_each(|it| note_clues(clue, it, key, levels - 1, note)),
         Item::Map(_) => piece.entries().for_each(|[key, value]| {
-            note_clues(clue, key, 0, note);
-            note_clues(clue, value, hash_in_any_order(key.0), note);
+            if !matches!(key.item(), Item::Text(_)) {
+                note_clues(clue, key, 0, levels - 1, note);
+            }
+            note_clues(clue, value, hash_in_any_order(key.0), levels - 1, note);
         }),
         _ => {}
     }
     let value = match item {
         _ if clue == Clue::Parts => hash(piece.0),
         Item::List(_) | Item::Map(_) => return,
-        Item::Text(bytes) | Item::Bytes(bytes) => hash_in_any_order(bytes),
+        Item::Text(bytes) | Item::Bytes(bytes) => hash(hash_in_any_order(bytes)),
         // A number may have been widened.
         Item::Unsigned(number) => hash((number as f64).to_bits()),
         Item::Signed(number) => hash((number as f64).to_bits()),
@@ -124,5 +134,19 @@ fn note_clues(clue: Clue, piece: Piece, key: u64, note: &mut dyn FnMut(u64)) {
         _ => hash(piece.0),
     };
     note(value);
-    note(hash((key, value)));
+    note(value.rotate_left(32).wrapping_mul(key | 1));
+}
+
+/// A clue is a hash already.
+#[derive(Default)]
+struct Hashed(u64);
+
+impl Hasher for Hashed {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0 = u64::from_ne_bytes(bytes.try_into().expect("a clue is a `u64`"));
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
 }

@@ -5,8 +5,9 @@
 //! same variant, so the trials that a value needs depend on what the release has renamed, and not on its size.
 
 use std::collections::HashMap;
+use std::iter;
 
-use decant_wire::item::Item;
+use decant_wire::item::{self, Item};
 
 use crate::piece::{Entry, Piece, hash};
 
@@ -67,11 +68,12 @@ struct Tally {
 }
 
 impl Tally {
-    fn of(value: Piece, name: &str) -> Self {
+    fn of(value: &[u8], name: &str) -> Self {
+        let items = |mut rest| iter::from_fn(move || item::take(&mut rest));
         let is_name = |it: &Item| matches!(it, Item::Text(text) if *text == name.as_bytes());
         Self {
-            outline: outline(&mut value.items(), false),
-            name: value.items().filter(is_name).count(),
+            outline: outline(&mut items(value), false),
+            name: items(value).filter(is_name).count(),
         }
     }
 }
@@ -106,7 +108,7 @@ impl<'a> Trials<'a> {
     ) -> Result<bool, Spent> {
         let Some(name) = entry[0].text() else { return Ok(false) };
         self.ask(site, Question::Field(name), |it| match it.trial(map, &map.with(entry), name)? {
-            Ok(tally) => Ok(tally != Tally::of(it.new, name)),
+            Ok(tally) => Ok(tally != Tally::of(it.new.0, name)),
             Err(why) => {
                 let own = why.strip_prefix("duplicate field `").and_then(|it| it.strip_suffix('`'));
                 it.own_names.extend(own.map(|own| ((site, name), own.into())));
@@ -123,7 +125,7 @@ impl<'a> Trials<'a> {
     ) -> Result<bool, Spent> {
         let Some(name) = key.text() else { return Ok(false) };
         self.ask(site, Question::Skipped(name), |it| {
-            Ok(it.trial(value, UNREADABLE, name)? == Ok(Tally::of(it.new, name)))
+            Ok(it.trial(value, UNREADABLE, name)? == Ok(Tally::of(it.new.0, name)))
         })
     }
 
@@ -141,7 +143,7 @@ impl<'a> Trials<'a> {
         }
         // An untagged enum hides that name. But it can stand in the alias's place, and not beside it.
         self.ask(site, Question::FieldAlias(from, to), |it| {
-            let real = Ok(Tally::of(it.new, to));
+            let real = Ok(Tally::of(it.new.0, to));
             Ok(it.trial(old, new.0, to)? == real
                 && it.trial(map, &map.with([new, value]), to)? != real)
         })
@@ -156,7 +158,7 @@ impl<'a> Trials<'a> {
     ) -> Result<bool, Spent> {
         let Some((from, to)) = old.text().zip(new.text()) else { return Ok(false) };
         self.ask(site, Question::VariantAlias(from, to), |it| {
-            let real = Tally::of(it.new, to);
+            let real = Tally::of(it.new.0, to);
             if it.trial(old, new.0, to)?.as_ref() != Ok(&real) {
                 return Ok(false);
             }
@@ -188,10 +190,10 @@ impl<'a> Trials<'a> {
         name: &str,
     ) -> Result<Result<Tally, String>, Spent> {
         self.budget.spend(self.old.0.len())?;
-        let (before, rest) = self.old.0.split_at(part.start_in(self.old));
+        let (before, rest) = self.old.0.split_at(part.start());
         let again = (self.rewrite)(&[before, changed, &rest[part.0.len()..]].concat());
         // A refusal ends the reading. A result was also written, and is tallied along with the real one.
         self.budget.spend(again.as_ref().map_or(0, |it| 3 * it.len()))?;
-        Ok(again.map(|it| Tally::of(Piece(&it), name)))
+        Ok(again.map(|it| Tally::of(&it, name)))
     }
 }

@@ -3,9 +3,11 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashSet};
 use std::process::Command;
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use decant_schema::Reader;
+use decant_wire::typed;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 macro_rules! types {
@@ -92,6 +94,12 @@ fn a_field_is_added_beside_a_large_grid_in_little_memory() {
     });
 }
 
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+fn a_large_hashed_set_comes_back_in_little_memory() {
+    assert_takes_little_memory(|| check::<HashSet<u32>>(Vec::from_iter(0..800_000)).unwrap());
+}
+
 types! { struct OldTree { r#type: String, kids: Vec<OldTree>, hp: u8 } }
 
 fn deep_tree() -> OldTree {
@@ -143,4 +151,21 @@ fn the_default_of_a_skipped_field_is_not_built_for_each_tagged_item() {
     types! { struct Cached { units: Vec<Item>, #[serde(skip, default = "terrain")] paths: Vec<u8> } }
     check::<Cached>(BTreeMap::from([("units", items(200))])).unwrap();
     assert!(DEFAULTS.get() < 5, "it was built {} times", DEFAULTS.get());
+}
+
+/// If each link read all those after it, this would take minutes.
+#[test]
+fn a_long_chain_of_large_links_may_gain_a_field_at_little_cost() {
+    types! {
+        struct Old { next: Option<Box<Old>>, path: Vec<u8> }
+        struct New { next: Option<Box<New>>, path: Vec<u8>, #[serde(default)] wear: u8 }
+    }
+    let test = || {
+        let chain =
+            (0..2000).fold(None, |next, _| Some(Box::new(Old { next, path: vec![1; 20_000] })));
+        let (bytes, began) = (typed::encode(&chain).unwrap(), Instant::now());
+        Reader::of::<New>().require_whole(&bytes, &typed::read::<New>(&bytes).unwrap()).unwrap();
+        assert!(began.elapsed() < Duration::from_secs(60), "such a load would be quarantined");
+    };
+    thread::Builder::new().stack_size(typed::STACK_BYTES).spawn(test).unwrap().join().unwrap();
 }
