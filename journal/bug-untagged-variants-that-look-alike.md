@@ -31,3 +31,15 @@ which failed before. A tester then found that a newtype whose field has `skip` f
 - Serde's errors do reach the reader from any depth, so spoilt input could show that two variants fail alike. But so do `Email(Email)` and `Phone(Phone)`, which are checked strings and come
   back well. A type would be refused for a guess.
 - What remains is a bound on the game's types. `PartialEq` was dropped above, and a trait of our own can't be derived for other crates' types, so it would end at the first of those.
+
+**A second attempt** also failed. It shows that nothing can be learnt through `Serialize` and `Deserialize`, which are all that a game's types promise.
+
+- A writer that asked for the place in the source of each call got that of the `derive`, for both variants. The field's name had one address too.
+- In a release build, the `serialize` of an enum with just those two variants is one straight piece of code that never branches on the variant. So no writer can see a difference, whatever it looks at.
+- The difference is only in the value's memory, and `mem::discriminant` is the one sound way to read it. It needs the enum as a sized type. A reader is shown `Option<Lot>`, but generic code can't take
+  that apart, and a type's name is no type.
+
+Two ways remain, and neither was built, since each would fail the turns of sound games for good.
+
+- A `Debug` bound would show the variants' names. It also shows the skipped fields, which rightly come back as others, and nothing says which name in its text is whose. And it breaks every game.
+- Giving a field twice shows how many variants read it. But two variants that hold the same struct do that too. It would refuse the first variant along with the second, and miss `Seller(String)` beside `Buyer(String)`.
