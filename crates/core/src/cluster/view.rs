@@ -17,7 +17,7 @@ use crate::api::directory::{ABORT, BAN, Entry, LIVE, QUARANTINE};
 use crate::api::door::DoorId;
 use crate::api::operator::{Health, Standing};
 use crate::api::work::Quarantine;
-use crate::ids::{ActorId, AddressKey, Generation, NodeId, Range};
+use crate::ids::{ActorId, AddressKey, BuildId, Generation, NodeId, Range};
 
 /// A node that the directory lists.
 #[derive(Debug)]
@@ -249,6 +249,11 @@ impl View {
     /// The nodes that take actors.
     pub(crate) fn active(&self) -> impl Iterator<Item = &Member> {
         self.members().filter(|member| member.takes_actors())
+    }
+
+    /// Those of them that run this build of the game.
+    pub(crate) fn active_of(&self, build: BuildId) -> impl Iterator<Item = &Member> {
+        self.active().filter(move |member| member.identity().build == build)
     }
 
     /// The other members in the order of their ids, beginning after `node` and wrapping around.

@@ -65,6 +65,10 @@ impl Transfer {
         self.sent
     }
 
+    pub(crate) fn age(&self, cx: &Context) -> Duration {
+        cx.now.instant.since(self.began)
+    }
+
     pub(crate) fn is_accepted(&self) -> bool {
         self.progress.is_some()
     }
@@ -106,7 +110,7 @@ impl Transfer {
     }
 
     pub(crate) fn status(&self, cx: &Context, step: &str) -> MoveStatus {
-        let age_ms = cx.now.instant.since(self.began).as_millis() as u64;
+        let age_ms = self.age(cx).as_millis() as u64;
         MoveStatus { id: self.id, peer: cx.view.name(self.target), step: step.into(), age_ms }
     }
 }

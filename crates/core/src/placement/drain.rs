@@ -11,7 +11,7 @@ use super::headway::{Headway, Reading};
 use super::takes_from;
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{DrainStatus, Health, Notice, Refusal, Standing};
-use crate::api::tuning::drains::WRITERS_LAG;
+use crate::api::tuning::drains::{TIMEOUTS_FOR_THE_LAST_OF_A_BUILD, WRITERS_LAG};
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::operator::SUBJECTS_NAMED;
 use crate::api::tuning::placement::LONGEST_IN_VAIN;
@@ -230,6 +230,23 @@ impl Drain {
     /// Whether the node was found empty, so that nothing new may come to it.
     pub(crate) fn is_over(&self) -> bool {
         self.run.as_ref().is_some_and(|run| run.empty || run.safe_at.is_some())
+    }
+
+    /// A node whose turns only this one could replay, so that the drain must wait for it. One that seems
+    /// alive gets time to be declared dead, or else to save its actors, as the last of a build does.
+    pub(crate) fn dependant<'a>(&self, cx: &'a Context) -> Option<&'a Member> {
+        let age = self.age(cx).filter(|_| !self.is_over())?;
+        let is_young = age < cx.config.failure_timeout * TIMEOUTS_FOR_THE_LAST_OF_A_BUILD;
+        let is_alike = |it: &Member| it.identity().build == cx.me.build;
+        let others = || cx.view.active_of(cx.me.build).filter(|it| it.id() != cx.me.id);
+        if others().nth(1).is_some() || cx.view.active().all(is_alike) {
+            return None;
+        }
+        let staying = others().next().map(Member::id);
+        let owners = cx.view.members().filter(|it| cx.view.holding(it.id()).owned > 0);
+        owners.filter(|it| it.id() != cx.me.id && is_alike(it)).find(|it| {
+            staying.is_none_or(|id| id == it.id()) && (is_young || it.standing == Standing::Dead)
+        })
     }
 
     /// Whether the directory lets this node empty itself.

@@ -221,3 +221,53 @@ fn a_recovery_turns_to_another_build_if_the_last_node_of_its_own_keeps_refusing(
         world.ask(seat, Deed::Nothing)
     });
 }
+
+/// Only n2 has the build of n1. Its drain could end before that death is even declared.
+#[test]
+fn the_last_node_of_a_build_recovers_a_dead_one_before_its_drain_is_safe() {
+    for (pause, store_is_away_for) in [(0, 0), (SECOND / 2, 0), (2 * SECOND, 8 * SECOND)] {
+        tell_with(
+            |plan| (plan.nodes, plan.config.checkpoint_interval) = (8, Duration::from_secs(1)),
+            |world| {
+                [0, 3, 4, 5, 6, 7].into_iter().try_for_each(|host| upgrade(world, host))?;
+                world.place(REPLAYED, 1)?;
+                let seat = world.sit_at(0, REPLAYED)?;
+                world.run_for(A_ROUND)?;
+                world.ask(seat, Deed::Nothing)?;
+                world.objects.down_until = world.now() + store_is_away_for;
+                world.power_off(1)?;
+                world.run_for(pause)?;
+                world.drain(2);
+                world.until("the drain's end", |world| world.machines[2].retired)?;
+                world.start(1);
+                world.run_for(15 * SECOND)?;
+                expect_waiting(world, &[])?;
+                world.ask(seat, Deed::Nothing)
+            },
+        );
+    }
+}
+
+/// The last node of the build has the shard, and has yet to load the actor's image.
+#[test]
+fn an_actor_that_has_just_been_recovered_moves_to_another_build_as_a_state() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.sleep_after) = (6, Duration::from_secs(600)),
+        |world| {
+            [0, 3, 4, 5].into_iter().try_for_each(|host| upgrade(world, host))?;
+            world.place(REPLAYED, 1)?;
+            let seat = world.sit_at(0, REPLAYED)?;
+            world.run_for(A_ROUND)?;
+            world.objects.gets_take = 400 * MILLISECOND;
+            world.ask(seat, Deed::Nothing)?;
+            world.power_off(1)?;
+            while world.owner(REPLAYED)? == 1 {
+                world.run_for(10 * MILLISECOND)?;
+            }
+            world.drain(2);
+            world.order_move(REPLAYED, 3)?;
+            world.run_for(5 * SECOND)?;
+            expect_waiting(world, &[])
+        },
+    );
+}

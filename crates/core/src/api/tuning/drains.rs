@@ -46,3 +46,6 @@ pub(crate) const WRITERS_LAG: Duration = secs(1);
 pub(crate) const RELOAD_GAP: Duration = secs(1);
 /// How many commit intervals a lull lasts longer.
 pub(crate) const LULL_COMMITS: u32 = 10;
+/// A drain that leaves one node of its build lasts this many failure timeouts at least. That node may
+/// have just died, with turns that no other could replay.
+pub(crate) const TIMEOUTS_FOR_THE_LAST_OF_A_BUILD: u32 = 2;
