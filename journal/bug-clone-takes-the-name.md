@@ -16,14 +16,19 @@ confirm, and waits longer for the answer if the directory is slow.
 
 A copy could still be the first to reach a directory that had been out. So the asker also asks for the holder's status, at its admin port and at those of three other members.
 
-**What stays, and why no fix is possible.** A copy that reaches the directory while the cluster doesn't, and that reaches no member, sees a silent cluster, its own disk,
-and a new boot. A node sees just that after a loss of power, and must then go on without an operator. A machine's serial number can't tell the two apart, since a disk may
-rightly move to another machine. `known_issue_a_clone_is_refused_though_it_can_hear_of_no_member` shows it.
+That still left copies which reach the directory and the object store, while the cluster has only the store, as after a change of firewalls. So a node without the directory now rewrites a small *sign* in the store each second.
+An asker that finds the holder's sign watches it for 4 s, and is refused if it changes. Without a sign it doesn't wait.
 
-**Tests.** `a_clone_with_the_address_of_a_running_node_is_refused`, `a_clone_of_a_node_that_only_its_peers_can_hear_is_refused` and
-`a_clone_is_refused_though_no_member_reaches_the_directory`, in `e2e/tests/node/membership.rs`.
+**What stays, and why no fix is possible.** Take two runs. In one, all machines lose power at some moment and start again. In the other they are copied at that moment, the copies start, and the originals reach nothing that the copies reach.
+The copies read the same disks, directory and store in both, so they do the same. In the first they must go on, since a cluster comes back from a loss of power by itself. In the second the originals must go on acknowledging,
+since messages don't need the directory, and their logs need no store for a long time. So one of those two promises has to go before this loss can. Nor does the hardware tell the runs apart: a disk or a pod may rightly come back
+on another machine, and a restored machine can have its old serial number. `known_issue_a_clone_is_refused_though_it_can_hear_of_no_member` shows it.
 
-**Cost.** A node whose machine has rebooted waits up to a second before it joins, unless its peers have given it up by then.
+**Tests.** `a_clone_with_the_address_of_a_running_node_is_refused`, `a_clone_of_a_node_that_only_its_peers_can_hear_is_refused`,
+`a_clone_is_refused_though_no_member_reaches_the_directory` and `a_clone_is_refused_though_it_shares_only_the_object_store_with_the_members`, in `e2e/tests/node/membership.rs`.
+
+**Cost.** A node whose machine has rebooted waits up to a second before it joins, unless its peers have given it up by then. It waits up to a second more for a store that hangs, and 4 s more if it had lost the directory
+before its power. In an outage of the directory, each node makes two small requests to the store a second.
 
 **Second reading.** Read only, with a slow directory and repeated calls in mind. An answer whose write is lost isn't repeated, as before, but the holder's
 watchers now answer too.

@@ -12,6 +12,10 @@ pub(crate) mod startup {
     /// A running node has this long to claim its name. If it is later, the newcomer takes the name,
     /// and the other then asks in turn.
     pub(crate) const ANSWER_TIME: Duration = secs(1);
+    /// How often a node without the directory changes its sign in the object store.
+    pub(crate) const SIGN_GAP: Duration = secs(1);
+    /// For how many of those gaps a newcomer watches the sign of the holder of its name.
+    pub(crate) const SIGNS_AWAITED: u32 = 4;
     /// How many other members a newcomer asks about the holder of its name.
     pub(crate) const WITNESSES: usize = 3;
     /// How often a node that waits to be admitted looks at the directory's answers.

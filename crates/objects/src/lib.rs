@@ -14,6 +14,7 @@ mod key;
 mod lanes;
 mod marker;
 mod requests;
+mod sign;
 
 use std::{
     path::PathBuf,

@@ -90,7 +90,10 @@ impl Admission {
             return gate.inbox.post(Input::Failed(io::Error::other(error)));
         }
         gate.open();
-        members::answer_calls(directory, &me, (&gate.roll_call, &gate.inbox), health).await;
+        tokio::join!(
+            members::answer_calls(directory, &me, (&gate.roll_call, &gate.inbox), health),
+            members::give_signs(directory, &self.store.objects, &me),
+        );
     }
 
     async fn check(&self, me: &Identity, schema: &Schema) -> Result<(), Error> {
@@ -107,7 +110,8 @@ impl Admission {
         }
         store.recognise(directory, cluster).await?;
         self.backups.restore(directory, me).await?;
-        members::require_free_name(directory, &self.admins, me, health.last_run).await?;
+        let ways = (&self.admins, &store.objects);
+        members::require_free_name(directory, ways, me, health.last_run).await?;
         // This comes last, because the shapes of a build that never joins must bind no later one.
         schema::admit(directory, schema, me.game_version, self.mode).await?;
         release::note(me, data_dir);
