@@ -181,6 +181,11 @@ A third person read these, and wrote none of them.
 That reader changed one story too. `a_damaged_object_stops_only_its_own_actors_until_it_is_restored` failed in 2 of 60 seeds once the collector's detours had shifted the draws. In the one that was traced, its last player dialled the balancer
 three times without an answer, since that also leads to the machine that the story switches off. Its last two players now dial a node that runs, with the same limits, and 100 seeds pass. Nobody else has read that.
 
+## A client that rightly left
+
+Seed 12033089 failed with "p0 left a node for being slow". Its plan spares all nodes, but a quarter of such runs end with every node losing power, and an idle player was still connected. It left its dead node after 4.5 s of
+silence, as it should. The check now spares the players from before that loss of power, and only from then on.
+
 ## What it doesn't do
 
 - The time that work takes is made up, so it says little about overload or delay, and a process is only ever paused between passes.

@@ -135,6 +135,7 @@ impl World {
     /// Restarts every node, so that each actor has to come back from the logs and the store.
     pub(crate) fn lose_all_memory(&mut self) -> Verdict {
         self.note(|| "every node loses power".into());
+        self.players.before_blackout = self.players.len();
         let running = self.running();
         running.iter().try_for_each(|&host| self.stop(host, Death::PowerLoss))?;
         running.into_iter().for_each(|host| self.start(host));

@@ -33,6 +33,8 @@ pub(crate) struct Players {
     origin: Instant,
     /// Whether the next message is one whose handler never returns.
     pub(crate) next_hangs: bool,
+    /// How many there were when the run's end took every node's power. Some were still connected.
+    pub(crate) before_blackout: usize,
 }
 
 struct Player {
@@ -71,7 +73,13 @@ struct Open {
 
 impl Players {
     pub(crate) fn new() -> Self {
-        Self { all: Vec::new(), logs: Vec::new(), origin: Instant::now(), next_hangs: false }
+        Self {
+            all: Vec::new(),
+            logs: Vec::new(),
+            origin: Instant::now(),
+            next_hangs: false,
+            before_blackout: 0,
+        }
     }
 
     pub(crate) fn note_cut(&mut self, player: usize) {
@@ -242,7 +250,8 @@ impl World {
             }
             Event::Disconnected { silent, .. } => {
                 self.excuse_absence(number);
-                let left_a_live_node = silent && self.plan.spares_nodes();
+                let lost_its_node = number < self.players.before_blackout;
+                let left_a_live_node = silent && self.plan.spares_nodes() && !lost_its_node;
                 ensure!(!left_a_live_node, Undisturbed, "p{number} left a node for being slow");
                 ensure!(!self.plan.is_gentle(), Undisturbed, "p{number} lost its connection");
             }
