@@ -7,9 +7,9 @@ running: its own monotonic clock has shown it the jump.
 
 **The fix.** A node remembers its last jump of over a second, for an hour. An arriving actor whose last logged time is nearer the time before the jump has missed it, and postpones its timers by as much. One that has
 postponed them has logged a later time, so none does so twice. Only a jump from a time that all the node's peers agreed on counts, or a clock that was behind and is set right would put off the timers of others.
-A sleeper's reading on its new node is also dropped if the actor has run elsewhere since.
+A node that starts later hears of the jump in its pongs. A sleeper's reading on its new node is also dropped if the actor has run elsewhere since.
 
-**The tests.** `no_timer_fires_early_because_all_clocks_jump_ahead_as_its_node_dies`, which was the expected failure, `…because_it_moves_to_one_of_two_nodes_whose_clocks_have_jumped`, and
+**The tests.** `no_timer_fires_early_because_all_clocks_jump_ahead_as_its_node_dies`, which was the expected failure, `…because_all_clocks_jump_while_its_node_restarts`, `…because_it_moves_to_one_of_two_nodes_whose_clocks_have_jumped`, and
 `only_a_jump_from_a_time_that_all_agreed_on_is_remembered`.
 
 **The cost.** A machine that was suspended for a while, and not given up, takes that for a jump. For an hour, idle actors that move to it have their timers put off by as much, and its new sleepers are woken.
@@ -17,5 +17,5 @@ A sleeper's reading on its new node is also dropped if the actor has run elsewhe
 **What stays, and why no fix is possible.** Take a run in which all nodes are down for a second and their clocks are set an hour ahead, and one in which they are down for an hour. Disks, directory, store and every clock
 then read the same in both. The timers are due in the second, so they fire in the first: `known_issue_no_timer_fires_early_if_all_clocks_jump_ahead_while_all_nodes_are_down`.
 
-**What stays, and was not built.** A node that has started since the jump doesn't know of it, and nor does one with under two peers. Nor does it help once two neighbours have been ahead for half as long as they jumped. The
+**What stays, and was not built.** A node with under two peers remembers no jump. Nor does it help once two neighbours have been ahead for half as long as they jumped. The
 cluster could keep a second time that never jumps, hand it to each new node, and log it with each turn. Its errors would add up with each start, and it would change every record of an actor.

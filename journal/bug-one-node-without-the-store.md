@@ -34,3 +34,6 @@ sleepers: `known_issue_a_node_without_the_store_keeps_its_sleepers_if_the_others
 **Tried for that.** Without the check of the others' capacity, that story's sleeper answers. But the node would then shed its awake actors and its clients too, and a drain gives a shard to the least
 busy node however little CPU time that has left. So one node's trouble could overload all, and the change was not kept. Moving only shards without awake actors would be safe, but a busy node has few. What would help is to split off
 and move each sleeper that mail waits for, at two more records in the directory for each. That was not built.
+
+**A node that lacks the directory too.** It can move nothing, so only its death frees its actors. Its watchers could declare that. But its awake actors still run and its clients are connected, which is promised while the directory is away, and
+it couldn't start again. Two such nodes that share a log would leave each other unrecoverable. So that choice stays the operator's, and nothing was built.

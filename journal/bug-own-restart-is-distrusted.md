@@ -35,3 +35,6 @@ running one, is still trusted, as it was before. Each data folder leaves 8 KB, u
 
 That rule had a reader of its own. Each sync is one frame, so a kill leaves at most one more than the copy has, and a disk that is further on only loses the trust. The test harness
 now removes the copy when it switches a machine off, which gives its losses of power their old meaning back. Nothing was found in either.
+
+**A tester's lead.** Twice, actors were silent beside a node that had rebooted and one that lacked the directory. Both records show this same case: the dead log's replicas were the rebooted node, a sound one, and the one without the directory, which had been
+cut off or paused and so given up. Nobody listens to such a node, and it can't join again.

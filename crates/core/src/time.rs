@@ -104,7 +104,7 @@ impl RoundTrip {
 }
 
 /// A jump ahead of the wall clocks, which a node has seen against its monotonic one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Jump {
     pub(crate) to: WallTime,
     pub(crate) by: Duration,

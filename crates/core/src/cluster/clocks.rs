@@ -35,6 +35,8 @@ pub(crate) struct Clocks {
     followed: Option<i128>,
     /// The same, when all peers last agreed. A rise back to that only mends a clock that was behind.
     agreed: Option<i128>,
+    /// The time at which they first did.
+    first_agreed: Option<WallTime>,
     has_jumped: bool,
     last_jump: Option<Jump>,
 }
@@ -59,8 +61,17 @@ impl Clocks {
         }
         if self.furthest.zip(self.lowest).is_some_and(|(high, low)| high.least - low < large) {
             self.agreed = Some(followed);
+            self.first_agreed.get_or_insert(wall);
         }
         Now { wall, ..now }
+    }
+
+    /// A node that has started since a jump takes the word of a peer whose clock reads as its own does.
+    pub(crate) fn inherit(&mut self, jump: Option<Jump>, wall: WallTime) {
+        let is_alike = wall.since(self.own).max(self.own.since(wall)) < LARGE_JUMP;
+        let began = self.first_agreed.unwrap_or(self.own);
+        let came_before = |jump: &Jump| jump.to <= self.own && jump.missed_since(began).is_zero();
+        self.last_jump = self.last_jump.or(jump.filter(came_before).filter(|_| is_alike));
     }
 
     /// The jump that an arriving actor may have missed.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{ConnectionId, NodeId, SessionId};
 use crate::load::Vitals;
-use crate::time::WallTime;
+use crate::time::{Jump, WallTime};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
@@ -26,6 +26,8 @@ pub(crate) struct Bulletin {
     /// A node that can't reach the directory doesn't learn of other nodes' deaths.
     pub(crate) reaches_directory: bool,
     pub(crate) wall: WallTime,
+    /// For a node that has started since.
+    pub(crate) jump: Option<Jump>,
     /// Whether a recovery that it coordinates is held up by something that others may not lack.
     pub(crate) is_hindered: bool,
     /// What its standing should say of that.

@@ -368,6 +368,24 @@ fn no_timer_fires_early_because_all_clocks_jump_ahead_as_its_node_dies() {
     }
 }
 
+/// Its next owner has started since, and knows of the jump only from the others.
+#[test]
+fn no_timer_fires_early_because_all_clocks_jump_while_its_node_restarts() {
+    for pause in [0, SECOND / 2] {
+        tell_with(
+            |plan| plan.nodes = 4,
+            |world| {
+                expect_timer_on_time(world, |world| {
+                    world.run_for(SECOND)?;
+                    set_all_clocks_ahead(world);
+                    world.crash(1, pause)?;
+                    world.run_for(3 * SECOND)
+                })
+            },
+        );
+    }
+}
+
 /// Two neighbours overrule neither each other nor the rest.
 #[test]
 fn no_timer_fires_early_because_it_moves_to_one_of_two_nodes_whose_clocks_have_jumped() {
