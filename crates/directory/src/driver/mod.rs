@@ -52,6 +52,7 @@ impl Directory {
         let memory = data_folder.as_deref().map(Memory::load);
         let shared = Arc::new(Shared {
             memory: Mutex::new(memory.unwrap_or_default()),
+            folder: Arc::new(Mutex::new(data_folder)),
             on_event: Mutex::new(Box::new(on_event)),
             trusted: watch::Sender::new(None),
             problem: Mutex::new(Some("the directory has not answered yet".into())),
@@ -63,9 +64,7 @@ impl Directory {
             outage: Notify::new(),
         });
         let mut tasks = JoinSet::new();
-        if let Some(folder) = data_folder {
-            tasks.spawn(save::run(shared.clone(), folder));
-        }
+        tasks.spawn(save::run(shared.clone()));
         let (txns, queue) = mpsc::unbounded_channel();
         tokio::spawn(run(store, shared.clone(), queue, tasks));
         Self { txns, shared }
@@ -103,6 +102,11 @@ impl Directory {
         memory.mark.as_ref().filter(|_| memory.reachable).map(|mark| mark.lineage.cluster)
     }
 
+    /// Erases what is noted on the disk, and notes no more. The node's next run then takes any directory.
+    pub async fn erase_memory(&self) {
+        save::erase(&self.shared).await;
+    }
+
     /// Asks for a fresh snapshot, which follows as soon as the directory answers.
     pub fn reload(&self) {
         self.shared.reload.notify_one();
@@ -131,6 +135,8 @@ enum Asker {
 
 struct Shared {
     memory: Mutex<Memory>,
+    /// Where that is saved, if anywhere. It is locked while a file is written.
+    folder: Arc<Mutex<Option<PathBuf>>>,
     on_event: Mutex<Box<dyn FnMut(DirectoryEvent) + Send>>,
     /// The mark, unless the store has not been judged yet, or was found unsound.
     trusted: watch::Sender<Option<Mark>>,

@@ -107,7 +107,12 @@ impl SnapshotStore {
     /// Returns the directory's value, which another node may have written first.
     async fn propose(&self, directory: &Directory, cluster: u64) -> Result<String, Error> {
         let marker = Marker { cluster, proposal: random()? };
-        patiently(|| self.objects.propose(marker)).await.map_err(|why| self.explain(why))?;
+        let proposed = patiently(|| self.objects.propose(marker)).await;
+        // No node has ever joined this directory, which may be the empty one that is to replace a lost one.
+        if proposed == Err(StoreError::Foreign) {
+            directory.erase_memory().await;
+        }
+        proposed.map_err(|why| self.explain(why))?;
         let mine = format!("\"{marker}\"");
         let expect = vec![(MARKER_KEY.into(), None)];
         let txn = Txn { expect, write: vec![(MARKER_KEY.into(), Some(mine.clone()))] };

@@ -54,6 +54,25 @@ fn etcd_is_lost_in_a_drain_and_rebuilt_from_the_nodes() -> Result<()> {
     players.finish_undisturbed()
 }
 
+/// The others are paused, so that it is the first to find the empty etcd.
+#[test]
+fn a_new_node_that_has_taken_the_empty_etcd_hinders_no_recovery_and_joins_afterwards() -> Result<()>
+{
+    let cluster = Cluster::start(plan(3))?;
+    let old = cluster.running();
+    cluster.directory().destroy()?;
+    old.iter().try_for_each(|node| cluster.pause(node))?;
+    cluster.directory().start_all()?;
+    cluster.add(1)?;
+    retry(PATIENCE, || has(&cluster.log("n4"), "belongs to another cluster"))?;
+    cluster.kill("n4")?;
+    old.iter().try_for_each(|node| cluster.resume(node))?;
+
+    retry(PATIENCE, || decant(&cluster, &recover(&cluster)).exits_with(0))?;
+    cluster.restart("n4")?;
+    cluster.wait_settled()
+}
+
 #[test]
 fn a_node_that_died_with_etcd_must_be_named() -> Result<()> {
     let cluster = Cluster::start(plan(5))?;
