@@ -1,6 +1,7 @@
 //! How the command reaches a cluster.
 
 use std::{
+    cell::RefCell,
     fs,
     path::{Path, PathBuf},
     time::Duration,
@@ -61,7 +62,8 @@ impl Access {
             ),
             other => other.into(),
         })?;
-        Ok(Cluster { entry, status })
+        let addresses = RefCell::new(addresses_of(&entry, &status));
+        Ok(Cluster { entry, status, addresses })
     }
 }
 
@@ -69,6 +71,8 @@ impl Access {
 pub(crate) struct Cluster {
     pub(crate) entry: Client,
     pub(crate) status: ClusterStatus,
+    /// As of the last look, since a node that is rolled may come back at another.
+    addresses: RefCell<Vec<String>>,
 }
 
 impl Cluster {
@@ -85,7 +89,9 @@ impl Cluster {
 
     /// The fleet as it is now, from any node that has joined, since the first may have been rolled.
     pub(crate) async fn fleet(&self) -> Result<Fleet, ClientError> {
-        Ok(self.ask_any(async |node| node.fleet().await).await?.1)
+        let (node, fleet) = self.ask_any(async |node| node.fleet().await).await?;
+        self.addresses.replace(addresses_of(&node, &fleet.cluster));
+        Ok(fleet)
     }
 
     /// Any node that has joined, and answers now.
@@ -110,10 +116,13 @@ impl Cluster {
         }
     }
 
-    /// That of the entry, and then those of all live nodes.
+    /// The entry's is always among them, since it may be the only one in reach.
     fn addresses(&self) -> Vec<String> {
-        let mut addresses = vec![self.entry.address().to_owned()];
-        addresses.extend(self.live().map(|member| member.identity.admin_address.clone()));
+        let (mut addresses, entry) =
+            (self.addresses.borrow().clone(), self.entry.address().to_owned());
+        if !addresses.contains(&entry) {
+            addresses.push(entry);
+        }
         addresses
     }
 
@@ -127,6 +136,13 @@ impl Cluster {
         };
         first_answer(&self.entry, &self.addresses(), ask).await
     }
+}
+
+/// That of the node which has answered, and then those of all live nodes.
+fn addresses_of(node: &Client, status: &ClusterStatus) -> Vec<String> {
+    let live = status.members.iter().filter(|member| member.standing != Standing::Dead);
+    let others = live.map(|member| member.identity.admin_address.clone());
+    [node.address().to_owned()].into_iter().chain(others).collect()
 }
 
 async fn first_answer<T>(

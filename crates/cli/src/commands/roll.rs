@@ -193,7 +193,7 @@ impl Roll {
         .await
     }
 
-    /// Looks until `done` says so. An error of `done` is trouble, which may pass.
+    /// Looks until `done` says so. A look that fails, or an error of `done`, is trouble, which may pass.
     async fn wait(
         &self,
         cluster: &Cluster,
@@ -202,21 +202,22 @@ impl Roll {
     ) -> Result<Fleet, Failure> {
         let (started, mut troubled_since) = (Instant::now(), None);
         loop {
-            let fleet = self.look(cluster).await?;
+            let look = self.look(cluster).await.and_then(|fleet| Ok((done(&fleet)?, fleet)));
             let is_late = started.elapsed() > *self.timeout;
-            match done(&fleet) {
-                Ok(true) => return Ok(fleet),
-                Ok(false) => troubled_since = None,
+            match look {
+                Ok((true, fleet)) => return Ok(fleet),
+                Ok((false, fleet)) if is_late => {
+                    let late =
+                        Kind::TimedOut.because(format!("waited {} for {what}", self.timeout));
+                    return Err(fleet.problems.iter().fold(late, Failure::and));
+                }
+                Ok((false, _)) => troubled_since = None,
                 Err(trouble) => {
                     let since = troubled_since.get_or_insert_with(Instant::now);
                     if is_late || since.elapsed() > PASSING_TROUBLE {
                         return Err(trouble);
                     }
                 }
-            }
-            if is_late {
-                let late = Kind::TimedOut.because(format!("waited {} for {what}", self.timeout));
-                return Err(fleet.problems.iter().fold(late, Failure::and));
             }
             sleep(POLL_INTERVAL).await;
         }

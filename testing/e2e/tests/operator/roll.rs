@@ -58,6 +58,22 @@ fn roll_five(plan: Plan) -> Result<()> {
     players.finish_undisturbed()
 }
 
+#[test]
+fn a_roll_follows_nodes_that_come_back_at_new_addresses() -> Result<()> {
+    let (cluster, folder) = (Cluster::start(plan(4))?, tempfile::tempdir()?);
+    let roll = start(&cluster, "roll --all --json", folder.path())?;
+    for node in cluster.running() {
+        wait_for_command(folder.path(), &node)?;
+        let mut address = cluster.admin_address(&node);
+        address.set_port(address.port() + 100);
+        cluster.kill(&node)?;
+        cluster.set_own_settings(&node, &[&format!("admin.listen=\"{address}\"")])?;
+        cluster.restart(&node)?;
+    }
+    ensure!(roll.json(0)?["rolled"] == serde_json::json!(["n1", "n2", "n3", "n4"]));
+    Ok(())
+}
+
 /// The command's exit code lets the operator remove all its nodes, and not only the last to finish.
 #[test]
 fn a_drain_of_two_fails_if_the_first_has_come_back_by_the_time_the_second_is_safe() -> Result<()> {
