@@ -21,5 +21,5 @@ The other drops are nobody's: at rest, after a replay, of a twin, and of an acto
 The two quarantines then added up to one of every task. Now that of `(drop)` gives way to the next (`a_drop_that_is_then_traced_to_a_players_turn_stops_nobody_else`).
 It still costs two restarts there. Leaking the second state too would save one, but would bar nobody, and leak again with each message.
 
-A tester of that fix found that a second player's drop still adds up to a quarantine of every task. It can't just give way too, since only its quarantine has the state leaked. That needs a flag of its own
-beside the task, which isn't built (`known_issue_a_second_players_drop_stops_only_the_handler_behind_it`).
+A tester of that fix found that a second player's drop still added up to a quarantine of every task. It can't just give way too, since only its quarantine has the state leaked.
+So a quarantine can now say that besides its task (`Quarantine::Leaking`). The test is `a_second_players_drop_stops_only_the_handler_behind_it`. Until a lift, such an actor leaks each state that no turn answers for.

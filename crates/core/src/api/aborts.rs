@@ -154,18 +154,24 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it stops every handler")]
-    fn known_issue_a_second_players_drop_stops_only_the_handler_behind_it() {
+    fn a_second_players_drop_stops_only_the_handler_behind_it() {
         let (actor, mut found) = ("room/1".parse().unwrap(), Vec::new());
         for abort in [abort("say", Some("eve"), 0), abort(DROP, None, 1)] {
             found = abort.write(&actor, &found).unwrap().write;
         }
-        let quarantine: Option<Quarantine> =
-            found.iter().find(|it| it.0.starts_with(QUARANTINE)).and_then(read);
-        assert!(
-            !quarantine.unwrap().stops("look", Caller::Player("ann")),
-            "it stops every handler"
-        );
+        let quarantine = |found: &[Entry]| -> Quarantine {
+            found.iter().find(|it| it.0.starts_with(QUARANTINE)).and_then(read).unwrap()
+        };
+        let calls = [
+            (DROP, Caller::Other),
+            ("say", Caller::Player("eve")),
+            ("say", Caller::Player("ann")),
+            ("look", Caller::Player("ann")),
+        ];
+        let stops = |it: Quarantine| calls.map(|(task, caller)| it.stops(task, caller));
+        assert_eq!(stops(quarantine(&found)), [true, true, false, false]);
+        found = abort("say", Some("mallory"), 2).write(&actor, &found).unwrap().write;
+        assert_eq!(stops(quarantine(&found)), [true, true, true, false]);
     }
 
     #[test]

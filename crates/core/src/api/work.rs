@@ -162,6 +162,8 @@ pub enum Quarantine {
     ForPlayer { task: String, player: String },
     /// The actor runs it for all but the one actor whose letter made it hang.
     ForSender { task: String, sender: Address },
+    /// Besides what the other one stops, the actor doesn't run [`DROP`].
+    Leaking { besides: Box<Quarantine> },
 }
 
 /// Each actor's quarantine. A thread that hangs keeps the version that it began with for good, so
@@ -181,9 +183,12 @@ impl Quarantine {
 
     /// The name of a handler or of another task, or [`EVERY_TASK`].
     pub fn task(&self) -> &str {
-        let (Self::ForAll(task) | Self::ForPlayer { task, .. } | Self::ForSender { task, .. }) =
-            self;
-        task
+        match self {
+            Self::ForAll(task) | Self::ForPlayer { task, .. } | Self::ForSender { task, .. } => {
+                task
+            }
+            Self::Leaking { besides } => besides.task(),
+        }
     }
 
     /// The one caller that it holds for, unless it holds for all.
@@ -192,6 +197,7 @@ impl Quarantine {
             Self::ForAll(_) => None,
             Self::ForPlayer { player, .. } => Some(Caller::Player(player)),
             Self::ForSender { sender, .. } => Some(Caller::Actor(sender)),
+            Self::Leaking { besides } => besides.caller(),
         }
     }
 
@@ -206,23 +212,31 @@ impl Quarantine {
             Self::ForAll(_) => String::new(),
             Self::ForPlayer { player, .. } => format!(" for the player {player:?}"),
             Self::ForSender { sender, .. } => format!(" for letters from {sender}"),
+            Self::Leaking { besides } => besides.for_whom(),
         }
     }
 
     pub(crate) fn stops(&self, task: &str, caller: Caller) -> bool {
-        [task, EVERY_TASK].contains(&self.task())
-            && match self {
-                Self::ForAll(_) => true,
-                Self::ForPlayer { player, .. } => caller.player() == Some(player),
-                Self::ForSender { sender, .. } => caller.sender() == Some(sender),
-            }
+        let is_its_task = [task, EVERY_TASK].contains(&self.task());
+        match self {
+            Self::ForAll(_) => is_its_task,
+            Self::ForPlayer { player, .. } => is_its_task && caller.player() == Some(player),
+            Self::ForSender { sender, .. } => is_its_task && caller.sender() == Some(sender),
+            Self::Leaking { besides } => task == DROP || besides.stops(task, caller),
+        }
     }
 
     /// The narrowest quarantine that covers both, since an actor has only one. That of [`DROP`] or
-    /// [`SHARED_CHECK`] stops no turn, so it gives way to one that names the turn behind it.
+    /// [`SHARED_CHECK`] stops no turn, so it gives way to one that names the turn behind it. Nor does a
+    /// later one stop any.
     pub(crate) fn and(&self, other: &Self) -> Self {
-        if [DROP, SHARED_CHECK].contains(&self.task()) {
-            return other.clone();
+        let leaking = |besides| Self::Leaking { besides: Box::new(besides) };
+        match (self, other.task()) {
+            (Self::Leaking { .. }, DROP) | (_, SHARED_CHECK) => return self.clone(),
+            (Self::Leaking { besides }, _) => return leaking(besides.and(other)),
+            _ if [DROP, SHARED_CHECK].contains(&self.task()) => return other.clone(),
+            (_, DROP) => return leaking(self.clone()),
+            _ => {}
         }
         let task = if self.task() == other.task() { self.task() } else { EVERY_TASK };
         let caller = self.caller().filter(|it| Some(*it) == other.caller());
