@@ -227,6 +227,8 @@ pub enum Detour {
     /// To the counter with this key.
     Letter(String),
     Timer,
+    /// A timer that repeats.
+    Clock,
     Effect,
     /// A thread that an effect waits for.
     TaskOfEffect,
@@ -255,6 +257,7 @@ messages! {
     RiskBy "risk_by" ((Detour, Peril)) |_, (detour, peril), cx| match detour {
         Detour::Letter(key) => cx.tell(&Self::at(key), Risk(peril)).expect("the receiver keeps up"),
         Detour::Timer => _ = cx.after(Duration::ZERO, Risk(peril)),
+        Detour::Clock => _ = cx.every(Duration::from_millis(100), Risk(peril)),
         Detour::Effect => _ = cx.effect(Venture { peril, spawns: false }),
         Detour::TaskOfEffect => _ = cx.effect(Venture { peril, spawns: true }),
     };

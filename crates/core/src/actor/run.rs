@@ -345,6 +345,8 @@ impl Actor {
         let result = result.and_then(|turn| {
             let limits = (run.room_to_linger, &*run.overspent);
             let fits = runtime.check_tabs(limits, (&input, call), &turn.outputs);
+            let fits =
+                fits.and_then(|()| runtime.check_clocks(setup, (&input, call), &turn.outputs));
             let fits = fits.and_then(|()| room.take(runtime, &input, &turn));
             fits.inspect_err(|_| state.unload()).map(|()| turn)
         });

@@ -10,6 +10,7 @@ use decant_wire::{Address, Code, Failure, Message};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+use super::Setup;
 use super::runtime_state::RuntimeState;
 use super::turn::Input;
 use crate::api::access::SubjectId;
@@ -56,6 +57,15 @@ pub(super) fn kept_weight(message: &Message) -> usize {
     message_weight(message) + BOOKKEEPING_BYTES
 }
 
+/// Whether the failure of this input's turn would reach a player, or the actor that has sent it.
+fn can_be_told(input: &Input, is_a_players: bool) -> bool {
+    match input {
+        Input::Letter(letter) => letter.content.can_go_back(),
+        Input::Send { .. } | Input::Join { .. } => is_a_players,
+        _ => false,
+    }
+}
+
 impl RuntimeState {
     /// The weight of its players' timers and effects, and of all parked inputs that can't go back.
     pub(super) fn lingering_bytes(&self) -> usize {
@@ -90,6 +100,25 @@ impl RuntimeState {
         self.parking.stranded_bytes() - self.parking.tabs.total
     }
 
+    /// Fails a turn that would wind a clock which its player's bar stops at once, if its sender can be told
+    /// so. Others may depend on that clock, and the next of them can then wind it.
+    pub(super) fn check_clocks(
+        &self,
+        setup: &Setup,
+        (input, call): (&Input, Call),
+        outputs: &[Output],
+    ) -> Result<(), Failure> {
+        let bar = outputs.iter().find_map(|output| match output {
+            Output::SetTimer { every: Some(_), message, .. } => {
+                setup.bar(self.caller_of(input, call), &message.name)
+            }
+            _ => None,
+        });
+        let Some(ban) = bar.filter(|_| can_be_told(input, true)) else { return Ok(()) };
+        let reason = format!("it sets a timer whose handler is barred: {}", ban.reason);
+        Err(Failure::new(Code::Denied, reason))
+    }
+
     /// Fails a turn that starts work for which there is no `room`, if its sender can be told so. A
     /// backend's is let through, so that it can help.
     pub(super) fn check_tabs(
@@ -99,11 +128,6 @@ impl RuntimeState {
         outputs: &[Output],
     ) -> Result<(), Failure> {
         let player = self.caller_of(input, call).player();
-        let can_be_told = match input {
-            Input::Letter(letter) => letter.content.can_go_back(),
-            Input::Send { .. } | Input::Join { .. } => player.is_some(),
-            _ => false,
-        };
         let (stranded, parked) = (self.parking.stranded_bytes(), &self.parking.tabs);
         let each = outputs.iter().map(|output| match output {
             Output::SetTimer { message, .. } | Output::Effect { work: message, .. } => {
@@ -119,7 +143,7 @@ impl RuntimeState {
         // What a game makes of a small message is its own choice, and counts from the next turn on.
         let is_full = self.lingering_bytes() + bytes.min(input.weight()) > room;
         let is_over = |it| self.tabs.of(it) + parked.of(it) + bytes > TAB_ALLOWANCE_BYTES;
-        let what = if bytes == 0 || !can_be_told {
+        let what = if bytes == 0 || !can_be_told(input, player.is_some()) {
             return Ok(());
         } else if self.parked_for_nobody() >= room {
             "parked inputs"
