@@ -67,3 +67,6 @@ turn ever since [that fix](bug-a-lone-build-left-actors-waiting.md), and exporte
 
 **The shared check caused three bugs,** which a third tester found on real nodes. Each has its own entry: [a lost state](bug-a-new-life-lost-its-state.md), [a check that blamed nobody](bug-a-shared-check-blamed-nobody.md)
 and [a room that stayed slow](bug-a-room-stayed-careful.md). Some 79,000 messages with panics, unsaveable turns, drains and kills showed nothing else.
+
+**Two tests that it had narrowed** are back in other forms. `three_aborts_that_are_nobodys_have_a_replayed_kind_saved_after_each_turn` makes a replayed kind wary, and
+`a_replayed_actor_that_cannot_be_saved_holds_up_no_drain_and_is_still_named` drains one.

@@ -4,7 +4,7 @@ use std::{fs, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use decant_e2e::troublemaker::{
-    AbortInSave, Add, Detour, Ending, Light, Peril, Read, Risk, RiskBy, SlowSaves,
+    AbortInSave, Add, Cheat, Detour, Ending, Light, Peril, Read, Risk, RiskBy, SlowSaves,
 };
 use decant_harness::{
     check,
@@ -324,6 +324,24 @@ fn an_overflow_in_the_drop_of_an_actor_that_has_moved_costs_one_restart() -> Res
         settles_after(&cluster, 1)?;
     }
     Ok(())
+}
+
+#[test]
+fn three_aborts_that_are_nobodys_have_a_replayed_kind_saved_after_each_turn() -> Result<()> {
+    let cluster = start()?;
+    let at = |number| player_at(&cluster, "eve", format!("replayed-counter/{number}"));
+    for number in 1..=3 {
+        let (mut eve, actor) = at(number)?;
+        eve.call(&Light(Peril::Overflow, Ending::Well))?;
+        eventually(|| cluster.move_actor(&actor.parse()?, "n3", Default::default()))?;
+        settles_after(&cluster, number)?;
+    }
+    is_named(&cluster, "every replayed-counter is saved after each turn")?;
+    // No replay would give this value again.
+    let (mut ada, _) = at(4)?;
+    let value = ada.call(&Cheat(()))?;
+    cluster.kill(TARGET)?;
+    check!(ada.call(&Read(None))? == value, "the turn wasn't saved")
 }
 
 /// No turn is given up in these tests, however busy the machine is.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use decant_harness::raw::RawClient;
+use decant_harness::{cluster::Cluster, raw::RawClient};
 use decant_wire::{Channel, ClientFrame, Code, DoorFrame};
 
 use crate::{actor_of_kind_on, eventually, start, stuck_turns::restarts};
@@ -75,7 +75,19 @@ fn a_replayed_actor_that_writes_a_hashed_set_as_a_list_outlasts_a_crash() {
 
 #[test]
 fn a_replayed_actor_that_cannot_be_saved_halts_before_its_turns_pile_up() {
-    let cluster = start(3, &[]);
+    halt_a_roster(3);
+}
+
+#[test]
+fn a_replayed_actor_that_cannot_be_saved_holds_up_no_drain_and_is_still_named() {
+    let (cluster, actor) = halt_a_roster(4);
+    cluster.drain("n2").unwrap();
+    let is_named = || cluster.problems().ok()?.into_iter().find(|text| text.contains(&actor));
+    assert!(eventually("its new node names it", is_named).contains("can't be saved"));
+}
+
+fn halt_a_roster(nodes: usize) -> (Cluster, String) {
+    let cluster = start(nodes, &[]);
     let actor = actor_of_kind_on(&cluster, "roster", "n2");
     let mut player = RawClient::joined(&cluster, "n1", &actor);
     let value = player.ask("fail_to_save").unwrap();
@@ -89,6 +101,7 @@ fn a_replayed_actor_that_cannot_be_saved_halts_before_its_turns_pile_up() {
     let problems = cluster.problems().unwrap();
     assert!(problems.iter().any(|text| text.contains(&actor)), "{problems:?}");
     assert_eq!(restarts(&cluster), 0);
+    (cluster, actor)
 }
 
 fn an_actor_that_runs_faster_than_it_is_replayed_can_be_moved(kind: &str) {
