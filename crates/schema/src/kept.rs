@@ -186,10 +186,12 @@ impl<'a> Check<'a> {
         )
     }
 
+    /// Tags and keys come before values. A map of another variant then fails before any trial about those.
     fn map(&mut self, format: &'a Format, old: Piece<'a>, new: Piece<'a>) -> Verdict<'a> {
         let mut entries = Vec::from_iter(new.entries());
         entries.sort_by_key(|[key, _]| key.0);
-        let (mut is_taken, mut unpaired) = (vec![false; entries.len()], Vec::new());
+        let mut is_taken = vec![false; entries.len()];
+        let (mut unpaired, mut pairs) = (Vec::new(), Vec::new());
         for entry @ [key, value] in old.entries() {
             let first = entries.partition_point(|it| it[0].0 < key.0);
             let mut same = (first..entries.len()).take_while(|at| entries[*at][0] == key);
@@ -198,42 +200,58 @@ impl<'a> Check<'a> {
                 continue;
             };
             is_taken[at] = true;
-            let (segment, partner) = (segment_of(key), entries[at][1]);
-            // A field that isn't read has its default, which may be the same in another order.
-            if value != partner
-                && matches!(format, Format::Struct(_))
-                && self.shape.enter(format, segment).is_none()
-            {
-                self.within(segment, |it| Err(it.loss(Lost::Field)))?;
+            match entries[at][1] {
+                same if same == value => {}
+                // A field that isn't read has its default, which may be the same in another order.
+                _ if matches!(format, Format::Struct(_))
+                    && self.shape.enter(format, segment_of(key)).is_none() =>
+                {
+                    self.within(segment_of(key), |it| Err(it.loss(Lost::Field)))?
+                }
+                tag if tag.text().is_some() && self.is_name(tag) => {
+                    self.inner(format, segment_of(key), value, tag)?
+                }
+                _ => pairs.push([entry, entries[at]]),
             }
-            self.inner(format, segment, value, partner)?;
         }
         // A new field has the name of a flattened one, and nothing says which of them has got the value.
         let is_twin = |at: &usize| entries[at - 1][0] == entries[*at][0] && !is_taken[*at];
         if let Some(at) = (1..entries.len()).find(is_twin) {
             self.within(segment_of(entries[at][0]), |it| Err(it.loss(Lost::Value)))?;
         }
-        if unpaired.is_empty() {
-            return Ok(());
+        let mut variant = 0;
+        if !unpaired.is_empty() {
+            let label = self.label(new).ok_or_else(|| self.loss(Lost::Value))?;
+            let gained = entries.into_iter().zip(is_taken).filter(|it| !it.1).map(|it| it.0);
+            variant = self.site(new, label);
+            let site = unpaired.iter().map(|[key, _]| hash(key.0)).fold(variant, u64::wrapping_add);
+            pairs.extend(self.other_keys(
+                Maps { format, old, label, variant, site },
+                unpaired,
+                gained,
+            )?);
         }
-        let label = self.label(new).ok_or_else(|| self.loss(Lost::Value))?;
-        let gained = entries.into_iter().zip(is_taken).filter(|it| !it.1).map(|it| it.0);
-        let variant = self.site(new, label);
-        let site = unpaired.iter().map(|[key, _]| hash(key.0)).fold(variant, u64::wrapping_add);
-        self.other_keys(Maps { format, old, label, variant, site }, unpaired, gained)
+        for [[key, value], [_, new]] in &pairs {
+            self.inner(format, segment_of(*key), *value, *new)?;
+        }
+        let renamed = pairs.iter().filter(|[old, new]| old[0] != new[0]);
+        self.renames.extend(renamed.map(|[old, new]| ((variant, old[0].0), new[0])));
+        Ok(())
     }
 
     /// Looks for the old entries whose keys are gone among those that the map has gained.
+    ///
+    /// It returns the renamed fields and variants, whose values are yet to be compared.
     fn other_keys(
         &mut self,
         maps: Maps<'a>,
         old: Vec<Entry<'a>>,
         gained: impl Iterator<Item = Entry<'a>>,
-    ) -> Verdict<'a> {
+    ) -> Result<Vec<[Entry<'a>; 2]>, Loss<'a>> {
         let (mut named, keyed): (Vec<_>, _) =
             gained.partition(|[key, _]| maps.label.sort != Sort::Map || self.is_name(*key));
-        let (mut unpaired, mut renames) = (Vec::new(), Vec::new());
-        for entry @ [key, value] in old {
+        let (mut unpaired, mut renamed) = (Vec::new(), Vec::new());
+        for entry in old {
             let mut answers =
                 (0..).zip(&named).map(|(at, new)| (at, self.is_renamed(maps, entry, new[0])));
             let Some((at, answer)) = answers.find(|it| !matches!(it.1, Ok(false))) else {
@@ -241,9 +259,7 @@ impl<'a> Check<'a> {
                 continue;
             };
             self.afforded(answer)?;
-            let new = named.swap_remove(at);
-            self.inner(maps.format, segment_of(key), value, new[1])?;
-            renames.push(((maps.variant, key.0), new[0]));
+            renamed.push([entry, named.swap_remove(at)]);
         }
         self.pair(
             [unpaired, keyed],
@@ -255,8 +271,7 @@ impl<'a> Check<'a> {
             },
             |it, old| it.within(segment_of(old[0]), |it| it.missing(maps, old)),
         )?;
-        self.renames.extend(renames);
-        Ok(())
+        Ok(renamed)
     }
 
     /// Whether the key of an old entry is an alias of this field or variant.
