@@ -185,12 +185,14 @@ impl Parking {
     }
 
     /// Has the letters that are in line now wait no longer. Each is tried first, since most may only
-    /// be held up. Returns the inputs that are in no line, and have had a try.
+    /// be held up. Returns the inputs that are in no line, and have had a try. A letter that may have
+    /// run is not to be returned with all the others, since its sender would hear that it never ran.
     pub(super) fn clear_lines(&mut self, action: ParkedAction) -> Vec<ParkedId> {
         self.order = Some((self.last, action));
         let waits = waits_for_its_turn();
         let failed = self.iter().filter(|(id, it)| !self.in_line.contains(id) && it.why != waits);
-        failed.map(|(id, _)| id).collect()
+        let meant = failed.filter(|(_, it)| action != ParkedAction::Return || !it.may_have_run());
+        meant.map(|(id, _)| id).collect()
     }
 
     pub(super) fn add(

@@ -261,9 +261,11 @@ fn salvage_a_sender(lives_for: Micros, dead_for: Micros, lack: Lack) {
     );
 }
 
-/// Demands that so many letters are parked at the receiver, and that a move doesn't run them.
+/// Demands that so many letters are parked at the receiver, that a move doesn't run them, and that an
+/// order to return all doesn't tell their sender that they never ran.
 fn discard_what_may_have_run(world: &mut World, receiver: u32, letters: u32) -> Verdict {
     if letters > 0 {
+        world.treat_parked(ActorName::Address(address(receiver)), ParkedAction::Return)?;
         let other = (world.owner(receiver)? + 1) % world.machines.len();
         world.place(receiver, other)?;
         world.run_for(SECOND)?;
