@@ -66,6 +66,11 @@ impl Memory {
         memory
     }
 
+    /// Whether the node knows of no directory, as after its disk was emptied.
+    pub fn is_blank(&self) -> bool {
+        self.mark.is_none()
+    }
+
     /// Of two nodes, the one for which this is greater has the newer view.
     pub fn freshness(&self) -> impl Ord + use<> {
         (self.era(), self.view.as_ref().map(|view| view.count))

@@ -68,7 +68,7 @@ pub(crate) struct Recover {
     /// Its key
     #[arg(long, value_name = "FILE", requires = "etcd_ca")]
     etcd_key: Option<PathBuf>,
-    /// A node that is switched off, and whose memory is done without
+    /// A node that is switched off or has lost its disk, and whose memory is done without
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
     without: Vec<String>,
     // It gets a directory back when no node has all of the last transactions. The gain wasn't
@@ -82,11 +82,10 @@ pub(crate) struct Recover {
 
 impl Recover {
     async fn run(self, access: &Access, output: Output) -> Result<(), Failure> {
-        let Survey { memories, drained } = survey(&access.client()?, &access.admin).await?;
-        let (names, memories): (Vec<_>, Vec<_>) = memories.into_iter().unzip();
-        let excused = [&*names, &*drained, &*self.without].concat();
+        let survey = survey(&access.client()?, &access.admin).await?;
         let recovered =
-            recover(&self.backend(), &memories, |it| self.approve(it, &excused)).await?;
+            recover(&self.backend(), &survey.memories, |it| self.approve(it, &survey)).await?;
+        let names = survey.remembering;
         let (keys, last) = (recovered.entries.len(), recovered.through_transaction);
         let result = json!({
             "keys": keys,
@@ -103,14 +102,20 @@ impl Recover {
         Ok(())
     }
 
-    fn approve(&self, recovered: &Recovered, excused: &[String]) -> Result<(), String> {
+    fn approve(&self, recovered: &Recovered, survey: &Survey) -> Result<(), String> {
+        let Survey { remembering, blank, drained, .. } = survey;
+        let excused = || remembering.iter().chain(drained).chain(&self.without);
         let live = recovered.entries.keys().filter_map(|key| key.strip_prefix(LIVE));
-        let silent: Vec<_> = live.filter(|name| !excused.iter().any(|it| it == name)).collect();
-        if !silent.is_empty() {
+        let missing = live.filter(|name| !excused().any(|it| it == name));
+        let (blank, silent): (Vec<_>, Vec<_>) = missing.partition(|name| blank.contains(*name));
+        let silence = (!silent.is_empty()).then(|| format!("no answer from {}", silent.join(", ")));
+        let loss = blank.iter().map(|name| format!("{name} has forgotten the directory"));
+        let gaps: Vec<_> = silence.into_iter().chain(loss).collect();
+        if !gaps.is_empty() {
             return Err(format!(
-                "no answer from {}, and any node may know the newest; \
+                "{}, and any node may know the newest; \
                  see \"A node that was left out\" in the runbook",
-                silent.join(", ")
+                gaps.join(", and ")
             ));
         }
         if recovered.incomplete_transactions > 0 && !self.accept_incomplete {
@@ -132,9 +137,13 @@ impl Recover {
     }
 }
 
+#[derive(Default)]
 struct Survey {
-    /// By the node's name.
-    memories: BTreeMap<String, Memory>,
+    /// All answers, since a machine and its replacement may have one name.
+    memories: Vec<Memory>,
+    /// The nodes that have answered with a memory of the directory, and those that had none.
+    remembering: BTreeSet<String>,
+    blank: BTreeSet<String>,
     /// The nodes that all know as drained. Nobody has given them anything since, so they may be
     /// off.
     drained: Vec<String>,
@@ -149,14 +158,16 @@ async fn survey(client: &Client, first: &[String]) -> Result<Survey, Failure> {
     };
     let mut known: BTreeSet<_> = first.iter().cloned().collect();
     let (mut next, mut failure) = (first.to_vec(), None);
-    let (mut memories, mut is_drained) = (BTreeMap::new(), BTreeMap::new());
+    let (mut survey, mut is_drained) = (Survey::default(), BTreeMap::new());
     while !next.is_empty() {
         for answer in join_all(std::mem::take(&mut next).iter().map(ask)).await {
             let Ok((name, members, memory)) = answer else {
                 failure = answer.err();
                 continue;
             };
-            memories.insert(name, memory);
+            let names = if memory.is_blank() { &mut survey.blank } else { &mut survey.remembering };
+            names.insert(name);
+            survey.memories.push(memory);
             for MemberStatus { identity, standing, .. } in members {
                 *is_drained.entry(identity.name).or_insert(true) &= standing == Standing::Drained;
                 if known.insert(identity.admin_address.clone()) {
@@ -165,9 +176,9 @@ async fn survey(client: &Client, first: &[String]) -> Result<Survey, Failure> {
             }
         }
     }
-    if let Some(error) = failure.filter(|_| memories.is_empty()) {
+    if let Some(error) = failure.filter(|_| survey.memories.is_empty()) {
         return Err(error.into());
     }
     let drained = is_drained.into_iter().filter_map(|(name, is)| is.then_some(name)).collect();
-    Ok(Survey { memories, drained })
+    Ok(Survey { drained, ..survey })
 }

@@ -91,6 +91,23 @@ fn a_node_that_died_with_etcd_must_be_named() -> Result<()> {
     players.finish().map(drop)
 }
 
+/// It answers under the name of a node that may have known the newest.
+#[test]
+fn so_must_a_node_that_has_lost_its_disk_since() -> Result<()> {
+    let cluster = Cluster::start(plan(5))?;
+    cluster.directory().destroy()?;
+    cluster.switch_off("n4", Disk::Empty)?;
+    start_an_empty_etcd(&cluster)?;
+    cluster.restart("n4")?;
+    retry(PATIENCE, || cluster.status("n4"))?;
+
+    retry(PATIENCE, || {
+        has(&decant(&cluster, &recover(&cluster)).exits_with(5)?, "n4 has forgotten")
+    })?;
+    decant(&cluster, &recover(&cluster)).args(["--without", "n4"]).exits_with(0)?;
+    cluster.wait_settled()
+}
+
 #[test]
 fn nodes_that_restarted_after_the_loss_remember_enough() -> Result<()> {
     let cluster = Cluster::start(plan(4))?;
