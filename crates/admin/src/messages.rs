@@ -1,4 +1,7 @@
 //! The bodies of requests and answers, beyond those that the protocol defines.
+//!
+//! Every request refuses keys that it doesn't know. Otherwise a misspelt key, or an option that only a
+//! later release has, would leave an order wider than it was meant.
 
 use decant_core::api::actors::{ActorName, ParkedAction};
 use decant_core::api::backup::Manifest;
@@ -136,6 +139,7 @@ pub struct BanOutcome {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct SubjectRequest {
     pub(crate) subject: String,
 }
@@ -150,6 +154,7 @@ pub(crate) struct OwnReport {
 
 /// A command that is never passed on, which is why requests can't go round in circles.
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct CommandRequest {
     /// The node that it is meant for, in case another node has since taken over that address.
     pub(crate) node: Option<String>,
@@ -157,11 +162,13 @@ pub(crate) struct CommandRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct WhereRequest {
     pub(crate) actors: Vec<Address>,
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct MoveRequest {
     pub(crate) actor: Address,
     pub(crate) to: String,
@@ -170,25 +177,34 @@ pub(crate) struct MoveRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct ParkRequest {
     pub(crate) phase: Phase,
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct LiftRequest {
     pub(crate) actor: Address,
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct CloseBackupRequest {
     pub(crate) url: String,
     pub(crate) manifest: Option<Manifest>,
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct ActorRequest {
     pub(crate) actor: ActorName,
 }
+
+/// The body of an order that has no options.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct PlainRequest {}
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -196,7 +212,6 @@ pub(crate) struct DrainRequest {
     pub(crate) within_ms: Option<u64>,
 }
 
-/// With `only` misspelt, it would be an order for all inputs.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct ParkedRequest {
@@ -206,6 +221,7 @@ pub(crate) struct ParkedRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct AcceptReplayRequest {
     pub(crate) version: u32,
 }

@@ -29,7 +29,7 @@ use crate::{
     messages::{
         AcceptReplayRequest, Accepted, ActorRequest, CloseBackupRequest, CommandRequest,
         DrainRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, ParkedRequest,
-        SubjectRequest, WhereRequest,
+        PlainRequest, SubjectRequest, WhereRequest,
     },
     token::Rights,
 };
@@ -62,9 +62,9 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/nodes/{name}/status", get(node_status))
         .route("/v1/nodes/{name}/connections", post(connections))
         .route("/v1/nodes/{name}/drain", post(drain))
-        .route("/v1/nodes/{name}/uncordon", post(|here, name| order(here, name, Command::Uncordon)))
+        .route("/v1/nodes/{name}/uncordon", post(uncordon))
         .route("/v1/nodes/{name}/park", post(park))
-        .route("/v1/nodes/{name}/unpark", post(|here, name| order(here, name, Command::Unpark)))
+        .route("/v1/nodes/{name}/unpark", post(unpark))
         .route("/v1/backup/close", post(close_backup))
         .route("/v1/quarantine", get(quarantined))
         .route("/v1/quarantine/lift", post(lift))
@@ -208,12 +208,25 @@ async fn order(State(node): Here, Path(name): Path<String>, command: Command) ->
     node.ask_node(&name, command).await.map(|_| Json(()))
 }
 
-/// The body is optional.
-async fn drain(here: Here, name: Path<String>, body: bytes::Bytes) -> Answer<Json<()>> {
-    let request = (!body.is_empty()).then(|| serde_json::from_slice::<Option<DrainRequest>>(&body));
-    let request = request.transpose().map_err(|why| ClientError::BadRequest(why.to_string()))?;
-    let within = request.flatten().and_then(|it| it.within_ms);
+async fn drain(
+    here: Here,
+    name: Path<String>,
+    Body(body): Body<Option<DrainRequest>>,
+) -> Answer<Json<()>> {
+    let within = body.and_then(|it| it.within_ms);
     order(here, name, within.map_or(Command::Drain, |ms| Command::DrainWithin { ms })).await
+}
+
+async fn uncordon(
+    here: Here,
+    name: Path<String>,
+    _: Body<Option<PlainRequest>>,
+) -> Answer<Json<()>> {
+    order(here, name, Command::Uncordon).await
+}
+
+async fn unpark(here: Here, name: Path<String>, _: Body<Option<PlainRequest>>) -> Answer<Json<()>> {
+    order(here, name, Command::Unpark).await
 }
 
 async fn park(here: Here, name: Path<String>, Body(body): Body<ParkRequest>) -> Answer<Json<()>> {
@@ -296,16 +309,23 @@ async fn memory(State(node): Here) -> Answer<Json<Memory>> {
     Ok(Json(node.directory()?.memory()))
 }
 
-/// A JSON body, whatever its content type, whose rejection reads like every other error.
+/// A JSON body, whatever its content type, whose rejection reads like every other error. An empty one
+/// stands for `null`. It is all that a request says, so a query beside it is refused.
 struct Body<T>(T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = ClientError;
 
     async fn from_request(request: Request, state: &S) -> Answer<Self> {
+        if let Some(query) = request.uri().query().filter(|it| !it.is_empty()) {
+            let why =
+                format!("this request takes no query, and has `{query}`; see its body's keys");
+            return Err(ClientError::BadRequest(why));
+        }
         let bytes = bytes::Bytes::from_request(request, state).await;
         let bytes = bytes.map_err(|error| ClientError::BadRequest(error.body_text()))?;
-        serde_json::from_slice(&bytes).map(Self).map_err(|e| ClientError::BadRequest(e.to_string()))
+        let text = if bytes.is_empty() { b"null" } else { &bytes[..] };
+        serde_json::from_slice(text).map(Self).map_err(|e| ClientError::BadRequest(e.to_string()))
     }
 }
 

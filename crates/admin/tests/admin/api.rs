@@ -142,6 +142,35 @@ async fn a_bad_request_is_explained() {
     assert!(answer.starts_with("HTTP/1.1 400") && answer.contains("KIND/KEY"), "{answer}");
 }
 
+/// A misspelt key, or an option that doesn't exist, would else leave an order wider than it was meant.
+#[tokio::test]
+async fn no_request_is_carried_out_with_a_key_or_a_query_that_is_unknown() {
+    let fleet = Scripted::start(1, false).await;
+    let token = bearer(&fleet.credentials.admin_token);
+    let is_refused = async |request: &str, body: &str| {
+        let answer = raw(&fleet.addresses[0], request, &token, body).await;
+        let is_explained = answer.starts_with("HTTP/1.1 400") && answer.contains("dry_run");
+        assert!(is_explained, "{request} {body}: {answer}");
+    };
+    let documented = include_str!("../../../../docs/admin-api.md").split('`');
+    for request in documented.filter(|it| it.starts_with("POST /")) {
+        let request = request.replace("NAME", "node-1");
+        is_refused(&request, r#"{"dry_run": true}"#).await;
+        is_refused(&format!("{request}?dry_run=true"), "").await;
+    }
+    for command in [
+        r#"{"drain_within": {"ms": 1, "dry_run": true}}"#,
+        r#"{"treat": ["room/7", {"parked": {"action": "discard", "dry_run": true}}]}"#,
+        r#"{"backup": {"write": {"dry_run": true}}}"#,
+    ] {
+        is_refused("POST /v1/command", &format!(r#"{{"command": {command}}}"#)).await;
+    }
+    for nothing in ["", "null", "{}"] {
+        let answer = raw(&fleet.addresses[0], "POST /v1/nodes/node-1/uncordon", &token, nothing);
+        assert!(answer.await.starts_with("HTTP/1.1 200"), "{nothing}");
+    }
+}
+
 #[tokio::test]
 async fn a_stuck_or_silent_node_is_named_and_hides_no_other() {
     let fleet = Scripted::start(4, false).await;

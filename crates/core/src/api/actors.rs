@@ -68,6 +68,7 @@ pub enum Remedy {
 
 /// What an operator wants done with an actor's parked inputs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ParkedOrder {
     /// What to do.
     pub action: ParkedAction,
@@ -82,7 +83,8 @@ pub struct ParkedOrder {
 pub enum ParkedAction {
     /// Gives it to its handler again.
     Retry,
-    /// Sends a letter back to its sender now, as the end of its time would. Other inputs stay.
+    /// Sends a letter back to its sender now, as the end of its time would. Other inputs stay, and so
+    /// does a letter that may have run already, unless the order names it.
     Return,
     /// Drops it for good. An actor that has asked gets a failure.
     Discard,
@@ -197,7 +199,7 @@ impl ActorSummary {
 /// Asks for some actors, in the order of their ids. So a list has each actor once, however they
 /// move meanwhile.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct ListRequest {
     /// The first id that may be listed.
     pub from: ActorId,

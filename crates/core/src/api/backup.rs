@@ -13,7 +13,7 @@ use crate::time::WallTime;
 
 /// What `decant backup` tells a node. Each order may be repeated, and gets a [`BackupStatus`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum BackupOrder {
     /// Changes nothing.

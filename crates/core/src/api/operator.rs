@@ -20,7 +20,7 @@ pub struct Ticket(pub u64);
 
 /// An order or a question for this node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum Command {
     /// Replies with [`NodeStatus`].
