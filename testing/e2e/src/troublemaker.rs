@@ -11,7 +11,7 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     thread,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use decant::{Actor, Address, Client, Code, Context, Failure, Game, Handle, HandleUndelivered};
@@ -272,7 +272,9 @@ messages! {
     Abort "abort" (()) |_, (), _| std::process::abort();
     // Gives the counter a value that no other process would.
     Cheat "cheat" (()) |count, (), _| *count = std::process::id().into();
-    // Broadcasts such a value every millisecond, and leaves the counter as it is.
+    // Gives it one that not even this process would again.
+    Glance "glance" (()) |count, (), _| *count = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as _;
+    // Broadcasts its process's id every millisecond, and leaves the counter as it is.
     Gossip "gossip" (bool) |_, has_begun, cx| match has_begun {
         false => _ = cx.every(Duration::from_millis(1), Gossip(true)),
         true => cx.broadcast(&Add(Some(std::process::id().to_string()))),

@@ -120,6 +120,9 @@ pub struct Part {
     /// Some of the actors whose last turns could not be replayed, each with the reason. They are
     /// kept as they were, and will be halted after a restore too.
     pub halted: Vec<String>,
+    /// How many more such actors there are.
+    #[serde(default)]
+    pub more_halted: u64,
 }
 
 impl Part {

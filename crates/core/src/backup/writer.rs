@@ -174,7 +174,7 @@ impl BackupSoFar {
                             .map_or(ActorName::Id(actor), ActorName::Address);
                         self.part.halted.push(format!("{name}: {why}"))
                     }
-                    Err(_) => {}
+                    Err(_) => self.part.more_halted += 1,
                 }
             }
             bytes.push(interruption());
