@@ -4,14 +4,16 @@
 //! gone for good.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use decant_core::api::config::Config;
 use decant_wire::Code;
 
 use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
+use crate::Plan;
 use crate::agenda::SECOND;
-use crate::check::{Verdict, ensure};
-use crate::game::Deed;
+use crate::check::{Verdict, Violation, ensure};
+use crate::game::{Deed, address};
 use crate::world::{Host, World};
 
 /// The target answers before it has the pointer, and the source after it has let go. Only the pin
@@ -339,6 +341,57 @@ fn a_damaged_object_stops_only_its_own_actors_until_it_is_restored() {
         world.objects.heal();
         world.run_for(SECOND)?;
         world.sit_at(2, SAVED).map(drop)
+    });
+}
+
+/// Ends a match that sleeps in one object with an actor whose bytes are damaged. The object is repaired
+/// after `erase_within`, and then goes. Returns whether it had stayed until then.
+fn end_the_neighbour_of_a_damaged_actor(world: &mut World) -> Result<bool, Violation> {
+    const MATCH: u32 = 2;
+    let find = |bytes: &[u8], actor| {
+        let address = address(actor).to_string();
+        bytes.windows(address.len()).position(|it| it == address.as_bytes())
+    };
+    [SAVED, MATCH].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+    let seats = [world.sit(SAVED)?, world.sit(MATCH)?];
+    seats.into_iter().try_for_each(|seat| world.stand_up(seat))?;
+    world.run_for(4 * A_ROUND)?;
+    let mut objects = world.objects.stored.iter();
+    let shared = objects.find(|(_, it)| find(it, SAVED).and(find(it, MATCH)).is_some());
+    let (key, sound) = shared.map(|(key, it)| (key.clone(), it.clone())).expect("they share one");
+    let mut damaged = sound.to_vec();
+    damaged[find(&sound, SAVED).expect("it was found")] ^= 1;
+    world.objects.damage(&key, &mut world.rng);
+    world.objects.stored.insert(key.clone(), damaged.into());
+
+    let seat = world.sit(REPLAYED)?;
+    world.ask(seat, Deed::Tell(MATCH, Deed::End.into()))?;
+    let erase_within = world.plan.config.erase_within.as_micros() as u64;
+    world.run_for(erase_within)?;
+    let has_stayed = world.objects.stored.contains_key(&key);
+    world.objects.heal();
+    world.run_for(erase_within)?;
+    ensure!(!world.objects.stored.contains_key(&key), Progress, "the repaired object stays");
+    Ok(has_stayed)
+}
+
+fn erase_soon(plan: &mut Plan) {
+    plan.config.checkpoint_interval = Duration::from_secs(1);
+    plan.config.erase_within = Duration::from_secs(30);
+}
+
+#[test]
+fn deleted_data_leaves_a_damaged_object_once_that_is_repaired() {
+    tell_with(erase_soon, |world| end_the_neighbour_of_a_damaged_actor(world).map(drop));
+}
+
+#[test]
+#[should_panic(expected = "the deleted data is still there")]
+fn known_issue_deleted_data_leaves_an_object_that_has_another_actors_damaged_bytes() {
+    tell_with(erase_soon, |world| {
+        let has_stayed = end_the_neighbour_of_a_damaged_actor(world)?;
+        ensure!(!has_stayed, Progress, "the deleted data is still there");
+        Ok(())
     });
 }
 
