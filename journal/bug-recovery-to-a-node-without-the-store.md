@@ -24,3 +24,6 @@ And at first only the coordinator gave a waiting target up. The next sweep found
 
 **What it costs.** Each recovered shard opens after a read of the store, which goes along with the target's commit. It opens 2 s later if its first target lacks the store, and up to 4 s later if the store
 fails or turns slow for all just then.
+
+**What a tester of this fix found.** On a mount whose reads fail and whose lookups work, "missing" passed for an answer, and recovered actors waited 20 s there. The probe now reads the node's own last challenge, which exists.
+`nor_to_one_that_can_only_tell_which_objects_are_missing` failed before. A path that drops only large packets would still pass it.

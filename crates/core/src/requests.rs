@@ -32,6 +32,8 @@ pub(crate) struct Requests {
     pub(crate) was_replaced: bool,
     /// The key of the last object that it stored, leaving out the receipts of proofs, which others delete.
     pub(crate) last_write: Option<String>,
+    /// The key of its last challenge, which stays until the next.
+    pub(crate) challenge: Option<String>,
     answered_at: Instant,
     stored_at: Instant,
     read_at: Instant,

@@ -50,12 +50,17 @@ fn a_dead_node_is_recovered_though_its_coordinator_cannot_reach_the_other_replic
 /// n2 has noticed its trouble, and has yet to be called sick for it.
 #[test]
 fn a_recovery_gives_no_actor_to_a_node_that_has_just_lost_the_store() {
-    lose_the_store_before_a_death(true);
+    lose_the_store_before_a_death(true, |n2| n2.no_store_until = u64::MAX);
 }
 
 #[test]
 fn nor_to_one_that_has_not_noticed_its_loss_of_the_store() {
-    lose_the_store_before_a_death(false);
+    lose_the_store_before_a_death(false, |n2| n2.no_store_until = u64::MAX);
+}
+
+#[test]
+fn nor_to_one_that_can_only_tell_which_objects_are_missing() {
+    lose_the_store_before_a_death(false, |n2| n2.finds_only_the_missing = true);
 }
 
 /// Its claim wins, and it loses the directory before it hears so.
@@ -131,7 +136,7 @@ fn a_recovery_ends_though_the_store_takes_seconds_for_all() {
     );
 }
 
-fn lose_the_store_before_a_death(is_noticed: bool) {
+fn lose_the_store_before_a_death(is_noticed: bool, trouble: fn(&mut Machine)) {
     tell_with(
         |plan| plan.actors = 13,
         |world| {
@@ -141,13 +146,15 @@ fn lose_the_store_before_a_death(is_noticed: bool) {
             world.place(12, 2)?;
             let writer = world.sit_at(3, 12)?;
             world.run_for(SECOND)?;
-            world.machines[2].no_store_until = world.now() + HOUR;
+            trouble(&mut world.machines[2]);
             if is_noticed {
                 world.ask(writer, Deed::Nothing)?;
             }
             world.run_for(SECOND / 2)?;
             world.power_off(1)?;
-            require_answers(world, &seats)
+            require_answers(world, &seats)?;
+            world.machines[2].finds_only_the_missing = false;
+            Ok(())
         },
     );
 }

@@ -40,6 +40,8 @@ pub(crate) struct Machine {
     pub(crate) slow_disk_until: Micros,
     pub(crate) no_directory_until: Micros,
     pub(crate) watch_lags_until: Micros,
+    /// In a story, whether its reads fail for every object that exists.
+    pub(crate) finds_only_the_missing: bool,
     pub(crate) doors_fail_until: Micros,
     pub(crate) slow_workers_until: Micros,
     pub(crate) no_store_until: Micros,
@@ -99,6 +101,7 @@ impl World {
             slow_disk_until: 0,
             no_directory_until: 0,
             watch_lags_until: 0,
+            finds_only_the_missing: false,
             doors_fail_until: 0,
             slow_workers_until: 0,
             no_store_until: 0,

@@ -179,8 +179,11 @@ impl World {
         };
         let delay = self.store_delay() + least;
         let machine = &self.machines[self.hosts[&node]];
+        let Objects { stored, proofs, .. } = &self.objects;
+        let has_bytes = matches!(&request, ObjectRequest::Get { key, .. } if stored.contains_key(key) || proofs.contains_key(key));
         let is_down = down_until.max(machine.no_store_until) > self.now()
             || machine.handicap.lacks_store
+            || (has_bytes && machine.finds_only_the_missing)
             || (is_get && (fails_gets || machine.no_gets_until > self.now()));
         if !is_down && (flaky_until <= self.now() || self.rng.bool()) {
             return self.linger(delay, Happening::Request(Some((node, id)), request));

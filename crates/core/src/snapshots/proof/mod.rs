@@ -175,7 +175,8 @@ impl Proof {
         match self.step {
             Step::Writing(put) if cx.store.reply(put).is_some() => {
                 (self.step, self.due) = (Step::Asking, cx.after(PROVE_EVERY));
-                cx.store.last_write = Some(challenge_key(cx.me.id, self.number));
+                cx.store.challenge = Some(challenge_key(cx.me.id, self.number));
+                cx.store.last_write.clone_from(&cx.store.challenge);
                 self.ask(cx);
             }
             Step::Asking => {
