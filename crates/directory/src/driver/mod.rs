@@ -115,10 +115,7 @@ impl Directory {
     /// Why the directory can't be used just now, as a sentence for an operator.
     pub fn problem(&self) -> Option<String> {
         let unusable = lock(&self.shared.problem).clone();
-        unusable.or_else(|| lock(&self.shared.failures).problem()).or_else(|| {
-            let delivered = self.shared.memory().view.as_ref()?.count;
-            lock(&self.shared.lag).problem(delivered)
-        })
+        unusable.or_else(|| lock(&self.shared.failures).problem())
     }
 
     /// What this node knows, for [`recover`](crate::recover).

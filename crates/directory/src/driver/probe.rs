@@ -36,7 +36,8 @@ pub(super) async fn run<S: Store>(
                 report(&shared, Some(format!("the directory can't be trusted: {distrust}")));
             }
             Ok(None) if *first_snapshot.borrow() => {
-                report(&shared, alarm.check(&*store, &shared).await)
+                let alarm = alarm.check(&*store, &shared).await;
+                report(&shared, alarm.or_else(|| lag(&shared)))
             }
             Ok(None) => {}
             Err(error) => {
@@ -51,6 +52,12 @@ pub(super) async fn run<S: Store>(
             () = shared.probe_now.notified() => {}
         }
     }
+}
+
+/// A node whose view is far behind can do no more than one without the directory, and counts as that.
+fn lag(shared: &Shared) -> Option<String> {
+    let delivered = shared.memory().view.as_ref()?.count;
+    lock(&shared.lag).problem(delivered)
 }
 
 /// A store that takes no writes counts as unreachable, so that moves are refused rather than hang.

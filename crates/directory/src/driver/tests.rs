@@ -153,7 +153,9 @@ async fn a_view_that_lags_is_named_until_it_has_caught_up() {
         assert!(step > 990 || directory.problem().is_none(), "{:?}", directory.problem());
     }
     assert!(directory.problem().is_some_and(|it| it.contains("ten seconds behind")));
+    assert!(!directory.memory().reachable);
 
     sleep(Duration::from_secs(2)).await;
     assert_eq!(directory.problem(), None);
+    assert!(directory.memory().reachable);
 }

@@ -47,6 +47,23 @@ fn a_dead_node_is_recovered_though_its_coordinator_cannot_reach_the_other_replic
     });
 }
 
+/// It reaches the directory, and its watch hangs.
+#[test]
+fn a_dead_node_is_recovered_though_its_coordinator_does_not_hear_of_the_death() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let ring = world.ring_after(1);
+        let seat = world.sit_at(ring[3], SAVED)?;
+        world.run_for(SECOND)?;
+        world.machines[ring[0]].watch_lags_until = world.now() + HOUR;
+        world.power_off(1)?;
+        world.send_from(seat, Deed::Nothing)?;
+        world.run_for(5 * SECOND)?;
+        ensure!(world.is_answered(seat), Progress, "the actor still waits");
+        Ok(())
+    });
+}
+
 /// n2 has noticed its trouble, and has yet to be called sick for it.
 #[test]
 fn a_recovery_gives_no_actor_to_a_node_that_has_just_lost_the_store() {

@@ -22,6 +22,8 @@ pub(crate) const TIMEOUTS_ALONE: u32 = 5;
 /// overloaded, with its pongs in a queue, and declaring it dead would only overload the other
 /// nodes.
 pub(crate) const TIMEOUTS_BUSY: u32 = 6;
+/// A view that doesn't show a death this long after its timeout may be stale.
+pub(crate) const DEATH_SHOWS_WITHIN: Duration = ms(700);
 /// How many timeouts a node gets to make its first links.
 pub(crate) const TIMEOUTS_STARTING: u32 = 4;
 /// A timeout grows by this many times the time that few round trips exceed, since TCP doubles its
