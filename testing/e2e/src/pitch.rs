@@ -3,8 +3,8 @@
 use std::{path::PathBuf, time::Duration};
 
 use decant::{
-    Actor, Asker, Client, Code, Context, Failure, Handle, HandleAnswer, HandleLater, Inbox, Job,
-    Ref, SessionId, message,
+    Actor, Address, Asker, Client, Code, Context, Failure, Handle, HandleAnswer, HandleLater,
+    Inbox, Job, Ref, SessionId, message,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ pub struct Pitch {
     /// Lines such as `ann away`.
     news: Vec<String>,
     positions: u64,
+    is_locked: bool,
     waiting: Vec<Asker<Wait>>,
 }
 
@@ -64,6 +65,8 @@ pub enum Referee {
     Release,
     Count,
     End,
+    /// While it is locked, no player is admitted.
+    Lock(bool),
 }
 // The answer is how many asks wait for a release.
 message!(Referee, "referee" => usize);
@@ -90,6 +93,10 @@ impl Actor for Pitch {
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<News>().public::<Kick>().public::<Wait>().public::<Forget>();
         inbox.public::<Referee>().internal::<Opened>().answer::<Wait>();
+    }
+
+    fn admit(&self, _: &Address, client: &Client) -> Result<(), String> {
+        if self.is_locked && !client.backend { Err("the pitch is locked".into()) } else { Ok(()) }
     }
 
     fn on_join(&mut self, session: SessionId, client: &Client, _: &mut Context<Self>) {
@@ -154,6 +161,7 @@ impl Handle<Referee> for Pitch {
                 }
             }
             Referee::Count => {}
+            Referee::Lock(is_locked) => self.is_locked = is_locked,
             Referee::End => cx.end(),
         }
         self.waiting.len()

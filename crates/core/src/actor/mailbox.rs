@@ -217,9 +217,15 @@ impl Actor {
         let Envelope { via, mail, .. } = envelope;
         let (letters, mut post) = self.runtime.post(setup.key, &mut report.outputs);
         match mail {
-            Mail::Join { session, epoch, client, key, .. } => {
+            Mail::Join { session, epoch, client, key, attempt, .. } => {
                 let holder = Holder { node: via, epoch };
-                self.mailbox.from_clients.push_back(Input::Join { session, client, key, holder });
+                self.mailbox.from_clients.push_back(Input::Join {
+                    session,
+                    client,
+                    key,
+                    holder,
+                    attempt,
+                });
             }
             Mail::Session(id, _, mail) => self.receive_from_gateway(setup, id, via, mail, report),
             Mail::Letter { letter, is_probe, .. } => {
@@ -474,8 +480,13 @@ impl Actor {
     fn still_applies(&mut self, setup: &Setup, input: &Input, report: &mut Report) -> bool {
         let open = |id| self.runtime.sessions.get(id).filter(|it| it.is_open());
         match *input {
-            Input::Join { session: id, ref client, ref key, holder } => {
-                let Some(session) = self.runtime.sessions.get(id) else { return true };
+            Input::Join { session: id, ref client, ref key, holder, attempt } => {
+                let Some(session) = self.runtime.sessions.get(id) else {
+                    let why = self.runtime.refusals.of(id, attempt);
+                    let refusal = why.map(|why| Outgoing::refusal(holder.node, id, why.clone()));
+                    report.refusals.extend(refusal);
+                    return why.is_none();
+                };
                 // News that is still behind this join came after it, from the node that the client had left.
                 if session.going_away && holder.epoch > session.holder.epoch {
                     self.mailbox.from_clients.withdraw_absence(id);
@@ -520,9 +531,9 @@ impl Actor {
     ) -> impl Iterator<Item = Envelope> {
         let as_mail = move |input: &Input| {
             Some(match input.clone() {
-                Input::Join { session, client, key, holder: Holder { node, epoch } } => {
+                Input::Join { session, client, key, holder: Holder { node, epoch }, attempt } => {
                     let actor = self.runtime.address.clone();
-                    (node, Mail::Join { session, epoch, actor, client, key })
+                    (node, Mail::Join { session, epoch, actor, client, key, attempt })
                 }
                 Input::Send { session: id, seq, ask, message } => {
                     let session = self.runtime.sessions.get(id)?;

@@ -368,7 +368,11 @@ impl Actor {
     /// Logs a turn, and lets the runtime state act on it.
     pub(super) fn book(&mut self, run: &mut Run, mut turn: TurnRecord) {
         let Report { entries, outputs: out, turns, wrote_letter, .. } = &mut *run.report;
-        if let (Err(why), Input::Join { session, holder, .. }) = (&turn.result, &turn.input) {
+        if let (Err(why), Input::Join { session, holder, attempt, .. }) =
+            (&turn.result, &turn.input)
+        {
+            encode_into(entries, &Entry::Refused(*session, *attempt, why.clone()));
+            self.runtime.refusals.add(*session, *attempt, why.clone());
             out.push(Outgoing::refusal(holder.node, *session, why.clone()));
         } else {
             if let Err(why) = &mut turn.result {

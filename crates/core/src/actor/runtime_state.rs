@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::letters::{Letters, Post};
 use super::parking::{Parking, Unrun};
+use super::refusals::Refusals;
 use super::rights::{Rights, withdrawn};
 use super::session::{Contact, Session};
 use super::sessions::Sessions;
@@ -67,6 +68,7 @@ pub(crate) struct RuntimeState {
     pub(super) life: Life,
     pub(super) time: WallTime,
     pub(super) sessions: Sessions,
+    pub(super) refusals: Refusals,
     pub(super) letters: Letters,
     pub(super) timers: BTreeMap<TimerId, Box<Timer>>,
     /// The timers, in the order of firing. The deadline of a deferred ask is among them, under the
@@ -140,6 +142,7 @@ impl RuntimeState {
             life: Life::default(),
             time: WallTime::default(),
             sessions: Sessions::default(),
+            refusals: Refusals::default(),
             letters: Letters::default(),
             timers: BTreeMap::new(),
             schedule: BTreeMap::new(),
@@ -267,7 +270,7 @@ impl RuntimeState {
         let (watches_presence, time) = (self.watches_presence, self.time);
         let (Self { sessions, .. }, out) = (&mut *self, &mut *sink.out);
         match *input {
-            Input::Join { session: id, ref client, ref key, holder } => {
+            Input::Join { session: id, ref client, ref key, holder, .. } => {
                 let binding = Binding(sink.random.u64(1..1 << 53));
                 let rights = Rights::new(sink.key.mark_of(&client.claims), key.clone());
                 let mut session =

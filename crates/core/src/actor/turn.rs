@@ -16,7 +16,7 @@ use crate::api::trust::KeyName;
 use crate::api::work::Caller;
 use crate::encoding::take;
 use crate::ids::{ActorId, BuildId, EffectId, Generation, Life, ParkedId, SessionId, TimerId};
-use crate::mail::{Bearer, Content, Instigator, Letter, Origin, message_weight};
+use crate::mail::{Attempt, Bearer, Content, Instigator, Letter, Origin, message_weight};
 use crate::time::WallTime;
 
 /// The input of a turn. The mailbox has already dropped duplicates and messages that came out of
@@ -28,6 +28,7 @@ pub(crate) enum Input {
         client: Client,
         key: KeyName,
         holder: Holder,
+        attempt: Attempt,
     },
     Send {
         session: SessionId,
@@ -123,6 +124,8 @@ pub(crate) enum Entry<'a> {
     LinesCleared(ParkedAction),
     /// An operator wants the parked inputs tried again, or only this one. That may take as many.
     RetryOrdered(Option<ParkedId>),
+    /// A join was refused.
+    Refused(SessionId, Attempt, Failure),
 }
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.

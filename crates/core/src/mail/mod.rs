@@ -39,6 +39,7 @@ pub(crate) enum Mail {
         client: Client,
         /// The key that signed the client's token.
         key: KeyName,
+        attempt: Attempt,
     },
     Session(SessionId, Binding, SessionMail),
     Letter {
@@ -116,6 +117,14 @@ pub(crate) enum SessionMail {
         finding: Finding,
         received: u64,
     },
+}
+
+/// Tells a client's joins on one channel apart, and is the same for the copies of one. Later ones are greater.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    /// The epoch of its connection, and when its gateway read it.
+    pub(crate) connection: u32,
+    pub(crate) time: WallTime,
 }
 
 /// Why a gateway has no confirmation of a session's deliveries.

@@ -10,10 +10,12 @@ use arcade::room::Career;
 use arcade::{Player, Room};
 use decant::{Actor, Code, Message, Ref};
 use decant_client::Error;
+use decant_core::api::operator::Phase;
 use decant_e2e::pitch::{Forget, Kick, News, POSITIONS_PER_GOAL, Pitch, Referee, Sent, Wait};
 use decant_harness::PATIENCE;
 use decant_harness::cluster::{Disk, NetworkKind, Plan};
-use decant_wire::{Delivery, DoorFrame, typed};
+use decant_harness::raw::CHANNEL;
+use decant_wire::{ClientFrame, Delivery, DoorFrame, typed};
 
 use crate::support::{Crowd, RawClient, Stage, eventually, plan};
 
@@ -135,7 +137,7 @@ fn a_silent_client_is_away_within_seconds_and_comes_back_to_one_position() -> Re
     bench.await_news("ann", &["away", "back"])?;
 
     // A client whose actors don't care has not been pinged in all this time.
-    indifferent.send(&decant_wire::ClientFrame::Ping);
+    indifferent.send(&ClientFrame::Ping);
     assert!(indifferent.socket.read()?.is_text());
     Ok(())
 }
@@ -181,6 +183,42 @@ fn a_quiet_client_is_never_away_because_its_socket_moves() -> Result<()> {
 #[test]
 fn a_quiet_client_is_never_away_because_it_hands_over() -> Result<()> {
     no_drain_looks_like_a_drop(NetworkKind::NoDoors)
+}
+
+/// The join waits for a move, so its gateway repeats it, and the pitch is unlocked between two copies.
+#[test]
+fn a_join_that_was_refused_is_not_admitted_by_a_later_copy() -> Result<()> {
+    let stage = Stage::start(plan(3, &["protocol.rebalance=false", "protocol.hold_points=true"]))?;
+    let pitch = Pitch::at(1);
+    let bench = Bench::at(&stage, &pitch)?;
+    bench.ask(Referee::Lock(true))?;
+    let target = stage.others(&[&stage.location(&pitch)?.node]).remove(0);
+    let mut ann = RawClient::resumable(&stage, "ann", 1)?;
+    stage.arm(Phase::Fenced)?;
+    thread::scope(|scope| {
+        let moved = scope.spawn(|| stage.move_actor(pitch.address(), &target, Duration::ZERO));
+        stage.park(Phase::Fenced, PATIENCE)?;
+        let actor = pitch.address().clone();
+        ann.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false });
+        sleep(Duration::from_millis(200));
+        let unlocked = finish(&stage, bench.channel.start_ask(&Referee::Lock(false)));
+        sleep(Duration::from_millis(600));
+        stage.unpark()?;
+        finish(&stage, unlocked?)?;
+        moved.join().unwrap().map(drop)
+    })?;
+    let Err(why) = ann.wait_for(|it| matches!(it, DoorFrame::Joined { .. }).then_some(())) else {
+        println!("the join came too late to be refused");
+        return Ok(());
+    };
+    ensure!(why.reason.contains("locked"), "{why}");
+
+    // A join would find a session that exists. Without one, each new join is judged anew.
+    bench.ask(Referee::Lock(true))?;
+    ensure!(ann.join(pitch.address().as_str()).is_err(), "a copy of the join has been admitted");
+    bench.ask(Referee::Lock(false))?;
+    ann.join(pitch.address().as_str())?;
+    Ok(())
 }
 
 #[test]

@@ -1,0 +1,45 @@
+//! The joins that an actor has refused.
+//!
+//! A gateway repeats a join until it hears the answer, and a copy can come after the actor has changed
+//! its mind. Its client has been told no by then. So a refusal is logged, and stands for all copies.
+
+use std::collections::BTreeMap;
+
+use decant_wire::Failure;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::SessionId;
+use crate::mail::Attempt;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Refusals(BTreeMap<SessionId, Refusal>);
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Refusal {
+    attempt: Attempt,
+    why: Failure,
+    sweeps: u32,
+}
+
+impl Refusals {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn add(&mut self, session: SessionId, attempt: Attempt, why: Failure) {
+        self.0.insert(session, Refusal { attempt, why, sweeps: 0 });
+    }
+
+    /// Why this attempt was refused, if it or a later one was.
+    pub(super) fn of(&self, session: SessionId, attempt: Attempt) -> Option<&Failure> {
+        self.0.get(&session).filter(|it| attempt <= it.attempt).map(|it| &it.why)
+    }
+
+    /// Forgets them after as many sweeps as a closed session.
+    pub(super) fn sweep(&mut self, patience: u32) {
+        self.0.retain(|_, refusal| {
+            refusal.sweeps += 1;
+            refusal.sweeps <= patience
+        });
+    }
+}
