@@ -67,6 +67,8 @@ pub enum Referee {
     End,
     /// While it is locked, no player is admitted.
     Lock(bool),
+    /// Closes the sessions of all players.
+    SendOff,
 }
 // The answer is how many asks wait for a release.
 message!(Referee, "referee" => usize);
@@ -161,6 +163,7 @@ impl Handle<Referee> for Pitch {
                 }
             }
             Referee::Count => {}
+            Referee::SendOff => self.sessions.drain(..).for_each(|it| cx.close(it, "sent off")),
             Referee::Lock(is_locked) => self.is_locked = is_locked,
             Referee::End => cx.end(),
         }

@@ -347,7 +347,7 @@ impl Actor {
                     self.mailbox.from_within.push_front(left_unread(id, limit));
                 }
             }),
-            SessionMail::Inquire => sessions.with(id, |session, feed| {
+            SessionMail::Inquire(_) => sessions.with(id, |session, feed| {
                 report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Reattach));
             }),
             SessionMail::Away(epoch) | SessionMail::MayBeAway(epoch) => {

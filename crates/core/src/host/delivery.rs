@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::encoding::Rope;
 use crate::ids::{ActorId, Range};
 use crate::log::{Log, Payload, Piece};
-use crate::mail::{Envelope, Mail, Outgoing, SessionMail};
+use crate::mail::{Envelope, Expiry, Mail, Outgoing, SessionMail};
 use crate::time::Instant;
 
 impl Host {
@@ -48,8 +48,10 @@ impl Host {
     fn bring_in(&mut self, cx: &mut Context, log: &mut Log, envelope: &Envelope) -> bool {
         let id = envelope.to;
         // A sleeper has no open session, unless it was awake when it was stored.
-        let is_in_vain = matches!(envelope.mail, Mail::Session(.., SessionMail::Inquire))
-            && !self.storage.was_awake_when_stored(id);
+        let is_in_vain = matches!(
+            envelope.mail,
+            Mail::Session(.., SessionMail::Inquire(Expiry::Renewable | Expiry::Final))
+        ) && !self.storage.was_awake_when_stored(id);
         match &envelope.mail {
             // An actor that waits for one of these neither sleeps nor ends, so this mail is
             // stale.
@@ -66,6 +68,12 @@ impl Host {
                     return false;
                 }
                 self.create(log, id, address.clone());
+            }
+            // But it may owe a closed one its last deliveries, which a renewed token can come for.
+            Mail::Session(.., SessionMail::Inquire(Expiry::Renewable))
+                if self.storage.is_stored(id) =>
+            {
+                return false;
             }
             Mail::Session(..) => {
                 refuse(cx, log, envelope.refusal(0, expired()).into_iter().collect());

@@ -103,8 +103,8 @@ pub(crate) enum SessionMail {
         has_expired_token: bool,
     },
     Received(u64),
-    /// Asks whether the session exists, and wakes no sleeper for that. [`News::Reattach`] says yes.
-    Inquire,
+    /// Asks whether the session exists, and wakes no sleeper for an expired token. [`News::Reattach`] says yes.
+    Inquire(Expiry),
     /// The client of the holder with this epoch has dropped out, and may yet resume.
     Away(Epoch),
     /// The same, unless it has handed over to a node that has yet to be heard.

@@ -11,6 +11,7 @@ use decant_client::{Client, Config};
 use decant_credentials::Claims;
 use decant_e2e::{
     guest::{Guest, WhoAmI},
+    pitch::{Pitch, Referee},
     troublemaker::{Add, Counter},
 };
 use decant_harness::{
@@ -100,6 +101,31 @@ fn the_library_renews_its_token_on_the_open_connection() -> Result<()> {
         Line::join(cluster.tasks(), &ada, &Guest::at(1))?.ask(WhoAmI("rank".into()))?;
     ensure!(rank.as_deref() == Some("gold"));
     check!(ada.status().borrow().resumes == 0, "it took another connection")
+}
+
+/// A new connection of Ada's session.
+fn come_back(cluster: &Cluster, token: &str, epoch: u32) -> Result<RawClient, Failure> {
+    let mut client = RawClient::stranger(cluster, "n1");
+    client.greet(token.into(), Some("phone".into()), epoch).map(|()| client)
+}
+
+#[test]
+fn a_client_that_renews_during_its_trial_gets_the_last_news_of_a_sleeper() -> Result<()> {
+    let cluster =
+        start(1, &["protocol.sleep_after_ms=500", "protocol.checkpoint_interval_ms=500"])?;
+    let (token, pitch) = (player_token(&cluster, "ada"), Pitch::at(1));
+    let binding = come_back(&cluster, &token, 1)?.subscribe(pitch.address())?;
+    let mut referee = log_in(&cluster, "n1", &cluster.token("referee", &["*"], true))?;
+    referee.join(pitch.address().as_str())?;
+    referee.call(&Referee::SendOff)?;
+    drop(referee);
+    eventually(|| check!(cluster.status("n1")?.asleep == 1, "the pitch is awake"))?;
+
+    let mut ada = come_back(&cluster, &cluster.credentials().mint(&fading("ada", -60)), 2)?;
+    ada.resume(pitch.address(), binding);
+    thread::sleep(Duration::from_millis(300));
+    ada.send(&ClientFrame::Renew { token });
+    has(&ada.failure().reason, "sent off")
 }
 
 #[test]

@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::host::shard::Shards;
 use crate::ids::{ActorId, StreamId};
 use crate::log::Log;
-use crate::mail::{Envelope, Mail, Numbered, Origin, Outgoing, SessionMail};
+use crate::mail::{Envelope, Expiry, Mail, Numbered, Origin, Outgoing, SessionMail};
 use crate::pool::Pool;
 
 #[derive(Default)]
@@ -165,7 +165,7 @@ impl Call {
                 Self::Writer(cx.view.id_of(&letter.from), letter.stream)
             }
             Mail::Session(session, binding, _) => {
-                let mail = Mail::Session(session, binding, SessionMail::Inquire);
+                let mail = Mail::Session(session, binding, SessionMail::Inquire(Expiry::Final));
                 Self::Inquiry(Box::new(Envelope { mail, ..*envelope }))
             }
             _ => unreachable!("only numbered mail is turned away"),

@@ -21,6 +21,10 @@ impl Storage {
         true
     }
 
+    pub(in crate::host) fn is_stored(&self, id: ActorId) -> bool {
+        self.catalog.get(id).is_some()
+    }
+
     pub(in crate::host) fn was_awake_when_stored(&self, id: ActorId) -> bool {
         self.catalog.get(id).is_some_and(|place| place.wake == Wake::Now)
     }
