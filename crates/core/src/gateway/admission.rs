@@ -9,7 +9,7 @@ use super::expiry::Standing;
 use super::{Connection, Gateway, send};
 use crate::api::access::{Refused, SubjectId};
 use crate::api::operator::Notice;
-use crate::api::tuning::gateway::{BACKEND_CHANNELS, PLAYER_CHANNELS, PLAYER_JOINS};
+use crate::api::tuning::gateway::{BACKEND_CHANNELS, PLAYER_CHANNELS, PLAYER_JOINS, TRIAL};
 use crate::context::Context;
 use crate::ids::ConnectionId;
 
@@ -61,7 +61,10 @@ impl Gateway {
         let Some(connection) = connection.filter(|it| !it.channels.contains_key(&channel)) else {
             return true;
         };
+        let is_on_trial = connection.standing != Standing::Admitted;
         let verdict = check_channel(cx, connection, actor).and_then(|()| match binding {
+            // It may repeat one that was admitted, and the renewal is only a round trip behind.
+            None if is_on_trial => Ok(()),
             None => self.check_join(cx, id),
             Some(_) => Ok(()),
         });
@@ -75,6 +78,40 @@ impl Gateway {
         false
     }
 
+    /// Gives the connection's joins that wait for a renewal the time of a trial.
+    pub(super) fn time_waiting_joins(&mut self, cx: &Context, id: ConnectionId) {
+        self.waiting_joins.push_back((cx.after(TRIAL), id));
+    }
+
+    pub(super) fn end_waits_of_joins(&mut self, cx: &mut Context) {
+        while let Some(&(_, id)) = self.waiting_joins.front().filter(|(due, _)| cx.is_past(*due)) {
+            self.waiting_joins.pop_front();
+            self.judge_waiting_joins(cx, id);
+        }
+    }
+
+    /// Decides on the joins that have waited for a renewal, once that has come or their time is over.
+    pub(super) fn judge_waiting_joins(&mut self, cx: &mut Context, id: ConnectionId) {
+        while let Some(connection) = self.connections.get(&id)
+            && let Some((&channel, state)) = connection.channels.iter().find(|it| it.1.awaits_token)
+        {
+            let verdict = match connection.grant.covers(&state.address) {
+                true => self.check_join(cx, id),
+                false => Err(not_covered(cx, &state.address)),
+            };
+            let connection = self.connections.get_mut(&id).expect("it was just found");
+            if let Err(why) = verdict {
+                let why = Failure { code: Code::Expired, ..why };
+                send(cx, id, DoorFrame::Closed { channel, ack: 0, why });
+                connection.remove(cx, id, &mut self.shared, channel);
+            } else {
+                connection.channels.entry(channel).and_modify(|it| it.awaits_token = false);
+                connection.account.wait_to_pay(channel);
+                connection.spend(cx, id, &mut self.shared);
+            }
+        }
+    }
+
     fn check_join(&mut self, cx: &mut Context, id: ConnectionId) -> Result<(), Failure> {
         let grant = &self.connections[&id].grant;
         if grant.has_expired(cx.now.wall) {
@@ -85,7 +122,7 @@ impl Gateway {
         let connections = self.subjects.connections(subject).iter().map(|id| &self.connections[id]);
         // Whoever holds an old token must not use up the sessions of a good one.
         let current = connections.filter(|it| !it.grant.has_expired(cx.now.wall));
-        let open: usize = current.map(|it| it.channels.len()).sum();
+        let open: usize = current.map(|it| it.channels.len() - it.waiting_joins()).sum();
         if open + self.subjects.dropped_sessions(subject) >= most {
             let reason = format!(
                 "a subject may have {most} sessions on one node; \
@@ -98,6 +135,16 @@ impl Gateway {
             return Err(refusal(cx, Refused::Joins, Code::Limited, reason));
         }
         Ok(())
+    }
+}
+
+impl Connection {
+    /// A backend has thousands of channels, so they are searched only if need be.
+    pub(super) fn waiting_joins(&self) -> usize {
+        if !self.has_had_waiting_joins {
+            return 0;
+        }
+        self.channels.values().filter(|it| it.awaits_token).count()
     }
 }
 

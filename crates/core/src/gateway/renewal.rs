@@ -36,6 +36,8 @@ impl Gateway {
                 if connection.update_bearer(cx) {
                     connection.announce_bearer(cx, id, &mut self.shared.watched);
                 }
+                self.judge_waiting_joins(cx, id);
+                let connection = self.connections.get_mut(&id).expect("it was just found");
                 connection.leave_what_is_not_covered(cx, id, &mut self.shared.watched);
                 if lasts_longer {
                     self.plan_reminder(cx, id);

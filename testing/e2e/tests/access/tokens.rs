@@ -18,7 +18,7 @@ use decant_harness::{
     check,
     cluster::{Cluster, DirectoryKind, NetworkKind, Plan},
     eventually,
-    raw::RawClient,
+    raw::{CHANNEL, RawClient},
     stage::{Line, Stage},
 };
 use decant_wire::{Channel, ClientFrame, Code, DoorFrame, Failure};
@@ -126,6 +126,50 @@ fn a_client_that_renews_during_its_trial_gets_the_last_news_of_a_sleeper() -> Re
     thread::sleep(Duration::from_millis(300));
     ada.send(&ClientFrame::Renew { token });
     has(&ada.failure().reason, "sent off")
+}
+
+/// Ada's join is admitted, and she repeats it over a new connection as if she hadn't heard that.
+fn repeat_a_join(cluster: &Cluster, token: &str) -> Result<RawClient> {
+    come_back(cluster, &player_token(cluster, "ada"), 1)?.join("counter/1")?;
+    let mut ada = come_back(cluster, token, 2)?;
+    ada.send(&ClientFrame::Join {
+        channel: CHANNEL,
+        actor: "counter/1".parse()?,
+        subscribe: false,
+    });
+    Ok(ada)
+}
+
+#[test]
+fn a_join_that_is_repeated_with_an_expired_token_waits_for_its_renewal() -> Result<()> {
+    let cluster = start(1, &[])?;
+    let mut ada = repeat_a_join(&cluster, &cluster.credentials().mint(&fading("ada", -60)))?;
+    ada.post(None, "add", ());
+    thread::sleep(Duration::from_millis(300));
+    ada.send(&ClientFrame::Renew { token: player_token(&cluster, "ada") });
+    check!(ada.answer()? == 1, "the count is wrong")
+}
+
+#[test]
+fn without_a_renewal_that_covers_it_such_a_join_is_not_said_to_be_refused() -> Result<()> {
+    for renews in [false, true] {
+        let cluster = start(1, &[])?;
+        let mut ada = repeat_a_join(&cluster, &cluster.credentials().mint(&fading("ada", -60)))?;
+        if renews {
+            ada.send(&ClientFrame::Renew { token: cluster.token("ada", &["lobby/*"], false) });
+        }
+        is_refused(ada.answer(), Code::Expired, "token")?;
+    }
+    Ok(())
+}
+
+/// The gateway can't tell it from a new join.
+#[test]
+#[should_panic(expected = "it was said to be refused")]
+fn known_issue_a_repeated_join_that_a_good_token_does_not_cover_is_not_said_to_be_refused() {
+    let cluster = start(1, &[]).unwrap();
+    let mut ada = repeat_a_join(&cluster, &cluster.token("ada", &["lobby/*"], false)).unwrap();
+    assert!(ada.failure().code != Code::Denied, "it was said to be refused");
 }
 
 #[test]
