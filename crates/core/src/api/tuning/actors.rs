@@ -34,6 +34,8 @@ pub(crate) const SESSION_ALLOWANCE_BYTES: usize = 16 << 10;
 pub const LAST_FAILURES: usize = 32;
 /// Every gateway attaches again after a move. It gets at least this many sweeps for that.
 pub(crate) const SWEEPS_TO_ATTACH: u32 = 2;
+/// A client whose node has died gets this many whole sweeps to resume, before its backlog counts.
+pub(crate) const SWEEPS_TO_RESUME: u32 = 2;
 /// Looking at every session is worth it after this many bytes were delivered, and a few more for
 /// each session.
 pub(crate) const BYTES_BETWEEN_LOOKS: usize = 16 << 10;
