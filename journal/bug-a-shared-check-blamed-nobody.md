@@ -12,3 +12,7 @@ the room may be recovered on their gateway, which the second restart then hits. 
 A second reader found that it no longer saw the join that had waited. So a join now waits at each of two gateways, and one whose gateway has lasted must be answered.
 
 **What it costs.** Two restarts instead of one. A tester of the fix saw four if the player is connected to the room's own node and sends nothing again, and by then no actor of the kind shares a check. And a hot room with a large state can fall behind for as long as it has a quarantine.
+
+**One player's turns.** That tester's player hid behind nothing but her own join. A check whose turns are all one player's now counts against that player and the last of its messages, as a group's does. That costs one restart
+(`a_player_who_shares_a_check_that_aborts_only_with_her_own_join_is_barred_at_once`). Behind another's turn it still takes up to four for a kind, and no more, since sharing then ends. Ending it at the first abort was weighed: that makes it two,
+but one accident in one room would have every hot room of the kind fall behind.

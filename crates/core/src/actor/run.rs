@@ -131,7 +131,7 @@ impl Actor {
             let ended = run.runner.worker.now();
             run.report.longest_turn = run.report.longest_turn.max(ended.since(began));
             if self.unsaved.is_none() {
-                let has_checked = run.report.unchecked_from.is_none();
+                let has_checked = run.report.unchecked.is_none();
                 let in_check = if has_checked { self.state.check_time } else { Duration::ZERO };
                 let in_turns = ended.since(began).saturating_sub(in_check);
                 run.report.restore_time += if replays { in_turns } else { self.state.save_time };
@@ -171,7 +171,7 @@ impl Actor {
         }
         // Unless the instance is ahead, the saved bytes are the state, and must stay.
         if replays && self.is_ahead() && self.puts_off_its_check(run, &group) {
-            run.report.unchecked_from.get_or_insert(run.report.entries.len());
+            self.leave_unchecked(run.report, &group);
             self.state.saved = Bytes::new();
             return group.into_iter().for_each(|turn| self.book(run, turn.replayed_if(true)));
         }
@@ -212,7 +212,7 @@ impl Actor {
     /// Whether a group leaves its check to [the end of the visit](super::shared_check). That spares one if
     /// another input waits, and spares running the group again if its last turn has panicked.
     fn puts_off_its_check(&self, run: &mut Run, group: &[TurnRecord]) -> bool {
-        if run.report.unchecked_from.is_some() {
+        if run.report.unchecked.is_some() {
             return true;
         }
         let is_due = || self.runtime.next_due().is_some_and(|(due, _)| due <= run.time);

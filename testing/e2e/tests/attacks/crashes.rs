@@ -247,6 +247,27 @@ fn a_player_who_hides_in_a_shared_check_that_aborts_is_barred_and_halts_no_room(
     bob.call(&Read(None)).map(drop).map_err(Into::into)
 }
 
+/// The restart ends Eve's gateway too, and she sends nothing again.
+#[test]
+fn a_player_who_shares_a_check_that_aborts_only_with_her_own_join_is_barred_at_once() -> Result<()>
+{
+    let cluster = start()?;
+    let (mut ada, actor) = player_at(&cluster, "ada", "replayed-counter/1".into())?;
+    let log_in_eve = || log_in(&cluster, TARGET, &token_of(&cluster, "eve"));
+    let (mut eve, mut twin) = (log_in_eve()?, log_in_eve()?);
+    eve.join(&actor)?;
+    ada.call(&SlowSaves(()))?;
+    let marker = cluster.data_dir(TARGET).join("dawdles");
+    ada.post(None, "dawdle", &marker);
+    eventually(|| check!(marker.exists(), "the long turn hasn't begun"))?;
+    eve.post(None, "abort_in_save", ());
+    thread::sleep(Duration::from_millis(50));
+    twin.send(&ClientFrame::Join { channel: CHANNEL, actor: actor.parse()?, subscribe: false });
+    settles_after(&cluster, 1)?;
+    let bans = decant(&cluster, "bans").exits_with(0)?;
+    check!(bans.contains("eve") && bans.contains("abort_in_save"), "{bans}")
+}
+
 #[test]
 fn a_player_who_hides_behind_others_in_saves_that_abort_is_barred_after_three() -> Result<()> {
     let cluster = start()?;
