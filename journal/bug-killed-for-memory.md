@@ -23,6 +23,13 @@ game's own takes. A node that never comes back with its disk tells nobody.
 that has honestly taken 128 MiB quarantines it, and bars its player for an hour. Where the kernel always uses huge pages a fault counts as 2 MiB, so there the process's growth nearly decides alone.
 A deliberate `exit` on a thread of the game's own, other than the main one, ends the process 3 s later, or restarts it if a long turn is under way.
 
-**Second reading.** A `kill -9` during an honest large turn does bar its player, on real nodes: `known_issue_a_kill_in_the_middle_of_a_large_turn_bars_nobody`. That is less harm than the bug, so
-the fix stays. The kernel's count of its kills, `oom_kill` in `/proc/vmstat`, could tell the two apart. It wasn't tried: it misses killers in user space, and no test here can make it rise.
+**Second reading.** A `kill -9` during an honest large turn did bar its player, on real nodes. That is less harm than the bug, so
+the fix stays. The kernel's count of its kills, `oom_kill` in `/proc/vmstat`, can tell the two apart, but it misses killers in user space.
 The renamed known issue has its old body.
+
+**No bar for another's kill.** The note now has that count. If it hasn't risen by the next start, the abort and its quarantine are written without a bar (`a_kill_in_the_middle_of_a_large_turn_bars_nobody`). A second such abort
+in that handler bars the player until a lift, as any second one does. So under a killer in user space an attacker costs two nodes instead of one. No test can safely make the count rise, so the test of a kill for memory lowers the one in the note.
+A real kill by the kernel was not tried.
+
+The quarantine stays, or such a killer would end each node that the actor reaches: `known_issue_a_kill_in_the_middle_of_a_large_turn_quarantines_nothing`. Noting only calls that still grow was weighed, but an honest large turn mostly does.
+So was noting them only while memory is short, but a limit that the node can't see would then leave an attacker unbounded.

@@ -37,6 +37,15 @@ impl Abort {
     /// The write isn't conditional on the node's being alive, since it may be given up already.
     /// It does expect the last lift, so that a try that lands late can't undo a later one.
     pub fn write(&self, actor: &Address, found: &[Entry]) -> Option<Txn> {
+        self.write_barring(self.player.as_deref(), actor, found)
+    }
+
+    /// The same for an end that may have had another cause. Only a second one bars its player.
+    pub fn write_in_doubt(&self, actor: &Address, found: &[Entry]) -> Option<Txn> {
+        self.write_barring(None, actor, found)
+    }
+
+    fn write_barring(&self, player: Option<&str>, actor: &Address, found: &[Entry]) -> Option<Txn> {
         let entry =
             |key: String| found.iter().find(|it| it.0 == key).cloned().unwrap_or((key, None));
         let [aborts, quarantine] = [ABORT, QUARANTINE].map(|it| entry(format!("{it}{actor}")));
@@ -49,7 +58,7 @@ impl Abort {
         let new = read(&quarantine).map(|old: Quarantine| old.and(&new)).unwrap_or(new);
         let mut write = vec![replace(&aborts, &all), replace(&quarantine, &new)];
         let mut expect = vec![entry(LAST_LIFT.into()), aborts, quarantine];
-        if let Some(ban) = self.player.as_ref().map(|player| entry(format!("{BAN}{player}"))) {
+        if let Some(ban) = player.map(|player| entry(format!("{BAN}{player}"))) {
             let old = read::<Ban>(&ban).filter(|it| it.holds_at(self.at));
             if !old.as_ref().is_some_and(|it| it.covers(&self.task)) {
                 let handlers = old.into_iter().flat_map(|it| it.handlers);

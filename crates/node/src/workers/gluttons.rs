@@ -2,7 +2,7 @@
 //!
 //! Nothing can catch that kill. So while such a call is under way, a file in the data folder names it.
 //! A run that finds the file counts it as an abort. An ordinary turn leaves none, so an operator's
-//! kill costs nobody a handler.
+//! kill costs nobody a handler. And the player is barred at once only if the kernel has killed something.
 
 use std::{
     collections::HashMap,
@@ -21,6 +21,14 @@ use crate::tuning::workers::GLUTTON_BYTES;
 use crate::{clock::Clock, process};
 
 const NOTE_FILE: &str = "glutton.json";
+
+/// What has ended a process during a call.
+#[derive(Clone, Copy)]
+pub(super) enum Cause {
+    TheCall,
+    /// An operator or a loss of power, or else a killer in user space that watches the memory.
+    Unknown,
+}
 
 pub(crate) struct Gluttons {
     path: PathBuf,
@@ -53,11 +61,15 @@ impl Gluttons {
 
     /// The call in which the last run was killed, if it was one of these. It stays on disk until the
     /// first look.
-    pub(super) fn of_last_run(&self) -> Option<(Address, Abort)> {
+    pub(super) fn of_last_run(&self) -> Option<(Address, Abort, Cause)> {
         // A node that has restarted itself wasn't killed.
         let text = fs::read(&self.path).ok().filter(|_| process::last_restart().is_none())?;
-        let (actor, abort): (Address, Abort) = serde_json::from_slice(&text).ok()?;
-        (Clock::wall() < abort.at + BAR_LASTS).then_some((actor, abort))
+        let (actor, abort, kills): (Address, Abort, Option<i64>) =
+            serde_json::from_slice(&text).ok()?;
+        let has_killed_nothing =
+            kills.zip(kills_for_memory()).is_some_and(|(then, now)| now <= then);
+        let cause = if has_killed_nothing { Cause::Unknown } else { Cause::TheCall };
+        (Clock::wall() < abort.at + BAR_LASTS).then_some((actor, abort, cause))
     }
 
     pub(super) fn forget(&mut self) {
@@ -91,12 +103,19 @@ impl Gluttons {
         if self.noted.replace((thread, call.number)) == Some((thread, call.number)) {
             return;
         }
-        let text = serde_json::to_vec(&(&call.actor, call.abort())).expect("it is plain data");
+        let text = serde_json::to_vec(&(&call.actor, call.abort(), kills_for_memory()))
+            .expect("it is plain data");
         // It needs no sync, since the kernel outlives the process.
         if let Err(why) = fs::write(&self.path, text) {
             tracing::warn!(%why, "can't write {NOTE_FILE} in the data folder");
         }
     }
+}
+
+/// How many processes the kernel has killed for want of memory since it booted, in all cgroups.
+fn kills_for_memory() -> Option<i64> {
+    let text = fs::read_to_string("/proc/vmstat").ok()?;
+    text.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
 }
 
 impl Drop for Gluttons {

@@ -25,6 +25,7 @@ use tokio::{sync::mpsc, time::sleep};
 
 use super::{
     Gluttons, Roster, aborts,
+    gluttons::Cause,
     rationing::Handler,
     thread::{Call, Notes, Owner, Permits},
     thread_state::Thread,
@@ -148,7 +149,7 @@ impl Watchdog {
 
     /// None of the game's code runs meanwhile, since the node can't join without the directory either.
     async fn handle_last_run(&mut self) {
-        if let Some((actor, abort)) = self.gluttons.of_last_run() {
+        if let Some((actor, abort, cause)) = self.gluttons.of_last_run() {
             let task = &abort.task;
             tracing::error!(
                 "the last run was killed while {task:?} of {actor} took much memory, so that goes \
@@ -157,7 +158,7 @@ impl Watchdog {
             while self.directory.cluster().is_none() {
                 sleep(LOOK_GAP).await;
             }
-            self.record(&actor, &abort).await;
+            self.record(&actor, &abort, cause).await;
         }
         self.gluttons.forget();
     }
@@ -240,15 +241,19 @@ impl Watchdog {
         );
         tracing::error!(%actor, "{text}");
         *self.report.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(text);
-        self.record(actor, &call.abort()).await;
+        self.record(actor, &call.abort(), Cause::TheCall).await;
         format!(
             "{task:?} is in quarantine for {actor}; fix the handler, and then run `decant quarantine lift {actor}`"
         )
     }
 
-    async fn record(&mut self, actor: &Address, abort: &Abort) {
+    async fn record(&mut self, actor: &Address, abort: &Abort, cause: Cause) {
+        let write = match cause {
+            Cause::TheCall => Abort::write,
+            Cause::Unknown => Abort::write_in_doubt,
+        };
         let mut found = Vec::new();
-        while let Some(txn) = abort.write(actor, &found) {
+        while let Some(txn) = write(abort, actor, &found) {
             self.directory.submit(TXN, txn);
             match self.outcomes.recv().await {
                 Some(Outcome::Unknown) => {}

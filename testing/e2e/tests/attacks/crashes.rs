@@ -370,6 +370,18 @@ fn start_patient() -> Result<Stage> {
     Stage::start(plan(&["protocol.rebalance=false", "limits.stuck_turn_ms=600000"]))
 }
 
+/// No test can safely have the kernel kill a process, so this changes the count of such kills that a dead
+/// node has noted, if it has.
+fn shift_noted_kills(cluster: &Cluster, node: &str, by: i64) -> Result<()> {
+    let path = cluster.data_dir(node).join("glutton.json");
+    let Ok(text) = fs::read(&path) else { return Ok(()) };
+    let mut note: serde_json::Value = serde_json::from_slice(&text)?;
+    if let Some(kills) = note.get_mut(2) {
+        *kills = kills.as_i64().map(|it| it + by).into();
+    }
+    Ok(fs::write(path, note.to_string())?)
+}
+
 #[test]
 fn a_turn_that_is_killed_for_its_memory_is_quarantined_and_its_player_barred() -> Result<()> {
     let cluster = start_patient()?;
@@ -381,7 +393,9 @@ fn a_turn_that_is_killed_for_its_memory_is_quarantined_and_its_player_barred() -
         let Err(why) = cluster.check_processes() else { return Ok(()) };
         let node = why.to_string().split(' ').next().unwrap_or_default().to_owned();
         deaths += 1;
-        cluster.kill(&node).and_then(|()| cluster.restart(&node))
+        cluster.kill(&node)?;
+        shift_noted_kills(&cluster, &node, -1)?;
+        cluster.restart(&node)
     };
     let words = format!("quarantined {actor}: \"risk\"");
     eventually(|| supervise().and_then(|()| has(&cluster.problems()?.join("\n"), &words)))?;
@@ -410,18 +424,36 @@ fn a_kill_in_the_middle_of_a_long_turn_quarantines_nobody() -> Result<()> {
     has(&decant(&cluster, "bans").exits_with(0)?, "Nobody is banned")
 }
 
-/// The next run can't tell who has killed the last.
-#[test]
-#[should_panic(expected = "an honest player is barred")]
-fn known_issue_a_kill_in_the_middle_of_a_large_turn_bars_nobody() {
-    let cluster = start_patient().unwrap();
-    let (mut ada, _) = player(&cluster, "ada", 0).unwrap();
+/// Kills the node in an honest turn that has taken much memory, and waits until its next run has seen that.
+fn kill_in_a_large_turn(cluster: &Cluster) -> Result<()> {
+    let (mut ada, _) = player(cluster, "ada", 0)?;
     send_all(&mut ada, [frame(CHANNEL.0, false, &Risk(Peril::Feast))]);
     let note = cluster.data_dir(TARGET).join("glutton.json");
-    eventually(|| has(&fs::read_to_string(&note)?, "ada")).unwrap();
-    cluster.kill(TARGET).and_then(|()| cluster.restart(TARGET)).unwrap();
-    let is_barred = eventually(|| has(&decant(&cluster, "bans").exits_with(0)?, "ada")).is_ok();
-    assert!(!is_barred, "an honest player is barred");
+    eventually(|| has(&fs::read_to_string(&note)?, "ada"))?;
+    cluster.kill(TARGET)?;
+    // The kernel may have killed another process meanwhile.
+    shift_noted_kills(cluster, TARGET, 1000)?;
+    cluster.restart(TARGET)?;
+    eventually(|| check!(!note.exists() && cluster.status(TARGET)?.ready, "it isn't back"))
+}
+
+#[test]
+fn a_kill_in_the_middle_of_a_large_turn_bars_nobody() -> Result<()> {
+    let cluster = start_patient()?;
+    kill_in_a_large_turn(&cluster)?;
+    thread::sleep(Duration::from_secs(1));
+    has(&decant(&cluster, "bans").exits_with(0)?, "Nobody is banned")
+}
+
+/// The next run can't tell an operator from a killer in user space that watches the memory.
+#[test]
+#[should_panic(expected = "an honest call is in quarantine")]
+fn known_issue_a_kill_in_the_middle_of_a_large_turn_quarantines_nothing() {
+    let cluster = start_patient().unwrap();
+    kill_in_a_large_turn(&cluster).unwrap();
+    let is_listed =
+        eventually(|| has(&decant(&cluster, "quarantine").exits_with(0)?, "ada")).is_ok();
+    assert!(!is_listed, "an honest call is in quarantine");
 }
 
 /// Nothing tells that from an operator's kill.
