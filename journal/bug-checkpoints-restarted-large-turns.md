@@ -15,3 +15,6 @@ mostly went from 1.2 s to 0.7. It never stood still, and its times overlapped, s
 
 **Open.** Nothing bounds what timers broadcast, so the log is still outrun. A node grew by 630 to 800 MB, and shards stayed fenced for up to 13 s: `known_issue_timers_that_broadcast_a_hundred_megabytes_a_second_fill_no_node`, which is too heavy
 to run beside other tests. Letting a fenced shard's writes go first would shorten those pauses, and was not tried.
+
+That test was later run once in its final form, on a busy machine. It was stopped after a minute or two with no verdict, when the disk had lost some 16 GB. A smaller one wouldn't outrun the log. Charging what a timer sends to its player
+was weighed, and not built: each of those accounts stays at a tenth of its rate, and a room's clock would be slowed for the player who happened to wind it.
