@@ -38,6 +38,7 @@ A hashed map of 200,000 tagged items that comes back in another order, and a lis
 field takes three to seven times as long, which was 1 to 2 s on a crowded machine. A large value is allowed some 50 renamed variants in one release, and a dozen if they are the elements of one set.
 
 **Second look.** Measuring showed that each link of a chain read all those after it, which took 21 s for 5 MB, and that a large set of numbers took 20 times its size merely to come back
-in another order. Both are mended, with tests in `costs.rs`.
+in another order. Both are mended, with tests in `costs.rs`. Two hundred more pairs of random types let no loss pass either. But in three, one value of 400 was refused, since a set's element had been compared with
+another variant, or had taken a partner with more elements. So keys are now compared before values, and within a set a list or a map may not grow.
 
 **What it can't see.** Order counts only in a tuple. And the old type isn't known, so bytes that come back as they were count as kept, also if another variant reads them or they have another meaning now.

@@ -35,8 +35,18 @@ pub(crate) fn require_kept(
     }
     let (trials, budget) = (Trials::new(rewrite, old, new), Budget::of(old));
     let (renames, path, misfits) = Default::default();
-    let mut check =
-        Check { reader, shape, labels, trials, renames, budget, path, misfits, wasted: 0 };
+    let mut check = Check {
+        reader,
+        shape,
+        labels,
+        trials,
+        renames,
+        budget,
+        path,
+        misfits,
+        wasted: 0,
+        is_choosing: false,
+    };
     check.part(&shape.root, old, new).map_err(|Loss { sort, path }| {
         let place = shape.describe(&path);
         match sort {
@@ -85,6 +95,8 @@ struct Check<'a> {
     /// The costly ones, by their addresses. Each level of nested lists would otherwise compare them again.
     misfits: HashMap<[usize; 2], Loss<'a>>,
     path: Vec<Segment<'a>>,
+    /// Whether a partner is sought among several. One with more elements is then taken for another's.
+    is_choosing: bool,
 }
 
 /// An old map, and the new one in its place.
@@ -109,9 +121,12 @@ impl<'a> Check<'a> {
                 self.in_any_order(format, old, new, Lost::Elements)
             }
             (Item::List(count), Item::List(others)) => {
+                let is_tuple = |it: &Self| it.label(new).is_some_and(|it| it.sort == Sort::Tuple);
+                if count < others && self.is_choosing && !is_tuple(self) {
+                    return Err(self.loss(Lost::Value));
+                }
                 let verdict = self.in_order(format, old, new.parts());
-                let is_tuple = || self.label(new).is_some_and(|it| it.sort == Sort::Tuple);
-                if verdict.is_ok() || count == 1 || count < others || is_tuple() {
+                if verdict.is_ok() || count == 1 || count < others || is_tuple(self) {
                     return verdict;
                 }
                 self.in_any_order(format, old, new, Lost::Value)
@@ -218,6 +233,15 @@ impl<'a> Check<'a> {
         let is_twin = |at: &usize| entries[at - 1][0] == entries[*at][0] && !is_taken[*at];
         if let Some(at) = (1..entries.len()).find(is_twin) {
             self.within(segment_of(entries[at][0]), |it| Err(it.loss(Lost::Value)))?;
+        }
+        if self.is_choosing && self.label(new).is_some_and(|it| it.sort == Sort::Map) {
+            let gained = entries
+                .iter()
+                .zip(&is_taken)
+                .filter(|(it, is_taken)| !**is_taken && !self.is_name(it[0]));
+            if gained.count() > unpaired.len() {
+                return Err(self.loss(Lost::Value));
+            }
         }
         let mut variant = 0;
         if !unpaired.is_empty() {
@@ -388,7 +412,11 @@ impl<'a> Check<'a> {
                 losses.fold(loss, |a, b| std::cmp::max_by_key(b, a, |it| (it.sort, it.path.len())))
             })
         };
-        pair(self, old, new, fits, alone)
+        let was_choosing = self.is_choosing;
+        self.is_choosing |= new.len() > 1;
+        let verdict = pair(self, old, new, fits, alone);
+        self.is_choosing = was_choosing;
+        verdict
     }
 
     /// Compares two members that may be no pair, at a price if they aren't.

@@ -197,6 +197,25 @@ fn a_release_may_leave_out_what_is_empty_unless_that_is_flattened() {
     assert!(needless.iter().all(|it| it.contains("Flat(")), "{needless:#?}");
 }
 
+/// Each bag is a part of many others, and none of those is its partner.
+#[test]
+fn bags_that_contain_each_other_may_have_their_keys_renamed() {
+    type Bags<T> = HashSet<(BTreeMap<T, ()>, Vec<T>)>;
+    let (reader, mut dice) = (Reader::of::<Bags<Alloy>>(), Dice(1));
+    let some = |dice: &mut Dice| {
+        Vec::from_iter(
+            [Metal::Iron, Metal::Copper, Metal::Gold].into_iter().filter(|_| dice.below(2) == 0),
+        )
+    };
+    for _ in 0..2000 {
+        let bag = |_| (some(&mut dice).into_iter().map(|it| (it, ())).collect(), some(&mut dice));
+        let old: Bags<Metal> = (0..12).map(bag).collect();
+        let bytes = typed::encode(&old).unwrap();
+        let new: Bags<Alloy> = typed::read(&bytes).unwrap();
+        assert_eq!(reader.require_whole(&bytes, &new), Ok(()), "{old:?}");
+    }
+}
+
 #[test]
 fn no_loss_passes() {
     let releases = [
