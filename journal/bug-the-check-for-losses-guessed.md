@@ -42,3 +42,6 @@ in another order. Both are mended, with tests in `costs.rs`. Two hundred more pa
 another variant, or had taken a partner with more elements. So keys are now compared before values, and within a set a list or a map may not grow.
 
 **What it can't see.** Order counts only in a tuple. And the old type isn't known, so bytes that come back as they were count as kept, also if another variant reads them or they have another meaning now.
+
+**A hole of the fix.** A third two hundred found one. In a set, a trial on one untagged variant answered for another, which had dropped that field and gained one with its value as the default. An alias
+is now believed only once it has been tried on a map that has turned out to be a pair. `the_alias_of_one_untagged_variant_hides_no_field_that_another_has_lost` failed before.

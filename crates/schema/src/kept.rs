@@ -8,7 +8,7 @@
 //! - A field may be missing if it was `None`, or if it was empty, and the type reads it and then leaves it out for that.
 //! - What is retired doesn't count.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use decant_wire::item::Item;
 use decant_wire::typed::{self, Label, Labels, Sort, hash_in_any_order};
@@ -34,12 +34,13 @@ pub(crate) fn require_kept(
         return Ok(());
     }
     let (trials, budget) = (Trials::new(rewrite, old, new), Budget::of(old));
-    let (renames, path, misfits) = Default::default();
+    let (sites, renames, path, misfits) = Default::default();
     let mut check = Check {
         reader,
         shape,
         labels,
         trials,
+        sites,
         renames,
         budget,
         path,
@@ -87,6 +88,8 @@ struct Check<'a> {
     shape: &'a Shape,
     labels: &'a Labels,
     trials: Trials<'a>,
+    /// Those that some map has had.
+    sites: HashSet<Site>,
     /// The new keys of old ones, from maps that have turned out to be a pair.
     renames: HashMap<(Site, &'a [u8]), Piece<'a>>,
     /// For comparing elements that turn out to be no pair, and how many those were.
@@ -243,24 +246,35 @@ impl<'a> Check<'a> {
                 return Err(self.loss(Lost::Value));
             }
         }
-        let mut variant = 0;
-        if !unpaired.is_empty() {
-            let label = self.label(new).ok_or_else(|| self.loss(Lost::Value))?;
-            let gained = entries.into_iter().zip(is_taken).filter(|it| !it.1).map(|it| it.0);
-            variant = self.site(new, label);
-            let site = unpaired.iter().map(|[key, _]| hash(key.0)).fold(variant, u64::wrapping_add);
-            pairs.extend(self.other_keys(
-                Maps { format, old, label, variant, site },
-                unpaired,
-                gained,
-            )?);
+        if unpaired.is_empty() {
+            return self.values(format, &pairs);
         }
-        for [[key, value], [_, new]] in &pairs {
-            self.inner(format, segment_of(*key), *value, *new)?;
+        let label = self.label(new).ok_or_else(|| self.loss(Lost::Value))?;
+        let variant = self.site(new, label);
+        let site = unpaired.iter().map(|[key, _]| hash(key.0)).fold(variant, u64::wrapping_add);
+        let (maps, is_first) =
+            (Maps { format, old, label, variant, site }, self.sites.insert(site));
+        let gained = entries.into_iter().zip(is_taken).filter(|it| !it.1).map(|it| it.0);
+        let renamed = self.other_keys(maps, unpaired, gained)?;
+        self.values(format, &pairs)?;
+        self.values(format, &renamed)?;
+        // An earlier map may have been another variant and no pair, so its answers are checked on one that is.
+        let own = if is_first { maps } else { Maps { site: hash(old.start()), ..maps } };
+        for [entry @ [key, _], [new, _]] in renamed {
+            let is_renamed = self.is_renamed(own, entry, new);
+            if self.afforded(is_renamed)? {
+                self.renames.insert((variant, key.0), new);
+            } else {
+                self.within(segment_of(key), |it| Err(it.loss(Lost::Field)))?;
+            }
         }
-        let renamed = pairs.iter().filter(|[old, new]| old[0] != new[0]);
-        self.renames.extend(renamed.map(|[old, new]| ((variant, old[0].0), new[0])));
         Ok(())
+    }
+
+    fn values(&mut self, format: &'a Format, pairs: &[[Entry<'a>; 2]]) -> Verdict<'a> {
+        pairs
+            .iter()
+            .try_for_each(|&[[key, old], [_, new]]| self.inner(format, segment_of(key), old, new))
     }
 
     /// Looks for the old entries whose keys are gone among those that the map has gained.
