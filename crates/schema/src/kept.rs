@@ -9,8 +9,9 @@
 //! - What is retired doesn't count.
 
 use std::collections::{HashMap, HashSet};
+use std::iter;
 
-use decant_wire::item::Item;
+use decant_wire::item::{self, Item};
 use decant_wire::typed::{self, Label, Labels, Sort, hash_in_any_order};
 
 use crate::pairing::{Member, bytes_of, pair};
@@ -33,22 +34,29 @@ pub(crate) fn require_kept(
     if matches!(old.item(), Item::Nil | Item::List(0) | Item::Map(0)) {
         return Ok(());
     }
-    let (trials, budget) = (Trials::new(rewrite, old, new), Budget::of(old));
-    let (sites, renames, path, misfits) = Default::default();
-    let mut check = Check {
-        reader,
-        shape,
-        labels,
-        trials,
-        sites,
-        renames,
-        budget,
-        path,
-        misfits,
-        wasted: 0,
-        is_choosing: false,
+    let check = |rewrite| {
+        let (trials, budget) = (Trials::new(rewrite, old, new), Budget::of(old));
+        let (sites, renames, path, misfits) = Default::default();
+        let (variants, wasted, is_choosing) = (None, 0, false);
+        Check {
+            reader,
+            shape,
+            new,
+            labels,
+            trials,
+            variants,
+            sites,
+            renames,
+            budget,
+            wasted,
+            misfits,
+            path,
+            is_choosing,
+        }
+        .part(&shape.root, old, new)
     };
-    check.part(&shape.root, old, new).map_err(|Loss { sort, path }| {
+    // A value that has only gained fields or changed its order must never depend on trials.
+    check(None).or_else(|_| check(Some(rewrite))).map_err(|Loss { sort, path }| {
         let place = shape.describe(&path);
         match sort {
             Lost::Value => format!("this build would change the value of `{place:.100}`"),
@@ -86,7 +94,10 @@ type Verdict<'a> = Result<(), Loss<'a>>;
 struct Check<'a> {
     reader: &'a Reader,
     shape: &'a Shape,
+    new: Piece<'a>,
     labels: &'a Labels,
+    /// The variants and tags that the new value has, by their origins. These are no aliases, and need no trials.
+    variants: Option<HashSet<(u64, &'a [u8])>>,
     trials: Trials<'a>,
     /// Those that some map has had.
     sites: HashSet<Site>,
@@ -129,7 +140,8 @@ impl<'a> Check<'a> {
                     return Err(self.loss(Lost::Value));
                 }
                 let verdict = self.in_order(format, old, new.parts());
-                if verdict.is_ok() || count == 1 || count < others || is_tuple(self) {
+                let is_spent = verdict.as_ref().is_err_and(|it| it.sort == Lost::Patience);
+                if verdict.is_ok() || is_spent || count == 1 || count < others || is_tuple(self) {
                     return verdict;
                 }
                 self.in_any_order(format, old, new, Lost::Value)
@@ -323,7 +335,11 @@ impl<'a> Check<'a> {
         if let Some(known) = self.renames.get(&(maps.variant, old[0].0)) {
             return Ok(*known == new);
         }
-        if self.reader.is_retired(&[&self.path[..], &[segment_of(old[0])]].concat()) {
+        let is_own = match sort {
+            Sort::Variant => self.is_written(maps.label.origin, old[0]),
+            _ => self.labels.left_out(maps.label).any(|it| Some(it) == old[0].text()),
+        };
+        if is_own || self.reader.is_retired(&[&self.path[..], &[segment_of(old[0])]].concat()) {
             return Ok(false);
         }
         if let Format::Struct(fields) = format {
@@ -403,8 +419,31 @@ impl<'a> Check<'a> {
         let Some(Label { sort: Sort::Variant | Sort::Name, origin, .. }) = self.label(new) else {
             return Ok(false);
         };
+        if self.is_written(origin, old) {
+            return Ok(false);
+        }
         let is_alias = self.trials.is_variant_alias(origin, [old, read], new);
         self.afforded(is_alias)
+    }
+
+    /// Whether the new value has a variant of this origin by that name.
+    fn is_written(&mut self, origin: u64, name: Piece) -> bool {
+        let variants = self.variants.get_or_insert_with(|| {
+            let names =
+                self.labels.iter().filter(|(_, it)| matches!(it.sort, Sort::Variant | Sort::Name));
+            let text = |(start, label): (usize, Label)| {
+                let mut rest = &self.new.0[start..];
+                // That of a variant with contents is the key of a map.
+                match iter::from_fn(|| item::take(&mut rest))
+                    .find(|it| !matches!(it, Item::Map(1)))?
+                {
+                    Item::Text(text) => Some((label.origin, text)),
+                    _ => None,
+                }
+            };
+            names.filter_map(text).collect()
+        });
+        name.text().is_some_and(|it| variants.contains(&(origin, it.as_bytes())))
     }
 
     /// Finds a new member for each old one, unless that may be `missing`.

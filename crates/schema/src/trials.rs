@@ -50,12 +50,13 @@ enum Question<'a> {
 }
 
 pub(crate) struct Trials<'a> {
-    rewrite: Rewrite<'a>,
+    /// Without it, every answer is no.
+    rewrite: Option<Rewrite<'a>>,
     old: Piece<'a>,
     new: Piece<'a>,
     budget: Budget,
     answers: HashMap<(Site, Question<'a>), bool>,
-    /// What serde has called the fields that it was given twice.
+    /// What old names are written as, where a trial has told that.
     own_names: HashMap<(Site, &'a str), String>,
 }
 
@@ -94,7 +95,7 @@ fn outline<'a>(items: &mut impl Iterator<Item = Item<'a>>, is_key: bool) -> u64 
 }
 
 impl<'a> Trials<'a> {
-    pub(crate) fn new(rewrite: Rewrite<'a>, old: Piece<'a>, new: Piece<'a>) -> Self {
+    pub(crate) fn new(rewrite: Option<Rewrite<'a>>, old: Piece<'a>, new: Piece<'a>) -> Self {
         let (answers, own_names) = Default::default();
         Self { rewrite, old, new, budget: Budget::of(old), answers, own_names }
     }
@@ -157,7 +158,10 @@ impl<'a> Trials<'a> {
         new: Piece<'a>,
     ) -> Result<bool, Spent> {
         let Some((from, to)) = old.text().zip(new.text()) else { return Ok(false) };
-        self.ask(site, Question::VariantAlias(from, to), |it| {
+        if let Some(own) = self.own_names.get(&(site, from)) {
+            return Ok(own == to);
+        }
+        let is_alias = self.ask(site, Question::VariantAlias(from, to), |it| {
             let real = Tally::of(it.new.0, to);
             if it.trial(old, new.0, to)?.as_ref() != Ok(&real) {
                 return Ok(false);
@@ -165,7 +169,9 @@ impl<'a> Trials<'a> {
             // A text that is skipped would also give the same, if `new` is the default.
             let spoilt = it.trial(read, UNREADABLE, to)?.ok();
             Ok(spoilt.is_none_or(|it| it.name < real.name && it.outline != real.outline))
-        })
+        })?;
+        self.own_names.extend(is_alias.then(|| ((site, from), to.into())));
+        Ok(is_alias)
     }
 
     fn ask(
@@ -177,6 +183,10 @@ impl<'a> Trials<'a> {
         if let Some(answer) = self.answers.get(&(site, question)) {
             return Ok(*answer);
         }
+        if self.rewrite.is_none() {
+            return Ok(false);
+        }
+        self.budget.spend(0)?;
         let answer = find(self)?;
         self.answers.insert((site, question), answer);
         Ok(answer)
@@ -189,11 +199,12 @@ impl<'a> Trials<'a> {
         changed: &[u8],
         name: &str,
     ) -> Result<Result<Tally, String>, Spent> {
-        self.budget.spend(self.old.0.len())?;
+        // A refusal mostly ends the reading at that part.
+        self.budget.spend(part.start() + self.old.0.len() / 8)?;
         let (before, rest) = self.old.0.split_at(part.start());
-        let again = (self.rewrite)(&[before, changed, &rest[part.0.len()..]].concat());
-        // A refusal ends the reading. A result was also written, and is tallied along with the real one.
-        self.budget.spend(again.as_ref().map_or(0, |it| 3 * it.len()))?;
+        let again = self.rewrite.ok_or(Spent)?(&[before, changed, &rest[part.0.len()..]].concat());
+        // A result was read to its end and written, and is tallied along with the real one.
+        self.budget.spend(again.as_ref().map_or(0, |it| 4 * it.len()))?;
         Ok(again.map(|it| Tally::of(&it, name)))
     }
 }

@@ -169,3 +169,41 @@ fn a_long_chain_of_large_links_may_gain_a_field_at_little_cost() {
     };
     thread::Builder::new().stack_size(typed::STACK_BYTES).spawn(test).unwrap().join().unwrap();
 }
+
+#[test]
+fn elements_of_hashed_sets_that_are_no_pair_cause_no_trials() {
+    types! {
+        enum Perk { A, B, C, D, E, F, G, H, I, J, K, L, M, N, O, P }
+        struct OldBuff { perk: char }
+        struct Buff { perk: Perk, #[serde(default)] stacks: u8 }
+        struct Cached<T> { units: T, #[serde(skip, default = "terrain")] paths: Vec<u8> }
+    }
+    fn reads<T: Serialize + DeserializeOwned>(units: impl Serialize) -> usize {
+        check::<Cached<T>>(BTreeMap::from([("units", units)])).unwrap();
+        DEFAULTS.get()
+    }
+    let perks = |at: u32| {
+        [0, 1 + at % 7, 8 + at % 8].map(|it| (b'A' + ((at / 56 + it) % 16) as u8) as char)
+    };
+    let sets = Vec::from_iter((0..5000).map(perks));
+    assert_eq!(reads::<Vec<HashSet<Perk>>>(&sets), 1);
+    let buffs = Vec::from_iter(sets.iter().map(|it| it.map(|perk| OldBuff { perk })));
+    assert_eq!(reads::<Vec<HashSet<Buff>>>(&buffs), 1);
+    assert_eq!(reads::<(Vec<HashSet<Buff>>, Vec<Item>)>((&buffs, items(1))), 1);
+}
+
+#[test]
+fn a_flattened_type_with_many_optional_fields_may_have_another_renamed() {
+    types! { struct New { #[serde(alias = "hp")] health: u32, #[serde(flatten)] rest: Options } }
+    macro_rules! options {
+        ($($name:ident)*) => {
+            types! { struct Options { $(#[serde(skip_serializing_if = "Option::is_none")] $name: Option<u32>),* } }
+        };
+    }
+    options!(a b c d e f g h i);
+    let unit = |at: u32| {
+        let some = (0..).zip('a'..='i').filter(|(bit, _)| at >> bit & 1 == 1);
+        BTreeMap::from_iter(some.map(|it| it.1.to_string()).chain(["hp".into()]).map(|it| (it, at)))
+    };
+    check::<Vec<New>>(Vec::from_iter((0..20_000).map(unit))).unwrap();
+}

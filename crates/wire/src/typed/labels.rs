@@ -57,6 +57,11 @@ impl Labels {
         self.number_of(start).map(|number| self.all[number])
     }
 
+    /// Each, with the byte at which its part begins.
+    pub fn iter(&self) -> impl Iterator<Item = (usize, Label)> {
+        self.all.iter().map(|it| (it.start as usize, *it))
+    }
+
     /// The fields that a struct has left out for their values, as `skip_serializing_if` does.
     pub fn left_out(&self, label: Label) -> impl Iterator<Item = &'static str> {
         let omission = |number: u32| Some(self.omissions[number.checked_sub(1)? as usize]);
