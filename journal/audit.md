@@ -480,3 +480,49 @@ a listener was away for 1.3 s just after its socket had left a paused node. One 
 The last run had no control, so we don't know whether the resets matter. We suspect that pings wait behind mail again once the mail that is put off has reached its bound. Mail may also be put off for 7.5 s,
 while a new owner waits 5 s for attaches. The causes turned out to be [handshakes that took too long](bug-a-starved-node-could-not-link-again.md) and [packets that waited in a door's move](bug-away-while-a-door-moved.md).
 The second suspicion was [a bug of its own](bug-away-behind-late-mail.md).
+
+## Against the frozen list, at 4636cde
+
+Somebody who wrote none of the runtime checked [the list](../testing/audit/promises.md) again, on eight cores of a shared machine, often with several runs at once. Each seed was fresh, and these are all the runs.
+None lost, repeated or reordered an acknowledged message, or showed two owners. The recorder gained HAProxy with both files of `deploy/haproxy`. Its checker noticed all 11 errors that were planted in the record of 47561.
+
+| seed | what | acknowledged | verdict |
+| --- | --- | --- | --- |
+| 2071943365 | the standard audit, 104 episodes | 5,467,348 | passed |
+| 47561 | the recorder, behind an HAProxy that ends TLS and is starved, paused and restarted | 35,443 | **failed** (43) |
+| 47562 | overlapping faults, releases and restores | 58,215 | passed |
+| 47563 | as 47561, with TLS passed through | 37,774 | passed |
+| 47564 | single faults, with doors and TLS | 60,841 | **failed** (45) |
+| 47565 | troubles of etcd, partial cuts and wrong clocks, mostly untimed | 68,907 | **failed** (45, 47) |
+| 47566 | large states and bursts | 43,564 | passed |
+| 47567 | hangs, crashes and a worn store | 30,209 | passed |
+| 47568 | a salvage under load, with three disks lost | 8,222 | passed |
+| 47569 | drains behind an HAProxy with no health checks | 16,728 | **failed** (46) |
+| 47571 | single faults, without doors | 44,203 | passed |
+| 47572 | a starved node | 18,721 | **failed**: 3 of 30 absences or returns were reported up to 1.5 s late, which is a known issue |
+| 47573 | a full etcd, a long outage, partial cuts and quick moves, all timed | 49,441 | passed |
+| 47574 | at 3f1e427d: overlapping faults, releases and a restore | 37,379 | passed |
+| 47575 | at 3f1e427d: single faults and partial cuts, with doors and TLS | 61,176 | passed |
+| 47576 | at 3f1e427d: hangs, crashes and a worn store | 33,287 | passed |
+
+The audit's folder had 15 GB after 64 episodes, so its S3 server was told once to give back the space of deleted objects.
+
+All 98 scripts that first showed the bugs of d22bcac held. One of them again needed the line `# end` in `token.key`. Two runs cut the power again and again, and lost none of 75,014 turns.
+With its logs' syncs left out, that script failed, as it must. The recorder's earlier short cases held, and new ones reached rows that had never been checked:
+
+- **A salvage's ranges (G9b).** Three salvages lost 348 acknowledged turns of 68 actors. Each lay in a named range, and after the named time.
+- **Old tokens and a provider's keys (G13f, G13g).** All three libraries went through two rolls, with doors and without, with tokens that were too old to resume or whose key was withdrawn. None reconnected. Revoking the key then closed just its own.
+- **S3 (G17a).** Three clusters collected garbage under the prefixes `p`, `p/inner` and `p2`, and five backups lay in and beside those and each other. All kept their turns. A fourth cluster under `p` was refused, which the script at first took for a start.
+- **Halted actors in a backup (G14c).** They were halted in the restored cluster too. Once resumed they had their turns, and the letters that had waited ran once and in order. But see 44.
+
+Not checked: the two rows that need 200 nodes, and a drain with 5,000 streams.
+
+43. **After one stall of their path, the libraries are slow to leave a node that dies.** HAProxy was paused for 4 s, and 10 s later the client's node was switched off. An ask waited 7.1 to 7.2 s in each library,
+    and 2.0 s without the pause. In 47561, after pauses of 15, 6 and 2 s, two clients waited 13.3 s. A library waits twice its slowest pong of the last 30 s before it asks the cluster, however many quick answers came since.
+    The guarantees had come to allow that after repeated silences of the node, but not after one, and the frozen list doesn't allow it at all.
+44. **A backup warned of 10 of a node's 16 halted actors,** and didn't say that there were more. The first form of that case also had running actors of a `REPLAY` kind that weren't deterministic. The backup replays
+    those, so it warned of them, and they were halted after the restore. Such a game breaks an assumption, so the case now leaves them out.
+45. **Two failures were the recorder's own.** A client that had stopped reading just before its node died noticed the break 7 s later, in a calm episode. And the C# library had refused an ask at once, on a closed channel,
+    so the next flush rightly succeeded; the recorder took that ask for sent, as in 42. Neither complaint remains with that mended.
+46. **With no health checks, 31 of 653 logins got `unavailable`,** from a node that was starting after its drain. The documents demand those checks, and with them none of 477 failed. Each drain still ended in about 7 s.
+47. **All nodes stood still for 2.6 s, with no fault,** and an answer waited 2.85 s. In the same seconds etcd answered no node, and all shared one disk with other work. That the disk stalled is inferred.
