@@ -11,6 +11,7 @@ use jsonwebtoken::{
 };
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use x509_parser::{prelude::FromDer, public_key::RSAPublicKey};
 
 use crate::BadToken;
 
@@ -56,7 +57,7 @@ pub struct Keys(Vec<Key>);
 pub(crate) struct Key {
     /// Its `kid`, if it has one.
     pub(crate) id: Option<String>,
-    /// A short hash of the key itself, which no change to the rest of its file affects.
+    /// A short hash of the key itself, which neither its form nor the rest of its file affects.
     pub(crate) fingerprint: String,
     key: DecodingKey,
 }
@@ -171,10 +172,7 @@ impl Keys {
 
 impl Key {
     fn new(id: Option<String>, key: DecodingKey) -> Self {
-        let hash = match key.kind() {
-            DecodingKeyKind::SecretOrDer(bytes) => digest(&SHA256, bytes),
-            DecodingKeyKind::RsaModulusExponent { n, .. } => digest(&SHA256, n),
-        };
+        let hash = digest(&SHA256, essence(&key));
         let fingerprint = hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")).collect();
         Self { id, fingerprint, key }
     }
@@ -185,6 +183,26 @@ impl Key {
             if family == AlgorithmFamily::Hmac { &[Algorithm::HS256] } else { family.algorithms() };
         let is_named = self.id.is_none() || header.kid.is_none() || self.id == header.kid;
         is_named && algorithms.contains(&header.alg)
+    }
+}
+
+/// The part of a key that is the same in every form in which the key can be written.
+fn essence(key: &DecodingKey) -> &[u8] {
+    fn without_padding(number: &[u8]) -> &[u8] {
+        &number[number.iter().take_while(|byte| **byte == 0).count()..]
+    }
+    match (key.kind(), key.family()) {
+        (DecodingKeyKind::RsaModulusExponent { n, .. }, _) => without_padding(n),
+        (DecodingKeyKind::SecretOrDer(der), AlgorithmFamily::Rsa) => {
+            RSAPublicKey::from_der(der).map_or(der, |(_, key)| without_padding(key.modulus))
+        }
+        // A point's `x`. Its first byte says whether `y` follows.
+        (DecodingKeyKind::SecretOrDer(point), AlgorithmFamily::Ec) => match &point[..] {
+            [2 | 3, x @ ..] => x,
+            [_, both @ ..] => &both[..both.len() / 2],
+            [] => point,
+        },
+        (DecodingKeyKind::SecretOrDer(bytes), _) => bytes,
     }
 }
 

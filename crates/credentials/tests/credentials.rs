@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
 use decant_credentials::{BadKey, BadToken, Claims, Credentials, Keys, Minter, Verifier, file};
-use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use jsonwebtoken::{Algorithm, EncodingKey, Header, jwk::Jwk};
 use rcgen::KeyPair;
 
 const SECRET: &str =
@@ -61,6 +61,31 @@ fn a_public_key_checks_tokens_and_cannot_sign_them() {
         assert_eq!(verifier.verify(&forged), Err(BadToken::Signature));
         assert_eq!(Verifier::new(private).err(), Some(BadKey::Private));
     }
+}
+
+#[test]
+fn a_key_has_one_name_in_all_its_forms() {
+    let name = |file: &str| Keys::parse(file).unwrap().fingerprints().collect::<String>();
+    let kinds = [
+        (&rcgen::PKCS_RSA_SHA256, Algorithm::RS256),
+        (&rcgen::PKCS_ECDSA_P256_SHA256, Algorithm::ES256),
+        (&rcgen::PKCS_ECDSA_P384_SHA384, Algorithm::ES384),
+    ];
+    for (kind, algorithm) in kinds {
+        let [pair, other] = [(); 2].map(|()| KeyPair::generate_for(kind).unwrap());
+        let private = pair.serialize_pem().into_bytes();
+        let key =
+            EncodingKey::from_ec_pem(&private).or_else(|_| EncodingKey::from_rsa_pem(&private));
+        let jwk = Jwk::from_encoding_key(&key.unwrap(), algorithm).unwrap();
+        assert_eq!(name(&serde_json::to_string(&jwk).unwrap()), name(&pair.public_key_pem()));
+        assert_ne!(name(&other.public_key_pem()), name(&pair.public_key_pem()));
+    }
+    let pem = |text| format!("-----BEGIN PUBLIC KEY-----\n{text}\n-----END PUBLIC KEY-----");
+    let whole = "MFkwEwYHKoZIzj0CAQYIKoZIzj0DAQcDQgAEIwDeF8hSmOqWHDZ31tYwNf+l0Iwu\
+        WEnd/Qkjc1OmGz6vVlOIAQnPuhs9mSfbljLPqNeWs1BxwCLYn8+tdkLcKA==";
+    let compressed =
+        "MDkwEwYHKoZIzj0CAQYIKoZIzj0DAQcDIgACIwDeF8hSmOqWHDZ31tYwNf+l0IwuWEnd/Qkjc1OmGz4=";
+    assert_eq!(name(&pem(whole)), name(&pem(compressed)));
 }
 
 #[test]
