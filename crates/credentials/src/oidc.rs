@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::{BadToken, Claims};
+use crate::{BadToken, Claims, token::whole_seconds};
 
 /// A login service whose tokens the cluster accepts.
 #[derive(Debug, Clone)]
@@ -107,7 +107,8 @@ impl Provider {
     pub(crate) fn grant(&self, mut claims: Map<String, Value>) -> Result<Claims, BadToken> {
         let subject = claims.get("sub").and_then(Value::as_str).filter(|it| !it.is_empty());
         let subject = format!("{}{}", self.subject_prefix, subject.ok_or(BadToken::Malformed)?);
-        let expires = claims.remove("exp").and_then(|it| it.as_u64()).ok_or(BadToken::Malformed)?;
+        let expires = claims.remove("exp").as_ref().and_then(whole_seconds);
+        let expires = expires.ok_or(BadToken::Malformed)?;
         claims.insert("sub".into(), subject.clone().into());
 
         let applies = |rule: &&Rule| values(&claims, &rule.claim).contains(&rule.has);

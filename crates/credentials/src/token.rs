@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use serde_json::{Map, Value};
 
 use crate::{BadKey, Keys, Provider, SECRET_PREFIX};
@@ -21,7 +21,7 @@ pub struct Claims {
     #[serde(rename = "sub")]
     pub subject: String,
     /// When the token stops opening channels, in seconds since 1970.
-    #[serde(rename = "exp")]
+    #[serde(rename = "exp", deserialize_with = "read_time")]
     pub expires: u64,
     /// The actors that it may join: whole addresses, or prefixes that end in `*`.
     pub actors: Vec<String>,
@@ -53,6 +53,15 @@ impl Claims {
     pub fn backend(self) -> Self {
         Self { backend: true, ..self }
     }
+}
+
+/// A time in a JWT may have a fraction, which is dropped.
+pub(crate) fn whole_seconds(time: &Value) -> Option<u64> {
+    time.as_u64().or_else(|| time.as_f64().filter(|it| *it >= 0.0).map(|it| it as u64))
+}
+
+fn read_time<'de, D: Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+    whole_seconds(&Value::deserialize(from)?).ok_or_else(|| Error::custom("this is no time"))
 }
 
 /// Signs tokens with a shared secret (HS256).

@@ -2,7 +2,9 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
-use decant_credentials::{BadKey, BadToken, Claims, Credentials, Keys, Minter, Verifier, file};
+use decant_credentials::{
+    BadKey, BadToken, Claims, Credentials, Keys, Minter, Provider, Verifier, file,
+};
 use jsonwebtoken::{Algorithm, EncodingKey, Header, jwk::Jwk};
 use rcgen::KeyPair;
 
@@ -100,6 +102,27 @@ fn a_token_for_another_service_is_refused() {
     let claims = ForTheShop { aud: "shop", claims: claims() };
     let token = jsonwebtoken::encode(&Header::default(), &claims, &key).unwrap();
     assert_eq!(verify(&token), Err(BadToken::Audience));
+}
+
+#[test]
+fn an_expiry_may_have_a_fraction() {
+    let provider = Provider {
+        issuer: "login".into(),
+        audiences: vec!["game".into()],
+        subject_prefix: String::new(),
+        actors: Vec::new(),
+        rules: Vec::new(),
+    };
+    let providers = vec![(provider, Keys::parse(SECRET).ok())];
+    let verifier = Verifier { providers, ..Verifier::new(SECRET).unwrap() };
+    let key = EncodingKey::from_secret(SECRET.as_bytes()).unwrap();
+    let own = serde_json::json!({"sub": "ada", "exp": 1700000000.75, "actors": []});
+    let foreign =
+        serde_json::json!({"sub": "ada", "exp": 1700000000.75, "iss": "login", "aud": "game"});
+    for claims in [own, foreign] {
+        let token = jsonwebtoken::encode(&Header::default(), &claims, &key).unwrap();
+        assert_eq!(verifier.verify(&token).map(|it| it.claims.expires), Ok(1_700_000_000));
+    }
 }
 
 #[test]
