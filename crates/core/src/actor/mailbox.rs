@@ -377,8 +377,10 @@ impl Actor {
                     }
                 })
             }
-            SessionMail::Leave => sessions.with(id, |session, feed| {
-                if session.is_open() {
+            SessionMail::Leave | SessionMail::Dismiss(_) => sessions.with(id, |session, feed| {
+                let is_outdated =
+                    matches!(mail, SessionMail::Dismiss(epoch) if epoch < session.holder.epoch);
+                if session.is_open() && !is_outdated {
                     let why = Failure::new(Code::Left, "the client left");
                     queue.push_back(Input::Leave { session: id, why });
                 } else {

@@ -22,9 +22,7 @@ struct Farewell {
     actor: ActorId,
     /// Mail needs this, and a join that was cut off has yet to learn it.
     binding: Option<Binding>,
-    /// The holder whose client may resume. Without one, the client has left.
-    away: Option<Epoch>,
-    is_in_doubt: bool,
+    news: SessionMail,
     /// For how many ticks it has had no answer, once it is sent.
     silent_ticks: Option<u32>,
     send_at: Instant,
@@ -41,6 +39,11 @@ impl Farewells {
         let is_in_doubt = may_resume && connection.may_have_handed_over(cx);
         // A new epoch, so that a late attach of this connection can't bring its client back.
         let epoch = Epoch { hops: connection.epoch.hops + 1, ..connection.epoch };
+        let news = match may_resume {
+            true if is_in_doubt => SessionMail::MayBeAway(epoch),
+            true => SessionMail::Away(epoch),
+            false => SessionMail::Dismiss(epoch),
+        };
         for state in connection.channels.values().filter(|it| it.is_opened) {
             let binding = match state.stage {
                 Stage::Joining(_) => None,
@@ -51,8 +54,7 @@ impl Farewells {
             let mut farewell = Farewell {
                 actor: state.actor,
                 binding,
-                away: may_resume.then_some(epoch),
-                is_in_doubt,
+                news: news.clone(),
                 silent_ticks: None,
                 send_at: if is_in_doubt { cx.after(LONGEST_RESEND) } else { cx.now.instant },
                 forget_at: cx.after(cx.config.session_timeout),
@@ -97,9 +99,7 @@ impl Farewells {
 impl Farewell {
     fn send(&mut self, cx: &mut Context, session: SessionId) {
         if let Some(binding) = self.binding.filter(|_| cx.is_past(self.send_at)) {
-            let away = if self.is_in_doubt { SessionMail::MayBeAway } else { SessionMail::Away };
-            let news = self.away.map_or(SessionMail::Leave, away);
-            cx.post(self.actor, Mail::Session(session, binding, news));
+            cx.post(self.actor, Mail::Session(session, binding, self.news.clone()));
             self.silent_ticks.get_or_insert(0);
         }
     }

@@ -110,6 +110,8 @@ pub(crate) enum SessionMail {
     /// The same, unless it has handed over to a node that has yet to be heard.
     MayBeAway(Epoch),
     Leave,
+    /// The holder with this epoch has ended the client's connection for good. A later holder may have another.
+    Dismiss(Epoch),
     /// The client's new token doesn't cover the actor. Unlike one that leaves, it still wants what is unread.
     Withdraw,
     /// Answers [`News::WhoIsSlow`].
