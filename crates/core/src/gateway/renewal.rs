@@ -29,7 +29,7 @@ impl Gateway {
             Ok(grant) => {
                 // If the login service hands out the same token again, the client must not be made
                 // to ask it in a loop.
-                let lasts_longer = grant.expires > connection.grant.expires;
+                let has_new_expiry = grant.expires != connection.grant.expires;
                 (connection.grant, connection.standing) = (grant, Standing::Admitted);
                 cx.act(Action::Client(id, ClientAction::ChangePayer(connection.grant.payer())));
                 send(cx, id, DoorFrame::Renewed);
@@ -39,7 +39,7 @@ impl Gateway {
                 self.judge_waiting_joins(cx, id);
                 let connection = self.connections.get_mut(&id).expect("it was just found");
                 connection.leave_what_is_not_covered(cx, id, &mut self.shared.watched);
-                if lasts_longer {
+                if has_new_expiry {
                     self.plan_reminder(cx, id);
                 }
             }

@@ -88,6 +88,15 @@ fn an_expired_token_keeps_its_channels_and_opens_no_other_until_it_is_renewed() 
 }
 
 #[test]
+fn a_client_is_reminded_of_a_new_token_that_ends_sooner_than_the_last() -> Result<()> {
+    let cluster = start(1, &[])?;
+    let mint = |seconds| cluster.credentials().mint(&fading("ada", seconds));
+    let mut ada = log_in(&cluster, "n1", &mint(86_400))?;
+    renew(&mut ada, mint(12))?;
+    Ok(ada.wait_for(|frame| matches!(frame, DoorFrame::Expiring { .. }).then_some(()))?)
+}
+
+#[test]
 fn the_library_renews_its_token_on_the_open_connection() -> Result<()> {
     let cluster = start(1, &[])?;
     let mut next = fading("ada", 600);
