@@ -3,15 +3,18 @@
 //! It can bring a broken session back, for a limited time. Only the session's actors know whether
 //! there is one, since its last node may be dead. So the connection is welcomed *on trial*: it has a
 //! moment to name its channels, and is closed unless an actor knows one of them or it renews.
+//!
+//! A spare names no channel while its client waits for the old connection, so its trial goes on.
 
 use std::collections::VecDeque;
 
-use decant_wire::{Code, Failure};
+use decant_wire::{ClientFrame, Code, Failure};
 use serde::{Deserialize, Serialize};
 
 use super::admission::{expired, refusal};
 use super::{Connection, Gateway, unavailable};
 use crate::api::access::{Refused, SubjectId};
+use crate::api::client::Grant;
 use crate::api::tuning::gateway::TRIAL;
 use crate::context::Context;
 use crate::ids::ConnectionId;
@@ -21,6 +24,10 @@ use crate::time::Instant;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Standing {
     Admitted,
+    /// It is on trial, and has named no channel yet.
+    Idle,
+    /// The same, but it has probed.
+    Spare,
     OnTrial,
     /// Its trial is over, but some of the actors that it named have yet to answer.
     AwaitsVerdict,
@@ -33,36 +40,64 @@ impl Gateway {
     /// Decides on a hello with an expired token and no pass.
     pub(super) fn put_on_trial(cx: &mut Context, new: &mut Connection) -> Result<(), Failure> {
         let resumes = !new.plain && new.epoch.connection > 1;
-        if !resumes || cx.now.wall.since(new.grant.expires) > cx.config.access.resume_after_expiry {
+        if !resumes || is_too_old(cx, &new.grant) {
             return Err(expired(cx));
         }
-        // Otherwise one trial after another would keep a drain from ending.
-        if cx.is_cordoned() && cx.view.active().next().is_some() {
+        if is_leaving(cx) {
             return Err(unavailable());
         }
-        new.standing = Standing::OnTrial;
+        new.standing = Standing::Idle;
         Ok(())
     }
 
     pub(super) fn begin_trial(&mut self, cx: &Context, id: ConnectionId) {
-        if self.connections[&id].standing != Standing::Admitted {
-            self.trials.push_back((cx.after(TRIAL), id));
+        let connection = self.connections.get_mut(&id);
+        if let Some(connection) = connection.filter(|it| it.standing != Standing::Admitted) {
+            connection.trial_ends = cx.after(TRIAL);
+            self.trials.push_back((connection.trial_ends, id));
+        }
+    }
+
+    /// The time to name channels counts from the first, however long the connection was unused.
+    pub(super) fn follow_trial(&mut self, cx: &Context, id: ConnectionId, frame: &ClientFrame) {
+        let standing = match frame {
+            ClientFrame::Probe { .. } => Standing::Spare,
+            ClientFrame::Join { .. } | ClientFrame::Resume { .. } => Standing::OnTrial,
+            _ => return,
+        };
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if matches!(connection.standing, Standing::Idle | Standing::Spare) {
+            connection.standing = standing;
+            if standing == Standing::OnTrial {
+                self.begin_trial(cx, id);
+            }
         }
     }
 
     pub(super) fn end_trials(&mut self, cx: &mut Context) {
-        while let Some(&(_, id)) = self.trials.front().filter(|(due, _)| *due <= cx.now.instant) {
+        while let Some(&(due, id)) = self.trials.front().filter(|(due, _)| *due <= cx.now.instant) {
             self.trials.pop_front();
             let connection = self.connections.get_mut(&id);
-            let Some(connection) = connection.filter(|it| it.standing != Standing::Admitted) else {
-                continue;
-            };
-            if connection.channels.is_empty() {
-                let why = expired(cx);
-                self.fail(cx, id, why);
-            } else {
-                connection.standing = Standing::AwaitsVerdict;
-                self.begin_trial(cx, id);
+            let Some(connection) = connection.filter(|it| it.trial_ends == due) else { continue };
+            match connection.standing {
+                Standing::Admitted => {}
+                Standing::Spare if !is_too_old(cx, &connection.grant) && !is_leaving(cx) => {
+                    self.begin_trial(cx, id);
+                }
+                // Its resumes may be on their way, so the client must not take this for final.
+                Standing::Idle | Standing::Spare => {
+                    let reason = "the token has expired, and no channel was resumed in time";
+                    let why = refusal(cx, Refused::ExpiredToken, Code::Unavailable, reason);
+                    self.fail(cx, id, why);
+                }
+                Standing::OnTrial | Standing::AwaitsVerdict if connection.channels.is_empty() => {
+                    let why = expired(cx);
+                    self.fail(cx, id, why);
+                }
+                Standing::OnTrial | Standing::AwaitsVerdict => {
+                    connection.standing = Standing::AwaitsVerdict;
+                    self.begin_trial(cx, id);
+                }
             }
         }
     }
@@ -80,4 +115,13 @@ impl Gateway {
         self.fail(cx, id, why);
         true
     }
+}
+
+fn is_too_old(cx: &Context, grant: &Grant) -> bool {
+    cx.now.wall.since(grant.expires) > cx.config.access.resume_after_expiry
+}
+
+/// Such a node has no trials, or one after another would keep its drain from ending.
+fn is_leaving(cx: &Context) -> bool {
+    cx.is_cordoned() && cx.view.active().next().is_some()
 }
