@@ -137,6 +137,8 @@ pub(crate) mod clients {
     pub(crate) const LEAST_SESSION_BACKLOG_BYTES: usize = 64 << 10;
     /// While more logins than this wait, clients are told to try again.
     pub(crate) const MOST_WAITING: usize = 256;
+    /// A renewal that waits is given up if more than this has been read behind all those together.
+    pub(crate) const MOST_HELD_BYTES: usize = 16 << 20;
     /// In this time a subject may show a few tokens for each connection that it may have.
     pub(crate) const LOGIN_PERIOD: Duration = secs(5);
     /// How many: enough to replace them all four times.

@@ -63,6 +63,8 @@ pub(crate) struct Logins {
     trust: Trust,
     /// Each asks for a fetch from the provider in the same place.
     wishes: Vec<Arc<Notify>>,
+    /// For each provider, whether the last fetch failed.
+    is_down: Vec<bool>,
     waiting: Vec<Waiting>,
     /// Those that waited, and what was decided.
     decided: Vec<(Waiting, Result<Grant, Refusal>)>,
@@ -70,7 +72,8 @@ pub(crate) struct Logins {
 
 impl Logins {
     pub(crate) fn new(verifier: Verifier, trust: Trust, wishes: Vec<Arc<Notify>>) -> Self {
-        Self { verifier, trust, wishes, waiting: Vec::new(), decided: Vec::new() }
+        let is_down = vec![false; wishes.len()];
+        Self { verifier, trust, wishes, is_down, waiting: Vec::new(), decided: Vec::new() }
     }
 
     /// Checks what a hello shows, which may be a pass in a token's place.
@@ -109,7 +112,10 @@ impl Logins {
     /// Has the provider's keys fetched. [`Self::next_decided`] gives the request back afterwards.
     pub(super) fn wait(&mut self, waiting: Waiting) -> Result<(), Refusal> {
         self.wishes[waiting.provider].notify_one();
-        if self.waiting.len() >= MOST_WAITING {
+        // A renewal holds up a connection that works, and would again and again in an outage.
+        let is_in_vain =
+            matches!(waiting.request, Request::Renewal) && self.is_down[waiting.provider];
+        if is_in_vain || self.waiting.len() >= MOST_WAITING {
             return Err(keys_unavailable());
         }
         self.waiting.push(waiting);
@@ -131,6 +137,7 @@ impl Logins {
     }
 
     pub(super) fn take_keys(&mut self, Fetched { provider, asked_at, keys }: Fetched) {
+        self.is_down[provider] = keys.is_none();
         let unknown = match keys {
             Some(keys) => {
                 self.verifier.providers[provider].1 = Some(keys);
@@ -163,7 +170,7 @@ fn denied(why: &BadToken) -> Refusal {
     (Refused::BadToken, Failure::new(Code::Denied, why.to_string()))
 }
 
-fn keys_unavailable() -> Refusal {
+pub(super) fn keys_unavailable() -> Refusal {
     let reason = "this node can't get the keys of the token's issuer just now; try again";
     (Refused::KeysUnavailable, Failure::new(Code::Unavailable, reason))
 }

@@ -153,6 +153,54 @@ fn a_new_key_works_at_once_and_a_withdrawn_one_stops() -> Result<()> {
 }
 
 #[test]
+fn what_follows_a_renewal_waits_with_it_for_a_new_key() -> Result<()> {
+    let keys = [Key::new("old")?, Key::new("new")?, Key::new("newer")?, Key::new("unlisted")?];
+    let provider = Provider::start(vec![keys[0].jwk()])?;
+    let table = provider.table("/", "audience = 'game', actors = ['guest/{hall}']");
+    let cluster = start(1, &[&format!("oidc=[{table}]")])?;
+    let token = |key: usize, hall| {
+        let issuer = format!("{}/", provider.url);
+        keys[key].sign(json!({"iss": issuer, "aud": "game", "sub": "ada", "hall": hall}))
+    };
+    let renew = |key, hall| ClientFrame::Renew { token: token(key, hall) };
+    let answer = |ada: &mut RawClient| {
+        ada.wait_for(|frame| match frame {
+            DoorFrame::Renewed => Some(None),
+            DoorFrame::RenewFailed { why } => Some(Some(why.code)),
+            _ => None,
+        })
+    };
+    let mut ada = log_in(&cluster, "n1", &token(0, "blue"))?;
+
+    // In the same message, and in the next.
+    provider.state().keys.push(keys[1].jwk());
+    let actor = "guest/red".parse()?;
+    let join = ClientFrame::Join { channel: Channel(1), actor, subscribe: false };
+    let mut message = Vec::new();
+    [renew(1, "red"), join].iter().for_each(|frame| binary::encode_client(frame, &mut message));
+    ada.socket.send(message.into())?;
+    ensure!(ada.call(&WhoAmI("hall".into()))?.2.as_deref() == Some("red"));
+
+    // Each gets its answer, in order.
+    provider.state().keys.push(keys[2].jwk());
+    [2, 3, 0].into_iter().for_each(|key| ada.send(&renew(key, "red")));
+    for expected in [None, Some(Code::Denied), None] {
+        ensure!(answer(&mut ada)? == expected);
+    }
+
+    provider.state().is_down = true;
+    ada.send(&renew(3, "green"));
+    ensure!(answer(&mut ada)? == Some(Code::Unavailable));
+    // The provider can't answer while this is held, and is known to be down.
+    let stuck = provider.state();
+    let began = Instant::now();
+    ada.send(&renew(3, "green"));
+    ensure!(ada.call(&WhoAmI("hall".into()))?.2.as_deref() == Some("red"));
+    drop(stuck);
+    check!(began.elapsed().as_secs() < 5, "it waited for a fetch")
+}
+
+#[test]
 fn a_provider_that_is_down_is_reported_and_known_keys_go_on_working() -> Result<()> {
     let key = Key::new("one")?;
     let provider = Provider::start(vec![key.jwk()])?;
