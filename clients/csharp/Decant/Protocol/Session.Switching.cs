@@ -38,12 +38,19 @@ namespace Decant.Protocol
 
         void HandleGreeting(double now, long link, DoorFrame frame)
         {
-            var refusal = frame is DoorFrame.Error error && IsFinal(error.Code) ? error : null;
-            var hasOtherToken = refusal != null && tokens.NoteRefusedHello();
-            if (hasOtherToken) ReportRefusedToken(refusal.Code, refusal.Reason);
+            var error = frame as DoorFrame.Error;
+            if (error != null && error.Code == Code.Unavailable) tokens.NoteUnavailable();
             if (frame is DoorFrame.Welcome welcome) HandleWelcome(now, link, welcome);
+            else if (error != null && IsFinal(error.Code)) HandleRefusal(now, link, error);
+            else HangUp(now, link);
+        }
+
+        void HandleRefusal(double now, long link, DoorFrame.Error why)
+        {
+            var hasOtherToken = tokens.NoteRefusedHello();
+            if (hasOtherToken && tokens.IsHelloUntried) ReportRefusedToken(why.Code, why.Reason);
             // While the old connection may work, a refusal ends only the new one.
-            else if (refusal != null && !hasOtherToken && IsLost(now)) Fail(refusal.Code, refusal.Reason);
+            if (!hasOtherToken && IsLost(now)) Fail(why.Code, why.Reason);
             else HangUp(now, link);
         }
 

@@ -15,8 +15,10 @@ namespace Decant.Protocol
         readonly Queue<string> inRenewals = new Queue<string>();
         /// <summary>The one to show next, the last that was accepted, and that of the last hello unless that had a pass.</summary>
         string newest, accepted, inHello;
-        /// <summary>Whether the newest was replaced after the last hello that had it.</summary>
+        /// <summary>Whether the last hello that had a token had another than the newest.</summary>
         bool isNew;
+        /// <summary>Whether the next hello shows the accepted one, because a door couldn't check the newest.</summary>
+        bool goesBack;
 
         public Tokens(string first) => newest = first;
 
@@ -28,9 +30,12 @@ namespace Decant.Protocol
 
         public string ForHello(string pass)
         {
-            isNew &= pass != null;
-            inHello = pass == null ? newest : null;
-            return pass ?? newest;
+            inHello = null;
+            if (pass != null) return pass;
+            inHello = (goesBack ? accepted : null) ?? newest;
+            isNew = inHello != newest;
+            goesBack = false;
+            return inHello;
         }
 
         /// <summary>Null if the connection has the newest.</summary>
@@ -45,6 +50,12 @@ namespace Decant.Protocol
         {
             if (inHello == newest || accepted == null) accepted = inHello;
         }
+
+        /// <summary>The door may lack the keys for the newest token, so that takes turns with the accepted one.</summary>
+        public void NoteUnavailable() => goesBack = inHello != null && IsHelloUntried;
+
+        /// <summary>Whether the last hello had a token that no door has accepted yet.</summary>
+        public bool IsHelloUntried => inHello != accepted;
 
         /// <summary>Returns whether another token is worth a try.</summary>
         public bool NoteRefusedHello() => inHello != null && GiveUp(inHello);

@@ -263,11 +263,8 @@ export class Session {
   }
 
   #handleGreeting(now: number, link: number, frame: DoorFrame): void {
-    if (frame.type === "error" && isFinal(frame)) {
-      if (this.#tokens.noteRefusedHello()) this.events.push({ ...frame, type: "renew_failed" });
-      // While the old connection may work, a refusal ends only the new one.
-      else if (this.#isLost(now)) return this.fail(frame);
-    }
+    if (frame.type === "error" && isFinal(frame)) return this.#handleRefusal(now, link, frame);
+    if (frame.type === "error" && frame.code === "unavailable") this.#tokens.noteUnavailable();
     if (frame.type !== "welcome") return this.#hangUp(now, link);
     const tookMs = this.#dialer.noteWelcome(now);
     this.#tokens.noteWelcome();
@@ -282,6 +279,16 @@ export class Session {
     const switchAt = Math.max(silentSince + LONGEST_SILENCE_MS, earliest);
     this.#spare = new Spare(link, frame, now, graceMs, switchAt);
     this.#tendSpare(now);
+  }
+
+  #handleRefusal(now: number, link: number, why: Failure): void {
+    if (this.#tokens.noteRefusedHello()) {
+      if (this.#tokens.isHelloUntried) this.events.push({ ...why, type: "renew_failed" });
+    } else if (this.#isLost(now)) {
+      // While the old connection may work, a refusal ends only the new one.
+      return this.fail(why);
+    }
+    this.#hangUp(now, link);
   }
 
   #handleAtSpare(now: number, spare: Spare, frame: DoorFrame): void {

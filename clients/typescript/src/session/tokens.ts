@@ -4,9 +4,11 @@
 export class Tokens {
   /** The one to show next. */
   #newest: string;
-  /** Whether it was replaced after the last hello that had it. */
+  /** Whether the last hello that had a token had another. */
   #isNew = false;
   #accepted: string | undefined;
+  /** Whether the next hello shows that one, because a door couldn't check the newest. */
+  #goesBack = false;
   /** That of the last hello, unless that had a pass. */
   #inHello: string | undefined;
   /** Those of the renewals that have no answer yet. */
@@ -22,9 +24,12 @@ export class Tokens {
   }
 
   forHello(pass: string | undefined): string {
-    if (!pass) this.#isNew = false;
-    this.#inHello = pass ? undefined : this.#newest;
-    return pass || this.#newest;
+    this.#inHello = undefined;
+    if (pass) return pass;
+    this.#inHello = (this.#goesBack ? this.#accepted : undefined) ?? this.#newest;
+    this.#isNew = this.#inHello !== this.#newest;
+    this.#goesBack = false;
+    return this.#inHello;
   }
 
   forRenewal(): string | undefined {
@@ -37,6 +42,16 @@ export class Tokens {
     if (this.#inHello === this.#newest || this.#accepted === undefined) {
       this.#accepted = this.#inHello;
     }
+  }
+
+  /** The door may lack the keys for the newest token, so that takes turns with the accepted one. */
+  noteUnavailable(): void {
+    this.#goesBack = this.#inHello !== undefined && this.isHelloUntried;
+  }
+
+  /** Whether the last hello had a token that no door has accepted yet. */
+  get isHelloUntried(): boolean {
+    return this.#inHello !== this.#accepted;
   }
 
   /** Returns whether another token is worth a try. */

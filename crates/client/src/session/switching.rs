@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use decant_wire::{ClientFrame, DoorFrame};
+use decant_wire::{ClientFrame, Code, DoorFrame, Failure};
 
 use super::{Cause, Current, Event, Link, Session, receive::is_final};
 
@@ -49,14 +49,24 @@ impl Session {
             DoorFrame::Welcome { node, doors, window } => {
                 self.handle_welcome(now, Welcomed { link, node, doors, window });
             }
-            DoorFrame::Error { why } if is_final(&why) && self.tokens.note_refused_hello() => {
-                self.events.push_back(Event::RenewFailed(why));
+            DoorFrame::Error { why } if is_final(&why) => self.handle_refusal(now, link, why),
+            DoorFrame::Error { why } if why.code == Code::Unavailable => {
+                self.tokens.note_unavailable();
                 self.hang_up(now, link);
             }
-            // While the old connection may work, a refusal ends only the new one.
-            DoorFrame::Error { why } if is_final(&why) && self.is_lost(now) => self.fail(why),
             _ => self.hang_up(now, link),
         }
+    }
+
+    fn handle_refusal(&mut self, now: Instant, link: Link, why: Failure) {
+        let is_untried = self.tokens.is_hello_untried();
+        if self.tokens.note_refused_hello() {
+            self.events.extend(is_untried.then_some(Event::RenewFailed(why)));
+        } else if self.is_lost(now) {
+            // While the old connection may work, a refusal ends only the new one.
+            return self.fail(why);
+        }
+        self.hang_up(now, link);
     }
 
     /// Whether there is no connection, or no more hope for it.

@@ -10,9 +10,11 @@ use decant_wire::{Code, Failure, MAX_TOKEN_BYTES};
 pub(super) struct Tokens {
     /// The one to show next.
     newest: String,
-    /// Whether it was replaced after the last hello that had it.
+    /// Whether the last hello that had a token had another.
     is_new: bool,
     accepted: Option<String>,
+    /// Whether the next hello shows that one, because a door couldn't check the newest.
+    goes_back: bool,
     /// That of the last hello, unless that had a pass, and those of the renewals that have no answer yet.
     in_hello: Option<String>,
     in_renewals: VecDeque<String>,
@@ -21,7 +23,14 @@ pub(super) struct Tokens {
 impl Tokens {
     pub(super) fn new(newest: String) -> Self {
         let in_renewals = VecDeque::new();
-        Self { newest, is_new: false, accepted: None, in_hello: None, in_renewals }
+        Self {
+            newest,
+            is_new: false,
+            accepted: None,
+            goes_back: false,
+            in_hello: None,
+            in_renewals,
+        }
     }
 
     /// A door may close a connection over a token that is far too long, without saying why.
@@ -35,9 +44,13 @@ impl Tokens {
     }
 
     pub(super) fn for_hello(&mut self, pass: Option<String>) -> String {
-        self.is_new &= pass.is_some();
-        self.in_hello = pass.is_none().then(|| self.newest.clone());
-        pass.unwrap_or_else(|| self.newest.clone())
+        self.in_hello = None;
+        pass.unwrap_or_else(|| {
+            let goes_back = std::mem::take(&mut self.goes_back);
+            let token = self.accepted.as_ref().filter(|_| goes_back).unwrap_or(&self.newest);
+            self.is_new = *token != self.newest;
+            self.in_hello.insert(token.clone()).clone()
+        })
     }
 
     pub(super) fn for_renewal(&mut self) -> Option<String> {
@@ -49,6 +62,16 @@ impl Tokens {
     pub(super) fn note_welcome(&mut self) {
         let is_best = |token: &String| *token == self.newest || self.accepted.is_none();
         self.accepted = self.in_hello.take().filter(is_best).or(self.accepted.take());
+    }
+
+    /// The door may lack the keys for the newest token, so that takes turns with the accepted one.
+    pub(super) fn note_unavailable(&mut self) {
+        self.goes_back = self.in_hello.take().is_some_and(|it| Some(it) != self.accepted);
+    }
+
+    /// Whether the last hello had a token that no door has accepted yet.
+    pub(super) fn is_hello_untried(&self) -> bool {
+        self.in_hello != self.accepted
     }
 
     /// Returns whether another token is worth a try.
