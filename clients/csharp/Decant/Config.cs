@@ -16,6 +16,7 @@ namespace Decant
         /// <summary>
         /// Fetches a new token, whenever the door says that the old one is about to expire. If it fails, it is
         /// called again at the door's next reminder. Without it, call <see cref="Client.SetToken"/> in time.
+        /// It is also called if the old one is denied on a later connection, and then has 10 s to save the session.
         /// </summary>
         public Func<Task<string>> RenewToken { get; set; }
 

@@ -30,6 +30,7 @@ namespace Decant
         {
             var name = Guid.NewGuid();
             session = new Session(Now, name.ToString("N"), config, new Random(name.GetHashCode()));
+            session.Renews = config.RenewToken != null;
             this.openSocket = openSocket;
             Flush();
         }

@@ -90,6 +90,7 @@ namespace Decant.Tests
                     var filler = new string('x', (int)Number(input, "bytes"));
                     session.SetToken(input.TryGetValue("token", out var token) ? (string)token : filler);
                     break;
+                case "renews": session.Renews = true; break;
                 case "opened": session.HandleOpened(now, link); break;
                 case "broken": session.HandleBroken(now, link); break;
                 case "wait": WaitUntil(now + Number(input, "ms")); break;

@@ -17,6 +17,7 @@ export interface Config {
   /**
    * Fetches a new token, whenever the door says that the old one is about to expire. If it throws,
    * it is called again at the door's next reminder. Without it, call `setToken` in time.
+   * It is also called if the old one is denied on a later connection, and then has 10 s to save the session.
    */
   renewToken?(): Promise<string> | string;
   /** Opens a WebSocket. Needed where there is no global one, as in Node 20. */
@@ -79,6 +80,7 @@ export class Client {
     const name = crypto.getRandomValues(new Uint32Array(4)).join("-");
     const timing = { ...DEFAULT_TIMING, ...config.timing };
     const session = new Session(performance.now(), { name, token, doors, timing });
+    session.renews = config.renewToken !== undefined;
     this.#driver = new Driver(session, openSocket, (news) => {
       try {
         this.#handle(news);

@@ -95,6 +95,8 @@ class Player {
         return session.leave(input.channel);
       case "token":
         return session.setToken(input.token ?? "x".repeat(input.bytes));
+      case "renews":
+        return void (session.renews = true);
       case "opened":
         return session.handleOpened(this.now, input.link);
       case "broken":

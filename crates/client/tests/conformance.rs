@@ -63,6 +63,7 @@ impl Player {
                 let filler = || "x".repeat(number("bytes") as usize);
                 self.session.set_token(input["token"].as_str().map_or_else(filler, Into::into));
             }
+            "renews" => self.session.expect_renewals(),
             "opened" => self.session.handle_opened(self.now, link),
             "broken" => self.session.handle_broken(self.now, link),
             "wait" => {

@@ -25,6 +25,11 @@ namespace Decant.Protocol
             public double GraceMs;
         }
 
+        /// <summary>
+        /// Whether the game answers Expiring with a new token. It is then asked for one before a denied hello ends the session.
+        /// </summary>
+        public bool Renews;
+
         Spare spare;
         /// <summary>The connection that a handover has left, or null.</summary>
         long? overlapping;
@@ -49,8 +54,12 @@ namespace Decant.Protocol
         {
             var hasOtherToken = tokens.NoteRefusedHello();
             if (hasOtherToken && tokens.IsHelloUntried) ReportRefusedToken(why.Code, why.Reason);
+            // A provider may have withdrawn the token's key, and no reminder comes for that.
+            var mayRenew = Renews && wasConnected && why.Code == Code.Denied;
+            if (!hasOtherToken && mayRenew && tokens.BeginFetch(now))
+                Events.Enqueue(new SessionEvent.Noticed { Notice = new DoorFrame.Expiring() });
             // While the old connection may work, a refusal ends only the new one.
-            if (!hasOtherToken && IsLost(now)) Fail(why.Code, why.Reason);
+            if (!hasOtherToken && IsLost(now) && !tokens.IsFetching(now)) Fail(why.Code, why.Reason);
             else HangUp(now, link);
         }
 

@@ -11,6 +11,11 @@ namespace Decant.Protocol
         /// <summary>The longest token that a door takes.</summary>
         public const int MaxBytes = 8 << 10;
 
+        /// <summary>How long a game has to fetch a token, once a hello with its last one was denied.</summary>
+        const double FetchMs = 10000;
+
+        /// <summary>Until when the game may yet bring a token, if it has been asked for one.</summary>
+        double? fetchUntil;
         /// <summary>Those of the renewals that have no answer yet.</summary>
         readonly Queue<string> inRenewals = new Queue<string>();
         /// <summary>The one to show next, the last that was accepted, and that of the last hello unless that had a pass.</summary>
@@ -26,6 +31,7 @@ namespace Decant.Protocol
         {
             newest = token;
             isNew = true;
+            if (fetchUntil != null) fetchUntil = double.NegativeInfinity;
         }
 
         public string ForHello(string pass)
@@ -46,8 +52,19 @@ namespace Decant.Protocol
             return newest;
         }
 
+        /// <summary>Returns whether to ask the game for a token, which is once between two acceptances.</summary>
+        public bool BeginFetch(double now)
+        {
+            if (fetchUntil != null) return false;
+            fetchUntil = now + FetchMs;
+            return true;
+        }
+
+        public bool IsFetching(double now) => fetchUntil != null && now < fetchUntil.Value;
+
         public void NoteWelcome()
         {
+            fetchUntil = null;
             if (inHello == newest || accepted == null) accepted = inHello;
         }
 
@@ -62,6 +79,7 @@ namespace Decant.Protocol
 
         public void NoteRenewed()
         {
+            fetchUntil = null;
             if (inRenewals.Count > 0) accepted = inRenewals.Dequeue();
         }
 

@@ -44,6 +44,11 @@ type ChannelFrame = Extract<DoorFrame, { channel: number }>;
  */
 export class Session {
   readonly events = new Queue<SessionEvent>();
+  /**
+   * Whether the application answers `expiring` with a new token. It is then asked for one before a
+   * denied hello ends the session.
+   */
+  renews = false;
   readonly #tokens: Tokens;
   /** What the last request for a handover gave, to show in the token's place. */
   #pass: string | undefined;
@@ -282,9 +287,13 @@ export class Session {
   }
 
   #handleRefusal(now: number, link: number, why: Failure): void {
+    // A provider may have withdrawn the token's key, and no reminder comes for that.
+    const mayRenew = this.renews && this.#wasConnected && why.code === "denied";
     if (this.#tokens.noteRefusedHello()) {
       if (this.#tokens.isHelloUntried) this.events.push({ ...why, type: "renew_failed" });
-    } else if (this.#isLost(now)) {
+    } else if (mayRenew && this.#tokens.beginFetch(now)) {
+      this.events.push({ type: "expiring", seconds: 0 });
+    } else if (this.#isLost(now) && !this.#tokens.isFetching(now)) {
       // While the old connection may work, a refusal ends only the new one.
       return this.fail(why);
     }

@@ -1,7 +1,12 @@
 // Which token to show. A new token may be bad while the old one is still good, so that is kept
 // until a door has accepted another.
 
+/** How long an application has to fetch a token, once a hello with its last one was denied. */
+const FETCH_MS = 10_000;
+
 export class Tokens {
+  /** Until when the application may yet bring a token, if it has been asked for one. */
+  #fetchUntil: number | undefined;
   /** The one to show next. */
   #newest: string;
   /** Whether the last hello that had a token had another. */
@@ -21,6 +26,7 @@ export class Tokens {
   replace(token: string): void {
     this.#newest = token;
     this.#isNew = true;
+    if (this.#fetchUntil !== undefined) this.#fetchUntil = -Infinity;
   }
 
   forHello(pass: string | undefined): string {
@@ -38,7 +44,19 @@ export class Tokens {
     return this.#newest;
   }
 
+  /** Returns whether to ask the application for a token, which is once between two acceptances. */
+  beginFetch(now: number): boolean {
+    if (this.#fetchUntil !== undefined) return false;
+    this.#fetchUntil = now + FETCH_MS;
+    return true;
+  }
+
+  isFetching(now: number): boolean {
+    return now < (this.#fetchUntil ?? -Infinity);
+  }
+
   noteWelcome(): void {
+    this.#fetchUntil = undefined;
     if (this.#inHello === this.#newest || this.#accepted === undefined) {
       this.#accepted = this.#inHello;
     }
@@ -60,6 +78,7 @@ export class Tokens {
   }
 
   noteRenewed(): void {
+    this.#fetchUntil = undefined;
     this.#accepted = this.#inRenewals.shift() ?? this.#accepted;
   }
 

@@ -74,9 +74,13 @@ impl Driver {
         tls: Option<Arc<ClientConfig>>,
         token_source: Option<TokenSource>,
     ) -> Arc<Self> {
+        let mut session = Session::new(Instant::now(), options);
+        if token_source.is_some() {
+            session.expect_renewals();
+        }
         let driver = Arc::new(Self {
             state: Mutex::new(State {
-                session: Session::new(Instant::now(), options),
+                session,
                 waiters: HashMap::new(),
                 untold: Vec::new(),
                 sockets: HashMap::new(),

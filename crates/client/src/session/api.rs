@@ -82,7 +82,7 @@ pub enum Event {
     /// The channel is over. Messages after `ack` never ran, unless the code is `Expired` or
     /// `Halted`.
     Closed { channel: Channel, ack: u64, why: Failure },
-    /// The token expires this soon, or has expired. Call `set_token` with a new one.
+    /// The token expires this soon, has expired, or was denied. Call `set_token` with a new one.
     Expiring { within: Duration },
     /// The door accepted a new token.
     Renewed,

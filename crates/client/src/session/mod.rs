@@ -53,6 +53,7 @@ struct Current {
 pub struct Session {
     name: String,
     tokens: Tokens,
+    renews: bool,
     /// What the last request for a handover gave, to show in the token's place.
     pass: Option<String>,
     timing: Timing,
@@ -86,6 +87,7 @@ impl Session {
         let mut session = Self {
             name: options.name,
             tokens: Tokens::new(options.token),
+            renews: false,
             pass: None,
             timing: options.timing,
             channels: Channels::new(),
@@ -145,6 +147,12 @@ impl Session {
             Ok(()) => self.send_token(),
             Err(why) => self.events.push_back(Event::RenewFailed(why)),
         }
+    }
+
+    /// Says that the application answers [`Event::Expiring`] with a new token. It is then asked for
+    /// one before a denied hello ends the session.
+    pub fn expect_renewals(&mut self) {
+        self.renews = true;
     }
 
     /// Says whether the driver reads its sockets. While it doesn't, silence means nothing.

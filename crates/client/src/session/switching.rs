@@ -60,9 +60,13 @@ impl Session {
 
     fn handle_refusal(&mut self, now: Instant, link: Link, why: Failure) {
         let is_untried = self.tokens.is_hello_untried();
+        // A provider may have withdrawn the token's key, and no reminder comes for that.
+        let may_renew = self.renews && self.was_connected && why.code == Code::Denied;
         if self.tokens.note_refused_hello() {
             self.events.extend(is_untried.then_some(Event::RenewFailed(why)));
-        } else if self.is_lost(now) {
+        } else if may_renew && self.tokens.begin_fetch(now) {
+            self.report_expiring(0);
+        } else if self.is_lost(now) && !self.tokens.is_fetching(now) {
             // While the old connection may work, a refusal ends only the new one.
             return self.fail(why);
         }

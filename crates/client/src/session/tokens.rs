@@ -3,11 +3,26 @@
 //! A new token may be bad while the old one is still good, so that is kept until a door has accepted
 //! another.
 
-use std::collections::VecDeque;
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use decant_wire::{Code, Failure, MAX_TOKEN_BYTES};
 
+/// How long an application has to fetch a token, once a hello with its last one was denied.
+const FETCH_TIME: Duration = Duration::from_secs(10);
+
+/// Whether the application may yet bring a token in place of one that was denied.
+#[derive(Clone, Copy)]
+enum Fetch {
+    Unasked,
+    Until(Instant),
+    Done,
+}
+
 pub(super) struct Tokens {
+    fetch: Fetch,
     /// The one to show next.
     newest: String,
     /// Whether the last hello that had a token had another.
@@ -24,6 +39,7 @@ impl Tokens {
     pub(super) fn new(newest: String) -> Self {
         let in_renewals = VecDeque::new();
         Self {
+            fetch: Fetch::Unasked,
             newest,
             is_new: false,
             accepted: None,
@@ -40,6 +56,9 @@ impl Tokens {
             return Err(Failure::new(Code::TooLarge, reason));
         }
         (self.newest, self.is_new) = (token, true);
+        if matches!(self.fetch, Fetch::Until(_)) {
+            self.fetch = Fetch::Done;
+        }
         Ok(())
     }
 
@@ -59,7 +78,21 @@ impl Tokens {
         token
     }
 
+    /// Returns whether to ask the application for a token, which is once between two acceptances.
+    pub(super) fn begin_fetch(&mut self, now: Instant) -> bool {
+        let is_due = matches!(self.fetch, Fetch::Unasked);
+        if is_due {
+            self.fetch = Fetch::Until(now + FETCH_TIME);
+        }
+        is_due
+    }
+
+    pub(super) fn is_fetching(&self, now: Instant) -> bool {
+        matches!(self.fetch, Fetch::Until(end) if now < end)
+    }
+
     pub(super) fn note_welcome(&mut self) {
+        self.fetch = Fetch::Unasked;
         let is_best = |token: &String| *token == self.newest || self.accepted.is_none();
         self.accepted = self.in_hello.take().filter(is_best).or(self.accepted.take());
     }
@@ -80,6 +113,7 @@ impl Tokens {
     }
 
     pub(super) fn note_renewed(&mut self) {
+        self.fetch = Fetch::Unasked;
         self.accepted = self.in_renewals.pop_front().or(self.accepted.take());
     }
 

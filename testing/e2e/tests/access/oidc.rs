@@ -3,8 +3,13 @@
 use std::{path::Path, time::Instant};
 
 use anyhow::{Result, ensure};
-use decant_e2e::guest::WhoAmI;
-use decant_harness::{check, cluster::Cluster, eventually, raw::RawClient};
+use decant::Actor;
+use decant_client::{Client, Config};
+use decant_e2e::{
+    guest::WhoAmI,
+    troublemaker::{Add, Counter},
+};
+use decant_harness::{check, cluster::Cluster, eventually, raw::RawClient, stage::Line};
 use decant_wire::{Channel, ClientFrame, Code, DoorFrame, binary};
 use jsonwebtoken::{EncodingKey, Header};
 use serde_json::json;
@@ -218,6 +223,29 @@ fn a_provider_that_is_down_is_reported_and_known_keys_go_on_working() -> Result<
     eventually(|| has(&decant(&cluster, "status").exits_with(0)?, "503"))?;
     log_in(&cluster, "n1", &token)?;
     Ok(())
+}
+
+#[test]
+fn a_library_fetches_a_token_to_resume_with_once_its_key_is_withdrawn() -> Result<()> {
+    let [old, new] = [Key::new("old")?, Key::new("new")?];
+    let provider = Provider::start(vec![old.jwk()])?;
+    let table = provider.table("/", "audience = 'game', actors = ['*'], refresh_s = 1");
+    let cluster = start(4, &[&format!("oidc=[{table}]")])?;
+    let claims = json!({"iss": format!("{}/", provider.url), "aud": "game", "sub": "ada"});
+    let [first, next] = [&old, &new].map(|key| key.sign(claims.clone()));
+    let config =
+        Config::new([cluster.client_url("n1")], &first).trust(&cluster.credentials().ca)?;
+    let config = config.renew_with(move || std::future::ready(Some(next.clone())));
+    let ada = cluster.tasks().block_on(Client::connect(config))?;
+    let counter = Line::join(cluster.tasks(), &ada, &Counter::at(1))?;
+    ensure!(counter.ask(Add(None))? == 1);
+
+    provider.state().keys = vec![new.jwk()];
+    for node in cluster.running() {
+        eventually(|| is_refused(log_in(&cluster, &node, &first), Code::Denied, "`kid`"))?;
+    }
+    cluster.kill("n1")?;
+    check!(counter.ask(Add(None))? == 2, "the count is wrong")
 }
 
 #[test]
