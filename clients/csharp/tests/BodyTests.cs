@@ -226,6 +226,18 @@ namespace Decant.Tests
             Check.Throws<ArgumentException>(() => Body.From(cycle));
         }
 
+        static object Within(int levels, object value) => levels == 0 ? value : new[] { Within(levels - 1, value) };
+
+        public static void ABodyHasAtMost64LevelsOfWhichTheLastMayBeEmpty()
+        {
+            Body.From(Within(64, 1));
+            foreach (var empty in new object[] { new int[0], new Dictionary<int, int>(), new object() })
+            {
+                Body.From(Within(63, empty));
+                Check.Throws<ArgumentException>(() => Body.From(Within(64, empty)));
+            }
+        }
+
         public static void BrokenBytesAreRefused()
         {
             var tooDeep = Times(100000, "91") + "00";

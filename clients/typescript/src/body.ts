@@ -136,7 +136,6 @@ class Writer {
   }
 
   value(value: unknown, depth: number): void {
-    if (depth > MAX_DEPTH) throw new TypeError(`a body may nest ${MAX_DEPTH} levels deep at most`);
     if (value === null || value === undefined) this.#tagged(0xc0);
     else if (typeof value === "boolean") this.#tagged(value ? 0xc3 : 0xc2);
     else if (typeof value === "number") this.#number(value);
@@ -160,6 +159,7 @@ class Writer {
   #instance(value: object, depth: number): void {
     const fields = Object.entries(value);
     if ("toJSON" in value && typeof value.toJSON === "function") {
+      checkDepth(depth);
       this.value(value.toJSON(), depth);
     } else if (fields.length === 0 && isIterable(value)) {
       this.#list([...value], depth);
@@ -172,12 +172,14 @@ class Writer {
   }
 
   #map(entries: [unknown, unknown][], depth: number): void {
+    checkDepth(depth);
     if (entries.length < 16) this.#tagged(0x80 + entries.length);
     else this.#twoOrFourBytes(0xde, entries.length);
     for (const entry of entries) for (const part of entry) this.value(part, depth);
   }
 
   #list(items: unknown[], depth: number): void {
+    checkDepth(depth);
     if (items.length < 16) this.#tagged(0x90 + items.length);
     else this.#twoOrFourBytes(0xdc, items.length);
     for (const item of items) this.value(item, depth);
@@ -261,4 +263,9 @@ function hasGetters(value: object): boolean {
   if (!parent || !Object.getPrototypeOf(parent)) return false;
   const members = Object.values(Object.getOwnPropertyDescriptors(parent));
   return members.some((it) => it.get) || hasGetters(parent);
+}
+
+/** A list or a map is a level even if it is empty. */
+function checkDepth(level: number): void {
+  if (level > MAX_DEPTH) throw new TypeError(`a body may nest ${MAX_DEPTH} levels deep at most`);
 }

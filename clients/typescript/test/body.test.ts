@@ -87,3 +87,13 @@ test("no integer in a key is rounded", () => {
 test("a nil inside Rust's Some is null", () => {
   assert.equal(decodeBody(Uint8Array.of(0xd4, 127, 1)), null);
 });
+
+test("a body has at most 64 levels, of which the last may be empty", () => {
+  const within = (levels: number, value: unknown): unknown =>
+    levels === 0 ? value : [within(levels - 1, value)];
+  encodeBody(within(64, Uint8Array.of(1)));
+  for (const empty of [[], {}]) {
+    encodeBody(within(63, empty));
+    assert.throws(() => encodeBody(within(64, empty)), TypeError);
+  }
+});

@@ -6,8 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_client::session::{Event, Link, Options, Session, Timing};
-use decant_wire::{Channel, Delivery, Message, json};
+use decant_client::session::{Event, Link, Options, SendError, Session, Timing};
+use decant_wire::{Channel, Delivery, MAX_DEPTH, Message, json};
 use serde_json::{Value, json};
 
 struct Player {
@@ -186,4 +186,17 @@ fn a_driver_that_is_not_reading_or_offline_gives_nothing_up_and_dials_nothing() 
     player.session.set_online(player.now, true);
     player.collect();
     player.play("< dial link=2", "online again");
+}
+
+/// The other libraries refuse such a body as they write it.
+#[test]
+fn a_body_that_the_door_would_end_the_session_over_is_refused() {
+    let mut session = Player::new().session;
+    let channel = session.join("room/7".parse().unwrap(), false);
+    let mut send_lists = |levels: usize| {
+        let body = [vec![0x91; levels - 1], vec![0x90]].concat().into();
+        session.send(channel, Message { name: "m".into(), body }, false)
+    };
+    assert_eq!(send_lists(MAX_DEPTH + 1), Err(SendError::TooDeep));
+    assert_eq!(send_lists(MAX_DEPTH), Ok(1));
 }

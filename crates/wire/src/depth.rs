@@ -8,7 +8,7 @@ use crate::item::{self, Item};
 use crate::{DecodeError, MAX_DEPTH};
 
 /// Refuses a body that nests too deeply. Any other fault is left for its handler to report.
-pub(crate) fn check(mut body: &[u8]) -> Result<(), DecodeError> {
+pub fn check(mut body: &[u8]) -> Result<(), DecodeError> {
     if body.len() <= MAX_DEPTH {
         return Ok(());
     }

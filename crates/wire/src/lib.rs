@@ -2,7 +2,7 @@
 
 mod address;
 pub mod binary;
-mod depth;
+pub mod depth;
 mod error;
 mod frame;
 pub mod item;

@@ -24,7 +24,6 @@ namespace Decant.Bodies
 
         void Value(object value, int depth)
         {
-            if (depth > MaxDepth) throw new ArgumentException($"a body may nest {MaxDepth} levels deep at most");
             if (value == null) Tagged(0xc0, 0, 0);
             else if (value is bool flag) Tagged(flag ? 0xc3 : 0xc2, 0, 0);
             else if (value is string || value is char || value is Guid) Text(value.ToString());
@@ -38,10 +37,14 @@ namespace Decant.Bodies
             else if (value.GetType() == typeof(byte[])) Binary((byte[])value);
             else if (value is IEnumerable && HasMembersBesideItems(value.GetType()))
                 throw new ArgumentException($"a {value.GetType()} has both items and members; send a type that has only one sort");
-            else if (value is IDictionary map) Map(map, depth);
-            else if (value is IEnumerable items) List(items.Cast<object>().ToArray(), depth);
-            else Record(value, depth);
+            else if (value is IDictionary map) Map(map, Deeper(depth));
+            else if (value is IEnumerable items) List(items.Cast<object>().ToArray(), Deeper(depth));
+            else Record(value, Deeper(depth));
         }
+
+        /// <summary>A list or a map is a level even if it is empty.</summary>
+        static int Deeper(int depth) =>
+            depth < MaxDepth ? depth + 1 : throw new ArgumentException($"a body may nest {MaxDepth} levels deep at most");
 
         /// <summary>As a list it would lose them, and an actor would fill its own struct from the items by position.</summary>
         static bool HasMembersBesideItems(Type type) =>
@@ -89,7 +92,7 @@ namespace Decant.Bodies
         {
             if (items.Length < 16) Tagged(0x90 | items.Length, 0, 0);
             else TwoOrFourBytes(0xdc, (ulong)items.Length);
-            foreach (var item in items) Value(item, depth + 1);
+            foreach (var item in items) Value(item, depth);
         }
 
         void Map(IDictionary map, int depth)
@@ -97,8 +100,8 @@ namespace Decant.Bodies
             StartMap(map.Count);
             foreach (DictionaryEntry entry in map)
             {
-                Value(entry.Key, depth + 1);
-                Value(entry.Value, depth + 1);
+                Value(entry.Key, depth);
+                Value(entry.Value, depth);
             }
         }
 
@@ -115,7 +118,7 @@ namespace Decant.Bodies
             foreach (var member in members)
             {
                 Text(member.Name);
-                Value(member.Get(value), depth + 1);
+                Value(member.Get(value), depth);
             }
         }
 

@@ -169,6 +169,7 @@ impl Actor {
         match sent {
             Ok(seq) => Ok(seq),
             Err(SendError::TooLarge(bytes)) => Err(Error::TooLarge(bytes)),
+            Err(SendError::TooDeep) => Err(Error::TooDeep),
             Err(SendError::Closed) => Err(self.closed().await),
         }
     }

@@ -17,6 +17,9 @@ pub enum Error {
     /// The message was not sent.
     #[error("a message may have {max} bytes, and this one has {0}", max = crate::session::MAX_SEND_BYTES)]
     TooLarge(usize),
+    /// The message was not sent.
+    #[error("a body may nest at most {} levels deep", decant_wire::MAX_DEPTH)]
+    TooDeep,
     /// One message failed, and the channel goes on. It changed nothing, unless it is an ask that was to
     /// be answered in a later turn: that did run, and fails as `Expired` or `Ended`.
     #[error("message {seq} failed: {why}")]

@@ -101,4 +101,7 @@ pub enum SendError {
     /// The door would close the connection over it.
     #[error("a message may have {max} bytes, and this one has {0}", max = super::MAX_SEND_BYTES)]
     TooLarge(usize),
+    /// So it would over this.
+    #[error("a body may nest at most {} levels deep", decant_wire::MAX_DEPTH)]
+    TooDeep,
 }

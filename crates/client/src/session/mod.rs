@@ -19,7 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_wire::{Address, Channel, ClientFrame, MAX_MESSAGE_BYTES, Message};
+use decant_wire::{Address, Channel, ClientFrame, MAX_MESSAGE_BYTES, Message, depth};
 
 pub use self::api::{Cause, Event, Link, Options, SendError, Timing};
 use self::{
@@ -131,6 +131,7 @@ impl Session {
         if bytes > MAX_SEND_BYTES {
             return Err(SendError::TooLarge(bytes));
         }
+        depth::check(&message.body).map_err(|_| SendError::TooDeep)?;
         let seq = self.channels.update(channel, |state| state.push(message, ask));
         seq.flatten().filter(|_| !self.failed).ok_or(SendError::Closed)
     }
