@@ -238,6 +238,17 @@ namespace Decant.Tests
             }
         }
 
+        static Body Ok(object inside) => Body.From(new Dictionary<string, object> { ["Ok"] = inside });
+
+        public static void AnAnswersDictionaryIsFoundInsideItsOk()
+        {
+            var scores = new Dictionary<string, int> { ["ann"] = 3 };
+            Check.Same(Ok(scores).AsAnswer<Dictionary<string, int>>(), scores);
+            Check.Same(Ok(scores).AsAnswer<IDictionary<string, object>>(), scores);
+            Check.Same(Ok(null).AsAnswer<Dictionary<string, int>>(), null);
+            Check.Same(Ok(3).AsAnswer<Dictionary<string, int>>()["Ok"], 3);
+        }
+
         public static void BrokenBytesAreRefused()
         {
             var tooDeep = Times(100000, "91") + "00";

@@ -27,11 +27,13 @@ namespace Decant.Bodies
         /// <summary>The same for an answer. Rust's <c>Ok</c> is looked through, unless the type has room for it.</summary>
         public static object MapAnswer(object value, Type type)
         {
-            var takesOk = type == typeof(object) || type == typeof(Body) || IsDictionary(type)
-                || Member.Of(type).Any(member => member.Name == "Ok");
             var map = value as Dictionary<object, object>;
-            var isOk = map != null && map.Count == 1 && map.ContainsKey("Ok");
-            return Map(isOk && !takesOk ? map["Ok"] : value, type);
+            if (map == null || map.Count != 1 || !map.TryGetValue("Ok", out var inside)) return Map(value, type);
+            // If what is inside can be no dictionary, the answer is one whose only key happens to be this.
+            var takesOk = IsDictionary(type)
+                ? inside != null && !(inside is IDictionary)
+                : type == typeof(object) || type == typeof(Body) || Member.Of(type).Any(member => member.Name == "Ok");
+            return Map(takesOk ? value : inside, type);
         }
 
         static bool IsDictionary(Type type) =>
