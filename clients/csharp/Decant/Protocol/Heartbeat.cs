@@ -14,6 +14,11 @@ namespace Decant.Protocol
         /// <summary>A slow answer to a ping is remembered this long.</summary>
         const double SlownessLastsMs = 30000;
         /// <summary>
+        /// It is forgotten sooner once a connection speaks that has kept no ping waiting for the first of these during
+        /// the second. One stall that is over must not delay leaving a node that dies.
+        /// </summary>
+        const double SlowMs = 750, QuickRunMs = 3000;
+        /// <summary>
         /// The most that the first counts for, and the most that any does. In between it can double with each, so that
         /// dials back off from one silence to the next and don't feed an overload.
         /// </summary>
@@ -32,7 +37,7 @@ namespace Decant.Protocol
         /// <summary>When the answer is due, which is never again once the connection is silent.</summary>
         double due;
         int excuses;
-        double slownessMs, slownessUntil;
+        double slownessMs, slownessUntil, quickSince;
 
         public Heartbeat(Timing timing) => this.timing = timing;
 
@@ -49,7 +54,7 @@ namespace Decant.Protocol
         /// <summary>Forgets all but the slowness, which may lie in a path that the next connection takes too.</summary>
         public void Restart(double now)
         {
-            quietSince = BehindUntil = now;
+            quietSince = quickSince = BehindUntil = now;
             expecting = AwaitsPong = false;
             pingedAt = null;
         }
@@ -63,7 +68,9 @@ namespace Decant.Protocol
                 var wait = Math.Min(now - pingedAt.Value, most);
                 slownessMs = Math.Max(wait, known);
                 if (wait * 2 >= known) slownessUntil = now + SlownessLastsMs;
+                if (wait >= SlowMs) quickSince = now;
             }
+            if (now >= quickSince + QuickRunMs) slownessMs = 0;
             quietSince = now;
             pingedAt = null;
         }

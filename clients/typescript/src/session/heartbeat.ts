@@ -11,6 +11,12 @@ const MAX_EXCUSES = 3;
 /** A slow answer to a ping is remembered this long. */
 const SLOWNESS_LASTS_MS = 30_000;
 /**
+ * It is forgotten sooner once a connection speaks that has kept no ping waiting for the first of
+ * these during the second. One stall that is over must not delay leaving a node that dies.
+ */
+const SLOW_MS = 750;
+const QUICK_RUN_MS = 3000;
+/**
  * The most that the first counts for, and the most that any does. In between it can double with
  * each, so that dials back off from one silence to the next and don't feed an overload.
  */
@@ -29,6 +35,7 @@ export class Heartbeat {
   #ping: { at: number; due: number; excuses: number } | undefined;
   /** The longest recent wait after a ping. */
   #slowness = { ms: 0, until: 0 };
+  #quickSince = 0;
 
   constructor(private readonly timing: Timing) {}
 
@@ -49,7 +56,7 @@ export class Heartbeat {
 
   /** Forgets all but the slowness, which may lie in a path that the next connection takes too. */
   restart(now: number): void {
-    this.#since = this.behindUntil = now;
+    this.#since = this.#quickSince = this.behindUntil = now;
     this.#expecting = this.awaitsPong = false;
     this.#ping = undefined;
   }
@@ -62,7 +69,9 @@ export class Heartbeat {
       if (wait * 2 >= known) {
         this.#slowness = { ms: Math.max(wait, known), until: now + SLOWNESS_LASTS_MS };
       }
+      if (wait >= SLOW_MS) this.#quickSince = now;
     }
+    if (now >= this.#quickSince + QUICK_RUN_MS) this.#slowness.ms = 0;
     this.#since = now;
     this.#ping = undefined;
   }

@@ -13,6 +13,9 @@ const MAX_EXCUSES: u8 = 3;
 
 /// A slow answer to a ping is remembered this long.
 const SLOWNESS_LASTS: Duration = Duration::from_secs(30);
+/// It is forgotten sooner once a connection speaks that has kept no ping waiting for the first of
+/// these during the second. One stall that is over must not delay leaving a node that dies.
+const QUICK_RUN: (Duration, Duration) = (Duration::from_millis(750), Duration::from_secs(3));
 /// The most that the first counts for, and the most that any does. In between it can double with each,
 /// so that dials back off from one silence to the next and don't feed an overload.
 const MAX_SLOWNESS: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(15));
@@ -28,6 +31,7 @@ pub(super) struct Heartbeat {
     stage: Stage,
     /// The longest recent wait after a ping, and when it is forgotten.
     slowness: (Duration, Instant),
+    quick_since: Instant,
 }
 
 enum Stage {
@@ -51,6 +55,7 @@ impl Heartbeat {
             awaits_pong: false,
             stage: Stage::Heard,
             slowness: (Duration::ZERO, now),
+            quick_since: now,
         }
     }
 
@@ -68,6 +73,12 @@ impl Heartbeat {
             if wait * 2 >= known {
                 self.slowness = (wait.max(known), now + SLOWNESS_LASTS);
             }
+            if wait >= QUICK_RUN.0 {
+                self.quick_since = now;
+            }
+        }
+        if now >= self.quick_since + QUICK_RUN.1 {
+            self.slowness.0 = Duration::ZERO;
         }
         (self.since, self.stage) = (now, Stage::Heard);
     }

@@ -1,0 +1,13 @@
+# One stall made the libraries slow to leave a node that died in the next 30 s
+
+**How it showed.** The check of the promises paused a load balancer for 4 s, and switched a node off 10 s later. An ask waited 7 s in each library, and 2 s without the pause. After several pauses it was 13 s, on a new connection.
+
+**The cause.** A library waits for twice the slowest answer to a ping of the last 30 s before it dials, and no number of quick answers lowered that.
+
+**The fix.** It forgets the slow answers once a connection speaks that has kept no ping waiting for 0.75 s in the last 3 s. Dials still back off while one silence follows another.
+
+**The tests.** In `clients/conformance/heartbeats.script`, `that is over once it has been quick for 3 s` failed before. The next case shows that a door which stays slow is still waited for.
+
+**The cost.** A load balancer that stalls again after 3 good seconds gets a spare from each client again, as it did the first time. No connection is closed for that.
+
+**What is left.** A node that dies within 3 s of a stall's end is still left late. The guarantees say so.
