@@ -17,3 +17,6 @@
 
 **The chores** of a visit that is taken back are dropped too, and by reading that does no harm. A restored actor tries its parked inputs, sends its letters and effects again, and has its export asked for anew.
 A sweep, a roll call and a rest come with the next sweep, and a snapshot is still due after the next visit.
+
+**The first fix heeded `only` in part.** A second reader ran the tester's case again, and all five parked timers still ran: `only` chose just among the inputs that need an order. Now
+such an order has that one input tried. The others are still tried whenever their actor is loaded. `an_order_to_retry_one_input_has_no_other_tried_and_passes_no_letter_in_line` shows it.

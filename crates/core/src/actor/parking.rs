@@ -317,11 +317,14 @@ impl Parking {
         (self.to_try, self.postponed) = Default::default();
     }
 
-    /// Has the inputs tried again. Of those that need an order, that is all or `only` one.
+    /// Has all inputs tried again, or `only` one. A letter that is held up still waits for those before it.
     pub(super) fn order_retry(&mut self, only: Option<ParkedId>, life: Life) {
         let meant = self.inputs.iter_mut().filter(|(id, _)| only.is_none_or(|it| it == **id));
         meant.for_each(|(_, parked)| parked.is_ordered |= parked.needs_order(life));
-        self.try_all_again();
+        let Some(id) = only else { return self.try_all_again() };
+        if self.not_held_up().any(|it| it == id) {
+            self.to_try.iter_mut().for_each(|to_try| _ = to_try.insert(id));
+        }
     }
 
     /// An order holds only for the life that it was given in.
@@ -390,6 +393,23 @@ mod tests {
         parking.order_retry(None, Life::default());
         parking.try_all_again();
         assert_eq!(parking.next_to_try(Life::default()), Some(ParkedId(1)));
+    }
+
+    #[test]
+    fn an_order_to_retry_one_input_has_no_other_tried_and_passes_no_letter_in_line() {
+        let (parking, life) = (&mut Parking::default(), Life::default());
+        ["hero/ann", "hero/ann", "hero/bob"].iter().for_each(|from| park_letter(parking, from));
+        let mut tried_after = |only| {
+            parking.order_retry(only, life);
+            Vec::from_iter(std::iter::from_fn(|| {
+                let id = parking.next_to_try(life)?;
+                parking.note_failure(id, Failure::new(Code::Unknown, ""));
+                Some(id.0)
+            }))
+        };
+        assert_eq!(tried_after(None), [1, 3]);
+        assert_eq!(tried_after(Some(ParkedId(3))), [3]);
+        assert!([2, 4].into_iter().all(|id| tried_after(Some(ParkedId(id))).is_empty()));
     }
 
     #[test]
