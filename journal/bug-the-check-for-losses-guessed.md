@@ -46,7 +46,8 @@ another variant, or had taken a partner with more elements. So keys are now comp
 **What a tester of the fix found.** Any two variants that met in a hashed set were tried as aliases, which spent the budget, and each further set then cost a pass over the whole value. So a state with
 10,000 small sets of an enum was quarantined by its own build. The check now runs without trials first, so that only a rename can depend on them. A name that the new value still writes isn't
 tried, and a spent budget ends the check. A flattened type needs a trial for each combination of its optional fields, so a refused trial is now charged for what it has read.
-Thousands of combinations still need a `migrate`. Both have tests in `costs.rs`.
+Whether a `None` may be missing there is asked once for each type. Thousands of combinations still need a `migrate` for a rename, and so does a large set whose id is renamed
+while it gains a field with the same numbers. All of these have tests in `costs.rs`.
 
 **A hole of the fix.** A third two hundred found one. In a set, a trial on one untagged variant answered for another, which had dropped that field and gained one with its value as the default. An alias
 is now believed only once it has been tried on a map that has turned out to be a pair. `the_alias_of_one_untagged_variant_hides_no_field_that_another_has_lost` failed before.

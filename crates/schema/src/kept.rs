@@ -342,6 +342,13 @@ impl<'a> Check<'a> {
         if is_own || self.reader.is_retired(&[&self.path[..], &[segment_of(old[0])]].concat()) {
             return Ok(false);
         }
+        // A field that was `None` may be missing anyway. Each combination of those would have trials of its own.
+        if sort == Sort::Map
+            && old[1].is_nil()
+            && self.trials.is_field(maps.label.origin, maps.old, old)?
+        {
+            return Ok(false);
+        }
         if let Format::Struct(fields) = format {
             // A shape lacks the aliases of a field for which no value can be made up, and lists them as fields.
             match old[0].text().and_then(|name| fields.iter().find(|it| it.is_read_from(name))) {
@@ -379,8 +386,8 @@ impl<'a> Check<'a> {
             }
             // It was `None` in a flattened type, unless it was a map's entry, whose key counts.
             (Sort::Map, _) if value.is_nil() => {
-                let is_field = self.trials.is_field(maps.site, maps.old, entry);
-                is_field.and_then(|it| Ok(it || self.trials.is_skipped(maps.site, entry)?))
+                let is_field = self.trials.is_field(maps.label.origin, maps.old, entry);
+                is_field.and_then(|it| Ok(it || self.trials.is_skipped(maps.label.origin, entry)?))
             }
             _ => Ok(false),
         };

@@ -192,18 +192,58 @@ fn elements_of_hashed_sets_that_are_no_pair_cause_no_trials() {
     assert_eq!(reads::<(Vec<HashSet<Buff>>, Vec<Item>)>((&buffs, items(1))), 1);
 }
 
+macro_rules! options {
+    ($($name:ident)*) => {
+        types! { struct Options { $(#[serde(skip_serializing_if = "Option::is_none")] $name: Option<u32>),* } }
+    };
+}
+
+options!(a b c d e f g h i j k l m n);
+
+types! { struct Flat { #[serde(alias = "hp")] health: u32, #[serde(flatten)] rest: Options } }
+
+/// Units whose first few options are set in every combination. Those that are `None` aren't written.
+fn with_options(how_many: usize) -> Vec<BTreeMap<String, u32>> {
+    let unit = |at: u32| {
+        let some = (0..how_many).zip('a'..).filter(|(bit, _)| at >> bit & 1 == 1);
+        some.map(|it| it.1.to_string()).chain(["hp".into()]).map(|it| (it, at)).collect()
+    };
+    (0..20_000).map(unit).collect()
+}
+
 #[test]
 fn a_flattened_type_with_many_optional_fields_may_have_another_renamed() {
-    types! { struct New { #[serde(alias = "hp")] health: u32, #[serde(flatten)] rest: Options } }
-    macro_rules! options {
-        ($($name:ident)*) => {
-            types! { struct Options { $(#[serde(skip_serializing_if = "Option::is_none")] $name: Option<u32>),* } }
-        };
-    }
-    options!(a b c d e f g h i);
+    check::<Vec<Flat>>(with_options(9)).unwrap();
+}
+
+#[test]
+fn a_flattened_type_may_stop_writing_many_fields_that_are_none() {
+    types! { struct New { #[serde(default)] wear: u8, #[serde(flatten)] rest: Options } }
     let unit = |at: u32| {
-        let some = (0..).zip('a'..='i').filter(|(bit, _)| at >> bit & 1 == 1);
-        BTreeMap::from_iter(some.map(|it| it.1.to_string()).chain(["hp".into()]).map(|it| (it, at)))
+        BTreeMap::from_iter(
+            (0..9).zip('a'..).map(|(bit, name)| (name, (at >> bit & 1 == 1).then_some(at))),
+        )
     };
-    check::<Vec<New>>(Vec::from_iter((0..20_000).map(unit))).unwrap();
+    check::<Vec<New>>(Vec::from_iter((0..2000).map(unit))).unwrap();
+}
+
+/// Each combination may be another untagged variant, and so has a trial of its own.
+#[test]
+#[should_panic(expected = "changes too much to be checked")]
+fn known_issue_a_flattened_type_with_thousands_of_combinations_may_have_a_field_renamed() {
+    check::<Vec<Flat>>(with_options(14)).unwrap();
+}
+
+/// No name or value is then as frequent as it was, so each element is compared with each.
+#[test]
+#[should_panic(expected = "changes too much to be checked")]
+fn known_issue_a_large_set_may_have_its_id_renamed_and_gain_one_with_the_same_numbers() {
+    fn next() -> u32 {
+        DEFAULTS.replace(DEFAULTS.get() + 1) as u32
+    }
+    types! {
+        struct Old { id: u32 }
+        struct New { #[serde(alias = "id")] key: u32, #[serde(default = "next")] serial: u32 }
+    }
+    check::<HashSet<New>>(Vec::from_iter((0..10_000).rev().map(|id| Old { id }))).unwrap();
 }
