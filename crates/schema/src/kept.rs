@@ -9,9 +9,8 @@
 //! - What is retired doesn't count.
 
 use std::collections::{HashMap, HashSet};
-use std::iter;
 
-use decant_wire::item::{self, Item};
+use decant_wire::item::Item;
 use decant_wire::typed::{self, Label, Labels, Sort, hash_in_any_order};
 
 use crate::pairing::{Member, bytes_of, pair};
@@ -423,8 +422,13 @@ impl<'a> Check<'a> {
         read: Piece<'a>,
         new: Piece<'a>,
     ) -> Result<bool, Loss<'a>> {
-        let Some(Label { sort: Sort::Variant | Sort::Name, origin, .. }) = self.label(new) else {
-            return Ok(false);
+        let origin = match (self.label(new), self.path.last()) {
+            (Some(Label { sort: Sort::Variant, origin, .. }), _) => origin,
+            // A flattened type may have the tags of several enums.
+            (Some(Label { sort: Sort::Name, origin, .. }), Some(Segment::Name(key))) => {
+                hash((origin, Some(key)))
+            }
+            _ => return Ok(false),
         };
         if self.is_written(origin, old) {
             return Ok(false);
@@ -434,23 +438,28 @@ impl<'a> Check<'a> {
     }
 
     /// Whether the new value has a variant of this origin by that name.
-    fn is_written(&mut self, origin: u64, name: Piece) -> bool {
-        let variants = self.variants.get_or_insert_with(|| {
-            let names =
-                self.labels.iter().filter(|(_, it)| matches!(it.sort, Sort::Variant | Sort::Name));
-            let text = |(start, label): (usize, Label)| {
-                let mut rest = &self.new.0[start..];
-                // That of a variant with contents is the key of a map.
-                match iter::from_fn(|| item::take(&mut rest))
-                    .find(|it| !matches!(it, Item::Map(1)))?
-                {
-                    Item::Text(text) => Some((label.origin, text)),
-                    _ => None,
+    fn is_written(&mut self, origin: u64, name: Piece<'a>) -> bool {
+        let variants = self.variants.take().unwrap_or_else(|| {
+            let mut all = HashSet::new();
+            for (start, Label { sort, origin, .. }) in self.labels.iter() {
+                let Some(part) = self.new.part_at(start) else { continue };
+                match sort {
+                    // The name of one with contents is the key of a map.
+                    Sort::Variant => {
+                        _ = all.insert((origin, part.parts().next().unwrap_or(part).0))
+                    }
+                    Sort::Struct | Sort::Map => {
+                        let tags = part
+                            .entries()
+                            .filter(|it| it[1].text().is_some() && self.is_name(it[1]));
+                        all.extend(tags.map(|[key, tag]| (hash((origin, key.text())), tag.0)));
+                    }
+                    Sort::Tuple | Sort::Name => {}
                 }
-            };
-            names.filter_map(text).collect()
+            }
+            all
         });
-        name.text().is_some_and(|it| variants.contains(&(origin, it.as_bytes())))
+        self.variants.insert(variants).contains(&(origin, name.0))
     }
 
     /// Finds a new member for each old one, unless that may be `missing`.

@@ -125,6 +125,11 @@ impl<'a> Piece<'a> {
         is_long && self.0.len() == other.0.len() && sum(self) == sum(other)
     }
 
+    /// The part of its value that begins there.
+    pub(crate) fn part_at(self, start: usize) -> Option<Self> {
+        self.1.take(&mut self.1.bytes.get(start..)?)
+    }
+
     /// Where it begins in its value.
     pub(crate) fn start(self) -> usize {
         self.1.start_of(self.0)
