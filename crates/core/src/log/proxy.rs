@@ -7,7 +7,7 @@
 //! on everything that it relies on, and could be delayed anyway, so it is safe for any node to send
 //! it. The source of a move asks any node in the same way for the write that takes its shard back,
 //! and whether another's write has done that. So does a target for a recovery's claim or a repair,
-//! and any node for a door's record.
+//! a founder for the first shard, and any node for a door's record.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -71,7 +71,11 @@ impl Proxy {
     }
 
     pub(crate) fn run(&mut self, cx: &mut Context, writer: NodeId, id: TxnId, txn: Txn) {
-        let [(key, _)] = &txn.write[..] else { return };
+        let key = match &txn.write[..] {
+            [(key, _)] => key,
+            [(founded, _), (shard, _)] if founded == records::FOUNDED => shard,
+            _ => return,
+        };
         // A write that found no answer here would keep this node's own shards from being fenced.
         let is_of_a_move = key.starts_with(SHARD) || key.starts_with(records::DOOR);
         let may_run = *key == records::member_key(writer) || (is_of_a_move && cx.view.reachable);

@@ -82,6 +82,13 @@ impl Membership {
         Some(Warning::Unrestorable(why.clone()).to_string())
     }
 
+    /// A founding may have won unheard, and then nobody else would ever run the first shard.
+    pub(crate) fn tick(&self, cx: &mut Context) {
+        if let Self::Founding(write, _) = *self {
+            cx.run_elsewhere_if_cut_off(write);
+        }
+    }
+
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,

@@ -332,3 +332,17 @@ fn a_node_without_the_directory_says_that_a_silent_peer_may_only_have_restarted(
         Ok(())
     });
 }
+
+/// Its founding wins, and it loses the directory before it hears so.
+#[test]
+fn the_first_shard_opens_though_its_founder_alone_has_lost_the_directory() {
+    tell_with(
+        |plan| plan.early = true,
+        |world| {
+            world.directory.cuts_the_founder = true;
+            world.run_for(3 * SECOND)?;
+            let other = (0..5).find(|host| world.machines[*host].no_directory_until == 0);
+            world.sit_at(other.expect("only one is cut off"), SAVED).map(drop)
+        },
+    );
+}

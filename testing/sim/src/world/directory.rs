@@ -25,6 +25,8 @@ pub(crate) struct Directory {
     pub(crate) flaky_until: Micros,
     /// In a story, the machine whose every transaction goes to limbo.
     pub(crate) delays_writes_of: Option<Host>,
+    /// In a story, whether the founder is cut off between its write and the answer.
+    pub(crate) cuts_the_founder: bool,
     /// In a story, the one machine whose transactions don't take this much longer.
     pub(crate) slow_for_all_but: Option<(Host, Micros)>,
 }
@@ -119,6 +121,12 @@ impl World {
     }
 
     pub(crate) fn land(&mut self, asker: Option<(NodeId, TxnId)>, txn: Txn) -> Verdict {
+        let is_founding = txn.write.iter().any(|(key, _)| key == "founded");
+        if let Some((node, _)) = asker.filter(|_| is_founding)
+            && std::mem::take(&mut self.directory.cuts_the_founder)
+        {
+            self.cut_directory(self.hosts[&node], u64::MAX);
+        }
         let keys = &mut self.directory.keys;
         let outcome = if txn.expect.iter().all(|(key, value)| keys.get(key) == value.as_ref()) {
             for entry @ (key, value) in &txn.write {
