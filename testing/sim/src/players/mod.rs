@@ -280,8 +280,6 @@ impl World {
     fn on_ack(&mut self, number: usize, channel: Channel, ack: u64) -> Verdict {
         let queued_until = self.queued_until(number, channel);
         let is_held = self.players.all[number].links.values().any(|flow| self.is_unread(*flow));
-        // A message waits for a pass to be read, to be run and to be acknowledged.
-        let longest_pass = self.machines.iter().map(|it| it.slowness.pass).max().unwrap_or(0);
         let (now, player) = (self.now(), &mut self.players.all[number]);
         let Some(open) = player.channels.get_mut(&channel) else { return Ok(()) };
         let log = &mut self.players.logs[open.log];
@@ -293,8 +291,7 @@ impl World {
             let waited = now - sent_at.max(queued_until).max(open.unblocked_at);
             (open.advanced_at, player.advanced_at) = (now, now);
             player.held_at = if is_held { now } else { player.held_at };
-            let is_in_time =
-                waited < GENTLE_WAIT + 3 * longest_pass || !self.plan.is_prompt(was_awake);
+            let is_in_time = waited < GENTLE_WAIT || !self.plan.is_prompt(was_awake);
             ensure!(is_in_time, Undisturbed, "p{number} waited {waited} us for {}", log.actor);
         }
         log.acknowledged = log.acknowledged.max(ack);
