@@ -154,6 +154,8 @@ fn a_starved_node_with_about_its_share_of_the_work_is_not_excused_as_busy() {
     let one_actor_each = |plan: &mut Plan| {
         gentle(plan);
         (plan.actors, plan.config.rebalance) = (6, false);
+        // Its actor gets one visit for 60 messages, so with slow turns it would be overloaded as well.
+        plan.turn_time = Some(1);
     };
     tell_with(one_actor_each, |world| {
         let mut seats = Vec::new();
@@ -163,9 +165,12 @@ fn a_starved_node_with_about_its_share_of_the_work_is_not_excused_as_busy() {
         }
         world.machines[0].slowness = Slowness { pass: 300 * MILLISECOND, ..STARVED };
         let limit = world.now() + A_GOOD_WHILE;
+        // A tenth more than the others have is no excuse, unless a long round is added to it.
+        let mut more = [1, 0, 0, 0, 0, 0, 0, 0, 0, 0].into_iter().cycle();
         while world.health(0) != Health::Emptying {
             ensure!(world.now() < limit, Progress, "it is only {:?}", world.health(0));
-            seats.iter().try_for_each(|&seat| world.send_from(seat, Deed::Nothing))?;
+            let mut senders = seats.iter().chain(&seats[..more.next().expect("it cycles")]);
+            senders.try_for_each(|&seat| world.send_from(seat, Deed::Nothing))?;
             world.run_for(SECOND / 100)?;
         }
         Ok(())
