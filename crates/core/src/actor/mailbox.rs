@@ -387,6 +387,17 @@ impl Actor {
                     report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Farewell));
                 }
             }),
+            SessionMail::Halted(epoch) => sessions.with(id, |session, feed| {
+                if session.is_open() && epoch >= session.holder.epoch {
+                    let why = Failure::new(
+                        Code::Halted,
+                        "the channel was closed while its actor was halted",
+                    );
+                    queue.push_back(Input::Leave { session: id, why });
+                } else {
+                    report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Farewell));
+                }
+            }),
             SessionMail::Withdraw => {
                 queue.push_back(Input::Leave { session: id, why: withdrawn() })
             }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use decant_wire::Binding;
+use decant_wire::{Binding, Code};
 
 use super::Connection;
 use super::channel::{Presence, Stage};
@@ -64,6 +64,32 @@ impl Farewells {
         }
     }
 
+    /// Takes leave of the actor of a channel that this news is about to close as halted. A halted actor
+    /// can't note that itself.
+    pub(super) fn add_if_halted(
+        &mut self,
+        cx: &Context,
+        connection: &Connection,
+        receipt: Receipt,
+        news: &News,
+    ) {
+        if is_halt(news)
+            && let Some(state) = connection.channels.get(&receipt.session.channel())
+            && state.may_exist
+            && state.binding() == Some(receipt.binding)
+        {
+            let farewell = Farewell {
+                actor: state.actor,
+                binding: state.binding(),
+                news: SessionMail::Halted(connection.epoch),
+                silent_ticks: Some(0),
+                send_at: cx.now.instant,
+                forget_at: cx.after(cx.config.session_timeout),
+            };
+            self.0.insert(state.session, farewell);
+        }
+    }
+
     /// The session has a channel here again.
     pub(super) fn withdraw(&mut self, session: SessionId) {
         self.0.remove(&session);
@@ -72,7 +98,8 @@ impl Farewells {
     pub(super) fn hear(&mut self, cx: &mut Context, receipt: Receipt, news: &News) {
         let Some(farewell) = self.0.get_mut(&receipt.session) else { return };
         let is_heard = matches!(news, News::Farewell) && farewell.silent_ticks.is_some();
-        if is_heard || matches!(news, News::Closed(_)) {
+        let has_session = is_halt(news) && farewell.binding.is_some();
+        if is_heard || (matches!(news, News::Closed(_)) && !has_session) {
             self.withdraw(receipt.session);
         } else if farewell.binding.is_none() {
             farewell.binding = Some(receipt.binding);
@@ -103,4 +130,8 @@ impl Farewell {
             self.silent_ticks.get_or_insert(0);
         }
     }
+}
+
+fn is_halt(news: &News) -> bool {
+    matches!(news, News::Closed(why) if why.code == Code::Halted)
 }

@@ -112,6 +112,8 @@ pub(crate) enum SessionMail {
     Leave,
     /// The holder with this epoch has ended the client's connection for good. A later holder may have another.
     Dismiss(Epoch),
+    /// The holder with this epoch has closed the channel, because the actor was halted.
+    Halted(Epoch),
     /// The client's new token doesn't cover the actor. Unlike one that leaves, it still wants what is unread.
     Withdraw,
     /// Answers [`News::WhoIsSlow`].

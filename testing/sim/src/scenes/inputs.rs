@@ -6,6 +6,8 @@ use decant_core::api::actors::{ActorName, Condition, ParkedAction, ParkedOrder, 
 use decant_core::api::operator::{Command, Phase};
 use decant_core::ids::ParkedId;
 
+use decant_wire::Code;
+
 use super::handoff::quick_game;
 use super::stage::{A_ROUND, REPLAYED, SAVED, Seat, tell, tell_with};
 use crate::Plan;
@@ -617,6 +619,32 @@ fn an_actor_halts_before_it_parks_more_than_an_image_holds_and_loses_nothing() {
             });
         }
     }
+}
+
+#[test]
+fn an_actor_that_goes_on_hears_of_the_channels_that_were_closed_while_it_was_halted() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.tuning.credit.stranded_bytes = 2000;
+        plan.config.sleep_after = Duration::from_secs(30);
+    };
+    tell_with(adjust, |world| {
+        let (seat, one) = (world.sit(SAVED)?, Deed::Later(Occasion::Result, Deed::Bug.into()));
+        world.ask(seat, (0..4).fold(one, |it, _| Deed::Both(it.clone().into(), it.into())))?;
+        let owner = world.owner(SAVED)?;
+        world.await_problem(owner, "too many parked inputs")?;
+        if world.closing_code(seat).is_none() {
+            world.send_from(seat, Deed::Nothing)?;
+        }
+        world.until("the close", |world| world.closing_code(seat) == Some(Code::Halted))?;
+        world.run_for(10 * SECOND)?;
+
+        world.history().is_mended = true;
+        world.order(owner, Command::Treat(ActorName::Address(address(SAVED)), Remedy::Resume));
+        world.run_for(6 * SECOND)?;
+        let left = world.history().count_turns(|turn| matches!(turn.input, Input::Leave(_)));
+        ensure!(left == 1, Progress, "the actor takes a closed channel for open");
+        Ok(())
+    });
 }
 
 #[test]
