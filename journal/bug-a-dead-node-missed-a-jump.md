@@ -5,9 +5,12 @@
 **The cause.** An actor counted jumps only from its first reading on its present node. We had argued that the next owner sees just what it would see after a long outage. That was wrong for one which was
 running: its own monotonic clock has shown it the jump.
 
-**The fix.** A node remembers its last jump of over a second, for an hour. An arriving actor whose last logged time is nearer the time before the jump has missed it, and postpones its timers by as much. One that has
+**The fix.** A node remembers its jumps of over a second, for an hour. An arriving actor whose last logged time is nearer the time before the jump has missed it, and postpones its timers by as much. One that has
 postponed them has logged a later time, so none does so twice. Only a jump from a time that all the node's peers agreed on counts, or a clock that was behind and is set right would put off the timers of others.
 A node that starts later hears of the jump in its pongs. A sleeper's reading on its new node is also dropped if the actor has run elsewhere since.
+
+**What a tester of this fix found.** Only the last step was remembered, and it took the place of a sleeper's own reading. So a step of 700 s and then one of 2 s fired timers early, even with no death. And clocks that went back and were mended put
+timers off. The last four steps now add up, a step back cancels as much of those before or after it, and a sleeper keeps its reading. `a_timer_is_on_time_though_the_clocks_take_several_steps` failed before.
 
 **The tests.** `no_timer_fires_early_because_all_clocks_jump_ahead_as_its_node_dies`, which was the expected failure, `…because_all_clocks_jump_while_its_node_restarts`, `…because_it_moves_to_one_of_two_nodes_whose_clocks_have_jumped`, and
 `only_a_jump_from_a_time_that_all_agreed_on_is_remembered`.

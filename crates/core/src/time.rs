@@ -104,16 +104,53 @@ impl RoundTrip {
 }
 
 /// A jump ahead of the wall clocks, which a node has seen against its monotonic one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Jump {
     pub(crate) to: WallTime,
     pub(crate) by: Duration,
 }
 
 impl Jump {
-    /// How much of it an actor has missed whose timers agreed with the time `last`. Nodes jump at
-    /// different moments, so a time just before `to` is that of a node which had jumped already.
-    pub(crate) fn missed_since(self, last: WallTime) -> Duration {
-        if self.to.since(last) > self.by / 2 { self.by } else { Duration::ZERO }
+    /// Whether it came after the time `last`. Nodes jump at different moments, so a time just before
+    /// `to` is that of a node which had jumped already.
+    pub(crate) fn came_after(self, last: WallTime) -> bool {
+        self.to.since(last) > self.by / 2
+    }
+}
+
+/// The last few jumps, the oldest first. One by nothing is a free place.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Jumps([Jump; 4]);
+
+impl Jumps {
+    /// How much of them an actor has missed whose timers agreed with the time `last`.
+    pub(crate) fn missed_since(&self, last: WallTime) -> Duration {
+        self.0.iter().filter(|it| it.came_after(last)).map(|it| it.by).sum()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.iter().all(|it| it.by.is_zero())
+    }
+
+    /// With no place left, the oldest two count as one.
+    pub(crate) fn push(&mut self, jump: Jump) {
+        let free = self.0.iter().position(|it| it.by.is_zero()).unwrap_or(0);
+        let oldest = std::mem::replace(&mut self.0[free], jump);
+        self.0[free..].rotate_left(1);
+        self.0[0].by += oldest.by;
+    }
+
+    /// The clocks have gone back by this much, which undoes the newest. Returns what is left over.
+    pub(crate) fn undo(&mut self, mut fall: Duration) -> Duration {
+        for jump in self.0.iter_mut().rev() {
+            let undone = fall.min(jump.by);
+            let to = WallTime(jump.to.0.saturating_sub(micros(undone)));
+            (*jump, fall) = (Jump { to, by: jump.by - undone }, fall - undone);
+        }
+        fall
+    }
+
+    pub(crate) fn retain(&mut self, keeps: impl Fn(Jump) -> bool) {
+        self.0.iter_mut().filter(|it| !keeps(**it)).for_each(|it| *it = Jump::default());
     }
 }

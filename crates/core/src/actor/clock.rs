@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::api::tuning::actors::SLEW;
 use crate::api::tuning::liveness::CLOCK_TOLERANCE;
 use crate::stored::Sleep;
-use crate::time::{Instant, Jump, Now, WallTime};
+use crate::time::{Instant, Jumps, Now, WallTime};
 
 /// It is the wall clock, unless the actor has seen a later time: on another node, or before this
 /// node's clock was set back. Waiting for the wall clock would then stop its timers for as long as
@@ -49,24 +49,24 @@ impl Clock {
             .filter(|it| *it > CLOCK_TOLERANCE)
     }
 
-    /// Takes the reading from which the next jump counts, unless there is one. The actor's timers agreed
-    /// with the time `last`, so the reading leaves out a `jump` that has come since. That of its clock
-    /// while it was `asleep` counts unless it has run elsewhere since.
+    /// Takes the reading from which the next jump counts, unless there is one. That of its clock while it
+    /// was `asleep` here will do, unless it has run elsewhere since. The actor's timers agreed with the time
+    /// `last`, so the reading leaves out the `jumps` that came between the two.
     pub(super) fn check_once(
         &mut self,
         last: WallTime,
         now: Now,
-        jump: Option<Jump>,
+        jumps: &Jumps,
         asleep: Option<Self>,
     ) {
         if self.checked.is_some() {
             return;
         }
-        let missed = jump.map_or(Duration::ZERO, |jump| jump.missed_since(last));
-        let asleep =
-            asleep.and_then(|it| it.checked).filter(|it| missed.is_zero() && it.wall >= last);
-        let before = WallTime(self.read(now).0.saturating_sub(missed.as_micros() as u64));
-        self.checked = asleep.or(Some(Now { wall: before.max(last), ..now }));
+        let asleep = asleep.and_then(|it| it.checked).filter(|it| it.wall >= last);
+        let reading = asleep.unwrap_or(Now { wall: self.read(now), ..now });
+        let missed = jumps.missed_since(last).saturating_sub(jumps.missed_since(reading.wall));
+        let before = WallTime(reading.wall.0.saturating_sub(missed.as_micros() as u64));
+        self.checked = Some(Now { wall: before.max(last), ..reading });
     }
 
     /// When it will read `time`, if the wall clock isn't set meanwhile.

@@ -13,7 +13,7 @@ use crate::api::tuning::liveness::{
     CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, JUMP_COUNTS_FOR, LARGE_JUMP, READING_COUNTS_FOR,
 };
 use crate::ids::NodeId;
-use crate::time::{Instant, Jump, Now, WallTime};
+use crate::time::{Instant, Jump, Jumps, Now, WallTime};
 
 /// How many microseconds a wall clock is ahead of this node's monotonic one.
 #[derive(Debug, Clone, Copy)]
@@ -38,7 +38,11 @@ pub(crate) struct Clocks {
     /// The time at which they first did.
     first_agreed: Option<WallTime>,
     has_jumped: bool,
-    last_jump: Option<Jump>,
+    /// Those that an arriving actor may have missed.
+    pub(crate) jumps: Jumps,
+    /// How far the clocks have lately gone back beyond those, and when. An actor's time didn't follow, so
+    /// a rise by as much is no jump for it.
+    fall: (Duration, Instant),
 }
 
 impl Clocks {
@@ -55,9 +59,11 @@ impl Clocks {
         let wall = WallTime((i128::from(now.instant.0) + followed).max(0) as u64);
         let large = LARGE_JUMP.as_micros() as i128;
         self.has_jumped |= rise > large;
-        if rise.abs() > large {
-            let by = self.agreed.map(|agreed| rise.min(followed - agreed)).filter(|by| *by > large);
-            self.last_jump = by.map(|by| Jump { to: wall, by: Duration::from_micros(by as u64) });
+        if let Some(agreed) = self.agreed.filter(|_| rise.abs() > large) {
+            self.note_step(rise, followed - agreed, Now { wall, ..now });
+        }
+        if !self.jumps.is_empty() {
+            self.jumps.retain(|it| it.by > LARGE_JUMP && wall.since(it.to) < JUMP_COUNTS_FOR);
         }
         if self.furthest.zip(self.lowest).is_some_and(|(high, low)| high.least - low < large) {
             self.agreed = Some(followed);
@@ -66,17 +72,30 @@ impl Clocks {
         Now { wall, ..now }
     }
 
-    /// A node that has started since a jump takes the word of a peer whose clock reads as its own does.
-    pub(crate) fn inherit(&mut self, jump: Option<Jump>, wall: WallTime) {
-        let is_alike = wall.since(self.own).max(self.own.since(wall)) < LARGE_JUMP;
-        let began = self.first_agreed.unwrap_or(self.own);
-        let came_before = |jump: &Jump| jump.to <= self.own && jump.missed_since(began).is_zero();
-        self.last_jump = self.last_jump.or(jump.filter(came_before).filter(|_| is_alike));
+    /// The time to go by has risen or fallen, and is now `ahead` of the last that all agreed on.
+    fn note_step(&mut self, rise: i128, ahead: i128, now: Now) {
+        let span = |micros: i128| Duration::from_micros(micros.max(0) as u64);
+        let (fall, fell_at) = self.fall;
+        let fall = if now.instant.since(fell_at) < JUMP_COUNTS_FOR { fall } else { Duration::ZERO };
+        if rise < 0 {
+            self.fall = (fall + self.jumps.undo(span(-rise)), now.instant);
+            return;
+        }
+        self.fall = (fall.saturating_sub(span(rise)), fell_at);
+        let by = span(rise).saturating_sub(fall).min(span(ahead));
+        if by > LARGE_JUMP {
+            self.jumps.push(Jump { to: now.wall, by });
+        }
     }
 
-    /// The jump that an arriving actor may have missed.
-    pub(crate) fn recent_jump(&self, now: Now) -> Option<Jump> {
-        self.last_jump.filter(|jump| now.wall.since(jump.to) < JUMP_COUNTS_FOR)
+    /// A node that has started since a jump takes the word of a peer whose clock reads as its own does.
+    pub(crate) fn inherit(&mut self, mut jumps: Jumps, wall: WallTime) {
+        let is_alike = wall.since(self.own).max(self.own.since(wall)) < LARGE_JUMP;
+        let began = self.first_agreed.unwrap_or(self.own);
+        if is_alike && self.jumps.is_empty() {
+            jumps.retain(|jump| jump.to <= self.own && !jump.came_after(began));
+            self.jumps = jumps;
+        }
     }
 
     /// Whether the time to go by has jumped far ahead since this was last asked.
@@ -153,7 +172,7 @@ mod tests {
             }
             clocks.correct(now);
         }
-        clocks.last_jump.map(|jump| jump.by.as_micros() as u64)
+        Some(clocks.jumps.missed_since(WallTime(0)).as_micros() as u64).filter(|it| *it > 0)
     }
 
     #[test]
@@ -164,6 +183,10 @@ mod tests {
         assert_eq!(jump_after(&[[NOON; 3], [late; 3], [NOON; 3]]), None);
         assert_eq!(jump_after(&[[early, NOON, NOON], [NOON; 3]]), None);
         assert_eq!(jump_after(&[[NOON; 3], [early, early, NOON], [NOON; 3]]), None);
+        assert_eq!(jump_after(&[[NOON; 3], [early; 3], [NOON; 3]]), None);
+        assert_eq!(jump_after(&[[NOON; 3], [early; 3], [late; 3]]), Some(HOUR));
+        let stairs = Vec::from_iter((0..10).map(|step| [NOON + step * 10 * SECOND; 3]));
+        assert_eq!(jump_after(&stairs), Some(90 * SECOND));
     }
 
     #[test]

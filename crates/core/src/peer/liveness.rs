@@ -4,12 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{ConnectionId, NodeId, SessionId};
 use crate::load::Vitals;
-use crate::time::{Jump, WallTime};
+use crate::time::{Jumps, WallTime};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
     Ping(Echo),
-    Pong(Echo, Bulletin),
+    Pong(Echo, Box<Bulletin>),
     Suspect(NodeId),
     /// Answers a suspicion: the sender still hears that node.
     Vouch(NodeId),
@@ -27,7 +27,7 @@ pub(crate) struct Bulletin {
     pub(crate) reaches_directory: bool,
     pub(crate) wall: WallTime,
     /// For a node that has started since.
-    pub(crate) jump: Option<Jump>,
+    pub(crate) jumps: Jumps,
     /// Whether a recovery that it coordinates is held up by something that others may not lack.
     pub(crate) is_hindered: bool,
     /// What its standing should say of that.

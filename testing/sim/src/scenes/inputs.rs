@@ -388,6 +388,33 @@ fn no_timer_fires_early_because_all_clocks_jump_while_its_node_restarts() {
     }
 }
 
+/// The actor sleeps throughout, since the store is away, or its node has died.
+#[test]
+fn a_timer_is_on_time_though_the_clocks_take_several_steps() {
+    let steps: [&[i64]; 4] = [&[700, 702], &[700, 698], &[700, 1400], &[-10, 0]];
+    for (steps, dies) in steps.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        tell_with(
+            |_| {},
+            |world| {
+                expect_timer_on_time(world, |world| {
+                    world.until_asleep(SAVED)?;
+                    world.run_for(8 * SECOND)?;
+                    world.objects.down_until = world.now() + 3 * SECOND;
+                    if dies {
+                        world.crash(1, 60 * SECOND)?;
+                    }
+                    for step in steps {
+                        let offset = step * SECOND as i64;
+                        world.machines.iter_mut().for_each(|it| it.wall_offset = offset);
+                        world.run_for(SECOND)?;
+                    }
+                    Ok(())
+                })
+            },
+        );
+    }
+}
+
 /// Two neighbours overrule neither each other nor the rest.
 #[test]
 fn no_timer_fires_early_because_it_moves_to_one_of_two_nodes_whose_clocks_have_jumped() {
