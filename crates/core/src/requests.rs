@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::api::objects::{ObjectError, ObjectReply, ObjectRequest, RequestId};
+use crate::api::tuning::handoff::STORE_LAG;
 use crate::api::tuning::objects::{STORE_AWAY_AFTER, STORE_RETRY};
 use crate::time::Instant;
 
@@ -37,6 +38,8 @@ pub(crate) struct Requests {
     answered_at: Instant,
     stored_at: Instant,
     read_at: Instant,
+    /// When it last answered after it had answered nothing for long.
+    returned_at: Option<Instant>,
     /// When a read of a proof first failed, if no read has been answered since. Any other read may
     /// fail for its object's sake.
     unreadable_since: Option<Instant>,
@@ -70,6 +73,7 @@ impl Requests {
         if reply == Err(ObjectError::Replaced) {
             (self.is_proven, self.was_replaced) = (false, true);
         }
+        let was_silent = self.silent_for(now) > STORE_LAG;
         let Some(open) = self.open.get_mut(&id) else { return };
         let is_get = matches!(open.request, ObjectRequest::Get { .. });
         let failure = match reply {
@@ -79,6 +83,7 @@ impl Requests {
             _ if open.needs_proof && !self.is_proven => UNPROVEN.into(),
             reply => {
                 self.answered_at = now;
+                self.returned_at = was_silent.then_some(now).or(self.returned_at);
                 if reply == Ok(ObjectReply::Stored) {
                     self.stored_at = now;
                 } else if is_get {
@@ -139,6 +144,11 @@ impl Requests {
     pub(crate) fn is_down(&self, now: Instant) -> bool {
         let is_stuck = |it: &Open| it.failure.is_some() || (it.needs_proof && !self.is_proven);
         now > self.answered_at + STORE_AWAY_AFTER && self.open.values().any(is_stuck)
+    }
+
+    /// Whether an outage has only just ended, so that other nodes may have yet to notice that.
+    pub(crate) fn has_just_returned(&self, now: Instant) -> bool {
+        self.returned_at.is_some_and(|at| now.since(at) < STORE_AWAY_AFTER * 2)
     }
 
     /// When the store last answered any request.

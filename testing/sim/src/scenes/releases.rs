@@ -271,3 +271,28 @@ fn an_actor_that_has_just_been_recovered_moves_to_another_build_as_a_state() {
         },
     );
 }
+
+#[test]
+fn a_recovery_does_not_wait_for_a_draining_node_of_its_build_that_is_in_trouble() {
+    for lacks_store in [false, true] {
+        tell_with(
+            |plan| plan.nodes = 6,
+            |world| {
+                [0, 3, 4, 5].into_iter().try_for_each(|host| upgrade(world, host))?;
+                world.place(SAVED, 1)?;
+                let seat = world.sit_at(0, SAVED)?;
+                world.order_drain(2, Command::Drain);
+                world.run_for(SECOND / 10)?;
+                match lacks_store {
+                    true => world.machines[2].no_store_until = u64::MAX,
+                    false => world.cut_directory(2, u64::MAX),
+                }
+                world.power_off(1)?;
+                world.send_from(seat, Deed::Nothing)?;
+                world.run_for(5 * SECOND)?;
+                ensure!(world.is_answered(seat), Progress, "the actor still waits for n2");
+                Ok(())
+            },
+        );
+    }
+}
