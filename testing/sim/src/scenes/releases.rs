@@ -296,3 +296,26 @@ fn a_recovery_does_not_wait_for_a_draining_node_of_its_build_that_is_in_trouble(
         );
     }
 }
+
+/// The source of a move can't take that shard in a recovery while it keeps its own copy.
+#[test]
+fn the_last_node_of_a_build_recovers_what_it_has_just_handed_to_the_dead_one() {
+    tell_with(
+        |plan| plan.nodes = 6,
+        |world| {
+            [0, 3, 4, 5].into_iter().try_for_each(|host| upgrade(world, host))?;
+            world.place(REPLAYED, 2)?;
+            let seat = world.sit_at(0, REPLAYED)?;
+            world.ask(seat, Deed::Nothing)?;
+            world.order(1, Command::Park(Phase::Claimed));
+            world.order_move(REPLAYED, 1)?;
+            world.run_for(SECOND / 5)?;
+            world.power_off(1)?;
+            world.drain(2);
+            world.until("the drain's end", |world| world.machines[2].retired)?;
+            world.start(1);
+            world.run_for(5 * SECOND)?;
+            expect_waiting(world, &[])
+        },
+    );
+}
