@@ -17,7 +17,8 @@ confirm, and waits longer for the answer if the directory is slow.
 A copy could still be the first to reach a directory that had been out. So the asker also asks for the holder's status, at its admin port and at those of three other members.
 
 That still left copies which reach the directory and the object store, while the cluster has only the store, as after a change of firewalls. So a node without the directory now rewrites a small *sign* in the store each second.
-An asker that finds the holder's sign watches it for 4 s, and is refused if it changes. Without a sign it doesn't wait.
+An asker that finds the holder's sign watches it for 4 s, and is refused if it changes. Without a sign it doesn't wait. A tester showed that the first sign
+comes one or two seconds after the loss, and that none comes if the holder lacks the store too.
 
 **What stays, and why no fix is possible.** Take two runs. In one, all machines lose power at some moment and start again. In the other they are copied at that moment, the copies start, and the originals reach nothing that the copies reach.
 The copies read the same disks, directory and store in both, so they do the same. In the first they must go on, since a cluster comes back from a loss of power by itself. In the second the originals must go on acknowledging,

@@ -10,8 +10,12 @@ said neither yes nor no. The newcomers see the same if they were all started on 
 **Fix.** A proven witness that the store has refused for 5 s names the last object that it wrote. If the asker's store has that, it has all that this witness knows of, and the witness abstains.
 If all proven ones do, most of the witnesses decide, as after a stop of all nodes. An idle node's last write is its challenge, which it now keeps until the next.
 
-**What a copy can still do.** It passes if it was made after that last write, most witnesses were restarted on it, and no proven one reaches the real store. A restart of all nodes
-on it has always passed. What others wrote to the real store since is then named as missing, and the runbook says how to copy it.
+**What a tester of this fix found.** A node without the store writes nothing more, so every copy made since had its last write, however long the others had gone on. They took a copy that was 12 s old, and the one node with the real store
+was then told that it had the copy. The witness now also names the last challenge that it has heard of from a proven node. Its neighbours write one every 2 s while it is in trouble.
+`they_wait_for_it_on_a_copy_that_lacks_what_they_wrote_without_it` failed before. A dead node's challenge is kept until it is recovered. If it is deleted in the moment before the last others die, they wait as they used to.
+
+**What a copy can still do.** It passes if it was made after both those writes, most witnesses were restarted on it, and no proven one reaches the real store. A restart of all nodes
+on it has always passed. What others wrote to the real store in their last seconds is then named as missing, and the runbook says how to copy it.
 
 **Tests.** `restarted_nodes_go_on_though_the_last_proven_one_cannot_reach_the_store`, which was an expected failure, and `they_wait_for_it_on_a_copy_that_lacks_its_last_write`. The simulated operator no longer
 restarts such a node. With the fix held back for a minute, seed 9820757 ran as before until then, and passed. The story that proofs leave nothing now demands one object for each running node, after a crash too.

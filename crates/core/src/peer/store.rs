@@ -18,11 +18,11 @@ pub(crate) enum GarbageMessage {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum ProofMessage {
     /// The sender has written the challenge with this number. It asks until it has a verdict.
-    Challenge(u32),
+    Challenge { number: u32, is_proven: bool },
     /// What the witness has found so far. It says that they share once its receipt is stored.
     Answer(u32, Testimony),
-    /// A proven witness that can't reach the store names the last object that it wrote there.
-    LastWrite(u32, String),
+    /// A proven witness that can't reach the store names the last objects that it knows to be there.
+    LastWrites(u32, Vec<String>),
     /// The store refuses the sender's uploads. It wants to know whether it takes the receiver's.
     Doubt,
 }

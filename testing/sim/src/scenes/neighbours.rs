@@ -291,6 +291,45 @@ fn they_wait_for_it_on_a_copy_that_lacks_its_last_write() {
     }
 }
 
+/// n2 has written nothing since it lost the store, so the copy has all of its own.
+#[test]
+fn they_wait_for_it_on_a_copy_that_lacks_what_they_wrote_without_it() {
+    tell_with(
+        |plan| plan.config.self_emptying = false,
+        |world| {
+            world.place(SAVED, 2)?;
+            world.machines[2].no_store_until = u64::MAX;
+            world.run_for(SECOND)?;
+            let copy = world.objects.copy();
+            world.run_for(40 * SECOND)?;
+            [0, 1, 3, 4].into_iter().try_for_each(|host| world.crash(host, SECOND))?;
+            world.objects.share_copy(&[0, 1, 3, 4], copy);
+            world.run_for(60 * SECOND)?;
+            let problems = world.status(0)?.problems.concat();
+            ensure!(problems.contains("has not proved"), Garbage, "n0 says only {problems:?}");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn they_go_on_with_the_real_store_though_it_has_long_lacked_that() {
+    tell_with(
+        |plan| plan.config.self_emptying = false,
+        |world| {
+            world.place(SAVED, 2)?;
+            world.machines[2].no_store_until = u64::MAX;
+            world.run_for(40 * SECOND)?;
+            for host in [0, 1, 3, 4] {
+                world.crash(host, 3 * SECOND)?;
+                world.run_for(SECOND / 2)?;
+            }
+            world.run_for(30 * SECOND)?;
+            require_proofs(world)
+        },
+    );
+}
+
 fn require_proofs(world: &mut World) -> Verdict {
     let problems = world.status(0)?.problems.concat();
     ensure!(!problems.contains("has not proved"), Progress, "{problems}");

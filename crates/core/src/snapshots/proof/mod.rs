@@ -8,18 +8,18 @@
 //! node trims no log, deletes nothing, and calls no object missing.
 //!
 //! A proven witness that has lost the store can say neither yes nor no. It *abstains* if the asker's
-//! store has the last object that it wrote, and so all that it knows of. Each node therefore leaves its
-//! last challenge in the store.
+//! store has the last object that it wrote, and the last challenge that it has heard of from a proven node.
+//! Each node therefore leaves its last challenge in the store, until it is recovered.
 
 mod verdict;
 mod witness;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use self::verdict::Verdict;
 use self::witness::Witness;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
-use crate::api::tuning::objects::{PROVE_AGAIN_AFTER, PROVE_EVERY};
+use crate::api::tuning::objects::{PROVE_AGAIN_AFTER, PROVE_EVERY, STORE_AWAY_AFTER};
 use crate::api::warning::Warning;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -66,9 +66,10 @@ pub(crate) struct Proof {
     began: Instant,
     heard: BTreeMap<NodeId, Testimony>,
     receipts: BTreeMap<NodeId, RequestId>,
-    /// The look for each witness's last write, and the witnesses for which that has found it.
-    looks: BTreeMap<NodeId, RequestId>,
-    abstaining: BTreeSet<NodeId>,
+    /// For each witness that has named its last writes, the looks that haven't found theirs.
+    looks: BTreeMap<NodeId, Vec<RequestId>>,
+    /// The last challenge that it has heard of from a proven node.
+    newest: Option<(NodeId, u32)>,
     /// If the last verdict was against this node, the names of those that don't share its store.
     apart_from: Option<String>,
     witness: Witness,
@@ -85,7 +86,7 @@ impl Proof {
             heard: BTreeMap::new(),
             receipts: BTreeMap::new(),
             looks: BTreeMap::new(),
-            abstaining: BTreeSet::new(),
+            newest: None,
             apart_from: None,
             witness: Witness::default(),
         }
@@ -114,14 +115,19 @@ impl Proof {
 
     pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, message: ProofMessage) {
         match message {
-            ProofMessage::Challenge(number) => self.witness.examine(cx, from, number),
+            ProofMessage::Challenge { number, is_proven } => {
+                self.newest = is_proven.then_some((from, number)).or(self.newest);
+                self.witness.examine(cx, from, number);
+                self.name_last_writes(cx, from, number);
+            }
             ProofMessage::Doubt => self.hurry(),
-            ProofMessage::Answer(number, _) | ProofMessage::LastWrite(number, _)
+            ProofMessage::Answer(number, _) | ProofMessage::LastWrites(number, _)
                 if number != self.number || !matches!(self.step, Step::Asking) => {}
-            ProofMessage::LastWrite(..) if cx.store.is_proven => {}
-            ProofMessage::LastWrite(_, key) => {
-                let look = ObjectRequest::Get { key, range: Some(0..1) };
-                self.looks.entry(from).or_insert_with(|| cx.request_for_proof(look));
+            ProofMessage::LastWrites(..) if cx.store.is_proven => {}
+            ProofMessage::LastWrites(_, keys) => {
+                let look =
+                    |key| cx.request_for_proof(ObjectRequest::Get { key, range: Some(0..1) });
+                self.looks.entry(from).or_insert_with(|| keys.into_iter().map(look).collect());
             }
             ProofMessage::Answer(number, mut testimony) => {
                 if testimony.shares == Some(true) {
@@ -135,6 +141,15 @@ impl Proof {
                 self.heard.insert(from, testimony);
                 self.judge(cx);
             }
+        }
+    }
+
+    /// Its own last write alone would be in every copy that was made since it lost the store.
+    fn name_last_writes(&self, cx: &mut Context, asker: NodeId, number: u32) {
+        if cx.store.is_proven && cx.store.refuses_for(cx.now.instant) > STORE_AWAY_AFTER {
+            let newest = self.newest.map(|(node, number)| challenge_key(node, number));
+            let keys = cx.store.last_write.clone().into_iter().chain(newest).collect();
+            cx.send(asker, Traffic::Proof(ProofMessage::LastWrites(number, keys)));
         }
     }
 
@@ -185,8 +200,8 @@ impl Proof {
                     self.heard.entry(*witness).or_default().shares = Some(receipt.is_some());
                     false
                 });
-                for (&witness, &look) in &self.looks {
-                    self.abstaining.extend(cx.store.reply(look).flatten().map(|_| witness));
+                for looks in self.looks.values_mut() {
+                    looks.retain(|look| cx.store.reply(*look).flatten().is_none());
                 }
                 self.judge(cx);
             }
@@ -201,15 +216,16 @@ impl Proof {
     }
 
     fn ask(&mut self, cx: &mut Context) {
-        let me = cx.me.id;
+        let (me, number, is_proven) = (cx.me.id, self.number, cx.store.is_proven);
         for witness in verdict::witnesses(cx).into_iter().filter(|it| *it != me) {
-            cx.send(witness, Traffic::Proof(ProofMessage::Challenge(self.number)));
+            cx.send(witness, Traffic::Proof(ProofMessage::Challenge { number, is_proven }));
         }
         self.judge(cx);
     }
 
     fn judge(&mut self, cx: &mut Context) {
-        let verdict = verdict::reach(cx, &self.heard, &self.abstaining);
+        let abstaining = self.looks.iter().filter(|(_, looks)| looks.is_empty()).map(|it| *it.0);
+        let verdict = verdict::reach(cx, &self.heard, &abstaining.collect());
         let Some(verdict) = verdict.filter(|_| !cx.store.was_replaced) else { return };
         let had_failed = self.has_failed();
         self.apart_from = match verdict {
@@ -230,18 +246,19 @@ impl Proof {
 
     fn forget_answers(&mut self, cx: &mut Context) {
         self.heard.clear();
-        self.abstaining.clear();
-        let gets = [&mut self.receipts, &mut self.looks].into_iter().flat_map(std::mem::take);
-        gets.for_each(|(_, get)| cx.store.abandon(get));
+        let looks = std::mem::take(&mut self.looks).into_values().flatten();
+        let gets = std::mem::take(&mut self.receipts).into_values().chain(looks);
+        gets.for_each(|get| cx.store.abandon(get));
     }
 }
 
-/// What is left of this node's proofs but its `last` challenge, and of those of dead nodes. A node that
+/// What is left of this node's proofs but its `last` challenge, and of those of recovered nodes. A node that
 /// the view doesn't know may be new, and in the middle of its proof.
 fn leftovers(cx: &Context, listing: Option<ObjectReply>, last: u32) -> Vec<String> {
     let Some(ObjectReply::Listed(objects)) = listing else { return Vec::new() };
     let asker = |key: &str| key.strip_prefix(PREFIX)?.split('-').next()?.parse().ok();
-    let is_over = |key: &String| asker(key).is_some_and(|it| it == cx.me.id || cx.view.is_dead(it));
+    let is_gone = |node| cx.view.is_dead(node) && cx.view.member(node).is_none();
+    let is_over = |key: &String| asker(key).is_some_and(|it| it == cx.me.id || is_gone(it));
     let kept = challenge_key(cx.me.id, last);
     objects.into_iter().map(|(key, _)| key).filter(|key| is_over(key) && *key != kept).collect()
 }

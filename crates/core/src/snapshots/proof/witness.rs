@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use super::{challenge_key, get, put, receipt_key};
 use crate::api::objects::RequestId;
-use crate::api::tuning::objects::STORE_AWAY_AFTER;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
@@ -29,12 +28,6 @@ impl Witness {
             self.0.insert(asker, (number, step)).into_iter().for_each(|(_, old)| old.stop(cx));
         }
         answer(cx, asker, self.0[&asker]);
-        if let Some(key) = &cx.store.last_write
-            && cx.store.is_proven
-            && cx.store.refuses_for(cx.now.instant) > STORE_AWAY_AFTER
-        {
-            cx.send(asker, Traffic::Proof(ProofMessage::LastWrite(number, key.clone())));
-        }
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context) {
