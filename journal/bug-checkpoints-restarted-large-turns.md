@@ -10,11 +10,7 @@ filled a segment, which made the next checkpoint due. So the log wrote at full s
 
 **Cost.** A checkpoint can come later, by the time that the largest of those writes takes, and the log grows meanwhile.
 
-**Tests.** `a_checkpoint_waits_for_all_writes_that_were_under_way_and_for_no_later_one` has the rule. On four real nodes of a busy machine the drain ended in two runs of two, in about 40 and 65 s. The test below demands that. A story of thirty turns of 1 MB
+**Tests.** `a_checkpoint_waits_for_all_writes_that_were_under_way_and_for_no_later_one` has the rule. On four real nodes of a busy machine the drain ended in two runs of two, in about 40 and 65 s. No test demands that. A story of thirty turns of 1 MB
 mostly went from 1.2 s to 0.7. It never stood still, and its times overlapped, so it wasn't kept.
 
-**Open.** Nothing bounds what timers broadcast, so the log is still outrun. A node grew by 630 to 800 MB, and shards stayed fenced for up to 13 s: `known_issue_timers_that_broadcast_a_hundred_megabytes_a_second_fill_no_node`, which is too heavy
-to run beside other tests. Letting a fenced shard's writes go first would shorten those pauses, and was not tried.
-
-That test was later run once in its final form, on a busy machine. It was stopped after a minute or two with no verdict, when the disk had lost some 16 GB. A smaller one wouldn't outrun the log. Charging what a timer sends to its player
-was weighed, and not built: each of those accounts stays at a tenth of its rate, and a room's clock would be slowed for the player who happened to wind it.
+**Open.** [Nothing bounds what timers broadcast](bug-timers-outrun-the-log.md), so the log is still outrun.

@@ -115,7 +115,7 @@ pub(crate) enum Deed {
     Hoard,
     /// Leaves a state that can't be saved. Only stories do this.
     Spoil,
-    /// Pushes this many bytes. Only stories do this.
+    /// Pushes this many bytes, or broadcasts them if no client has asked. Only stories do this.
     Shout(usize),
 }
 
@@ -397,6 +397,9 @@ impl Actor {
             (Deed::Push, Some(session)) => Output::Push { session, message: note(&Deed::Nothing) },
             (&Deed::Shout(bytes), Some(session)) => {
                 Output::Push { session, message: note(&Deed::Bulk(vec![0; bytes].into())) }
+            }
+            (&Deed::Shout(bytes), None) => {
+                Output::Broadcast(note(&Deed::Bulk(vec![0; bytes].into())))
             }
             (Deed::Kick, Some(session)) => Output::Close { session, reason: "kicked".into() },
             (Deed::Broadcast, _) => Output::Broadcast(note(&Deed::Nothing)),

@@ -47,13 +47,6 @@ fn known_issue_letters_of_a_thousand_accounts_at_their_own_actors_fill_no_node()
     expect_growth(order_a_thousand_puppets(echo));
 }
 
-/// The drain must end all the same.
-#[test]
-#[ignore = "it logs gigabytes, and holds up the syncs of other tests"]
-fn known_issue_timers_that_broadcast_a_hundred_megabytes_a_second_fill_no_node() {
-    expect_growth(order_a_thousand_puppets(|_| Order::Every(1000, Order::Shout(100_000).into())));
-}
-
 /// So many accounts have 3 MB waiting in one room, and resume so often each. They read nothing.
 fn resume_again_and_again(accounts: usize, rounds: u32) -> Result<()> {
     allow_many_files();

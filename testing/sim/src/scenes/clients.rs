@@ -11,7 +11,7 @@ use super::stage::{SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, check_backlogs, ensure};
-use crate::game::{Deed, address};
+use crate::game::{Deed, Occasion, address};
 use crate::world::{World, name};
 
 /// An actor none of whose deliveries replaces another.
@@ -564,6 +564,50 @@ fn a_client_that_reads_is_not_closed_for_asking_faster_than_its_rate() {
 #[test]
 fn a_client_that_does_not_read_earns_no_excuse_by_asking_faster_than_its_rate() {
     ask_for_much_at_once(false);
+}
+
+/// For five seconds a listener asks for this so many times, as fast as it is answered. Its rates of bytes, in and out,
+/// must bound what the room's node logs for it.
+fn require_rates_to_bound_the_log(deed: Deed, asks: usize) {
+    const RATE: u64 = 50_000;
+    let adjust = |plan: &mut Plan| {
+        let player = &mut plan.config.access.player;
+        (player.bytes_per_second, player.delivered_bytes_per_second) = (RATE, RATE);
+        // A checkpoint would log again what waits for the listener.
+        plan.config.checkpoint_interval = Duration::from_secs(60);
+    };
+    tell_with(adjust, |world| {
+        world.place(ROOM, 0)?;
+        let player = world.add_plain_player_at(0);
+        let (log, channel) = (world.players.logs.len(), world.join(player, address(ROOM), true));
+        let seat = Seat { player, channel, log };
+        world.ask(seat, Deed::Nothing)?;
+        let (before, until) = (world.status(0)?.counters.logged_bytes, world.now() + 5 * SECOND);
+        while world.now() < until {
+            if world.is_answered(seat) && world.log_of(seat).sent.len() <= asks {
+                world.send_from(seat, deed.clone())?;
+            }
+            world.run_for(SECOND / 100)?;
+        }
+        let logged = world.status(0)?.counters.logged_bytes - before;
+        // Each rate also allows a burst of two seconds.
+        let most = 2 * RATE * (5 + 2);
+        ensure!(logged <= most, Progress, "its rates allow {most} bytes, and {logged} were logged");
+        Ok(())
+    });
+}
+
+#[test]
+fn what_a_players_messages_push_is_logged_no_faster_than_its_rates_allow() {
+    require_rates_to_bound_the_log(Deed::Shout(20_000), 90);
+}
+
+/// Thirty timers of a few bytes each fire three times. Nothing holds a timer's turn for its player's debts.
+#[test]
+#[should_panic(expected = "its rates allow")]
+fn known_issue_what_a_players_timers_broadcast_is_logged_no_faster_than_its_rates_allow() {
+    let clock = Occasion::Timer { ms: 1000, repeats: true };
+    require_rates_to_bound_the_log(Deed::Later(clock, Deed::Shout(20_000).into()), 30);
 }
 
 /// An actor would stop for anybody who reads slowly, if it waited for these.
