@@ -186,6 +186,19 @@ three times without an answer, since that also leads to the machine that the sto
 Seed 12033089 failed with "p0 left a node for being slow". Its plan spares all nodes, but a quarter of such runs end with every node losing power, and an idle player was still connected. It left its dead node after 4.5 s of
 silence, as it should. The check now spares the players from before that loss of power, and only from then on.
 
+## A second reading of what changed after 4636cde2
+
+The reader wrote none of these changes. Those not listed are as strict as before, or stricter.
+
+| change | was the test wrong? | is it as strict now? |
+| --- | --- | --- |
+| The story of a starved node with its share of the work has quick turns, and a tenth more load. | Yes. Slow turns overloaded that node by chance, and then no bound on time holds. The old story fails in 19 of 900 seeds, and failed in 11 at 4636cde2: 17 wait for 3.0 to 3.6 s, and in two the node stays only sick. | For its purpose, yes: bounds and seeds are the same, and its mutant was run and caught. It no longer has a starved node with slow turns. |
+| A player may leave its node after the run's final loss of power. | Yes, as told above. | Nearly. That player is excused for the rest of the run, and not only once. |
+| A node may read one byte of an object in a copy of the store. | The proof has changed. | Yes. Nothing else reads only the first byte. |
+| Proofs leave one object for each running node, and not none. | The proof has changed. | Yes. It demands exactly those, after a crash too. |
+| The two stories of the only witness became one, which waits for a round first. | No. | It wasn't: the new cluster and the witness's own restart were gone. Both are back, and pass 100 seeds. |
+| The known issue of a jump while a node is dead became stories that wait for a second first. | No. | It wasn't. The old case is back as a plain story, and passes 100 seeds. It waits a second more for the timer, within the same bounds. |
+
 ## What it doesn't do
 
 - The time that work takes is made up, so it says little about overload or delay, and a process is only ever paused between passes.

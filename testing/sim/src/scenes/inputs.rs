@@ -370,6 +370,18 @@ fn no_timer_fires_early_because_all_clocks_jump_ahead_as_its_node_dies() {
     }
 }
 
+/// Here the nodes have only just started.
+#[test]
+fn no_timer_fires_early_because_all_clocks_jump_ahead_while_its_node_is_dead() {
+    tell(|world| {
+        expect_timer_on_time(world, |world| {
+            world.crash(1, 60 * SECOND)?;
+            set_all_clocks_ahead(world);
+            world.run_for(SECOND)
+        })
+    });
+}
+
 /// Its next owner has started since, and knows of the jump only from the others.
 #[test]
 fn no_timer_fires_early_because_all_clocks_jump_while_its_node_restarts() {

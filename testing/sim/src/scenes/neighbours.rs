@@ -264,6 +264,21 @@ fn restarted_nodes_go_on_though_the_last_proven_one_cannot_reach_the_store() {
     }
 }
 
+/// That node loses the store just after the cluster's founding.
+#[test]
+fn they_go_on_in_a_new_cluster_too_and_once_that_node_is_restarted() {
+    tell(|world| {
+        world.place(SAVED, 2)?;
+        world.machines[2].no_store_until = u64::MAX;
+        [0, 1, 3, 4].into_iter().try_for_each(|host| world.crash(host, SECOND))?;
+        world.run_for(60 * SECOND)?;
+        require_proofs(world)?;
+        world.crash(2, 0)?;
+        world.run_for(15 * SECOND)?;
+        require_proofs(world)
+    });
+}
+
 /// The real store is down, and the copy lacks an actor of n2, or a later proof.
 #[test]
 fn they_wait_for_it_on_a_copy_that_lacks_its_last_write() {
