@@ -17,3 +17,4 @@ and so does a member's word that its answer is *coming*. Such a member is waited
 
 **The cost.** After a death, each busy node exchanges three small messages with every member, and looks through its awake actors twice. While some member's mail is late, a dead node's clients are reported that much later.
 Otherwise they are reported sooner than before, since that no longer waits for a sweep.
+That delay breaks the old bound of guarantee 15, as a second reader showed: `known_issue_a_dead_nodes_client_is_away_in_time_however_late_another_nodes_mail_is`.
