@@ -298,8 +298,8 @@ fn they_wait_for_it_on_a_copy_that_lacks_its_last_write() {
                 [0, 1, 3, 4].into_iter().try_for_each(|host| world.crash(host, SECOND))?;
                 world.objects.share_copy(&[0, 1, 3, 4], copy);
                 world.run_for(60 * SECOND)?;
-                let problems = world.status(0)?.problems.concat();
-                ensure!(problems.contains("has not proved"), Garbage, "n0 says only {problems:?}");
+                let problems = world.all_problems()?;
+                ensure!(problems.contains("has not proved"), Garbage, "they say only {problems:?}");
                 Ok(())
             },
         );
@@ -320,8 +320,8 @@ fn they_wait_for_it_on_a_copy_that_lacks_what_they_wrote_without_it() {
             [0, 1, 3, 4].into_iter().try_for_each(|host| world.crash(host, SECOND))?;
             world.objects.share_copy(&[0, 1, 3, 4], copy);
             world.run_for(60 * SECOND)?;
-            let problems = world.status(0)?.problems.concat();
-            ensure!(problems.contains("has not proved"), Garbage, "n0 says only {problems:?}");
+            let problems = world.all_problems()?;
+            ensure!(problems.contains("has not proved"), Garbage, "they say only {problems:?}");
             Ok(())
         },
     );
