@@ -51,3 +51,7 @@ while it gains a field with the same numbers. All of these have tests in `costs.
 
 **A hole of the fix.** A third two hundred found one. In a set, a trial on one untagged variant answered for another, which had dropped that field and gained one with its value as the default. An alias
 is now believed only once it has been tried on a map that has turned out to be a pair. `the_alias_of_one_untagged_variant_hides_no_field_that_another_has_lost` failed before.
+
+**What a second tester found.** On real nodes no build refused its own states, letters or timers, with states of up to some 55 MB. A hashed map whose values hold hashed sets takes about twice the CPU time to
+load that it did. Two hundred more pairs of random types lost no value's bytes. But a state of 4 MB halts if 80 of its variants are renamed with aliases, which passed before the fix. A shape lists a variant's
+aliases without saying whose they are, so each takes two trials on the whole value. No mend was tried. `known_issue_a_large_state_may_have_sixty_variants_renamed` shows it.

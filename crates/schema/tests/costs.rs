@@ -247,3 +247,24 @@ fn known_issue_a_large_set_may_have_its_id_renamed_and_gain_one_with_the_same_nu
     }
     check::<HashSet<New>>(Vec::from_iter((0..10_000).rev().map(|id| Old { id }))).unwrap();
 }
+
+/// A shape doesn't say whose alias a variant's name is, so each has trials on the whole value.
+#[test]
+#[should_panic(expected = "changes too much to be checked")]
+fn known_issue_a_large_state_may_have_sixty_variants_renamed() {
+    macro_rules! kinds {
+        ($($old:literal $new:ident)*) => {
+            types! { enum Kind { $(#[serde(alias = $old)] $new),* } }
+            const OLD: &[&str] = &[$($old),*];
+        };
+    }
+    kinds! {
+        "a0" A0 "a1" A1 "a2" A2 "a3" A3 "a4" A4 "a5" A5 "a6" A6 "a7" A7 "a8" A8 "a9" A9
+        "b0" B0 "b1" B1 "b2" B2 "b3" B3 "b4" B4 "b5" B5 "b6" B6 "b7" B7 "b8" B8 "b9" B9
+        "c0" C0 "c1" C1 "c2" C2 "c3" C3 "c4" C4 "c5" C5 "c6" C6 "c7" C7 "c8" C8 "c9" C9
+        "d0" D0 "d1" D1 "d2" D2 "d3" D3 "d4" D4 "d5" D5 "d6" D6 "d7" D7 "d8" D8 "d9" D9
+        "e0" E0 "e1" E1 "e2" E2 "e3" E3 "e4" E4 "e5" E5 "e6" E6 "e7" E7 "e8" E8 "e9" E9
+        "f0" F0 "f1" F1 "f2" F2 "f3" F3 "f4" F4 "f5" F5 "f6" F6 "f7" F7 "f8" F8 "f9" F9
+    }
+    check::<(String, Vec<Kind>)>(("x".repeat(4 << 20), OLD)).unwrap();
+}
