@@ -197,6 +197,7 @@ The reader wrote none of these changes. Those not listed are as strict as before
 | A node may read one byte of an object in a copy of the store. | The proof has changed. | Yes. Nothing else reads only the first byte. |
 | Proofs leave one object for each running node, and not none. | The proof has changed. | Yes. It demands exactly those, after a crash too. |
 | The two stories of the only witness became one, which waits for a round first. | No. | It wasn't: the new cluster and the witness's own restart were gone. Both are back, and pass 100 seeds. |
+| In the stories of a stale copy any node may say that it is unproven, and not only n0. | Yes. A node says so only while it has a request for the store. | Yes in what matters: the judge fails any node that uses the copy. |
 | The known issue of a jump while a node is dead became stories that wait for a second first. | No. | It wasn't. The old case is back as a plain story, and passes 100 seeds. It waits a second more for the timer, within the same bounds. |
 
 ## What it doesn't do

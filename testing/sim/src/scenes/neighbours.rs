@@ -327,6 +327,24 @@ fn they_wait_for_it_on_a_copy_that_lacks_what_they_wrote_without_it() {
     );
 }
 
+/// The copy has all that n2 has heard of, and n2 can't read the real store to tell the two apart.
+#[test]
+#[should_panic(expected = "uses a copy of the store")]
+fn known_issue_they_wait_for_it_on_a_copy_that_was_made_as_they_stopped() {
+    tell_with(
+        |plan| plan.config.self_emptying = false,
+        |world| {
+            world.place(SAVED, 2)?;
+            world.machines[2].no_store_until = u64::MAX;
+            world.run_for(10 * SECOND)?;
+            let copy = world.objects.copy();
+            [0, 1, 3, 4].into_iter().try_for_each(|host| world.crash(host, SECOND))?;
+            world.objects.share_copy(&[0, 1, 3, 4], copy);
+            world.run_for(60 * SECOND)
+        },
+    );
+}
+
 #[test]
 fn they_go_on_with_the_real_store_though_it_has_long_lacked_that() {
     tell_with(
