@@ -519,7 +519,7 @@ Not checked: the two rows that need 200 nodes, and a drain with 5,000 streams.
 
 43. **After one stall of their path, the libraries are slow to leave a node that dies.** HAProxy was paused for 4 s, and 10 s later the client's node was switched off. An ask waited 7.1 to 7.2 s in each library,
     and 2.0 s without the pause. In 47561, after pauses of 15, 6 and 2 s, two clients waited 13.3 s. A library waits twice its slowest pong of the last 30 s before it asks the cluster, however many quick answers came since.
-    The guarantees had come to allow that after repeated silences of the node, but not after one, and the frozen list doesn't allow it at all.
+    The guarantees had come to allow that after repeated silences of the node, but not after one, and the frozen list doesn't allow it at all. 3389a99a mended [most of it](bug-a-stall-slowed-the-next-failover.md).
 44. **A backup warned of 10 of a node's 16 halted actors,** and didn't say that there were more. Since a306ff8d it counts them, which was not played here. The first form of that case also had running actors of a `REPLAY` kind that weren't deterministic. The backup replays
     those, so it warned of them, and they were halted after the restore. Such a game breaks an assumption, so the case now leaves them out.
 45. **Two failures were the recorder's own.** A client that had stopped reading just before its node died noticed the break 7 s later, in a calm episode. And the C# library had refused an ask at once, on a closed channel,

@@ -10,4 +10,9 @@
 
 **The cost.** A load balancer that stalls again after 3 good seconds gets a spare from each client again, as it did the first time. No connection is closed for that.
 
-**What is left.** A node that dies within 3 s of a stall's end is still left late. The guarantees say so.
+**What is left.** A node that dies before its connection has spoken 3 s after a stall's end is still left late, by clients that ask and by those that only listen. An idle connection speaks only every 3 s, so that can be 6 s.
+The fix at first reworded promise 8 to allow this. That was wrong, and the wording is back. It is a known issue, with two tests in `crates/client/tests/conformance.rs`.
+
+**Why no rule of the libraries mends it.** They see a silence, an answer and another silence, whether the node is starved or has died after a stall. Only a dial tells which. The promise needs that dial within 3 s of the ping,
+and [the mend of an overload](bug-dials-fed-an-overload.md) needs it not to come for 10 s: `dials back off from one silence to the next` has just these inputs. Backing off only from the second silence on would
+keep the promise, and cost each client of a starved node one more dial, each time that it has forgotten. That was not built, since it loosens that test.

@@ -200,3 +200,33 @@ fn a_body_that_the_door_would_end_the_session_over_is_refused() {
     assert_eq!(send_lists(MAX_DEPTH + 1), Err(SendError::TooDeep));
     assert_eq!(send_lists(MAX_DEPTH), Ok(1));
 }
+
+/// How long after a node's death the client dials, if its path had stalled for 4 s just before.
+fn wait_after_a_stall(then: &str) -> Duration {
+    let mut player = Player::new();
+    let script = include_str!("../../../clients/conformance/heartbeats.script");
+    player.play(script.split("\ncase ").next().unwrap(), "start");
+    player.play("> wait ms=5000\n< ping\n< dial link=2\n> opened link=2\n< hello", "the stall");
+    player.play("> wait ms=2000\n> pong link=1\n< hangup link=2", "its end");
+    let death = player.now;
+    player.play(then, "the death");
+    while !player.outputs.iter().any(|it| it["type"] == "dial") {
+        player.apply(&json!({"type": "wait", "ms": 100}));
+    }
+    player.now - death
+}
+
+/// A node that is starved looks the same until a dial, and its clients' dials must back off.
+#[test]
+#[should_panic(expected = "the ask waits over 5 s")]
+fn known_issue_a_client_that_asks_leaves_in_time_a_node_that_dies_just_after_a_stall() {
+    let wait = wait_after_a_stall("> ask\n< ask");
+    assert!(wait < Duration::from_secs(5), "the ask waits over 5 s: {wait:?}");
+}
+
+#[test]
+#[should_panic(expected = "the listener waits over 6 s")]
+fn known_issue_a_client_that_listens_leaves_in_time_a_node_that_dies_just_after_a_stall() {
+    let wait = wait_after_a_stall("");
+    assert!(wait < Duration::from_secs(6), "the listener waits over 6 s: {wait:?}");
+}
