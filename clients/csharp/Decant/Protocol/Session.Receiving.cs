@@ -27,10 +27,12 @@ namespace Decant.Protocol
             // A resume brings small frames first, and then the large one that the last connection was given up for. So
             // only a connection that speaks after it would have been given up shows progress.
             if (now >= current.OpenedAt + timing.Patience.TotalMilliseconds * (3 << silences)) silences = 0;
+            // This needs no timer, since a connection that works answers pings.
+            if (tokens.TakeRetry(now)) SendToken();
             if (frame is DoorFrame.Piece) return;
             if (frame is DoorFrame.Moved moved) current.Node = moved.Node;
             if (frame is DoorFrame.Renewed) tokens.NoteRenewed();
-            if (frame is DoorFrame.RenewFailed refusal) tokens.NoteRefusedRenewal(IsFinal(refusal.Code));
+            if (frame is DoorFrame.RenewFailed refusal) tokens.NoteRefusedRenewal(now, IsFinal(refusal.Code));
             if (frame is DoorFrame.OfChannel ofChannel) HandleOnChannel(now, current.Link, ofChannel, long.MaxValue);
             else if (frame is DoorFrame.Notice notice) Events.Enqueue(new SessionEvent.Noticed { Notice = notice });
             else if (frame is DoorFrame.Handover handover) StartHandover(now, handover);

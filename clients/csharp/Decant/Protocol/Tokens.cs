@@ -13,6 +13,8 @@ namespace Decant.Protocol
 
         /// <summary>How long a game has to fetch a token, once a hello with its last one was denied.</summary>
         const double FetchMs = 10000;
+        /// <summary>How long after a door couldn't check a renewal it is sent again.</summary>
+        const double RetryMs = 5000;
 
         /// <summary>Until when the game may yet bring a token, if it has been asked for one.</summary>
         double? fetchUntil;
@@ -24,6 +26,7 @@ namespace Decant.Protocol
         bool isNew;
         /// <summary>Whether the next hello shows the accepted one, because a door couldn't check the newest.</summary>
         bool goesBack;
+        double retryAt = double.PositiveInfinity;
 
         public Tokens(string first) => newest = first;
 
@@ -83,10 +86,20 @@ namespace Decant.Protocol
             if (inRenewals.Count > 0) accepted = inRenewals.Dequeue();
         }
 
-        public void NoteRefusedRenewal(bool isFinal)
+        public void NoteRefusedRenewal(double now, bool isFinal)
         {
-            var token = inRenewals.Count > 0 ? inRenewals.Dequeue() : null;
-            if (token != null && isFinal) GiveUp(token);
+            if (inRenewals.Count == 0) return;
+            var token = inRenewals.Dequeue();
+            if (isFinal) GiveUp(token);
+            else retryAt = now + RetryMs;
+        }
+
+        /// <summary>Returns whether to renew again, since the next reminder may be an hour away.</summary>
+        public bool TakeRetry(double now)
+        {
+            if (now < retryAt) return false;
+            retryAt = double.PositiveInfinity;
+            return inRenewals.Count == 0 && accepted != newest;
         }
 
         /// <summary>The connection that they were sent on is no longer heard.</summary>

@@ -193,6 +193,8 @@ export class Session {
     // up for. So only a connection that speaks after it would have been given up shows progress.
     const trialMs = this.options.timing.patienceMs * (3 << this.#silences);
     if (now >= current.openedAt + trialMs) this.#silences = 0;
+    // This needs no timer, since a connection that works answers pings.
+    if (this.#tokens.takeRetry(now)) this.#sendToken();
     switch (frame.type) {
       case "moved":
         current.node = frame.node;
@@ -203,7 +205,7 @@ export class Session {
         this.#tokens.noteRenewed();
         return this.events.push(frame);
       case "renew_failed":
-        this.#tokens.noteRefusedRenewal(isFinal(frame));
+        this.#tokens.noteRefusedRenewal(now, isFinal(frame));
         return this.events.push(frame);
       case "handover":
         if (frame.doors.length === 0) return;

@@ -3,6 +3,8 @@
 
 /** How long an application has to fetch a token, once a hello with its last one was denied. */
 const FETCH_MS = 10_000;
+/** How long after a door couldn't check a renewal it is sent again. */
+const RETRY_MS = 5000;
 
 export class Tokens {
   /** Until when the application may yet bring a token, if it has been asked for one. */
@@ -18,6 +20,7 @@ export class Tokens {
   #inHello: string | undefined;
   /** Those of the renewals that have no answer yet. */
   #inRenewals: string[] = [];
+  #retryAt = Infinity;
 
   constructor(first: string) {
     this.#newest = first;
@@ -82,9 +85,18 @@ export class Tokens {
     this.#accepted = this.#inRenewals.shift() ?? this.#accepted;
   }
 
-  noteRefusedRenewal(isFinal: boolean): void {
+  noteRefusedRenewal(now: number, isFinal: boolean): void {
     const token = this.#inRenewals.shift();
-    if (token !== undefined && isFinal) this.#giveUp(token);
+    if (token === undefined) return;
+    if (isFinal) this.#giveUp(token);
+    else this.#retryAt = now + RETRY_MS;
+  }
+
+  /** Returns whether to renew again, since the next `expiring` may be an hour away. */
+  takeRetry(now: number): boolean {
+    if (now < this.#retryAt) return false;
+    this.#retryAt = Infinity;
+    return this.#inRenewals.length === 0 && this.#accepted !== this.#newest;
   }
 
   /** The connection that they were sent on is no longer heard. */

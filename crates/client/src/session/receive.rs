@@ -20,6 +20,10 @@ impl Session {
             self.end_silence();
             self.heartbeat.hear(now);
             self.forget_silences(now);
+            // This needs no timer, since a connection that works answers pings.
+            if self.tokens.take_retry(now) {
+                self.send_token();
+            }
             self.handle_at_current(now, link, frame);
             self.end_overlap_if_needless();
         }
@@ -83,7 +87,7 @@ impl Session {
                 self.events.push_back(Event::Renewed);
             }
             DoorFrame::RenewFailed { why } => {
-                self.tokens.note_refused_renewal(is_final(&why));
+                self.tokens.note_refused_renewal(now, is_final(&why));
                 self.events.push_back(Event::RenewFailed(why));
             }
             DoorFrame::Error { why } if is_final(&why) => self.fail(why),

@@ -12,6 +12,8 @@ use decant_wire::{Code, Failure, MAX_TOKEN_BYTES};
 
 /// How long an application has to fetch a token, once a hello with its last one was denied.
 const FETCH_TIME: Duration = Duration::from_secs(10);
+/// How long after a door couldn't check a renewal it is sent again.
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 /// Whether the application may yet bring a token in place of one that was denied.
 #[derive(Clone, Copy)]
@@ -33,6 +35,7 @@ pub(super) struct Tokens {
     /// That of the last hello, unless that had a pass, and those of the renewals that have no answer yet.
     in_hello: Option<String>,
     in_renewals: VecDeque<String>,
+    retry_at: Option<Instant>,
 }
 
 impl Tokens {
@@ -46,6 +49,7 @@ impl Tokens {
             goes_back: false,
             in_hello: None,
             in_renewals,
+            retry_at: None,
         }
     }
 
@@ -117,10 +121,19 @@ impl Tokens {
         self.accepted = self.in_renewals.pop_front().or(self.accepted.take());
     }
 
-    pub(super) fn note_refused_renewal(&mut self, is_final: bool) {
-        if let Some(token) = self.in_renewals.pop_front().filter(|_| is_final) {
-            self.give_up(&token);
+    pub(super) fn note_refused_renewal(&mut self, now: Instant, is_final: bool) {
+        match self.in_renewals.pop_front() {
+            Some(token) if is_final => _ = self.give_up(&token),
+            Some(_) => self.retry_at = Some(now + RETRY_PAUSE),
+            None => {}
         }
+    }
+
+    /// Returns whether to renew again, since the next `expiring` may be an hour away.
+    pub(super) fn take_retry(&mut self, now: Instant) -> bool {
+        self.retry_at.take_if(|at| *at <= now).is_some()
+            && self.in_renewals.is_empty()
+            && self.accepted.as_ref() != Some(&self.newest)
     }
 
     /// The connection that they were sent on is no longer heard.
