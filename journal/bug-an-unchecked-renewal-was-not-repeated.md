@@ -7,6 +7,6 @@ the next `expiring`. That may be an hour away, and does nothing for a game that 
 
 **The fix.** They send it again with the first frame that they hear 5 s later, unless a token has been accepted or awaits its answer by then. What the game sends meanwhile still runs under the old token, and the failure is still reported.
 
-**The test.** `a renewal that the door couldn't check is sent again…` in `clients/conformance/renewing.script` failed before. The three cases after it show when it isn't.
+**The test.** `a renewal that the door couldn't check is sent again…` in `clients/conformance/renewing.script` failed before. The three cases after it show when it isn't sent.
 
 **The cost.** While a node can't get a provider's new key, each client with such a token sends it every 5 to 8 s, and is refused at once.

@@ -8,6 +8,7 @@ mod input;
 mod oidc;
 mod provider;
 mod reloading;
+mod renewals;
 mod strangers;
 mod subjects;
 mod tokens;

@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{BufRead, BufReader, Write},
-    net::{TcpListener, TcpStream},
+    net::{SocketAddr, TcpListener, TcpStream},
     sync::{Arc, Mutex, MutexGuard},
     thread,
 };
@@ -56,12 +56,22 @@ pub(crate) struct State {
 pub(crate) struct Provider {
     pub(crate) url: String,
     ca: NamedTempFile,
+    tls: Arc<ServerConfig>,
     state: Arc<Mutex<State>>,
 }
 
 impl Provider {
     pub(crate) fn start(keys: Vec<Value>) -> Result<Self> {
-        let (credentials, ca) = (Credentials::generate(&[])?, NamedTempFile::new()?);
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let provider = Self::at(listener.local_addr()?, keys)?;
+        provider.serve(listener);
+        Ok(provider)
+    }
+
+    /// One that doesn't listen yet, since its address may come only with a cluster's network.
+    pub(crate) fn at(address: SocketAddr, keys: Vec<Value>) -> Result<Self> {
+        let credentials = Credentials::generate(&[address.ip().to_string()])?;
+        let ca = NamedTempFile::new()?;
         fs::write(&ca, &credentials.ca)?;
         let chain = vec![CertificateDer::from_pem_slice(credentials.door_certificate.as_bytes())?];
         let key = PrivateKeyDer::from_pem_slice(credentials.door_key.as_bytes())?;
@@ -73,14 +83,15 @@ impl Provider {
                 .with_no_client_auth()
                 .with_single_cert(chain, key)?,
         );
-        let listener = TcpListener::bind("127.0.0.1:0")?;
-        let url = format!("https://{}", listener.local_addr()?);
         let state = Arc::new(Mutex::new(State { keys, ..State::default() }));
-        let (shared, own_url) = (state.clone(), url.clone());
+        Ok(Self { url: format!("https://{address}"), ca, tls, state })
+    }
+
+    pub(crate) fn serve(&self, listener: TcpListener) {
+        let (tls, url, state) = (self.tls.clone(), self.url.clone(), self.state.clone());
         thread::spawn(move || {
-            listener.incoming().flatten().for_each(|it| drop(answer(it, &tls, &own_url, &shared)));
+            listener.incoming().flatten().for_each(|it| drop(answer(it, &tls, &url, &state)));
         });
-        Ok(Self { url, ca, state })
     }
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
