@@ -92,9 +92,13 @@ impl Gateway {
 
     /// Decides on the joins that have waited for a renewal, once that has come or their time is over.
     pub(super) fn judge_waiting_joins(&mut self, cx: &mut Context, id: ConnectionId) {
-        while let Some(connection) = self.connections.get(&id)
-            && let Some((&channel, state)) = connection.channels.iter().find(|it| it.1.awaits_token)
-        {
+        let Some(connection) = self.connections.get(&id).filter(|it| it.waiting_joins > 0) else {
+            return;
+        };
+        let waiting = connection.channels.iter().filter(|(_, state)| state.awaits_token);
+        for channel in Vec::from_iter(waiting.map(|(channel, _)| *channel)) {
+            let connection = &self.connections[&id];
+            let state = &connection.channels[&channel];
             let verdict = match connection.grant.covers(&state.address) {
                 true => self.check_join(cx, id),
                 false => Err(not_covered(cx, &state.address)),
@@ -106,6 +110,7 @@ impl Gateway {
                 connection.remove(cx, id, &mut self.shared, channel);
             } else {
                 connection.channels.entry(channel).and_modify(|it| it.awaits_token = false);
+                connection.waiting_joins -= 1;
                 connection.account.wait_to_pay(channel);
                 connection.spend(cx, id, &mut self.shared);
             }
@@ -122,7 +127,7 @@ impl Gateway {
         let connections = self.subjects.connections(subject).iter().map(|id| &self.connections[id]);
         // Whoever holds an old token must not use up the sessions of a good one.
         let current = connections.filter(|it| !it.grant.has_expired(cx.now.wall));
-        let open: usize = current.map(|it| it.channels.len() - it.waiting_joins()).sum();
+        let open: usize = current.map(|it| it.channels.len() - it.waiting_joins).sum();
         if open + self.subjects.dropped_sessions(subject) >= most {
             let reason = format!(
                 "a subject may have {most} sessions on one node; \
@@ -135,16 +140,6 @@ impl Gateway {
             return Err(refusal(cx, Refused::Joins, Code::Limited, reason));
         }
         Ok(())
-    }
-}
-
-impl Connection {
-    /// A backend has thousands of channels, so they are searched only if need be.
-    pub(super) fn waiting_joins(&self) -> usize {
-        if !self.has_had_waiting_joins {
-            return 0;
-        }
-        self.channels.values().filter(|it| it.awaits_token).count()
     }
 }
 
