@@ -4,9 +4,18 @@
 //! for their actors, small ones take twenty times their size. So they wait here as they came, as if
 //! they were still in the socket. So do those of a connection that is read on for its confirmations.
 
-use bytes::Bytes;
-use decant_wire::{ClientFrame, binary};
+use bytes::{Buf, Bytes};
+use decant_wire::{ClientFrame, Failure, binary};
 use serde::{Deserialize, Serialize};
+
+use crate::api::client::Grant;
+use crate::encoding::{encode_into, take};
+
+/// One thing that has waited.
+pub(super) enum Waited {
+    Frame(ClientFrame),
+    Renewal(Result<Grant, Failure>),
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Overflow {
@@ -27,11 +36,25 @@ impl Overflow {
         binary::encode_client(frame, &mut self.newer);
     }
 
-    pub(super) fn pop(&mut self) -> Option<ClientFrame> {
+    /// It waits as a `Renew` without a token, which what came of checking that follows.
+    pub(super) fn push_renewal(&mut self, checked: &Result<Grant, Failure>) {
+        self.push(&ClientFrame::Renew { token: String::new() });
+        encode_into(&mut self.newer, checked);
+    }
+
+    pub(super) fn pop(&mut self) -> Option<Waited> {
         if self.older.is_empty() {
             self.older = std::mem::take(&mut self.newer).into();
         }
-        let frame = (!self.is_empty()).then(|| binary::decode_client(&mut self.older));
-        frame.map(|it| it.expect("it was decoded once before"))
+        let frame = (!self.is_empty()).then(|| binary::decode_client(&mut self.older))?;
+        Some(match frame.expect("it was decoded once before") {
+            ClientFrame::Renew { .. } => {
+                let mut rest = &self.older[..];
+                let checked = take(&mut rest).expect("it was encoded behind its frame");
+                self.older.advance(self.older.len() - rest.len());
+                Waited::Renewal(checked)
+            }
+            frame => Waited::Frame(frame),
+        })
     }
 }
