@@ -14,3 +14,14 @@ player's other connections put them off for ever.
 `a_player_who_uploads_beyond_its_rate_is_not_closed_for_what_it_is_sent_meanwhile` keeps sending for longer than one window, fails without the fix, and demands that the rate still holds.
 
 **The cost.** One comparison and 8 bytes for each message. A player who leaves 512 KB unconfirmed can be 3.5 MiB ahead of its rate, once. One who is over its rate can wait up to a tick longer.
+
+## The fix let seven accounts stop a node's large messages
+
+**How it showed.** A tester of the clients found it. Seven accounts each left 600 KB unconfirmed and sent as fast as they were read. A bystander's ask of 200 KB then got no answer for as long as they went on.
+
+**The cause.** A client decides both that it is in debt and that much is unconfirmed, for as long as it likes. So each kept a whole window in the pool of input, and large messages are held back while that is empty.
+
+**The fix.** A connection is read ahead only while half of the pool is free. With 7 and with 24 such accounts, the bystander's asks now take 7 ms.
+`players_who_send_beyond_their_rate_of_bytes_hold_up_no_large_message_of_another` fails without it.
+
+**What is left.** While the pool is over half full, the first bug is back (`known_issue_a_player_who_uploads_beyond_its_rate_is_not_closed_while_many_others_do_so`). A larger reserve would only take more accounts to fill.

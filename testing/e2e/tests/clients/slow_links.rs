@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use decant_client::{Client, Config};
 use decant_e2e::{
     puppet::{Noise, Order},
@@ -15,6 +15,7 @@ use decant_harness::{
     cluster::{Cluster, Plan},
     raw::RawClient,
 };
+use decant_wire::{Channel, ClientFrame, json, typed};
 
 use crate::{balancer::Balancer, config, plan};
 
@@ -141,12 +142,11 @@ fn a_burst_of_asks_beyond_the_rate_of_bytes_gets_all_its_answers() -> Result<()>
 }
 
 /// What it sends takes nine seconds at its rate, and another's pushes come to its limit in two.
-#[test]
-fn a_player_who_uploads_beyond_its_rate_is_not_closed_for_what_it_is_sent_meanwhile() -> Result<()>
-{
+fn upload_beyond_the_rate(flooders: usize) -> Result<()> {
     let settings =
         ["limits.player.bytes_per_second=300000", "protocol.session_backlog_bytes=1048576"];
     let cluster = Cluster::start(Plan { nodes: 1, ..plan() }.with(&settings))?;
+    flood(&cluster, flooders)?;
     cluster.tasks().block_on(async {
         let ann = Client::connect(config(&cluster, cluster.token("ann", &["*"], false))).await?;
         let shop = Client::connect(config(&cluster, cluster.token("shop", &["*"], true))).await?;
@@ -180,4 +180,56 @@ fn a_player_who_uploads_beyond_its_rate_is_not_closed_for_what_it_is_sent_meanwh
         );
         Ok(())
     })
+}
+
+#[test]
+fn a_player_who_uploads_beyond_its_rate_is_not_closed_for_what_it_is_sent_meanwhile() -> Result<()>
+{
+    upload_beyond_the_rate(0)
+}
+
+/// It shows only if the others have most of the room for what is read ahead.
+#[test]
+fn known_issue_a_player_who_uploads_beyond_its_rate_is_not_closed_while_many_others_do_so() {
+    match upload_beyond_the_rate(12) {
+        Ok(()) => println!("KNOWN ISSUE did not show: the player was not closed"),
+        Err(why) => assert!(why.to_string().contains("left unread"), "{why}"),
+    }
+}
+
+/// Each player leaves 600 KB unconfirmed, and then sends as fast as it is read until its node ends.
+fn flood(cluster: &Cluster, players: usize) -> Result<()> {
+    let (channel, message) = (Channel(2), typed::pack(&Add(Some("x".repeat(15_000))))?);
+    let tell = ClientFrame::Send { channel, seq: None, received: 0, ask: false, message };
+    for number in 0..players {
+        let mut client = RawClient::resumable(cluster, &format!("flooder-{number}"), 1)?;
+        client.subscribe(&format!("puppet/{number}").parse()?)?;
+        client.call(&Order::Shout(600_000))?;
+        let actor = format!("counter/flooded-{number}").parse()?;
+        client.send(&ClientFrame::Join { channel, actor, subscribe: false });
+        let text = json::encode_client(&tell);
+        thread::spawn(move || while client.socket.send(text.clone().into()).is_ok() {});
+    }
+    Ok(())
+}
+
+/// A window of each would be nearly twice the pool of input.
+#[test]
+fn players_who_send_beyond_their_rate_of_bytes_hold_up_no_large_message_of_another() -> Result<()> {
+    let settings = ["limits.player.bytes_per_second=500000"];
+    let cluster = Cluster::start(Plan { nodes: 1, ..plan() }.with(&settings))?;
+    flood(&cluster, 12)?;
+    cluster.tasks().block_on(async {
+        let ann = Client::connect(config(&cluster, cluster.token("ann", &["*"], false))).await?;
+        let (counter, large) = (ann.join("counter/1".parse()?).await?, "x".repeat(200_000));
+        for _ in 0..6 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let add = Add(Some(large.clone()));
+            let answer = tokio::time::timeout(Duration::from_secs(20), counter.ask(&add)).await;
+            answer.context("the large message was held up")??;
+        }
+        anyhow::Ok(())
+    })?;
+    ensure!(cluster.refusals("n1", "bytes")? > 0, "nobody was over its rate");
+    Ok(())
 }

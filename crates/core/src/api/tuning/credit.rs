@@ -59,7 +59,8 @@ pub(crate) const SUBJECTS_TO_FILL_POOL: usize = 8;
 /// A connection that is over its rate is read on while it has more unconfirmed than one part in this many of
 /// what a session may have.
 pub(crate) const UNCONFIRMED_PARTS: usize = 8;
-/// It may then be over its rate of bytes by its window, and by the WebSocket message that began the debt.
+/// It may then be over its rate of bytes by its window, and by the WebSocket message that began the debt,
+/// while half of the pool of input is free.
 pub(crate) const READ_AHEAD_BYTES: usize = WINDOW_BYTES + (1 << 20);
 /// While the pool of output is empty, a subject that has none of it may take one part in this many of
 /// what is left of the reserve. So may a connection that owes confirmations, while the pool of input is.
