@@ -24,4 +24,7 @@ player's other connections put them off for ever.
 **The fix.** A connection is read ahead only while half of the pool is free. With 7 and with 24 such accounts, the bystander's asks now take 7 ms.
 `players_who_send_beyond_their_rate_of_bytes_hold_up_no_large_message_of_another` fails without it.
 
-**What is left.** While the pool is over half full, the first bug is back (`known_issue_a_player_who_uploads_beyond_its_rate_is_not_closed_while_many_others_do_so`). A larger reserve would only take more accounts to fill.
+**The same with the rate of messages.** The tester's script with tells of 500 bytes still showed it, through [the older fix](bug-a-burst-of-asks-was-too-slow.md). Now a connection whose messages wait for any rate is paused while the pool
+is over half full. Its unread confirmations are then excused, as they are while the pool is empty. The test is `players_beyond_their_rate_of_messages_hold_up_no_large_message_of_another`.
+
+**What is left.** While the pool is over half full, the first bug is back (`known_issue_a_player_who_uploads_beyond_its_rate_is_not_closed_beside_a_busy_actor`). A larger reserve would only take more accounts to fill.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use decant_client::{Client, Config};
 use decant_e2e::{
     puppet::{Noise, Order},
-    troublemaker::Add,
+    troublemaker::{Add, Dawdle},
 };
 use decant_harness::{
     cluster::{Cluster, Plan},
@@ -146,7 +146,7 @@ fn upload_beyond_the_rate(flooders: usize) -> Result<()> {
     let settings =
         ["limits.player.bytes_per_second=300000", "protocol.session_backlog_bytes=1048576"];
     let cluster = Cluster::start(Plan { nodes: 1, ..plan() }.with(&settings))?;
-    flood(&cluster, flooders)?;
+    flood(&cluster, flooders, &Dawdle("x".repeat(15_000).into()))?;
     cluster.tasks().block_on(async {
         let ann = Client::connect(config(&cluster, cluster.token("ann", &["*"], false))).await?;
         let shop = Client::connect(config(&cluster, cluster.token("shop", &["*"], true))).await?;
@@ -188,24 +188,24 @@ fn a_player_who_uploads_beyond_its_rate_is_not_closed_for_what_it_is_sent_meanwh
     upload_beyond_the_rate(0)
 }
 
-/// It shows only if the others have most of the room for what is read ahead.
+/// It shows only if the others have filled half of the pool of input in time.
 #[test]
-fn known_issue_a_player_who_uploads_beyond_its_rate_is_not_closed_while_many_others_do_so() {
-    match upload_beyond_the_rate(12) {
+fn known_issue_a_player_who_uploads_beyond_its_rate_is_not_closed_beside_a_busy_actor() {
+    match upload_beyond_the_rate(5) {
         Ok(()) => println!("KNOWN ISSUE did not show: the player was not closed"),
         Err(why) => assert!(why.to_string().contains("left unread"), "{why}"),
     }
 }
 
 /// Each player leaves 600 KB unconfirmed, and then sends as fast as it is read until its node ends.
-fn flood(cluster: &Cluster, players: usize) -> Result<()> {
-    let (channel, message) = (Channel(2), typed::pack(&Add(Some("x".repeat(15_000))))?);
+fn flood(cluster: &Cluster, players: usize, message: &impl typed::Message) -> Result<()> {
+    let (channel, message) = (Channel(2), typed::pack(message)?);
     let tell = ClientFrame::Send { channel, seq: None, received: 0, ask: false, message };
     for number in 0..players {
         let mut client = RawClient::resumable(cluster, &format!("flooder-{number}"), 1)?;
         client.subscribe(&format!("puppet/{number}").parse()?)?;
         client.call(&Order::Shout(600_000))?;
-        let actor = format!("counter/flooded-{number}").parse()?;
+        let actor = "counter/flooded".parse()?;
         client.send(&ClientFrame::Join { channel, actor, subscribe: false });
         let text = json::encode_client(&tell);
         thread::spawn(move || while client.socket.send(text.clone().into()).is_ok() {});
@@ -214,11 +214,10 @@ fn flood(cluster: &Cluster, players: usize) -> Result<()> {
 }
 
 /// A window of each would be nearly twice the pool of input.
-#[test]
-fn players_who_send_beyond_their_rate_of_bytes_hold_up_no_large_message_of_another() -> Result<()> {
-    let settings = ["limits.player.bytes_per_second=500000"];
-    let cluster = Cluster::start(Plan { nodes: 1, ..plan() }.with(&settings))?;
-    flood(&cluster, 12)?;
+fn send_large_messages_beside_a_flood(limit: &str, rate: u64, bytes: usize) -> Result<()> {
+    let setting = format!("limits.player.{limit}_per_second={rate}");
+    let cluster = Cluster::start(Plan { nodes: 1, ..plan() }.with(&[&setting]))?;
+    flood(&cluster, 12, &Add(Some("x".repeat(bytes))))?;
     cluster.tasks().block_on(async {
         let ann = Client::connect(config(&cluster, cluster.token("ann", &["*"], false))).await?;
         let (counter, large) = (ann.join("counter/1".parse()?).await?, "x".repeat(200_000));
@@ -230,6 +229,16 @@ fn players_who_send_beyond_their_rate_of_bytes_hold_up_no_large_message_of_anoth
         }
         anyhow::Ok(())
     })?;
-    ensure!(cluster.refusals("n1", "bytes")? > 0, "nobody was over its rate");
+    ensure!(cluster.refusals("n1", limit)? > 0, "nobody was over its rate");
     Ok(())
+}
+
+#[test]
+fn players_who_send_beyond_their_rate_of_bytes_hold_up_no_large_message_of_another() -> Result<()> {
+    send_large_messages_beside_a_flood("bytes", 500_000, 15_000)
+}
+
+#[test]
+fn players_beyond_their_rate_of_messages_hold_up_no_large_message_of_another() -> Result<()> {
+    send_large_messages_beside_a_flood("messages", 200, 1000)
 }
