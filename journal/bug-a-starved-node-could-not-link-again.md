@@ -13,4 +13,7 @@ In the first case, played again, each link was back within a pass or two, and th
 **What stays.** That node had a thirtieth of the CPU time that it needed, and still missed its drain's deadline. Its peers' kernels also broke four links by themselves, since it left their windows shut for 2 s. Linux has one timeout
 for that and for a cut. Each such break aborts the moves on that link.
 
-**The cost.** A stranger at the peers' port keeps its place for a minute, and not 5 s, unless newer ones crowd it out.
+**What the fix broke.** The minute also went to connections that never sent a thing, and the full suite failed on `connections_that_never_say_hello_are_closed_and_hold_up_nobody`.
+Only a handshake that has begun gets the minute now. The test is unchanged.
+
+**The cost.** A stranger at the peers' port keeps its place for 15 s, or a minute once it has begun a handshake, unless newer ones crowd it out. It was 5 s.

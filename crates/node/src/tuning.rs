@@ -238,6 +238,8 @@ pub(crate) mod peers {
     /// How long a new connection has to identify itself. A node that is short of CPU time needs several
     /// passes of seconds each, and every dial that is given up leaves it one more handshake to work off.
     pub(crate) const HANDSHAKE_TIMEOUT: Duration = secs(60);
+    /// Its first message takes the dialler one pass, and a node whose pass takes this long is given up.
+    pub(crate) const MUTE_TIMEOUT: Duration = secs(15);
     /// Meanwhile the kernel asks this often whether the other machine is still there.
     #[cfg(linux)]
     pub(crate) const HANDSHAKE_KEEPALIVE: Duration = secs(1);

@@ -52,7 +52,7 @@ pub(super) struct Connection {
     /// What is left of the mail that was there at the last look, and when that was.
     old_mail: (usize, Instant),
     between_looks: Duration,
-    wrote_at: Instant,
+    wrote_at: Option<Instant>,
     tls: Option<Box<rustls::Connection>>,
     connected: bool,
     readable: bool,
@@ -84,7 +84,7 @@ impl Connection {
             slow_lane: SlowLane::default(),
             old_mail: (0, now),
             between_looks: patience.between_looks,
-            wrote_at: now,
+            wrote_at: None,
             tls: tls.map(Box::new),
             connected: is_ready,
             readable: is_ready,
@@ -140,7 +140,12 @@ impl Connection {
     }
 
     pub(super) fn is_stalled(&self, now: Instant) -> bool {
-        now > self.wrote_at + STALLED_LINK
+        now > self.wrote_at.unwrap_or(self.since) + STALLED_LINK
+    }
+
+    /// Someone dialled us, and has sent nothing that we could answer.
+    pub(super) fn is_mute(&self) -> bool {
+        self.stage == Stage::Accepted && self.wrote_at.is_none()
     }
 
     pub(super) fn is_connected(&self) -> bool {
@@ -209,7 +214,7 @@ impl Connection {
         let mut written = 0;
         while self.can_write() && written < WRITE_BYTES_PER_PASS {
             match self.write_once() {
-                Ok(count) => (written, self.wrote_at) = (written + count.max(1), now),
+                Ok(count) => (written, self.wrote_at) = (written + count.max(1), Some(now)),
                 Err(why) if why.kind() == ErrorKind::WouldBlock => self.writable = false,
                 Err(why) => return Err(why),
             }

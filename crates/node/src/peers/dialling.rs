@@ -19,7 +19,7 @@ use super::{
     link::Link,
 };
 use crate::tuning::peers::{
-    ACCEPT_RETRY, CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, HEAD_START, IDLE_DIAL_GAP,
+    ACCEPT_RETRY, CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, HEAD_START, IDLE_DIAL_GAP, MUTE_TIMEOUT,
 };
 
 impl<M: Serialize + DeserializeOwned> Peers<M> {
@@ -49,7 +49,11 @@ impl<M: Serialize + DeserializeOwned> Peers<M> {
         self.acceptable = true;
         for token in self.shaking_hands.clone() {
             let connection = &self.connections[&token];
-            let limit = if connection.is_connected() { HANDSHAKE_TIMEOUT } else { CONNECT_TIMEOUT };
+            let limit = match connection.is_connected() {
+                false => CONNECT_TIMEOUT,
+                true if connection.is_mute() => MUTE_TIMEOUT,
+                true => HANDSHAKE_TIMEOUT,
+            };
             match connection.since + limit {
                 due if due > now => self.schedule(due),
                 _ => self.close(token, &ErrorKind::TimedOut.into(), now),
