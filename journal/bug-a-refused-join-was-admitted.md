@@ -9,6 +9,6 @@ A copy gets the same answer, also after a move or a recovery, and so does an ear
 
 **The test.** `a_join_that_was_refused_is_not_admitted_by_a_later_copy`, on real nodes, fails without the fix.
 
-**What is left.** A halted actor logs nothing, and neither does the limit on new actors, since there is no actor. A copy that is on its way just as that reason ends can still be admitted.
+**What is left.** A halted actor logs nothing, and neither does the limit on new actors, since there is no actor. See [the next bug](bug-an-old-refusal-closed-a-repeated-join.md).
 
 **The cost.** A refused join is now an entry in the log, and some 100 bytes and its reason for two minutes. An address that has only refused takes that long to be forgotten.

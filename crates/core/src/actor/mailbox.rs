@@ -496,7 +496,8 @@ impl Actor {
             Input::Join { session: id, ref client, ref key, holder, attempt } => {
                 let Some(session) = self.runtime.sessions.get(id) else {
                     let why = self.runtime.refusals.of(id, attempt);
-                    let refusal = why.map(|why| Outgoing::refusal(holder.node, id, why.clone()));
+                    let refusal =
+                        why.map(|why| Outgoing::refusal(holder.node, id, attempt, why.clone()));
                     report.refusals.extend(refusal);
                     return why.is_none();
                 };
@@ -546,7 +547,7 @@ impl Actor {
             Some(match input.clone() {
                 Input::Join { session, client, key, holder: Holder { node, epoch }, attempt } => {
                     let actor = self.runtime.address.clone();
-                    (node, Mail::Join { session, epoch, actor, client, key, attempt })
+                    (node, Mail::Join { session, epoch, actor, client, key, attempt, copy: 0 })
                 }
                 Input::Send { session: id, seq, ask, message } => {
                     let session = self.runtime.sessions.get(id)?;

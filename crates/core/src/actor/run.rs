@@ -373,7 +373,7 @@ impl Actor {
         {
             encode_into(entries, &Entry::Refused(*session, *attempt, why.clone()));
             self.runtime.refusals.add(*session, *attempt, why.clone());
-            out.push(Outgoing::refusal(holder.node, *session, why.clone()));
+            out.push(Outgoing::refusal(holder.node, *session, *attempt, why.clone()));
         } else {
             if let Err(why) = &mut turn.result {
                 self.runtime.check_room(run.runner.setup, &turn.input, why);

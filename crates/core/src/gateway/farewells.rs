@@ -12,7 +12,7 @@ use super::channel::{Presence, Stage};
 use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::context::Context;
 use crate::ids::{ActorId, Range, SessionId};
-use crate::mail::{Epoch, Mail, News, Receipt, SessionMail};
+use crate::mail::{Attempt, Epoch, Mail, News, Receipt, SessionMail};
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -22,6 +22,7 @@ struct Farewell {
     actor: ActorId,
     /// Mail needs this, and a join that was cut off has yet to learn it.
     binding: Option<Binding>,
+    last_copy: Option<(Attempt, u32)>,
     news: SessionMail,
     /// For how many ticks it has had no answer, once it is sent.
     silent_ticks: Option<u32>,
@@ -54,6 +55,7 @@ impl Farewells {
             let mut farewell = Farewell {
                 actor: state.actor,
                 binding,
+                last_copy: state.last_copy(),
                 news: news.clone(),
                 silent_ticks: None,
                 send_at: if is_in_doubt { cx.after(LONGEST_RESEND) } else { cx.now.instant },
@@ -81,6 +83,7 @@ impl Farewells {
             let farewell = Farewell {
                 actor: state.actor,
                 binding: state.binding(),
+                last_copy: None,
                 news: SessionMail::Halted(connection.epoch),
                 silent_ticks: Some(0),
                 send_at: cx.now.instant,
@@ -99,9 +102,10 @@ impl Farewells {
         let Some(farewell) = self.0.get_mut(&receipt.session) else { return };
         let is_heard = matches!(news, News::Farewell) && farewell.silent_ticks.is_some();
         let has_session = is_halt(news) && farewell.binding.is_some();
-        if is_heard || (matches!(news, News::Closed(_)) && !has_session) {
+        let is_closed = matches!(news, News::Closed(_)) && !has_session;
+        if is_heard || is_closed || news.refuses(farewell.last_copy) {
             self.withdraw(receipt.session);
-        } else if farewell.binding.is_none() {
+        } else if farewell.binding.is_none() && !matches!(news, News::Refused { .. }) {
             farewell.binding = Some(receipt.binding);
             farewell.send(cx, receipt.session);
         }

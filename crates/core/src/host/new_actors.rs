@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use decant_wire::{Binding, Code, Failure};
+use decant_wire::{Code, Failure};
 
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
 use crate::api::operator::Notice;
 use crate::context::Context;
-use crate::mail::{Envelope, Mail, News, Outgoing, Receipt};
+use crate::mail::{Envelope, Mail, Outgoing};
 
 #[derive(Default)]
 pub(super) struct NewActors(Buckets);
@@ -18,7 +18,7 @@ pub(super) struct NewActors(Buckets);
 impl NewActors {
     /// Counts mail that would create an actor. Returns the answer to its sender if it may not.
     pub(super) fn refusal(&mut self, cx: &mut Context, envelope: &Envelope) -> Option<Outgoing> {
-        let Mail::Join { session, client, .. } = &envelope.mail else { return None };
+        let Mail::Join { client, .. } = &envelope.mail else { return None };
         let amount = cx.config.access.of(client.backend).new_actors_per_hour;
         let rate = Rate { amount, per: Duration::from_secs(3600) };
         if self.0.try_take(SubjectId::of(&client.subject), 1, rate, cx.now.instant) {
@@ -26,8 +26,6 @@ impl NewActors {
         }
         cx.notice(Notice::Refused(Refused::NewActors));
         let reason = format!("a subject may create {amount} actors an hour on one node");
-        let receipt = Receipt::of_refusal(*session, Binding(0), 0);
-        let closed = News::Closed(Failure::new(Code::Limited, reason));
-        Some(Outgoing::news(envelope.via, receipt, closed))
+        envelope.refusal(0, Failure::new(Code::Limited, reason))
     }
 }

@@ -80,14 +80,16 @@ impl Outflow {
 
 #[cfg(test)]
 mod tests {
-    use decant_wire::{Code, Failure};
+    use decant_wire::{Binding, Code, Failure};
 
     use super::*;
     use crate::ids::SessionId;
+    use crate::mail::{News, Receipt};
 
     fn deliveries(node: u64, count: usize) -> Vec<Outgoing> {
-        let why = Failure::new(Code::Ended, "");
-        (0..count).map(|_| Outgoing::refusal(NodeId(node), SessionId(1), why.clone())).collect()
+        let receipt = Receipt::of_refusal(SessionId(1), Binding(0), 0);
+        let news = News::Closed(Failure::new(Code::Ended, ""));
+        (0..count).map(|_| Outgoing::news(NodeId(node), receipt, news.clone())).collect()
     }
 
     #[test]

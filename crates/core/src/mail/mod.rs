@@ -40,6 +40,8 @@ pub(crate) enum Mail {
         /// The key that signed the client's token.
         key: KeyName,
         attempt: Attempt,
+        /// Its gateway's count of the copies of this attempt, or 0 if it has been in a mailbox.
+        copy: u32,
     },
     Session(SessionId, Binding, SessionMail),
     Letter {
@@ -312,10 +314,26 @@ pub(crate) enum News {
     },
     /// The session is over, once the deliveries up to the receipt's are through.
     Closed(Failure),
+    /// A join has opened no session.
+    Refused {
+        attempt: Attempt,
+        /// If nothing remembers the refusal, the copy that it answers. A later one may be admitted.
+        copy: Option<u32>,
+        why: Failure,
+    },
     /// Much is unconfirmed, and the actor wants to know why.
     WhoIsSlow,
     /// The actor needs to hear no more of a connection's end: it knows of that, or of a newer connection.
     Farewell,
+}
+
+impl News {
+    /// Whether it refuses the join whose last copy this is. One that was repeated after what it answers
+    /// may yet be admitted, so its client must not be told no.
+    pub(crate) fn refuses(&self, last_copy: Option<(Attempt, u32)>) -> bool {
+        let Self::Refused { attempt, copy, .. } = *self else { return false };
+        last_copy.is_some_and(|last| last == (attempt, copy.unwrap_or(last.1)))
+    }
 }
 
 impl Envelope {
@@ -344,11 +362,16 @@ impl Envelope {
         }
     }
 
-    /// Tells the gateway that sent it that its session is over, after the client's message `ack`.
+    /// Tells the gateway that sent it that its session is over, after the client's message `ack`, or that
+    /// this copy of a join is refused.
     pub(crate) fn refusal(&self, ack: u64, why: Failure) -> Option<Outgoing> {
         let (session, binding) = self.session()?;
         let receipt = Receipt::of_refusal(session, binding.unwrap_or(Binding(0)), ack);
-        Some(Outgoing::news(self.via, receipt, News::Closed(why)))
+        let news = match self.mail {
+            Mail::Join { attempt, copy, .. } => News::Refused { attempt, copy: Some(copy), why },
+            _ => News::Closed(why),
+        };
+        Some(Outgoing::news(self.via, receipt, news))
     }
 
     pub(crate) fn weight(&self) -> usize {
@@ -435,10 +458,10 @@ pub(crate) enum Outgoing {
 }
 
 impl Outgoing {
-    /// Tells a gateway that a join was refused.
-    pub(crate) fn refusal(holder: NodeId, session: SessionId, why: Failure) -> Self {
+    /// Tells a gateway that a join was refused, and that all its copies will be.
+    pub(crate) fn refusal(to: NodeId, session: SessionId, attempt: Attempt, why: Failure) -> Self {
         let receipt = Receipt::of_refusal(session, Binding(0), 0);
-        Self::news(holder, receipt, News::Closed(why))
+        Self::news(to, receipt, News::Refused { attempt, copy: None, why })
     }
 
     pub(crate) fn news(holder: NodeId, receipt: Receipt, news: News) -> Self {

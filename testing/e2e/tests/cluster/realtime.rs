@@ -221,6 +221,89 @@ fn a_join_that_was_refused_is_not_admitted_by_a_later_copy() -> Result<()> {
     Ok(())
 }
 
+/// Holds a move of the pitch at its fence while `meanwhile` runs, so that all mail waits in order.
+fn while_it_moves<T>(
+    stage: &Stage,
+    pitch: &Ref<Pitch>,
+    meanwhile: impl FnOnce() -> T,
+) -> Result<T> {
+    let target = stage.others(&[&stage.location(pitch)?.node]).remove(0);
+    stage.arm(Phase::Fenced)?;
+    thread::scope(|scope| {
+        let moved = scope.spawn(|| stage.move_actor(pitch.address(), &target, Duration::ZERO));
+        stage.park(Phase::Fenced, PATIENCE)?;
+        let result = meanwhile();
+        stage.unpark()?;
+        moved.join().unwrap().map(|_| result)
+    })
+}
+
+fn start_join(client: &mut RawClient, pitch: &Ref<Pitch>) {
+    let actor = pitch.address().clone();
+    client.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false });
+    sleep(Duration::from_millis(200));
+}
+
+/// A locked pitch takes a join only if it finds a session that exists.
+fn has_a_session_only_if_told_so(
+    ann: &mut RawClient,
+    bench: &Bench,
+    pitch: &Ref<Pitch>,
+) -> Result<()> {
+    if let Err(why) = ann.wait_for(|it| matches!(it, DoorFrame::Joined { .. }).then_some(())) {
+        bench.ask(Referee::Lock(true))?;
+        let again = ann.join(pitch.address().as_str());
+        ensure!(again.is_err(), "she was admitted, though she was told: {why}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_join_that_is_repeated_on_a_new_connection_does_not_get_the_old_ones_refusal() -> Result<()> {
+    let stage = Stage::start(plan(3, &["protocol.rebalance=false", "protocol.hold_points=true"]))?;
+    let pitch = Pitch::at(1);
+    let bench = Bench::at(&stage, &pitch)?;
+    bench.ask(Referee::Lock(true))?;
+    let mut old = RawClient::resumable(&stage, "ann", 1)?;
+    // This epoch leads to the same door.
+    let mut new = RawClient::resumable(&stage, "ann", 1 + stage.doors().len() as u32)?;
+    let unlocked = while_it_moves(&stage, &pitch, || {
+        start_join(&mut old, &pitch);
+        let unlocked = finish(&stage, bench.channel.start_ask(&Referee::Lock(false)));
+        sleep(Duration::from_millis(200));
+        start_join(&mut new, &pitch);
+        unlocked
+    })?;
+    finish(&stage, unlocked?)?;
+    has_a_session_only_if_told_so(&mut new, &bench, &pitch)
+}
+
+/// Nothing remembers that refusal, and the referee creates the pitch between two copies.
+#[test]
+fn a_join_is_not_both_refused_by_the_limit_on_new_actors_and_admitted() -> Result<()> {
+    let limit = "limits.player.new_actors_per_hour=1";
+    let settings = ["protocol.rebalance=false", "protocol.hold_points=true", limit];
+    let (stage, pitch) = (Stage::start(plan(3, &settings))?, Pitch::at(1));
+    let mut ann = RawClient::resumable(&stage, "ann", 1)?;
+    let mut referee = RawClient::stranger(&stage, "n1");
+    referee.hello(&stage.token("referee", &["*"], true), None)?;
+    // She uses up her limit on every node.
+    for (key, node) in (2..).zip(stage.others(&[])) {
+        let (channel, actor) = (decant_wire::Channel(key), Pitch::at(key).address().clone());
+        if stage.location(&Pitch::at(key))?.node != node {
+            stage.move_actor(&actor, &node, Duration::ZERO)?;
+        }
+        ann.send(&ClientFrame::Join { channel, actor, subscribe: false });
+        ann.wait_for(|it| matches!(it, DoorFrame::Joined { .. }).then_some(()))?;
+    }
+    while_it_moves(&stage, &pitch, || {
+        start_join(&mut ann, &pitch);
+        start_join(&mut referee, &pitch);
+        sleep(Duration::from_millis(600));
+    })?;
+    has_a_session_only_if_told_so(&mut ann, &Bench::at(&stage, &pitch)?, &pitch)
+}
+
 #[test]
 fn a_returning_client_gets_one_position_and_a_slow_one_is_never_closed() -> Result<()> {
     let settings = ["protocol.session_backlog_bytes=65536", "limits.silence_ms=600000"];
