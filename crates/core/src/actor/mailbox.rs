@@ -269,9 +269,15 @@ impl Actor {
                 Some(Expiry::Final) => outdated_claims(),
             },
         };
-        report.refusals.extend(match known {
-            Some(session) => Some(session.refusal(envelope.via, why)),
-            None => envelope.refusal(0, why),
+        let feed = &self.runtime.sessions.feed;
+        let open = self.runtime.sessions.get(id).filter(|it| it.is_open() && it.binding != VOID);
+        report.refusals.extend(match (known, open) {
+            (Some(session), _) => Some(session.refusal(envelope.via, why)),
+            // This join was admitted before the halt. Its gateway binds it, and then hears of the halt.
+            (None, Some(session)) if binding.is_none() => {
+                Some(Outgoing::news(envelope.via, session.receipt(feed), News::Reattach))
+            }
+            (None, _) => envelope.refusal(0, why),
         });
         false
     }

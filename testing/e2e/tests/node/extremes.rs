@@ -89,7 +89,12 @@ fn a_replayed_actor_that_cannot_be_saved_holds_up_no_drain_and_is_still_named() 
 fn halt_a_roster(nodes: usize) -> (Cluster, String) {
     let cluster = start(nodes, &[]);
     let actor = actor_of_kind_on(&cluster, "roster", "n2");
-    let mut player = RawClient::joined(&cluster, "n1", &actor);
+    halt(&cluster, &actor);
+    (cluster, actor)
+}
+
+fn halt(cluster: &Cluster, actor: &str) {
+    let mut player = RawClient::joined(cluster, "n1", actor);
     let value = player.ask("fail_to_save").unwrap();
     assert_eq!(player.ask("read"), Ok(value));
     let mut read = || {
@@ -99,9 +104,18 @@ fn halt_a_roster(nodes: usize) -> (Cluster, String) {
     let why = (0..20).find_map(|_| read().err()).expect("its turns pile up without end");
     assert!(why.code == Code::Halted && why.reason.contains("can't be saved"), "{why}");
     let problems = cluster.problems().unwrap();
-    assert!(problems.iter().any(|text| text.contains(&actor)), "{problems:?}");
-    assert_eq!(restarts(&cluster), 0);
-    (cluster, actor)
+    assert!(problems.iter().any(|text| text.contains(actor)), "{problems:?}");
+    assert_eq!(restarts(cluster), 0);
+}
+
+#[test]
+fn a_halted_actor_does_not_refuse_a_join_that_it_had_admitted() {
+    let cluster = start(3, &[]);
+    let actor = actor_of_kind_on(&cluster, "roster", "n2");
+    let join = |epoch| RawClient::resumable(&cluster, "ann", epoch).unwrap().join(&actor);
+    let binding = join(1).unwrap();
+    halt(&cluster, &actor);
+    assert_eq!(join(2), Ok(binding));
 }
 
 fn an_actor_that_runs_faster_than_it_is_replayed_can_be_moved(kind: &str) {
