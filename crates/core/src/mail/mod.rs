@@ -139,6 +139,8 @@ pub(crate) struct Finding {
     pub(crate) culprit: Culprit,
     /// The deliveries after this one have yet to reach the socket.
     pub(crate) written: u64,
+    /// So may at most this weight of the others.
+    pub(crate) queued_bytes: usize,
     /// Whether the client's confirmations may be waiting: unread at this node, or at the one that it was
     /// asked to hand over to.
     pub(crate) is_unread: bool,

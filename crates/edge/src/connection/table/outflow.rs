@@ -93,7 +93,14 @@ impl Table {
             let shut_for = connection.take_shut_time();
             let is_behind_with_input = (connection.backlog.is_lasting() && connection.may_read())
                 || self.buffers.keeps_waiting(connection);
-            let check = Check { outflow, held_bytes, taken_bytes, shut_for, is_behind_with_input };
+            let check = Check {
+                outflow,
+                held_bytes,
+                taken_bytes,
+                shut_for,
+                is_behind_with_input,
+                has_late_packets,
+            };
             self.events.push_back(EdgeEvent::Checked(id, check));
         }
     }
