@@ -278,16 +278,12 @@ fn a_join_that_is_repeated_on_a_new_connection_does_not_get_the_old_ones_refusal
     has_a_session_only_if_told_so(&mut new, &bench, &pitch)
 }
 
-/// Nothing remembers that refusal, and the referee creates the pitch between two copies.
-#[test]
-fn a_join_is_not_both_refused_by_the_limit_on_new_actors_and_admitted() -> Result<()> {
+/// Starts a cluster on which Ann can create no more actors, and returns her second connection.
+fn start_with_ann_at_her_limit() -> Result<(Stage, RawClient)> {
     let limit = "limits.player.new_actors_per_hour=1";
     let settings = ["protocol.rebalance=false", "protocol.hold_points=true", limit];
-    let (stage, pitch) = (Stage::start(plan(3, &settings))?, Pitch::at(1));
-    let mut ann = RawClient::resumable(&stage, "ann", 1)?;
-    let mut referee = RawClient::stranger(&stage, "n1");
-    referee.hello(&stage.token("referee", &["*"], true), None)?;
-    // She uses up her limit on every node.
+    let stage = Stage::start(plan(3, &settings))?;
+    let mut ann = RawClient::resumable(&stage, "ann", 2)?;
     for (key, node) in (2..).zip(stage.others(&[])) {
         let (channel, actor) = (decant_wire::Channel(key), Pitch::at(key).address().clone());
         if stage.location(&Pitch::at(key))?.node != node {
@@ -296,12 +292,32 @@ fn a_join_is_not_both_refused_by_the_limit_on_new_actors_and_admitted() -> Resul
         ann.send(&ClientFrame::Join { channel, actor, subscribe: false });
         ann.wait_for(|it| matches!(it, DoorFrame::Joined { .. }).then_some(()))?;
     }
+    Ok((stage, ann))
+}
+
+/// Nothing remembers that refusal, and the referee creates the pitch between two copies.
+#[test]
+fn a_join_is_not_both_refused_by_the_limit_on_new_actors_and_admitted() -> Result<()> {
+    let ((stage, mut ann), pitch) = (start_with_ann_at_her_limit()?, Pitch::at(1));
+    let mut referee = RawClient::stranger(&stage, "n1");
+    referee.hello(&stage.token("referee", &["*"], true), None)?;
     while_it_moves(&stage, &pitch, || {
         start_join(&mut ann, &pitch);
         start_join(&mut referee, &pitch);
         sleep(Duration::from_millis(600));
     })?;
     has_a_session_only_if_told_so(&mut ann, &Bench::at(&stage, &pitch)?, &pitch)
+}
+
+/// The join of her first connection is late, and comes through another node.
+#[test]
+#[should_panic(expected = "it was refused, and admitted")]
+fn known_issue_a_refusal_by_the_limit_on_new_actors_stands_for_a_join_that_it_has_overtaken() {
+    let ((stage, mut new), pitch) = (start_with_ann_at_her_limit().unwrap(), Pitch::at(1));
+    let mut old = RawClient::resumable(&stage, "ann", 1).unwrap();
+    assert_eq!(new.join(pitch.address().as_str()).unwrap_err().code, Code::Limited);
+    Bench::at(&stage, &pitch).unwrap();
+    assert!(old.join(pitch.address().as_str()).is_err(), "it was refused, and admitted");
 }
 
 #[test]
