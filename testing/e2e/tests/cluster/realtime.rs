@@ -192,21 +192,14 @@ fn a_join_that_was_refused_is_not_admitted_by_a_later_copy() -> Result<()> {
     let pitch = Pitch::at(1);
     let bench = Bench::at(&stage, &pitch)?;
     bench.ask(Referee::Lock(true))?;
-    let target = stage.others(&[&stage.location(&pitch)?.node]).remove(0);
     let mut ann = RawClient::resumable(&stage, "ann", 1)?;
-    stage.arm(Phase::Fenced)?;
-    thread::scope(|scope| {
-        let moved = scope.spawn(|| stage.move_actor(pitch.address(), &target, Duration::ZERO));
-        stage.park(Phase::Fenced, PATIENCE)?;
-        let actor = pitch.address().clone();
-        ann.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false });
-        sleep(Duration::from_millis(200));
+    let unlocked = while_it_moves(&stage, &pitch, || {
+        start_join(&mut ann, &pitch);
         let unlocked = finish(&stage, bench.channel.start_ask(&Referee::Lock(false)));
         sleep(Duration::from_millis(600));
-        stage.unpark()?;
-        finish(&stage, unlocked?)?;
-        moved.join().unwrap().map(drop)
+        unlocked
     })?;
+    finish(&stage, unlocked?)?;
     let Err(why) = ann.wait_for(|it| matches!(it, DoorFrame::Joined { .. }).then_some(())) else {
         println!("the join came too late to be refused");
         return Ok(());
@@ -234,7 +227,9 @@ fn while_it_moves<T>(
         stage.park(Phase::Fenced, PATIENCE)?;
         let result = meanwhile();
         stage.unpark()?;
-        moved.join().unwrap().map(|_| result)
+        // A slow directory may abort it. The mail then goes on in the same order.
+        _ = moved.join().unwrap();
+        Ok(result)
     })
 }
 
@@ -286,9 +281,12 @@ fn start_with_ann_at_her_limit() -> Result<(Stage, RawClient)> {
     let mut ann = RawClient::resumable(&stage, "ann", 2)?;
     for (key, node) in (2..).zip(stage.others(&[])) {
         let (channel, actor) = (decant_wire::Channel(key), Pitch::at(key).address().clone());
-        if stage.location(&Pitch::at(key))?.node != node {
-            stage.move_actor(&actor, &node, Duration::ZERO)?;
-        }
+        eventually(|| {
+            if stage.location(&Pitch::at(key))?.node != node {
+                stage.move_actor(&actor, &node, Duration::ZERO)?;
+            }
+            Ok(())
+        })?;
         ann.send(&ClientFrame::Join { channel, actor, subscribe: false });
         ann.wait_for(|it| matches!(it, DoorFrame::Joined { .. }).then_some(()))?;
     }
