@@ -11,6 +11,7 @@ A node that starts later hears of the jump in its pongs. A sleeper's reading on 
 
 **What a tester of this fix found.** Only the last step was remembered, and it took the place of a sleeper's own reading. So a step of 700 s and then one of 2 s fired timers early, even with no death. And clocks that went back and were mended put
 timers off. The last four steps now add up, a step back cancels as much of those before or after it, and a sleeper keeps its reading. `a_timer_is_on_time_though_the_clocks_take_several_steps` failed before.
+On real nodes, timers were still late after the step back in one run of five. That wasn't traced.
 
 **The tests.** `no_timer_fires_early_because_all_clocks_jump_ahead_as_its_node_dies`, which was the expected failure, `…because_all_clocks_jump_while_its_node_restarts`, `…because_it_moves_to_one_of_two_nodes_whose_clocks_have_jumped`, and
 `only_a_jump_from_a_time_that_all_agreed_on_is_remembered`.

@@ -12,9 +12,10 @@ If all proven ones do, most of the witnesses decide, as after a stop of all node
 
 **What a tester of this fix found.** A node without the store writes nothing more, so every copy made since had its last write, however long the others had gone on. They took a copy that was 12 s old, and the one node with the real store
 was then told that it had the copy. The witness now also names the last challenge that it has heard of from a proven node. Its neighbours write one every 2 s while it is in trouble.
-`they_wait_for_it_on_a_copy_that_lacks_what_they_wrote_without_it` failed before. A dead node's challenge is kept until it is recovered. If it is deleted in the moment before the last others die, they wait as they used to.
+`they_wait_for_it_on_a_copy_that_lacks_what_they_wrote_without_it` failed before. That wasn't enough for the tester's run, in which the node hadn't noticed its loss, so
+it also names the newest object that its neighbours' pongs have told of (`…that_lacks_a_neighbours_last_object`). A dead node's challenge is kept until it is recovered. If it is deleted in the moment before the last others die, they wait as they used to.
 
-**What a copy can still do.** It passes if it was made after both those writes, most witnesses were restarted on it, and no proven one reaches the real store. A restart of all nodes
+**What a copy can still do.** It passes if it was made after all those writes, most witnesses were restarted on it, and no proven one reaches the real store. A restart of all nodes
 on it has always passed. What others wrote to the real store in their last seconds is then named as missing, and the runbook says how to copy it.
 Such nodes used to wait, so a second reader listed this as a known issue: `known_issue_they_wait_for_it_on_a_copy_that_was_made_as_they_stopped`.
 

@@ -33,6 +33,8 @@ pub(crate) struct Requests {
     pub(crate) was_replaced: bool,
     /// The key of the last object that it stored, leaving out the receipts of proofs, which others delete.
     pub(crate) last_write: Option<String>,
+    /// The same, leaving out its challenges too.
+    pub(crate) last_object: Option<String>,
     /// The key of its last challenge, which stays until the next.
     pub(crate) challenge: Option<String>,
     answered_at: Instant,
@@ -95,6 +97,7 @@ impl Requests {
                     ..
                 }) = self.open.remove(&id)
                 {
+                    self.last_object = Some(key.clone());
                     self.last_write = Some(key);
                 }
                 if self.probe != Some(id) {

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{ConnectionId, NodeId, SessionId};
 use crate::load::Vitals;
+use crate::stored::ObjectId;
 use crate::time::{Jumps, WallTime};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -28,6 +29,8 @@ pub(crate) struct Bulletin {
     pub(crate) wall: WallTime,
     /// For a node that has started since.
     pub(crate) jumps: Jumps,
+    /// What it has last stored. A copy of the store that lacks it is stale.
+    pub(crate) last_object: Option<ObjectId>,
     /// Whether a recovery that it coordinates is held up by something that others may not lack.
     pub(crate) is_hindered: bool,
     /// What its standing should say of that.

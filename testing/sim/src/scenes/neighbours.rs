@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use decant_core::api::operator::{Command, Health};
 
-use super::stage::{A_ROUND, SAVED, Seat, tell, tell_with};
+use super::stage::{A_ROUND, REPLAYED, SAVED, Seat, tell, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::Deed;
@@ -343,6 +343,27 @@ fn known_issue_they_wait_for_it_on_a_copy_that_was_made_as_they_stopped() {
             world.run_for(60 * SECOND)
         },
     );
+}
+
+/// n2 is idle and has yet to notice its loss, so nobody has made a proof since the copy.
+#[test]
+fn they_wait_for_it_on_a_copy_that_lacks_a_neighbours_last_object() {
+    tell(|world| {
+        let neighbour = *world.ring_after(2).last().expect("five run");
+        world.place(REPLAYED, 2)?;
+        world.place(SAVED, neighbour)?;
+        world.run_for(A_ROUND)?;
+        let copy = world.objects.copy();
+        world.put_to_bed(SAVED)?;
+        world.run_for(SECOND)?;
+        world.machines[2].no_store_until = u64::MAX;
+        [0, 1, 3, 4].into_iter().try_for_each(|host| world.crash(host, SECOND))?;
+        world.objects.share_copy(&[0, 1, 3, 4], copy);
+        world.run_for(60 * SECOND)?;
+        let problems = world.all_problems()?;
+        ensure!(problems.contains("has not proved"), Garbage, "they say only {problems:?}");
+        Ok(())
+    });
 }
 
 #[test]

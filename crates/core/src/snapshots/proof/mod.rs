@@ -8,7 +8,7 @@
 //! node trims no log, deletes nothing, and calls no object missing.
 //!
 //! A proven witness that has lost the store can say neither yes nor no. It *abstains* if the asker's
-//! store has the last object that it wrote, and the last challenge that it has heard of from a proven node.
+//! store has the last object that it wrote, and the last challenge and object that it has heard of from others.
 //! Each node therefore leaves its last challenge in the store, until it is recovered.
 
 mod verdict;
@@ -25,6 +25,7 @@ use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
 use crate::peer::store::{ProofMessage, Testimony};
+use crate::stored::ObjectId;
 use crate::time::Instant;
 
 const PREFIX: &str = "proofs/";
@@ -70,6 +71,8 @@ pub(crate) struct Proof {
     looks: BTreeMap<NodeId, Vec<RequestId>>,
     /// The last challenge that it has heard of from a proven node.
     newest: Option<(NodeId, u32)>,
+    /// And the newest object that a neighbour has stored.
+    newest_object: Option<ObjectId>,
     /// If the last verdict was against this node, the names of those that don't share its store.
     apart_from: Option<String>,
     witness: Witness,
@@ -87,6 +90,7 @@ impl Proof {
             receipts: BTreeMap::new(),
             looks: BTreeMap::new(),
             newest: None,
+            newest_object: None,
             apart_from: None,
             witness: Witness::default(),
         }
@@ -106,6 +110,11 @@ impl Proof {
 
     pub(crate) fn problem(&self) -> Option<Warning> {
         Some(Warning::OtherStore { others: self.apart_from.clone()? })
+    }
+
+    /// Objects are ordered by when they were written.
+    pub(crate) fn hear_of(&mut self, object: Option<ObjectId>) {
+        self.newest_object = self.newest_object.max(object);
     }
 
     /// Has the next proof made soon.
@@ -148,7 +157,8 @@ impl Proof {
     fn name_last_writes(&self, cx: &mut Context, asker: NodeId, number: u32) {
         if cx.store.is_proven && cx.store.refuses_for(cx.now.instant) > STORE_AWAY_AFTER {
             let newest = self.newest.map(|(node, number)| challenge_key(node, number));
-            let keys = cx.store.last_write.clone().into_iter().chain(newest).collect();
+            let keys = [cx.store.last_write.clone(), newest, self.newest_object.map(ObjectId::key)];
+            let keys = keys.into_iter().flatten().collect();
             cx.send(asker, Traffic::Proof(ProofMessage::LastWrites(number, keys)));
         }
     }
