@@ -10,3 +10,6 @@ was believed, and queued behind it.
 [spared already](bug-away-for-an-old-node.md). Looking for such a join at each farewell was rejected, since that takes quadratic time when many clients go at once.
 
 **The test.** `nor_is_one_whose_join_is_repeated_behind_a_long_turn`, which failed before.
+
+**Another, which is open.** In seed 12111059 a client was asked to hand over, and its socket then moved to the node that it had dialled. That node ended the old connection with a farewell at once, ahead of the new one's attach. By reading, a moved
+socket forgets that its client was asked. No fix was tried.
