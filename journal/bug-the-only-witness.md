@@ -23,3 +23,5 @@ Such nodes used to wait, so a second reader listed this as a known issue: `known
 restarts such a node. With the fix held back for a minute, seed 9820757 ran as before until then, and passed. The story that proofs leave nothing now demands one object for each running node, after a crash too.
 
 **Cost.** One object of five bytes for each node, and a new message between peers.
+
+**Another, which is open.** In seed 12124946 a node without the directory stayed unproven, and its sleeper waited. It chooses its witnesses by its stale view, so they have most likely restarted since. That wasn't traced, and no fix was tried.
