@@ -391,6 +391,28 @@ fn the_floor_writes_its_report_and_its_page_into_a_new_folder() {
 }
 
 #[test]
+fn timers_that_a_jump_of_the_wall_clock_has_postponed_are_no_error() {
+    let folder = fresh_folder("jumped");
+    let [file, library, flag] = ["workload.toml", "clock.so", "ahead"].map(|it| folder.join(it));
+    fs::write(&file, SMALL.replace("state = 3000", "state = 3000\ntimer_ms = 500")).unwrap();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../e2e/tests/operator/wrong_clock.c");
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", "-DAHEAD_S=15", source, "-o"]).arg(&library);
+    assert!(cc.status().unwrap().success());
+
+    let mut lab = Command::new(LAB);
+    lab.arg("run").arg(file).env("LD_PRELOAD", library).env("AHEAD_WHILE", &flag);
+    let mut lab = lab.stderr(Stdio::piped()).spawn().unwrap();
+    for line in BufReader::new(lab.stderr.take().unwrap()).lines().map(Result::unwrap) {
+        eprintln!("{line}");
+        if line.starts_with("settling took") {
+            fs::write(&flag, "").unwrap();
+        }
+    }
+    assert!(lab.wait().unwrap().success() && flag.exists());
+}
+
+#[test]
 fn a_run_with_a_kill_passes_though_the_labs_clock_is_behind_the_wall() {
     let file = fresh_folder("stepped").join("workload.toml");
     fs::write(&file, format!("{SMALL}[[events]]\nat_s = 1\ndo = 'kill'")).unwrap();

@@ -1,0 +1,12 @@
+# The lab took a jump of the wall clock for skipped firings
+
+**How it showed.** In one run of CI, the five `cut_source` cases of `faults_in_moves` that ran side by side all failed with `timer_errors`. Each timer of 500 ms was 31 or 32 firings short.
+
+**The cause.** The machine's wall clock had jumped 15.5 s ahead of its monotonic clock, as it does when a virtual machine is paused: a drain that took 6.0 s by the lab's clock took 21.5 s by the nodes' logs.
+The nodes postponed their timers by as much, which is what [they promise](../docs/guarantees.md). The lab counted the firings that were due by the wall clock alone. A jump of 15 s from a preloaded library fails the test in the same way.
+A stall that the monotonic clock counts is another thing: timers catch up after it, as the `pause` cases show.
+
+**The fix.** The lab measures the jump on its own two clocks, without asking any node, and allows a timer to have been postponed by that much and 0.1 s. A run without a jump is judged exactly as before.
+In a run with one, a timer that was wound after the jump could skip as many firings unnoticed.
+
+**The test.** `timers_that_a_jump_of_the_wall_clock_has_postponed_are_no_error`.
