@@ -58,6 +58,9 @@ fn of_event(
     let store = (1..=layout.store.len()).map(Part::Store);
     ensure!(event.action.hold_point().is_none(), "only a run on one machine can aim at a move");
     let (blow, victims) = match &event.action {
+        Action::Kill { follows: true, .. } => {
+            bail!("only in a run on one machine can a kill wait for other events")
+        }
         Action::Kill { nodes, pick: Pick::Random, disk: DiskFate::Kept, .. } => {
             (Blow::Kill, draw(*nodes)?)
         }

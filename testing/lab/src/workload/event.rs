@@ -86,6 +86,9 @@ pub(crate) enum Action {
         for_s: Option<f64>,
         #[serde(default)]
         disk: DiskFate,
+        /// It waits until all earlier events have ended, and the run lasts as much longer.
+        #[serde(default)]
+        follows: bool,
     },
     Pause {
         #[serde(default = "one")]

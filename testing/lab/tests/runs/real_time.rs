@@ -53,14 +53,13 @@ fn a_shooter_loses_nothing_in_a_drain() {
     assert!(report.drains.actors_moved > 0 && report.faults.rewinds == 0, "{report}");
 }
 
-/// The kill may hit the node that still drains, and such a drain counts no moved actors.
 #[test]
 fn a_shooter_loses_only_what_was_unacknowledged_in_a_kill_that_follows_a_drain() {
-    let kill = "[[events]]\nat_s = 2\ndo = 'kill'\npick = 'hosting:matches'";
+    let kill = "[[events]]\nat_s = 2\ndo = 'kill'\npick = 'hosting:matches'\nfollows = true";
     let workload = Workload::parse(&format!("{SHOOTER}{DRAIN}{kill}")).unwrap();
     let report = run::run(workload, &options(NetworkKind::Best)).unwrap();
     assert!(report.passed, "{report}");
-    assert!(report.faults.rewinds > 0, "{report}");
+    assert!(report.drains.actors_moved > 0 && report.faults.rewinds > 0, "{report}");
 }
 
 #[test]

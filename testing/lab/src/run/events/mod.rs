@@ -66,20 +66,27 @@ impl Director<'_> {
     /// Returns when every event and every window is over, and the duration too.
     pub(crate) fn direct(&self) {
         let workload = &self.population.workload;
+        let mut waited = Duration::ZERO;
         thread::scope(|scope| {
+            let mut under_way = Vec::new();
             let mut events: Vec<_> = workload.events.iter().enumerate().collect();
             events.sort_by_key(|(_, event)| self.wake_time(event));
             for (index, event) in events {
                 clock::sleep_until(self.wake_time(event));
-                scope.spawn(move || {
+                if matches!(event.action, Action::Kill { follows: true, .. }) {
+                    under_way.drain(..).for_each(joined);
+                    waited = waited.max(clock::now().since(self.time(event.at_s)));
+                }
+                under_way.push(scope.spawn(move || {
                     if let Err(error) = self.carry_out(index, event) {
                         self.fail(format!("the event at {} s failed: {error:#}", event.at_s));
                     }
-                });
+                }));
             }
         });
         let last_window = self.history.lock().windows.iter().map(|window| window.until).max();
-        clock::sleep_until(self.time(workload.duration_s).max(last_window.unwrap_or(self.zero)));
+        let end = self.time(workload.duration_s) + waited;
+        clock::sleep_until(end.max(last_window.unwrap_or(self.zero)));
     }
 
     pub(super) fn fail(&self, why: String) {
