@@ -6,3 +6,6 @@
 
 **The fix.** A kill can be told to wait for the earlier events, with `follows = true`, and the traffic then lasts as much longer. The test has the same workload, seed and times, and now also demands that the drain moved actors.
 It no longer kills a node during the drain by chance.
+
+**Second reading.** The old test was wrong, and the new one demands more. But no other test of the lab killed a real-time actor's node while a drain may be under way. `a_shooter_loses_only_what_was_unacknowledged_in_a_kill_during_a_drain`
+now does, with the old times and a fifth node.

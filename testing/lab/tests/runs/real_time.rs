@@ -62,6 +62,17 @@ fn a_shooter_loses_only_what_was_unacknowledged_in_a_kill_that_follows_a_drain()
     assert!(report.drains.actors_moved > 0 && report.faults.rewinds > 0, "{report}");
 }
 
+/// The drain may have ended by then, or not. It takes five nodes to leave three for the logs.
+#[test]
+fn a_shooter_loses_only_what_was_unacknowledged_in_a_kill_during_a_drain() {
+    let shooter = SHOOTER.replace("nodes = 4", "nodes = 5");
+    let kill = "[[events]]\nat_s = 2\ndo = 'kill'\npick = 'hosting:matches'";
+    let workload = Workload::parse(&format!("{shooter}{DRAIN}{kill}")).unwrap();
+    let report = run::run(workload, &options(NetworkKind::Best)).unwrap();
+    assert!(report.passed, "{report}");
+    assert!(report.faults.rewinds > 0, "{report}");
+}
+
 #[test]
 fn a_rewind_that_no_known_fault_explains_is_an_error() {
     let workload = Workload::parse(SHOOTER).unwrap();

@@ -454,6 +454,23 @@ fn known_issue_no_timer_fires_early_if_all_clocks_jump_ahead_while_all_nodes_are
     });
 }
 
+/// A virtual machine's monotonic clock may leave a pause out, which then looks like clocks that were set.
+#[test]
+#[should_panic(expected = "it fired late")]
+fn known_issue_a_timer_is_on_time_though_all_machines_were_paused_together() {
+    const PAUSE: u64 = 15 * SECOND;
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let (seat, began) = (world.sit(SAVED)?, world.now());
+        world.ask(seat, Deed::Timer { ms: 20_000, repeats: false })?;
+        world.machines.iter_mut().for_each(|it| it.wall_offset = PAUSE as i64);
+        world.until("the timer", |world| world.has_run(is_timer))?;
+        let took = world.now() - began + PAUSE;
+        ensure!(took < 21 * SECOND, Timers, "it fired late, after {took} µs");
+        Ok(())
+    });
+}
+
 #[test]
 fn a_sleepers_timer_fires_after_a_clock_that_was_an_hour_ahead() {
     tell(|world| {
