@@ -6,6 +6,6 @@
 
 **The fix.** A connection keeps their number, and the renewal lists them once.
 
-**The test.** `a_renewal_lets_thousands_of_waiting_joins_go_on_without_stopping_the_node`, in the gateway.
+**The test.** `a_renewal_lets_thousands_of_waiting_joins_go_on_without_stopping_the_node`, in the gateway. It goes by its thread's CPU time, so a busy machine can't fail it.
 
 **The cost.** The layout of a moving connection has changed, within the unreleased version 8.
