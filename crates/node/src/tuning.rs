@@ -153,6 +153,8 @@ pub(crate) mod clients {
     /// A pass reads no further socket once it has gathered this much. Small frames take many times their
     /// size as events, so its time alone would let it go far beyond that limit.
     pub(crate) const BATCH_BYTES: usize = UNTAKEN_BYTES / 4;
+    /// The event loop's commands for the clients' thread travel in lists of at most this many.
+    pub(crate) const COMMANDS_PER_BUNDLE: usize = 256;
     /// How often the reader looks whether it may go on.
     pub(crate) const UNTAKEN_WAIT: Duration = us(500);
     /// With fewer sockets ready in an interval, waking for each is cheaper than waking for the next

@@ -80,6 +80,11 @@ impl DetourMessage {
         if let Freight::ToActor(envelope) = &**freight { Some(envelope) } else { None }
     }
 
+    pub(super) fn dispatch(&self) -> Option<&Dispatch> {
+        let (Self::To(_, freight) | Self::From(_, freight)) = self else { return None };
+        if let Freight::ToGateway(dispatch) = &**freight { Some(dispatch) } else { None }
+    }
+
     pub(super) fn is_mail(&self) -> bool {
         let (Self::To(_, freight) | Self::From(_, freight)) = self else { return false };
         matches!(

@@ -41,7 +41,7 @@ pub(crate) use self::{
     translator::Translator,
 };
 use self::{pulse::Pulse, reading::Reading};
-use crate::tuning::clients::{BATCH_BYTES, UNTAKEN_BYTES, UNTAKEN_WAIT};
+use crate::tuning::clients::{BATCH_BYTES, COMMANDS_PER_BUNDLE, UNTAKEN_BYTES, UNTAKEN_WAIT};
 use crate::{
     clock::Clock,
     config::Config,
@@ -67,10 +67,16 @@ pub(crate) enum EdgeCommand {
     Stop,
 }
 
+/// Commands travel in small lists, each of which is freed once it is carried out. One list for all would
+/// keep the room of its longest burst, on each side of the queue.
+pub(crate) type Commands = Queue<Vec<EdgeCommand>>;
+
 /// The event loop's handle on the thread. Dropping it closes every connection.
 pub(crate) struct Clients {
+    /// The lists of this pass that are full, and the last one.
+    bundles: Vec<Vec<EdgeCommand>>,
     pending: Vec<EdgeCommand>,
-    commands: Queue<EdgeCommand>,
+    commands: Commands,
     pulse: Pulse,
     thread: Option<JoinHandle<()>>,
 }
@@ -78,12 +84,26 @@ pub(crate) struct Clients {
 impl Clients {
     pub(crate) fn command(&mut self, command: EdgeCommand) {
         self.pending.push(command);
+        if self.pending.len() == COMMANDS_PER_BUNDLE {
+            self.bundle();
+        }
+    }
+
+    #[allow(
+        clippy::drain_collect,
+        reason = "the copy has no spare room, and the list keeps its own"
+    )]
+    fn bundle(&mut self) {
+        if !self.pending.is_empty() {
+            self.bundles.push(self.pending.drain(..).collect());
+        }
     }
 
     /// Ends a pass of the event loop.
     pub(crate) fn flush(&mut self, now: Instant) {
         self.pulse.beat(now);
-        self.commands.post_all(self.pending.drain(..));
+        self.bundle();
+        self.commands.post_all(self.bundles.drain(..));
     }
 }
 
@@ -97,7 +117,7 @@ impl Drop for Clients {
 
 /// The thread's own loop.
 pub(crate) struct ClientLoop {
-    sleeper: Sleeper<EdgeCommand>,
+    sleeper: Sleeper<Vec<EdgeCommand>>,
     reading: Reading,
     ack_delay: Duration,
     untaken: Arc<AtomicUsize>,
@@ -121,7 +141,7 @@ impl ClientLoop {
     }
 
     /// How other threads reach this one.
-    pub(crate) fn commands(&self) -> Queue<EdgeCommand> {
+    pub(crate) fn commands(&self) -> Commands {
         self.sleeper.queue.clone()
     }
 
@@ -134,7 +154,13 @@ impl ClientLoop {
                 inbox.post(Input::Failed(why));
             }
         })?;
-        Ok(Clients { pending: Vec::new(), commands, pulse, thread: Some(thread) })
+        Ok(Clients {
+            bundles: Vec::new(),
+            pending: Vec::new(),
+            commands,
+            pulse,
+            thread: Some(thread),
+        })
     }
 
     fn run(&mut self, mut translator: Translator, inbox: &Inbox) -> io::Result<()> {
@@ -145,7 +171,7 @@ impl ClientLoop {
             translator.acks_by = now + self.ack_delay;
             translator.is_loop_stuck = self.pulse.has_stopped(now);
             self.sleeper.queue.collect(&mut commands);
-            for command in commands.drain(..) {
+            for command in commands.drain(..).flatten() {
                 match command {
                     EdgeCommand::Client(connection, action) => translator.act(connection, action),
                     EdgeCommand::Door(ownership, action) => {

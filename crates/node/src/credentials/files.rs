@@ -13,10 +13,10 @@ use tokio::sync::watch;
 use super::expiry;
 use crate::tuning::credentials::{INTERVAL, TRUSTED_AGAIN_AFTER};
 use crate::{
-    clients::EdgeCommand,
+    clients::{Commands, EdgeCommand},
     config::{Config, ConfigError, Part, Secrets},
     findings::{Finding, Findings},
-    inbox::{Inbox, Input, Queue},
+    inbox::{Inbox, Input},
     peers::PeerTls,
 };
 
@@ -25,7 +25,7 @@ pub(super) struct Reload {
     /// Those that are in use.
     pub(super) secrets: watch::Sender<Secrets>,
     pub(super) inbox: Inbox,
-    pub(super) clients: Queue<EdgeCommand>,
+    pub(super) clients: Commands,
     pub(super) admin: Reloader,
     pub(super) findings: Findings,
 }
@@ -90,7 +90,7 @@ impl Reload {
             Part::Door(door) => {
                 let door = door.as_ref().map(Certificate::new).transpose();
                 let door = door.map_err(|why| ConfigError::key("credentials.door_key", why))?;
-                self.clients.post_all(door.map(EdgeCommand::Certificate));
+                self.clients.post_all(door.map(|it| vec![EdgeCommand::Certificate(it)]));
             }
         }
         self.secrets.send_replace(new);
@@ -101,7 +101,7 @@ impl Reload {
         let (token_keys, trust) = new.trust(&self.config)?;
         // The event loop goes first, so that it knows a new key before any client shows it.
         self.inbox.post(Input::Event(Event::Trust(trust.clone())));
-        self.clients.post(EdgeCommand::TokenKeys(token_keys, trust));
+        self.clients.post(vec![EdgeCommand::TokenKeys(token_keys, trust)]);
         Ok(())
     }
 

@@ -15,10 +15,10 @@ use tokio::sync::{Notify, oneshot};
 
 use self::{files::Reload, providers::Fetcher};
 use crate::{
-    clients::{EdgeCommand, Logins},
+    clients::{Commands, Logins},
     config::Config,
     error::Error,
-    inbox::{Inbox, Input, Queue},
+    inbox::{Inbox, Input},
     services::{self, Services},
 };
 
@@ -33,7 +33,7 @@ impl Upkeep {
         config: &Config,
         services: &Services,
         inbox: Inbox,
-        clients: Queue<EdgeCommand>,
+        clients: Commands,
     ) -> Result<(Self, Logins), Error> {
         let secrets = services.secrets.clone();
         let (own, trust) = secrets.borrow().trust(config)?;

@@ -12,10 +12,9 @@ use tokio::{
 
 use crate::tuning::credentials::{LEAST_GAP, MOST_BYTES, MOST_REDIRECTS, REQUEST_TIME, RETRY};
 use crate::{
-    clients::{EdgeCommand, Fetched},
+    clients::{Commands, EdgeCommand, Fetched},
     config::{ConfigError, Oidc, is_safe_for_keys},
     findings::{Finding, Findings},
-    inbox::Queue,
 };
 
 type Failure = Box<dyn Error + Send + Sync>;
@@ -41,12 +40,7 @@ impl Fetcher {
     }
 
     /// A node starts and runs while its provider is down, and goes on with the keys that it has.
-    pub(super) async fn run(
-        self,
-        wish: Arc<Notify>,
-        clients: Queue<EdgeCommand>,
-        findings: Findings,
-    ) {
+    pub(super) async fn run(self, wish: Arc<Notify>, clients: Commands, findings: Findings) {
         let (issuer, mut has_keys) = (&self.provider.issuer, false);
         loop {
             let asked_at = Instant::now();
@@ -70,11 +64,11 @@ impl Fetcher {
                 findings.note_keys(issuer, true);
             }
             let keys = fetched.ok();
-            clients.post(EdgeCommand::ProviderKeys(Fetched {
+            clients.post(vec![EdgeCommand::ProviderKeys(Fetched {
                 provider: self.index,
                 asked_at,
                 keys,
-            }));
+            })]);
             let _ = timeout(pause, wish.notified()).await;
             sleep_until((asked_at + LEAST_GAP).into()).await;
         }

@@ -9,10 +9,9 @@ use std::{
 
 use decant_core::ids::NodeId;
 use mio::{Interest, Token, net::TcpStream};
-use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
-    PeerEvent, Peers,
+    Cargo, PeerEvent, Peers,
     connection::{Connection, Stage},
     frames::{Frames, invalid},
     hello::Hello,
@@ -22,7 +21,7 @@ use crate::tuning::peers::{
     ACCEPT_RETRY, CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, HEAD_START, IDLE_DIAL_GAP, MUTE_TIMEOUT,
 };
 
-impl<M: Serialize + DeserializeOwned> Peers<M> {
+impl<M: Cargo> Peers<M> {
     /// Keeps a link to this node from now on.
     pub(crate) fn link(&mut self, node: NodeId, address: SocketAddr, now: Instant) {
         if node == self.greeter.me {

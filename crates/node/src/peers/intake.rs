@@ -12,11 +12,12 @@ use std::{
 use super::PeerEvent;
 use crate::tuning::peers::MOST_PUT_OFF_BYTES;
 
-/// Each event comes with the memory that it takes, roughly.
+/// Each event comes with the memory that it takes, roughly. It is boxed, or a flood of small ones would
+/// take that memory twice, as it goes from one queue to the other.
 pub(super) struct Intake<M> {
-    fresh: VecDeque<(PeerEvent<M>, usize)>,
+    fresh: VecDeque<(Box<PeerEvent<M>>, usize)>,
     /// Each with the time from which it may wait no longer.
-    put_off: VecDeque<(PeerEvent<M>, usize, Instant)>,
+    put_off: VecDeque<(Box<PeerEvent<M>>, usize, Instant)>,
     bytes: usize,
     patience: Duration,
     pass_began: Instant,
@@ -40,7 +41,7 @@ impl<M> Intake<M> {
 
     pub(super) fn push(&mut self, event: PeerEvent<M>, bytes: usize) {
         let bytes = bytes + size_of_val(&event);
-        self.fresh.push_back((event, bytes));
+        self.fresh.push_back((Box::new(event), bytes));
         self.bytes += bytes;
     }
 
@@ -63,13 +64,13 @@ impl<M> Intake<M> {
             self.overtake_mail(is_mail)?
         };
         self.bytes -= bytes;
-        Some(event)
+        Some(*event)
     }
 
-    fn overtake_mail(&mut self, is_mail: fn(&M) -> bool) -> Option<(PeerEvent<M>, usize)> {
+    fn overtake_mail(&mut self, is_mail: fn(&M) -> bool) -> Option<(Box<PeerEvent<M>>, usize)> {
         loop {
             let next = self.fresh.pop_front()?;
-            match &next.0 {
+            match &*next.0 {
                 PeerEvent::Message(_, message) if is_mail(message) => {
                     self.put_off.push_back((next.0, next.1, self.pass_began + self.patience));
                 }
@@ -77,7 +78,8 @@ impl<M> Intake<M> {
                 // Nothing of an old link may follow the new one. It is lost, like what was still unread.
                 PeerEvent::Up(node) => {
                     self.put_off.retain(|(event, bytes, _)| {
-                        let is_lost = matches!(event, PeerEvent::Message(from, _) if from == node);
+                        let is_lost =
+                            matches!(&**event, PeerEvent::Message(from, _) if from == node);
                         self.bytes -= if is_lost { *bytes } else { 0 };
                         !is_lost
                     });

@@ -12,7 +12,7 @@ use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 
 use super::{PeerEvent::*, *};
 use crate::config::Certificates;
-use crate::tuning::peers::LAZY_SLACK;
+use crate::tuning::peers::{LAZY_SLACK, MOST_PUT_OFF_BYTES};
 
 struct End {
     id: NodeId,
@@ -26,6 +26,12 @@ fn certificates(authority: &Credentials, own: &Credentials) -> Certificates {
         ca: authority.ca.clone().into(),
         peer_certificate: own.peer_certificate.clone().into(),
         peer_key: own.peer_key.clone().into(),
+    }
+}
+
+impl Cargo for String {
+    fn extra_bytes(&self) -> usize {
+        if self.ends_with("that swells") { MOST_PUT_OFF_BYTES / 2 } else { 0 }
     }
 }
 
@@ -491,4 +497,19 @@ fn a_node_that_is_behind_finds_a_message_behind_all_the_mail_in_its_socket() {
         assert_eq!(take(false), (vec![Message(a.id, "progress".into())], true));
         assert_eq!(take(true).0, Vec::from_iter(mail.into_iter().map(|it| Message(a.id, it))));
     }
+}
+
+#[test]
+fn mail_that_is_put_off_counts_by_the_memory_that_it_takes() {
+    let [mut a, mut b] = pair(false);
+    a.link(&b);
+    run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
+    (0..3).for_each(|_| a.send(b.id, "mail that swells"));
+    a.pass();
+
+    let mut events = Events::with_capacity(64);
+    b.poll.poll(&mut events, Some(Duration::from_secs(30))).unwrap();
+    events.iter().for_each(|event| b.peers.note(event));
+    b.peers.read(Instant::now());
+    assert_eq!(std::iter::from_fn(|| b.peers.poll_event(false, |_| true)).count(), 2);
 }

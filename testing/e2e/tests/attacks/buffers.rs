@@ -324,18 +324,29 @@ fn deliveries_that_are_six_times_as_long_in_json_fill_no_node() -> Result<()> {
 /// [`TARGET`].
 fn shout(home: &str, subjects: &[String], lines: usize) -> Result<()> {
     let cluster = start(&[])?;
-    let room = actors_on(&cluster, home, "lobby", 1)?.remove(0);
-    let mob = mob(&cluster, &cluster.client_url(TARGET), &room)?;
-    let siege = Siege::begin(&cluster)?;
+    shout_while(&cluster, (home, subjects, lines), || {
+        thread::sleep(Duration::from_secs(5));
+        Ok(())
+    })
+}
+
+fn shout_while(
+    cluster: &Cluster,
+    (home, subjects, lines): (&str, &[String], usize),
+    meanwhile: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let room = actors_on(cluster, home, "lobby", 1)?.remove(0);
+    let mob = mob(cluster, &cluster.client_url(TARGET), &room)?;
+    let siege = Siege::begin(cluster)?;
     let shout = |(subject, node): (&String, &&str)| -> Result<_> {
-        let mut client = log_in(&cluster, node, &token_for(&cluster, subject, 600))?;
+        let mut client = log_in(cluster, node, &token_for(cluster, subject, 600))?;
         client.join(&room)?;
         send_all(&mut client, (0..lines).map(|_| frame(1, false, &Say { text: "x".into() })));
         Ok(client)
     };
     let shouters = subjects.iter().zip(["n1", "n3", "n4"].iter().cycle());
     let _shouters = shouters.map(shout).collect::<Result<Vec<_>>>()?;
-    thread::sleep(Duration::from_secs(5));
+    meanwhile()?;
     drop(mob);
     siege.end()
 }
@@ -362,6 +373,21 @@ fn a_burst_of_chat_from_thirty_accounts_in_a_large_room_fills_no_node() -> Resul
 #[test]
 fn a_burst_of_chat_from_thirty_accounts_on_the_members_node_fills_no_node() -> Result<()> {
     shout(TARGET, &thirty_accounts(), 400)
+}
+
+/// Each of its passes is then late, and takes in all the mail that it has room for.
+#[test]
+fn a_burst_of_chat_does_not_fill_a_members_node_that_keeps_stalling() -> Result<()> {
+    let cluster = start(&["protocol.failure_timeout_ms=120000"])?;
+    shout_while(&cluster, ("n1", &thirty_accounts(), 400), || {
+        (0..12).try_for_each(|_| {
+            cluster.pause(TARGET)?;
+            thread::sleep(Duration::from_millis(400));
+            cluster.resume(TARGET)?;
+            thread::sleep(Duration::from_millis(50));
+            Ok(())
+        })
+    })
 }
 
 #[test]
