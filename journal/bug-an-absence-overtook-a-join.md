@@ -11,5 +11,4 @@ was believed, and queued behind it.
 
 **The test.** `nor_is_one_whose_join_is_repeated_behind_a_long_turn`, which failed before.
 
-**Another, which is open.** In seed 12111059 a client was asked to hand over, and its socket then moved to the node that it had dialled. That node ended the old connection with a farewell at once, ahead of the new one's attach. By reading, a moved
-socket forgets that its client was asked. No fix was tried.
+**Another.** Seed 12111059 showed a like fault, [with another cause](bug-a-moved-socket-forgot-its-handover.md).

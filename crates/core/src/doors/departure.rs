@@ -373,7 +373,7 @@ impl Departure {
         cx.pace.spend(Work::Clients, connections.len() as f64);
         // Even an empty batch goes if it is the first: its release sends new connections on.
         if !self.is_idle() {
-            self.batch = connections.into_iter().map(|id| (id, gateway.export(id))).collect();
+            self.batch = connections.into_iter().map(|id| (id, gateway.export(cx, id))).collect();
             self.enter(cx, Stage::Freezing);
             self.act(cx, DoorAction::Freeze);
         } else if left > 0 {
