@@ -24,4 +24,4 @@ restarts such a node. With the fix held back for a minute, seed 9820757 ran as b
 
 **Cost.** One object of five bytes for each node, and a new message between peers.
 
-**Another, which is open.** In seed 12124946 a node without the directory stayed unproven, and its sleeper waited. It chooses its witnesses by its stale view, so they have most likely restarted since. That wasn't traced, and no fix was tried.
+**Another.** Seed 12124946 showed [a node that stayed unproven without the directory](bug-a-node-without-the-directory-stayed-unproven.md).

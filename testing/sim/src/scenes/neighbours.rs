@@ -384,6 +384,54 @@ fn they_go_on_with_the_real_store_though_it_has_long_lacked_that() {
     );
 }
 
+/// n2 is given a sleeper before its proof. Every witness in its view is gone when it gets the store.
+fn lose_the_directory_before_a_proof(world: &mut World, pause: Micros) -> Verdict {
+    world.place(SAVED, 1)?;
+    world.put_to_bed(SAVED)?;
+    world.machines[2].no_store_until = u64::MAX;
+    world.crash(2, 0)?;
+    world.run_for(2 * SECOND)?;
+    world.place(SAVED, 2)?;
+    world.cut_directory(2, u64::MAX);
+    for host in [0, 1, 3, 4] {
+        world.stop(host, Death::Killed)?;
+        world.start(host);
+        world.run_for(pause)?;
+    }
+    world.machines[2].no_store_until = 0;
+    Ok(())
+}
+
+#[test]
+fn a_node_without_the_directory_proves_its_store_though_all_that_it_knows_have_restarted() {
+    for pause in [0, 3 * SECOND] {
+        tell_with(
+            |_| {},
+            |world| {
+                lose_the_directory_before_a_proof(world, pause)?;
+                world.run_for(3 * SECOND)?;
+                let player = world.add_plain_player_at(0);
+                let seat = world.try_to_sit(player, SAVED)?;
+                require_answers(world, &[seat])
+            },
+        );
+    }
+}
+
+/// The judge fails a node that uses the copy.
+#[test]
+fn such_a_node_is_told_if_it_has_a_copy() {
+    tell(|world| {
+        lose_the_directory_before_a_proof(world, SECOND)?;
+        let copy = world.objects.copy();
+        world.objects.share_copy(&[2], copy);
+        world.run_for(15 * SECOND)?;
+        let problems = world.status(2)?.problems.concat();
+        ensure!(problems.contains("its object store is not"), Garbage, "it says only {problems:?}");
+        Ok(())
+    });
+}
+
 fn require_proofs(world: &mut World) -> Verdict {
     let problems = world.status(0)?.problems.concat();
     ensure!(!problems.contains("has not proved"), Progress, "{problems}");

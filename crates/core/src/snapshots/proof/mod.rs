@@ -227,7 +227,8 @@ impl Proof {
 
     fn ask(&mut self, cx: &mut Context) {
         let (me, number, is_proven) = (cx.me.id, self.number, cx.store.is_proven);
-        for witness in verdict::witnesses(cx).into_iter().filter(|it| *it != me) {
+        let asked = [verdict::witnesses(cx), verdict::stand_ins(cx)].concat();
+        for witness in asked.into_iter().filter(|it| *it != me) {
             cx.send(witness, Traffic::Proof(ProofMessage::Challenge { number, is_proven }));
         }
         self.judge(cx);

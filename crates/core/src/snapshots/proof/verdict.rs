@@ -30,6 +30,16 @@ pub(super) fn witnesses(cx: &Context) -> Vec<NodeId> {
     alive.iter().take(WITNESSES).map(|it| it.id()).collect()
 }
 
+/// Those that a node without the directory asks besides, since all the witnesses in its view may be gone.
+/// No other node chooses them, so they count only if they are proven.
+pub(super) fn stand_ins(cx: &Context) -> Vec<NodeId> {
+    if cx.view.reachable || cx.store.is_proven {
+        return Vec::new();
+    }
+    let witnesses = witnesses(cx);
+    cx.pinging().filter(|it| !witnesses.contains(it)).collect()
+}
+
 pub(super) fn reach(
     cx: &Context,
     heard: &BTreeMap<NodeId, Testimony>,
@@ -37,11 +47,12 @@ pub(super) fn reach(
 ) -> Option<Verdict> {
     let own = Testimony { is_proven: cx.store.is_proven, shares: Some(true) };
     let said = |node: &NodeId| if *node == cx.me.id { Some(own) } else { heard.get(node).copied() };
-    let witnesses = witnesses(cx);
     let abstains = |node: &NodeId, it: Testimony| it.shares.is_none() && abstaining.contains(node);
-    let any_is_proven = witnesses
-        .iter()
-        .any(|node| said(node).is_some_and(|it| it.is_proven && !abstains(node, it)));
+    let is_proven =
+        |node: &NodeId| said(node).is_some_and(|it| it.is_proven && !abstains(node, it));
+    let mut witnesses = witnesses(cx);
+    witnesses.extend(stand_ins(cx).into_iter().filter(is_proven));
+    let any_is_proven = witnesses.iter().any(is_proven);
     let those_with = |shares| -> Vec<_> {
         let counts = |it: Testimony| it.shares == Some(shares) && (it.is_proven || !any_is_proven);
         witnesses.iter().filter(|it| said(it).is_some_and(counts)).copied().collect()
