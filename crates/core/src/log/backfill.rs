@@ -7,16 +7,20 @@
 use super::reader::{Reader, Source};
 use super::writer::Segment;
 use crate::api::errors::DataError;
+use crate::api::tuning::log::SLOW_REPLICA;
 use crate::cluster::records::SegmentRecord;
 use crate::context::Context;
 use crate::ids::{Index, SegmentId};
 use crate::load::{Urgency, Work};
+use crate::time::TrueSince;
 
 pub(super) struct Backfill {
     pub(super) record: SegmentRecord,
     pub(super) reader: Reader,
     pub(super) segment: Segment,
     proposed: Index,
+    /// Since when only this node's own disk has lacked a batch.
+    awaits_own_disk: TrueSince,
 }
 
 impl Backfill {
@@ -43,6 +47,7 @@ impl Backfill {
             reader: Reader::new(cx, start, sources),
             segment,
             proposed: start.previous(),
+            awaits_own_disk: TrueSince::default(),
         }
     }
 
@@ -61,11 +66,16 @@ impl Backfill {
             self.proposed = self.proposed.next();
             self.segment.propose(cx, self.proposed, batch);
         }
-        let leader = &self.segment.leader;
+        let leader = &mut self.segment.leader;
         let others = self.record.replicas.iter().filter(|it| it.id != cx.me.id);
         let mut alive = others.filter(|it| !cx.view.is_dead(it.id));
-        Ok(self.reader.is_done()
-            && leader.committed() >= self.proposed
-            && alive.all(|it| leader.stored_by(it.id) >= self.proposed))
+        let is_stored = leader.committed() >= self.proposed
+            && alive.all(|it| leader.stored_by(it.id) >= self.proposed);
+        // Any other replica that hangs is replaced. This one would keep the window full for ever.
+        self.awaits_own_disk.note(cx.now.instant, is_stored && leader.retained_bytes() > 0);
+        if self.awaits_own_disk.has_lasted(SLOW_REPLICA, cx.now.instant) {
+            leader.write_off(self.proposed);
+        }
+        Ok(is_stored && self.reader.is_done())
     }
 }
