@@ -18,6 +18,8 @@ enum Fault {
     Repeats,
     /// The first watch gives one transaction for every two that the store applies.
     Lags,
+    /// No watch can be opened.
+    Refuses,
 }
 
 /// Transaction `n` sets the key `n`. Only the test adds transactions.
@@ -62,6 +64,9 @@ impl Store for Faulty {
 
     async fn watch(&self, revision: u64) -> Result<Self::Watch, Error> {
         *lock(&self.watches) += 1;
+        if self.fault == Fault::Refuses {
+            return Err(Error::Unreachable("it has too many streams".into()));
+        }
         Ok((self.clone(), revision))
     }
 }
@@ -158,4 +163,17 @@ async fn a_view_that_lags_is_named_until_it_has_caught_up() {
     sleep(Duration::from_secs(2)).await;
     assert_eq!(directory.problem(), None);
     assert!(directory.memory().reachable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_follows_a_store_that_answers_reads_and_refuses_every_watch() {
+    let store = Faulty::new(Fault::Refuses);
+    let directory = Directory::on(store.clone(), None, |_| {});
+    for count in 1..=60 {
+        sleep(Duration::from_secs(1)).await;
+        let behind = count - 1 - directory.entries("").len() as u64;
+        assert!(behind < 8, "the node lacks {behind} transactions");
+        assert_eq!(directory.problem(), None);
+        *lock(&store.count) = count;
+    }
 }
