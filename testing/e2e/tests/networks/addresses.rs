@@ -137,41 +137,56 @@ fn drain_waits_for_a_slow_provider(ending: &str, wait: Duration, why: &str) -> R
     drain_waits_for_the_network(&cluster, || close_gate(folder), (wait, why), || open_gate(folder))
 }
 
+/// No node is declared dead for a pause, and no session expires.
+const PATIENT: [&str; 2] =
+    ["protocol.failure_timeout_ms=20000", "protocol.session_timeout_ms=600000"];
+
+/// Seats Ann at a pitch, and names the node of her door and another.
+fn seat_ann(cluster: &Cluster) -> Result<(RawClient, String, String)> {
+    let door = &cluster.doors()[0];
+    let mut ann = RawClient::stranger_at(cluster, door);
+    ann.hello(&cluster.token("ann", &["*"], false), None)?;
+    ann.subscribe(Pitch::at(1).address())?;
+    let source = owner_of(cluster, door)?;
+    let other = cluster.running().into_iter().find(|it| *it != source).context("no other node")?;
+    Ok((ann, source, other))
+}
+
+fn news_of_ann(cluster: &Cluster, node: &str) -> Result<Vec<String>> {
+    let mut backend = RawClient::stranger_at(cluster, &cluster.client_url(node));
+    backend.hello(&cluster.token("backend", &["*"], true), None)?;
+    backend.join(Pitch::at(1).address().as_str())?;
+    let news = backend.call(&News)?.into_iter();
+    Ok(Vec::from_iter(news.filter(|it| it.starts_with("ann"))))
+}
+
 /// The provider keeps the move at the step where the target has the socket, and the source gets its packets.
+fn pause_the_source(cluster: &Cluster, folder: &Path, source: &str) -> Result<()> {
+    close_gate(folder)?;
+    cluster.command(source, Command::Drain)??;
+    eventually(|| {
+        let status = cluster.status(source)?;
+        let waits = status.moves.iter().all(|it| it.step.ends_with("confirming"));
+        check!(waits && !status.moves.is_empty() && status.ranges.is_empty(), "{status:?}")
+    })?;
+    cluster.pause(source)
+}
+
 #[test]
 fn a_client_is_not_away_while_its_packets_wait_at_the_source_of_its_door() -> Result<()> {
     let folder = tempfile::tempdir()?;
-    let settings = ["protocol.failure_timeout_ms=20000", "protocol.session_timeout_ms=600000"];
-    let Some(cluster) = behind_a_slow_provider(folder.path(), "&", &settings)? else {
+    let Some(cluster) = behind_a_slow_provider(folder.path(), "&", &PATIENT)? else {
         return Ok(());
     };
-    let (door, pitch) = (&cluster.doors()[0], Pitch::at(1));
-    let mut ann = RawClient::stranger_at(&cluster, door);
-    ann.hello(&cluster.token("ann", &["*"], false), None)?;
-    ann.subscribe(pitch.address())?;
-    let source = owner_of(&cluster, door)?;
-    let other = cluster.running().into_iter().find(|it| *it != source).context("no other node")?;
-    let news = || {
-        let mut backend = RawClient::stranger_at(&cluster, &cluster.client_url(&other));
-        backend.hello(&cluster.token("backend", &["*"], true), None)?;
-        backend.join(pitch.address().as_str())?;
-        let news = backend.call(&News)?.into_iter();
-        anyhow::Ok(Vec::from_iter(news.filter(|it| it.starts_with("ann"))))
-    };
+    let (mut ann, source, other) = seat_ann(&cluster)?;
+    let news = || news_of_ann(&cluster, &other);
 
     let is_over = AtomicBool::new(false);
     let heard = thread::scope(|scope| {
         // Each ping ends a read.
         scope.spawn(|| while ann.socket.read().is_ok_and(|_| !is_over.load(Relaxed)) {});
         let stall_the_source = || {
-            close_gate(folder.path())?;
-            cluster.command(&source, Command::Drain)??;
-            eventually(|| {
-                let status = cluster.status(&source)?;
-                let waits = status.moves.iter().all(|it| it.step.ends_with("confirming"));
-                check!(waits && !status.moves.is_empty() && status.ranges.is_empty(), "{status:?}")
-            })?;
-            cluster.pause(&source)?;
+            pause_the_source(&cluster, folder.path(), &source)?;
             thread::sleep(Duration::from_secs(6));
             cluster.resume(&source)?;
             thread::sleep(Duration::from_secs(3));
@@ -184,6 +199,40 @@ fn a_client_is_not_away_while_its_packets_wait_at_the_source_of_its_door() -> Re
     ensure!(heard.is_empty(), "the pitch heard {heard:?}");
 
     // A true silence doesn't wait for the move's end.
+    eventually(|| check!(news()? == ["ann away"], "the pitch heard {:?}", news()?))
+}
+
+/// Her silence can't be told from answers that wait at the source. It is a race, since the target must
+/// have found the packets late before her silence is long enough.
+#[test]
+fn known_issue_a_silent_client_is_away_in_time_though_the_source_of_its_door_is_behind()
+-> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let Some(cluster) = behind_a_slow_provider(folder.path(), "&", &PATIENT)? else {
+        return Ok(());
+    };
+    let (mut ann, source, other) = seat_ann(&cluster)?;
+    let is_silent = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let (ann, is_silent) = (&mut ann, &is_silent);
+        // She answers pings until the source is paused.
+        scope.spawn(move || while ann.socket.read().is_ok_and(|_| !is_silent.load(Relaxed)) {});
+        let listen = || {
+            let paused = pause_the_source(&cluster, folder.path(), &source);
+            is_silent.store(true, Relaxed);
+            paused?;
+            thread::sleep(Duration::from_secs(10));
+            let heard = news_of_ann(&cluster, &other);
+            cluster.resume(&source)?;
+            heard
+        };
+        match &listen()?[..] {
+            [] => println!("it showed: the pitch has heard nothing of a silence of 10 s"),
+            heard => println!("it didn't show this time: the pitch heard {heard:?}"),
+        }
+        anyhow::Ok(())
+    })?;
+    let news = || news_of_ann(&cluster, &other);
     eventually(|| check!(news()? == ["ann away"], "the pitch heard {:?}", news()?))
 }
 

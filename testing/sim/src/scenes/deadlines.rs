@@ -7,7 +7,7 @@ use decant_core::api::operator::{Command, Phase};
 
 use super::stage::{REPLAYED, SAVED, tell, tell_balanced, tell_with};
 use crate::Plan;
-use crate::agenda::{MILLISECOND, SECOND};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::Deed;
 use crate::world::{BALANCER, Slowness, World};
@@ -64,6 +64,53 @@ fn an_actor_leaves_in_a_drain_though_its_targets_fall_ever_further_behind() {
         world.machines.iter_mut().for_each(|it| it.slowness.until = 0);
         Ok(())
     });
+}
+
+/// Drains a node that has its share of the shards, and whose passes take this long.
+fn drain_with_passes_of(pass: Micros) {
+    tell_with(
+        |plan| {
+            (plan.config.rebalance, plan.config.failure_timeout) = (true, Duration::from_secs(15))
+        },
+        |world| {
+            world.wait_until("the cluster doesn't come to rest", World::unrest)?;
+            (0..10).try_for_each(|_| world.sit(SAVED).map(drop))?;
+            let until = world.now() + 600 * SECOND;
+            world.machines[1].slowness = Slowness {
+                until,
+                pass,
+                has_no_time: true,
+                reads_slowly: true,
+                ..Slowness::default()
+            };
+            world.order_drain(1, Command::Drain);
+            let drain = loop {
+                world.order(1, Command::Status);
+                world.run_for(SECOND)?;
+                ensure!(world.now() < until, Progress, "the drain doesn't end");
+                let drain = world.operator.statuses[&1].drain.clone();
+                if let Some(drain) = drain.filter(|it| it.safe || it.time_left_ms == Some(0)) {
+                    break drain;
+                }
+            };
+            let is_in_time = drain.safe && drain.time_left_ms != Some(0);
+            ensure!(is_in_time, Progress, "it has missed its deadline: {drain:?}");
+            world.machines[1].slowness.until = 0;
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_drain_meets_its_deadline_though_its_node_is_short_of_time() {
+    drain_with_passes_of(SECOND);
+}
+
+/// Passes take that long with some 3% of a core.
+#[test]
+#[should_panic(expected = "it has missed its deadline")]
+fn known_issue_a_drain_meets_its_deadline_though_its_nodes_passes_take_three_seconds() {
+    drain_with_passes_of(3 * SECOND);
 }
 
 /// The load balancer may be what stands still.
