@@ -1,5 +1,7 @@
 # Timers fired early if the clocks jumped as their node died
 
+*The remembered jumps were later replaced by [the cluster's uptime](bug-timers-fired-early-where-no-jump-was-seen.md), which also serves small clusters, late recoveries and neighbours that have long been ahead.*
+
 **How it showed.** It was a known issue, which the author of [the fix for jumps](bug-clock-ahead.md) had named, and a tester had shown on real nodes. A timer of 20 s fired after 2 s, as soon as its actor was recovered.
 
 **The cause.** An actor counted jumps only from its first reading on its present node. We had argued that the next owner sees just what it would see after a long outage. That was wrong for one which was
@@ -20,6 +22,3 @@ On real nodes, timers were still late after the step back in one run of five. Th
 
 **What stays, and why no fix is possible.** Take a run in which all nodes are down for a second and their clocks are set an hour ahead, and one in which they are down for an hour. Disks, directory, store and every clock
 then read the same in both. The timers are due in the second, so they fire in the first: `known_issue_no_timer_fires_early_if_all_clocks_jump_ahead_while_all_nodes_are_down`.
-
-**What stays, and was not built.** A node with under two peers remembers no jump. Nor does it help once two neighbours have been ahead for half as long as they jumped. The
-cluster could keep a second time that never jumps, hand it to each new node, and log it with each turn. Its errors would add up with each start, and it would change every record of an actor.

@@ -9,6 +9,7 @@ pub mod api;
 pub mod driver;
 pub mod ids;
 pub mod time;
+mod uptime;
 
 mod actor;
 mod backup;

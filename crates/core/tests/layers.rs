@@ -6,7 +6,7 @@ use decant_layers::{faults, sources};
 const LAYERS: &[&[&str]] = &[
     &["time", "encoding"],
     &["ids"],
-    &["range_map", "pool"],
+    &["range_map", "pool", "uptime"],
     &["api"],
     &["mail", "cluster", "requests", "stored"],
     &["load", "actor"],

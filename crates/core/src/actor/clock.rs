@@ -2,10 +2,16 @@
 
 use std::time::Duration;
 
+use super::Actor;
+use super::run::Run;
+use super::runtime_state::RuntimeState;
+use super::turn::Entry;
 use crate::api::tuning::actors::SLEW;
-use crate::api::tuning::liveness::CLOCK_TOLERANCE;
+use crate::api::tuning::liveness::{CLOCK_TOLERANCE, LARGE_JUMP};
+use crate::encoding::encode_into;
 use crate::stored::Sleep;
-use crate::time::{Instant, Jumps, Now, WallTime};
+use crate::time::{Instant, Now, WallTime};
+use crate::uptime::{Anchor, Uptime};
 
 /// It is the wall clock, unless the actor has seen a later time: on another node, or before this
 /// node's clock was set back. Waiting for the wall clock would then stop its timers for as long as
@@ -16,16 +22,30 @@ pub(crate) struct Clock {
     was: WallTime,
     since: Instant,
     /// A reading on this node, with which the actor's timers agree.
-    pub(super) checked: Option<Now>,
+    pub(super) checked: Option<Reading>,
+}
+
+/// An actor's time, and the cluster's uptime at that moment.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Reading {
+    time: WallTime,
+    elapsed: Duration,
+}
+
+impl Reading {
+    /// What the time would be by now, without a jump.
+    fn run_on(self, uptime: Uptime) -> WallTime {
+        self.time + uptime.elapsed.saturating_sub(self.elapsed)
+    }
 }
 
 impl Clock {
     /// The clock of an actor that sleeps. It runs on, as it would if the actor were awake.
-    pub(crate) fn of_sleeper(sleep: Sleep, now: Now) -> Self {
+    pub(crate) fn of_sleeper(sleep: Sleep, now: Now, uptime: Uptime) -> Self {
         let at_the_start = Self { was: sleep.own_time, since: Instant(0), checked: None };
         let slept = Instant(0) + now.wall.since(sleep.wall_time);
         let mut clock = Self { was: at_the_start.own(slept), since: now.instant, checked: None };
-        clock.take_jump(now);
+        clock.take_jump(now, uptime);
         clock
     }
 
@@ -40,33 +60,37 @@ impl Clock {
         now.wall.max(self.own(now.instant))
     }
 
-    /// How far it has jumped ahead of the monotonic clock since this was last asked. Whether the wall
+    /// How far it has jumped ahead of the uptime since this was last asked. Whether the wall
     /// clock was wrong before or is wrong now, that much time hasn't passed for a timer.
-    pub(super) fn take_jump(&mut self, now: Now) -> Option<Duration> {
+    pub(super) fn take_jump(&mut self, now: Now, uptime: Uptime) -> Option<Duration> {
         let time = self.read(now);
-        let last = self.checked.replace(Now { wall: time, ..now })?;
-        Some(time.since(last.wall + now.instant.since(last.instant)))
-            .filter(|it| *it > CLOCK_TOLERANCE)
+        let last = self.checked.replace(Reading { time, elapsed: uptime.elapsed })?;
+        Some(time.since(last.run_on(uptime))).filter(|it| *it > CLOCK_TOLERANCE)
     }
 
-    /// Takes the reading from which the next jump counts, unless there is one. That of its clock while it
-    /// was `asleep` here will do, unless it has run elsewhere since. The actor's timers agreed with the time
-    /// `last`, so the reading leaves out the `jumps` that came between the two.
+    /// How far it has jumped ahead of timers that another node may have anchored.
+    pub(crate) fn missed_jump(&self, anchor: Option<Anchor>, now: Now, uptime: Uptime) -> Duration {
+        let lead = anchor.map(|it| uptime.lead_over(it, self.read(now), now.wall));
+        lead.filter(|it| *it > LARGE_JUMP).unwrap_or_default()
+    }
+
+    /// Takes the reading from which the next jump counts, unless there is one. It leaves out what the actor
+    /// has missed: by its anchor, or by its clock while it was `asleep` here, unless it has run elsewhere since.
     pub(super) fn check_once(
         &mut self,
-        last: WallTime,
+        runtime: &RuntimeState,
         now: Now,
-        jumps: &Jumps,
+        uptime: Uptime,
         asleep: Option<Self>,
     ) {
         if self.checked.is_some() {
             return;
         }
-        let asleep = asleep.and_then(|it| it.checked).filter(|it| it.wall >= last);
-        let reading = asleep.unwrap_or(Now { wall: self.read(now), ..now });
-        let missed = jumps.missed_since(last).saturating_sub(jumps.missed_since(reading.wall));
-        let before = WallTime(reading.wall.0.saturating_sub(missed.as_micros() as u64));
-        self.checked = Some(Now { wall: before.max(last), ..reading });
+        let missed = self.missed_jump(runtime.anchor, now, uptime);
+        let by_anchor = WallTime(self.read(now).0.saturating_sub(missed.as_micros() as u64));
+        let asleep = asleep.and_then(|it| it.checked).filter(|it| it.time >= runtime.time);
+        let time = asleep.map_or(by_anchor, |it| it.run_on(uptime).min(by_anchor));
+        self.checked = Some(Reading { time: time.max(runtime.time), elapsed: uptime.elapsed });
     }
 
     /// When it will read `time`, if the wall clock isn't set meanwhile.
@@ -79,6 +103,24 @@ impl Clock {
     fn own(&self, now: Instant) -> WallTime {
         let passed = now.0.saturating_sub(self.since.0);
         WallTime(self.was.0.saturating_add(passed - passed / u64::from(SLEW)))
+    }
+}
+
+impl Actor {
+    /// Logs a new anchor after a visit's turns, if the last no longer fits its timers. A time that only
+    /// falls behind needs none until a turn has gone by it, or an idle actor would write at every sweep.
+    pub(super) fn anchor_timers(&mut self, run: &mut Run, uptime: Uptime, were_postponed: bool) {
+        let (new, have_changed) = (uptime.anchor(run.time), were_postponed || run.report.turns > 0);
+        let fits = |old: Anchor| {
+            let (rise, fall) = (new.began.since(old.began), old.began.since(new.began));
+            let is_near =
+                if have_changed { rise.max(fall) <= CLOCK_TOLERANCE } else { rise <= LARGE_JUMP };
+            old.first_node == new.first_node && is_near
+        };
+        if self.runtime.has_timers() && !self.runtime.anchor.is_some_and(fits) {
+            self.runtime.anchor = Some(new);
+            encode_into(&mut run.report.entries, &Entry::Anchor(new));
+        }
     }
 }
 

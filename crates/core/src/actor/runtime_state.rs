@@ -24,6 +24,7 @@ use crate::api::tuning::limits::SHORTEST_PERIOD;
 use crate::ids::{AddressKey, AskId, EffectId, Life, SessionId, TimerId};
 use crate::mail::{Content, Instigator, Letter, News, Outgoing};
 use crate::time::WallTime;
+use crate::uptime::Anchor;
 
 /// MessagePack's nil, the answer of a handler that gave none.
 const NIL: Bytes = Bytes::from_static(&[0xc0]);
@@ -76,6 +77,8 @@ pub(crate) struct RuntimeState {
     schedule: BTreeMap<Due, TimerId>,
     /// How many places it has given out.
     scheduled: u64,
+    /// Of the time that those agree with.
+    pub(super) anchor: Option<Anchor>,
     pub(super) effects: BTreeMap<EffectId, Effect>,
     /// The weight of the timers and effects that players have set off.
     pub(super) tabs: Tabs,
@@ -147,6 +150,7 @@ impl RuntimeState {
             timers: BTreeMap::new(),
             schedule: BTreeMap::new(),
             scheduled: 0,
+            anchor: None,
             effects: BTreeMap::new(),
             tabs: Tabs::default(),
             is_interrupted: false,

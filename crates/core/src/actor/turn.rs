@@ -18,6 +18,7 @@ use crate::encoding::take;
 use crate::ids::{ActorId, BuildId, EffectId, Generation, Life, ParkedId, SessionId, TimerId};
 use crate::mail::{Attempt, Bearer, Content, Instigator, Letter, Origin, message_weight};
 use crate::time::WallTime;
+use crate::uptime::Anchor;
 
 /// The input of a turn. The mailbox has already dropped duplicates and messages that came out of
 /// order.
@@ -126,6 +127,8 @@ pub(crate) enum Entry<'a> {
     RetryOrdered(Option<ParkedId>),
     /// A join was refused.
     Refused(SessionId, Attempt, Failure),
+    /// The actor's timers agree with this time now.
+    Anchor(Anchor),
 }
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.

@@ -4,16 +4,16 @@
 //! clock, so a jump of its own wall clock shows at once. A clock that is behind is overruled
 //! too, or the timers that were set by it would fire early on another node.
 //!
-//! A jump of all clocks is remembered for a while, for the actors of a node that died before it saw that.
+//! A jump that isn't overruled shows against the cluster's [uptime](crate::uptime), which is kept here too.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::api::tuning::liveness::{
-    CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, JUMP_COUNTS_FOR, LARGE_JUMP, READING_COUNTS_FOR,
+    CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, LARGE_JUMP, READING_COUNTS_FOR,
 };
 use crate::ids::NodeId;
-use crate::time::{Instant, Jump, Jumps, Now, WallTime};
+use crate::time::{Instant, Now, WallTime};
+use crate::uptime::Uptime;
 
 /// How many microseconds a wall clock is ahead of this node's monotonic one.
 #[derive(Debug, Clone, Copy)]
@@ -22,7 +22,7 @@ struct Lead {
     most: i128,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Clocks {
     /// This node's wall clock as it was last read, right or wrong.
     pub(crate) own: WallTime,
@@ -31,21 +31,31 @@ pub(crate) struct Clocks {
     furthest: Option<Lead>,
     /// The least that any peer's can be, if enough peers are known.
     lowest: Option<i128>,
-    /// That of the time which the node last went by.
+    /// The least of the times which the node has gone by since their last large jump. Small ones add up.
     followed: Option<i128>,
-    /// The same, when all peers last agreed. A rise back to that only mends a clock that was behind.
-    agreed: Option<i128>,
-    /// The time at which they first did.
-    first_agreed: Option<WallTime>,
     has_jumped: bool,
-    /// Those that an arriving actor may have missed.
-    pub(crate) jumps: Jumps,
-    /// How far the clocks have lately gone back beyond those, and when. An actor's time didn't follow, so
-    /// a rise by as much is no jump for it.
-    fall: (Duration, Instant),
+    /// As it was at `read_at`.
+    pub(crate) uptime: Uptime,
+    read_at: Instant,
+    /// What peers have said of it in this pass.
+    told: Vec<Uptime>,
 }
 
 impl Clocks {
+    pub(crate) fn new(me: NodeId, now: Now) -> Self {
+        Self {
+            own: now.wall,
+            peers: BTreeMap::new(),
+            furthest: None,
+            lowest: None,
+            followed: None,
+            has_jumped: false,
+            uptime: Uptime::new(me),
+            read_at: now.instant,
+            told: Vec::new(),
+        }
+    }
+
     /// The time to go by: this node's own, unless that is ahead of every peer's, or behind them all.
     pub(crate) fn correct(&mut self, now: Now) -> Now {
         self.own = now.wall;
@@ -55,46 +65,48 @@ impl Clocks {
             (_, Some(lowest)) if own < lowest - tolerance => lowest,
             _ => own,
         };
-        let rise = followed - self.followed.replace(followed).unwrap_or(followed);
+        let least = self.followed.map_or(followed, |least| least.min(followed));
+        let has_jumped = followed - least > LARGE_JUMP.as_micros() as i128;
+        self.followed = Some(if has_jumped { followed } else { least });
+        self.has_jumped |= has_jumped;
         let wall = WallTime((i128::from(now.instant.0) + followed).max(0) as u64);
-        let large = LARGE_JUMP.as_micros() as i128;
-        self.has_jumped |= rise > large;
-        if let Some(agreed) = self.agreed.filter(|_| rise.abs() > large) {
-            self.note_step(rise, followed - agreed, Now { wall, ..now });
-        }
-        if !self.jumps.is_empty() {
-            self.jumps.retain(|it| it.by > LARGE_JUMP && wall.since(it.to) < JUMP_COUNTS_FOR);
-        }
-        if self.furthest.zip(self.lowest).is_some_and(|(high, low)| high.least - low < large) {
-            self.agreed = Some(followed);
-            self.first_agreed.get_or_insert(wall);
+        self.count_until(now.instant);
+        if self.are_known() {
+            self.date_the_uptime(wall);
         }
         Now { wall, ..now }
     }
 
-    /// The time to go by has risen or fallen, and is now `ahead` of the last that all agreed on.
-    fn note_step(&mut self, rise: i128, ahead: i128, now: Now) {
-        let span = |micros: i128| Duration::from_micros(micros.max(0) as u64);
-        let (fall, fell_at) = self.fall;
-        let fall = if now.instant.since(fell_at) < JUMP_COUNTS_FOR { fall } else { Duration::ZERO };
-        if rise < 0 {
-            self.fall = (fall + self.jumps.undo(span(-rise)), now.instant);
-            return;
-        }
-        self.fall = (fall.saturating_sub(span(rise)), fell_at);
-        let by = span(rise).saturating_sub(fall).min(span(ahead));
-        if by > LARGE_JUMP {
-            self.jumps.push(Jump { to: now.wall, by });
-        }
+    /// Notes when the uptime began, unless that is known. The time `wall` is as right as this node can have it.
+    pub(crate) fn date_the_uptime(&mut self, wall: WallTime) {
+        let began = self.uptime.anchor(wall).began;
+        self.uptime.began.get_or_insert(began);
     }
 
-    /// A node that has started since a jump takes the word of a peer whose clock reads as its own does.
-    pub(crate) fn inherit(&mut self, mut jumps: Jumps, wall: WallTime) {
-        let is_alike = wall.since(self.own).max(self.own.since(wall)) < LARGE_JUMP;
-        let began = self.first_agreed.unwrap_or(self.own);
-        if is_alike && self.jumps.is_empty() {
-            jumps.retain(|jump| jump.to <= self.own && !jump.came_after(began));
-            self.jumps = jumps;
+    fn count_until(&mut self, now: Instant) {
+        self.uptime.elapsed += now.since(self.read_at);
+        self.read_at = self.read_at.max(now);
+    }
+
+    pub(crate) fn hear_of(&mut self, uptime: Uptime) {
+        self.told.push(uptime);
+    }
+
+    /// Goes on from the longest uptime that it has heard of. An event's time can be from before its pong
+    /// was sent, and would add to the uptime of all nodes. So this must be given a later one.
+    pub(crate) fn follow_peers(&mut self, now: Instant) {
+        self.count_until(now);
+        for told in self.told.drain(..) {
+            let own = self.uptime;
+            if told.elapsed > own.elapsed + LARGE_JUMP && told.first_node != own.first_node {
+                self.uptime = told;
+            } else if told.elapsed + LARGE_JUMP >= own.elapsed {
+                // Nodes that start together can't tell which was the first.
+                let first_node = own.first_node.min(told.first_node);
+                // Clocks that were behind at their boot must put off no timer.
+                let began = own.began.max(told.began);
+                self.uptime = Uptime { first_node, elapsed: own.elapsed.max(told.elapsed), began };
+            }
         }
     }
 
@@ -144,7 +156,7 @@ mod tests {
 
     /// What a node whose clock says `own` goes by, after pongs that took `took` to come.
     fn time(own: u64, peers: &[u64], took: u64) -> u64 {
-        let mut clocks = Clocks::default();
+        let mut clocks = Clocks::new(NodeId(9), Now { instant: Instant(0), wall: WallTime(own) });
         for (peer, wall) in (0..).zip(peers) {
             clocks.note(NodeId(peer), WallTime(*wall), Instant(0), Instant(took));
         }
@@ -161,32 +173,28 @@ mod tests {
         assert_eq!(time(NOON, &[NOON - HOUR], 0), NOON);
     }
 
-    /// The jump that is remembered after these readings of its own clock and of two peers'.
-    fn jump_after(readings: &[[u64; 3]]) -> Option<u64> {
-        let (mut clocks, instant) = (Clocks::default(), Instant(0));
-        for &[own, first, second] in readings {
-            let now = Now { instant, wall: WallTime(own) };
-            for (peer, wall) in [(1, first), (2, second)] {
-                clocks.correct(now);
-                clocks.note(NodeId(peer), WallTime(wall), instant, instant);
+    /// Nodes on a ring, each with its id and the millisecond of its start. Returns their uptimes after a minute.
+    fn uptimes(starts: &[(u64, u64)]) -> Vec<(u64, u128)> {
+        let at = |ms: u64| Now { instant: Instant(ms * 1000), wall: WallTime(NOON + ms * 1000) };
+        let mut nodes = Vec::from_iter(starts.iter().map(|it| Clocks::new(NodeId(it.0), at(it.1))));
+        for ms in (5000..=60_000).step_by(500) {
+            nodes.iter_mut().for_each(|it| _ = it.correct(at(ms - 1)));
+            let told = Vec::from_iter(nodes.iter().map(|it| it.uptime));
+            for (node, told) in nodes.iter_mut().zip(told.iter().cycle().skip(1)) {
+                node.hear_of(*told);
+                node.follow_peers(at(ms).instant);
             }
-            clocks.correct(now);
         }
-        Some(clocks.jumps.missed_since(WallTime(0)).as_micros() as u64).filter(|it| *it > 0)
+        nodes.iter().map(|it| (it.uptime.first_node.0, it.uptime.elapsed.as_millis())).collect()
     }
 
     #[test]
-    fn only_a_jump_from_a_time_that_all_agreed_on_is_remembered() {
-        let (late, early) = (NOON + HOUR, NOON - HOUR);
-        assert_eq!(jump_after(&[[NOON; 3], [late; 3]]), Some(HOUR));
-        assert_eq!(jump_after(&[[NOON; 3], [NOON, late, late], [late; 3]]), Some(HOUR));
-        assert_eq!(jump_after(&[[NOON; 3], [late; 3], [NOON; 3]]), None);
-        assert_eq!(jump_after(&[[early, NOON, NOON], [NOON; 3]]), None);
-        assert_eq!(jump_after(&[[NOON; 3], [early, early, NOON], [NOON; 3]]), None);
-        assert_eq!(jump_after(&[[NOON; 3], [early; 3], [NOON; 3]]), None);
-        assert_eq!(jump_after(&[[NOON; 3], [early; 3], [late; 3]]), Some(HOUR));
-        let stairs = Vec::from_iter((0..10).map(|step| [NOON + step * 10 * SECOND; 3]));
-        assert_eq!(jump_after(&stairs), Some(90 * SECOND));
+    fn all_nodes_come_to_count_one_uptime_which_is_never_too_long() {
+        assert_eq!(uptimes(&[(3, 0), (1, 0), (2, 0)]), [(1, 60_000); 3]);
+        assert_eq!(uptimes(&[(3, 0), (1, 4000)]), [(3, 60_000), (3, 59_999)]);
+        let staggered = uptimes(&[(1, 1600), (3, 0), (2, 800)]);
+        let is_alike = |it: &(u64, u128)| it.0 == staggered[0].0 && it.1.abs_diff(59_999) <= 1;
+        assert!(staggered.iter().all(is_alike), "{staggered:?}");
     }
 
     #[test]

@@ -80,7 +80,7 @@ impl Host {
         let mut visit = Visit {
             setup: self.setup.clone(),
             now: cx.now,
-            jumps: cx.jumps,
+            uptime: cx.uptime,
             seed: cx.random.u64(..),
             clock,
             unsaved: slot.unsaved.as_ref().filter(|_| slot.actor.is_none()).cloned(),

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{ConnectionId, NodeId, SessionId};
 use crate::load::Vitals;
 use crate::stored::ObjectId;
-use crate::time::{Jumps, WallTime};
+use crate::time::WallTime;
+use crate::uptime::Uptime;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
@@ -27,8 +28,7 @@ pub(crate) struct Bulletin {
     /// A node that can't reach the directory doesn't learn of other nodes' deaths.
     pub(crate) reaches_directory: bool,
     pub(crate) wall: WallTime,
-    /// For a node that has started since.
-    pub(crate) jumps: Jumps,
+    pub(crate) uptime: Uptime,
     /// What it has last stored. A copy of the store that lacks it is stale.
     pub(crate) last_object: Option<ObjectId>,
     /// Whether a recovery that it coordinates is held up by something that others may not lack.

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::NodeId;
 use crate::time::WallTime;
+use crate::uptime::Anchor;
 
 /// The prefix of every object's key.
 pub(crate) const PREFIX: &str = "snapshots/";
@@ -95,4 +96,6 @@ pub(crate) struct Sleep {
     /// When it fell asleep, by its own clock and by the wall clock. Its own may be ahead.
     pub(crate) own_time: WallTime,
     pub(crate) wall_time: WallTime,
+    /// That of its timers, if it has any.
+    pub(crate) anchor: Option<Anchor>,
 }

@@ -441,6 +441,100 @@ fn no_timer_fires_early_because_it_moves_to_one_of_two_nodes_whose_clocks_have_j
     });
 }
 
+/// The two are taken at their word, and have seen no jump themselves.
+#[test]
+fn no_timer_fires_early_because_it_comes_to_neighbours_whose_clocks_have_long_been_ahead() {
+    for (sleeps, dies) in [false, true].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        tell_with(
+            |plan| plan.config.sleep_after *= if sleeps { 1 } else { 300 },
+            |world| {
+                let ring = world.ring_after(1);
+                ring[..2].iter().for_each(|it| world.machines[*it].wall_offset = 5 * SECOND as i64);
+                world.run_for(15 * SECOND)?;
+                if dies {
+                    // Only those two are left to take it.
+                    ring[2..].iter().for_each(|it| world.order_drain(*it, Command::Drain));
+                }
+                expect_timer_on_time(world, |world| {
+                    if sleeps {
+                        world.until_asleep(SAVED)?;
+                    }
+                    if dies { world.crash(1, 60 * SECOND) } else { world.place(SAVED, ring[1]) }
+                })?;
+                ring[2..].iter().for_each(|it| world.order(*it, Command::Uncordon));
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn no_timer_fires_early_because_the_clocks_of_a_cluster_of_two_jump_as_its_node_dies() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.replicas) = (2, 1),
+        |world| {
+            expect_timer_on_time(world, |world| {
+                world.run_for(SECOND)?;
+                world.crash(1, SECOND)?;
+                set_all_clocks_ahead(world);
+                world.run_for(3 * SECOND)
+            })
+        },
+    );
+}
+
+/// It has slept since a stop of all nodes, so its anchor is of an earlier uptime.
+#[test]
+fn nor_does_one_that_was_set_before_the_last_stop_of_all_nodes() {
+    tell(|world| {
+        expect_timer_on_time(world, |world| {
+            world.until_asleep(SAVED)?;
+            world.run_for(SECOND)?;
+            (0..5).try_for_each(|host| world.crash(host, 0))?;
+            world.run_for(12 * SECOND)?;
+            let owner = world.owner(SAVED)?;
+            world.crash(owner, 60 * SECOND)?;
+            set_all_clocks_ahead(world);
+            Ok(())
+        })
+    });
+}
+
+/// They agree with each other, and so see a jump when they are set. The actor has been idle for longer than that.
+#[test]
+fn no_timer_is_late_because_new_machines_have_booted_with_clocks_that_were_behind() {
+    tell(|world| {
+        expect_timer_on_time(world, |world| {
+            let new = Vec::from_iter((0..6).map(|_| world.add_machine()));
+            for &host in &new {
+                world.machines[host].wall_offset = -8 * SECOND as i64;
+                world.start(host);
+            }
+            world.run_for(8 * SECOND)?;
+            new.iter().for_each(|it| world.machines[*it].wall_offset = 0);
+            world.run_for(2 * SECOND)?;
+            new.into_iter().chain([2]).try_for_each(|host| world.place(SAVED, host))
+        })
+    });
+}
+
+/// Its monotonic clock leaves the pauses out, as in the live migration of a virtual machine.
+#[test]
+fn no_timer_is_late_because_one_machine_was_paused() {
+    tell_with(
+        |plan| plan.config.sleep_after *= 300,
+        |world| {
+            expect_timer_on_time(world, |world| {
+                for _ in 0..4 {
+                    world.run_for(3 * SECOND)?;
+                    world.suspend(1, 800 * MILLISECOND);
+                }
+                Ok(())
+            })
+        },
+    );
+}
+
 /// No clock is left that could tell the nodes that an hour hasn't passed.
 #[test]
 #[should_panic(expected = "it fired early")]

@@ -69,7 +69,7 @@ pub(crate) struct Process {
     pub(super) watch: Watch,
     node: Node,
     /// What its monotonic clock is ahead of the simulation's.
-    pub(super) uptime: Micros,
+    pub(super) uptime: i64,
     inbox: VecDeque<Event>,
     wake_at: Micros,
     last_pass: Micros,
@@ -118,9 +118,9 @@ impl World {
         self.machines.len() - 1
     }
 
-    fn clocks(&self, host: Host, uptime: Micros) -> Now {
+    fn clocks(&self, host: Host, uptime: i64) -> Now {
         let wall = (EPOCH + self.now()).saturating_add_signed(self.machines[host].wall_offset);
-        Now { instant: Instant(self.now() + uptime), wall: WallTime(wall) }
+        Now { instant: Instant(self.now().saturating_add_signed(uptime)), wall: WallTime(wall) }
     }
 
     pub(crate) fn start(&mut self, host: Host) {
@@ -154,7 +154,7 @@ impl World {
         let (real_time, history) = (self.plan.real_time, self.history.clone());
         let replay_from_bytes = self.plan.replay_from_bytes;
         let game = Arc::new(Witness { node: id, version, real_time, replay_from_bytes, history });
-        let uptime = pick(&mut self.rng, &[0, 1000 * SECOND]);
+        let uptime = pick(&mut self.rng, &[0, 1000 * SECOND as i64]);
         let (config, now) = (self.plan.config.clone(), self.clocks(host, uptime));
         let inventory = disk.inventory();
         self.machines[host].disk.runs = [&inventory.earlier_runs[..], &[id]].concat();
@@ -223,6 +223,13 @@ impl World {
         }
     }
 
+    /// Pauses a machine, and its monotonic clock with it.
+    #[cfg(test)]
+    pub(crate) fn suspend(&mut self, host: Host, span: Micros) {
+        self.machines[host].paused_until = self.now() + span;
+        self.machines[host].process.as_mut().expect("it is running").uptime -= span as i64;
+    }
+
     pub(crate) fn is_paused(&self, host: Host) -> bool {
         self.machines[host].paused_until > self.now()
     }
@@ -272,7 +279,7 @@ impl World {
         }
         process.node.advance(now, &mut || turns.checked_sub(1).map(|left| turns = left).is_some());
         let actions: Vec<_> = std::iter::from_fn(|| process.node.poll_action()).collect();
-        let deadline = process.node.deadline().0.saturating_sub(process.uptime);
+        let deadline = process.node.deadline().0.saturating_add_signed(-process.uptime);
         let id = process.id;
         self.machines[host].process = Some(process);
         self.wake_by(host, deadline.max(time + 50));

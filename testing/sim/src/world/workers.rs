@@ -106,7 +106,8 @@ impl World {
         let uptime = self.machines[host].process.as_ref().map_or(0, |process| process.uptime);
         let per_call = pick(&mut self.rng, &[1, 1, 20, 400, 3_000]);
         let per_call = self.machines[host].turn_time.or(self.plan.turn_time).unwrap_or(per_call);
-        let (id, began, history) = (job.id, self.now() + uptime, self.history.clone());
+        let (id, began, history) =
+            (job.id, self.now().saturating_add_signed(uptime), self.history.clone());
         let replays_faithfully = self.plan.is_gentle() && !self.plan.faults.is_empty();
         let (slow_actor, only_saves_are_slow) = (self.slow_actor.clone(), self.only_saves_are_slow);
         let mut thread = Thread {

@@ -34,12 +34,10 @@ pub(crate) const MOST_TIMEOUT_STRETCH: u32 = 10;
 /// A node goes by its peers' wall clocks if its own is ahead of them all, or behind them all, by more
 /// than this. A greater jump of the time postpones an actor's timers.
 pub(crate) const CLOCK_TOLERANCE: Duration = ms(100);
-/// After a jump of more than this, every actor that has a timer is woken to postpone it. Otherwise it
-/// would do so only at its next visit, and might move before that.
+/// After a jump of more than this, every actor that has a timer is woken to postpone it, while the cluster
+/// still knows by how much. Two nodes' readings of its uptime differ by less, so an actor that arrives
+/// postpones its timers only for such a jump.
 pub(crate) const LARGE_JUMP: Duration = ms(1000);
-/// How long such a jump postpones the timers of arriving actors that have missed it. A machine that was
-/// suspended sees one too, and must not put them off for ever.
-pub(crate) const JUMP_COUNTS_FOR: Duration = ms(3_600_000);
 /// How many peers it takes to overrule a clock, since one alone may as well be the one that is wrong.
 pub(crate) const CLOCKS_TO_OVERRULE: usize = 2;
 /// How long a peer's reading of its wall clock counts.

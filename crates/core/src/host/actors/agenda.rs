@@ -10,7 +10,8 @@ use crate::actor::Clock;
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::ids::{ActorId, Range};
 use crate::stored::{Sleep, Wake};
-use crate::time::{Instant, Jumps, Now, WallTime};
+use crate::time::{Instant, Now, WallTime};
+use crate::uptime::Uptime;
 
 #[derive(Default)]
 pub(in crate::host) struct Agenda {
@@ -40,14 +41,14 @@ impl Agenda {
     }
 
     /// Replaces the alarm of an actor that has a new row in the catalog.
-    pub(in crate::host) fn note_row(&mut self, id: ActorId, wake: Wake, now: Now, jumps: &Jumps) {
+    pub(in crate::host) fn note_row(&mut self, id: ActorId, wake: Wake, now: Now, uptime: Uptime) {
         self.forget_sleep(id);
         let sleep = if let Wake::Later(sleep) = wake { sleep } else { Sleep::default() };
         self.note_parked(id, sleep.parked);
         if let Some(due) = sleep.due {
-            let clock = Clock::of_sleeper(sleep, now);
-            // It must postpone its timers while this node remembers why.
-            let has_missed_it = !jumps.missed_since(sleep.own_time).is_zero();
+            let clock = Clock::of_sleeper(sleep, now, uptime);
+            // It must postpone its timers before a stop of all nodes ends this uptime.
+            let has_missed_it = !clock.missed_jump(sleep.anchor, now, uptime).is_zero();
             let left = if has_missed_it {
                 Duration::ZERO
             } else {

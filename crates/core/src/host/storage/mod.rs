@@ -104,7 +104,7 @@ impl Storage {
         id: ActorId,
         place: Place,
     ) {
-        actors.agenda.note_row(id, place.wake, cx.now, &cx.jumps);
+        actors.agenda.note_row(id, place.wake, cx.now, cx.uptime);
         self.checkpoints.log_change(log, &Record::Stored(id, place.clone()));
         self.catalog.insert(id, place);
     }
