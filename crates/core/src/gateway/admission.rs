@@ -62,7 +62,13 @@ impl Gateway {
             return true;
         };
         let is_on_trial = connection.standing != Standing::Admitted;
-        let verdict = check_channel(cx, connection, actor).and_then(|()| match binding {
+        // An expired token opens nothing, but its resumes hold though a narrower one has overtaken them.
+        let overtaken = connection.overtaken.as_ref().filter(|_| binding.is_some());
+        let is_covered =
+            connection.grant.covers(actor) || overtaken.is_some_and(|it| it.covers(actor));
+        let verdict =
+            if is_covered { check_room(cx, connection) } else { Err(not_covered(cx, actor)) };
+        let verdict = verdict.and_then(|()| match binding {
             // It may repeat one that was admitted, and the renewal is only a round trip behind.
             None if is_on_trial => Ok(()),
             None => self.check_join(cx, id),
@@ -143,10 +149,8 @@ impl Gateway {
     }
 }
 
-fn check_channel(cx: &mut Context, of: &Connection, actor: &Address) -> Result<(), Failure> {
-    if !of.grant.covers(actor) {
-        return Err(not_covered(cx, actor));
-    }
+/// Whether a connection may have one more channel.
+fn check_room(cx: &mut Context, of: &Connection) -> Result<(), Failure> {
     if of.standing == Standing::AwaitsVerdict {
         return Err(expired(cx));
     }

@@ -14,13 +14,21 @@ use crate::encoding::{encode_into, take};
 /// One thing that has waited.
 pub(super) enum Waited {
     Frame(ClientFrame),
-    Renewal(Result<Grant, Failure>),
+    Renewal(Renewal),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Renewal {
+    Checked(Result<Grant, Failure>),
+    /// Its token has gone ahead. What is left is to close the channels that it doesn't cover.
+    Narrowing,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Overflow {
     older: Bytes,
     newer: Vec<u8>,
+    renewals: usize,
 }
 
 impl Overflow {
@@ -32,14 +40,19 @@ impl Overflow {
         self.len() == 0
     }
 
+    pub(super) fn has_renewal(&self) -> bool {
+        self.renewals > 0
+    }
+
     pub(super) fn push(&mut self, frame: &ClientFrame) {
         binary::encode_client(frame, &mut self.newer);
     }
 
-    /// It waits as a `Renew` without a token, which what came of checking that follows.
-    pub(super) fn push_renewal(&mut self, checked: &Result<Grant, Failure>) {
+    /// It waits behind a `Renew` without a token.
+    pub(super) fn push_renewal(&mut self, renewal: &Renewal) {
         self.push(&ClientFrame::Renew { token: String::new() });
-        encode_into(&mut self.newer, checked);
+        encode_into(&mut self.newer, renewal);
+        self.renewals += 1;
     }
 
     pub(super) fn pop(&mut self) -> Option<Waited> {
@@ -50,9 +63,10 @@ impl Overflow {
         Some(match frame.expect("it was decoded once before") {
             ClientFrame::Renew { .. } => {
                 let mut rest = &self.older[..];
-                let checked = take(&mut rest).expect("it was encoded behind its frame");
+                let renewal = take(&mut rest).expect("it was encoded behind its frame");
                 self.older.advance(self.older.len() - rest.len());
-                Waited::Renewal(checked)
+                self.renewals -= 1;
+                Waited::Renewal(renewal)
             }
             frame => Waited::Frame(frame),
         })

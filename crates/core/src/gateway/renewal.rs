@@ -6,6 +6,7 @@ use decant_wire::{Code, DoorFrame, Failure};
 
 use super::admission::{expired, refusal};
 use super::expiry::Standing;
+use super::overflow::Renewal;
 use super::watchlist::Watchlist;
 use super::{Connection, Gateway, send};
 use crate::api::access::Refused;
@@ -17,34 +18,67 @@ use crate::ids::ConnectionId;
 use crate::time::WallTime;
 
 impl Gateway {
-    pub(super) fn renew(
+    /// Handles a renewal that no frame is ahead of.
+    pub(super) fn renew(&mut self, cx: &mut Context, id: ConnectionId, renewal: Renewal) {
+        if let Renewal::Checked(checked) = renewal
+            && self.replace_grant(cx, id, checked).is_none()
+        {
+            return;
+        }
+        let connection = self.connections.get_mut(&id).expect("its caller has found it");
+        connection.leave_what_is_not_covered(cx, id, &mut self.shared.watched);
+    }
+
+    /// The frames that wait were meant for the old token, so a renewal waits behind them. But what has
+    /// begun under an expired token may keep its credit until a renewal, and ends if none comes. Then the
+    /// token goes ahead, and only what it takes away waits.
+    pub(super) fn renew_behind_overflow(
         &mut self,
         cx: &mut Context,
         id: ConnectionId,
         checked: Result<Grant, Failure>,
     ) {
-        let checked = checked.and_then(|new| self.check_grant(cx, &new).map(|()| new));
-        let Some(connection) = self.connections.get_mut(&id) else { return };
-        match checked.and_then(|new| check_successor(cx, &connection.grant, new)) {
-            Ok(grant) => {
-                // If the login service hands out the same token again, the client must not be made
-                // to ask it in a loop.
-                let has_new_expiry = grant.expires != connection.grant.expires;
-                (connection.grant, connection.standing) = (grant, Standing::Admitted);
-                cx.act(Action::Client(id, ClientAction::ChangePayer(connection.grant.payer())));
-                send(cx, id, DoorFrame::Renewed);
-                if connection.update_bearer(cx) {
-                    connection.announce_bearer(cx, id, &mut self.shared.watched);
-                }
-                self.judge_waiting_joins(cx, id);
-                let connection = self.connections.get_mut(&id).expect("it was just found");
-                connection.leave_what_is_not_covered(cx, id, &mut self.shared.watched);
-                if has_new_expiry {
-                    self.plan_reminder(cx, id);
-                }
-            }
-            Err(why) => send(cx, id, DoorFrame::RenewFailed { why }),
+        let connection = self.connections.get_mut(&id).expect("its caller has found it");
+        if !connection.grant.has_expired(cx.now.wall) || connection.account.overflow.has_renewal() {
+            connection.account.overflow.push_renewal(&Renewal::Checked(checked));
+            return connection.spend(cx, id, &mut self.shared);
         }
+        let Some(old) = self.replace_grant(cx, id, checked) else { return };
+        let connection = self.connections.get_mut(&id).expect("it was just found");
+        connection.overtaken = Some(Box::new(old));
+        connection.account.overflow.push_renewal(&Renewal::Narrowing);
+        connection.spend(cx, id, &mut self.shared);
+    }
+
+    /// Answers a renewal. Returns the old grant, if the new one is good.
+    fn replace_grant(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        checked: Result<Grant, Failure>,
+    ) -> Option<Grant> {
+        let checked = checked.and_then(|new| self.check_grant(cx, &new).map(|()| new));
+        let connection = self.connections.get_mut(&id)?;
+        let old = match checked.and_then(|new| check_successor(cx, &connection.grant, new)) {
+            Ok(new) => std::mem::replace(&mut connection.grant, new),
+            Err(why) => {
+                send(cx, id, DoorFrame::RenewFailed { why });
+                return None;
+            }
+        };
+        connection.standing = Standing::Admitted;
+        cx.act(Action::Client(id, ClientAction::ChangePayer(connection.grant.payer())));
+        send(cx, id, DoorFrame::Renewed);
+        if connection.update_bearer(cx) {
+            connection.announce_bearer(cx, id, &mut self.shared.watched);
+        }
+        // If the login service hands out the same token again, the client must not be made to ask it
+        // in a loop.
+        if connection.grant.expires != old.expires {
+            self.plan_reminder(cx, id);
+        }
+        self.judge_waiting_joins(cx, id);
+        Some(old)
     }
 
     /// Sets the first reminder for the connection's present token.
@@ -99,6 +133,7 @@ impl Connection {
         id: ConnectionId,
         watched: &mut Watchlist,
     ) {
+        self.overtaken = None;
         let mut withdrawn = Vec::new();
         for (channel, state) in &mut self.channels {
             state.is_withdrawn |= !self.grant.covers(&state.address);
