@@ -8,4 +8,4 @@
 
 **The test.** `a_halted_actor_does_not_refuse_a_join_that_it_had_admitted` fails without the fix.
 
-**What is left.** An actor whose image can't be read knows no sessions, and refuses every join.
+**What that left.** An actor whose image can't be read knows no sessions. A join that it may have admitted is [in doubt](bug-a-join-in-doubt-was-called-refused.md).

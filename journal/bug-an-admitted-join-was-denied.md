@@ -8,7 +8,6 @@
 
 **The tests.** `a_join_that_is_repeated_with_an_expired_token_waits_for_its_renewal` and `without_a_renewal_that_covers_it_such_a_join_is_not_said_to_be_refused` fail without the fix.
 
-**What is left.** With a token that hasn't expired, the gateway can't tell a repeat from a new join. So one that a narrower token doesn't cover, or that meets a limit, is still said to be refused
-(`known_issue_a_repeated_join_that_a_good_token_does_not_cover_is_not_said_to_be_refused`). The fix would be a flag in `join`, from all three libraries, for which such a refusal has the code `expired`.
+**What that left.** With a token that hadn't expired, the gateway couldn't tell a repeat from a new join. See [the next bug](bug-a-join-in-doubt-was-called-refused.md).
 
 **The cost.** A new join with an expired token is answered up to 5 s later if it comes with the resumes, and not as `denied`.

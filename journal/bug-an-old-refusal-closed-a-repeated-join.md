@@ -10,7 +10,6 @@ The author of the [last fix](bug-a-refused-join-was-admitted.md) had seen the li
 **The tests.** `a_join_that_is_repeated_on_a_new_connection_does_not_get_the_old_ones_refusal` and `a_join_is_not_both_refused_by_the_limit_on_new_actors_and_admitted` fail without the fix.
 A halted actor refuses through the same function as the limit.
 
-**What is left.** An *earlier* copy can still be admitted after an unlogged refusal. It must take another way than the last one, be overtaken by it, and come after the halt or the limit has ended
-(`known_issue_a_refusal_by_the_limit_on_new_actors_stands_for_a_join_that_it_has_overtaken`). The fix would be a record of such refusals that moves with the shard, since there is no actor to log them.
+**What that left.** An *earlier* copy could still be admitted after an unlogged refusal. See [the next bug](bug-a-join-in-doubt-was-called-refused.md).
 
 **The cost.** Such a refusal takes one more round trip if the join was repeated, and waits while every round trip takes over 4 s. What peers say has changed.

@@ -13,7 +13,7 @@ function fieldsOf(frame: ClientFrame): Field[] {
     case "hello":
       return [frame.pieces ? 0x0b : 0x01, frame.token, frame.session ?? "", frame.epoch];
     case "join":
-      return [0x02, frame.channel, frame.actor, Number(frame.subscribe)];
+      return [frame.repeat ? 0x0c : 0x02, frame.channel, frame.actor, Number(frame.subscribe)];
     case "resume":
       return [0x03, frame.channel, frame.actor, frame.binding, frame.ack, frame.received];
     case "tell":

@@ -41,7 +41,7 @@ export const MAX_TOKEN_BYTES = 8 << 10;
 
 export type ClientFrame =
   | { type: "hello"; token: string; session?: string; epoch: number; pieces?: boolean }
-  | { type: "join"; channel: number; actor: string; subscribe: boolean }
+  | { type: "join"; channel: number; actor: string; subscribe: boolean; repeat?: boolean }
   | {
       type: "resume";
       channel: number;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use decant_client::session::{Event, Link, Options, SendError, Session, Timing};
-use decant_wire::{Channel, Delivery, MAX_DEPTH, Message, json};
+use decant_wire::{Channel, ClientFrame, Delivery, MAX_DEPTH, Message, json};
 use serde_json::{Value, json};
 
 struct Player {
@@ -93,6 +93,9 @@ impl Player {
         while let Some((link, frame)) = self.session.poll_frame(self.now) {
             let mut output: Value = json::encode_client(&frame).parse().unwrap();
             output["link"] = link.0.into();
+            if let ClientFrame::Join { repeat, .. } = frame {
+                output["repeat"] = repeat.into();
+            }
             self.outputs.push(output);
         }
     }

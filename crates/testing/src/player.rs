@@ -66,7 +66,9 @@ impl Player {
         let (channel, actor, ack, received) =
             (CHANNEL, self.actor.clone(), self.ack, self.received);
         let open = match self.binding {
-            None => ClientFrame::Join { channel, actor, subscribe: subscribed },
+            None => {
+                ClientFrame::Join { channel, actor, subscribe: subscribed, repeat: self.epoch > 1 }
+            }
             Some(binding) => ClientFrame::Resume { channel, actor, binding, ack, received },
         };
         let again = (ack + 1..).zip(&self.unacknowledged).map(|(seq, it)| self.frame(seq, it));

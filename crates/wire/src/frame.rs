@@ -39,8 +39,9 @@ pub enum ClientFrame {
     Hello { token: String, session: Option<String>, epoch: u32, pieces: bool },
     /// Opens a channel; with `subscribe` it also gets the actor's broadcasts. A client that means
     /// to resume sends nothing else on the channel until it has seen `Joined`, and repeats this
-    /// frame on a new connection if it hasn't.
-    Join { channel: Channel, actor: Address, subscribe: bool },
+    /// frame on a new connection if it hasn't. It then sets `repeat`, so that a door which can't
+    /// pass the frame on doesn't say that the first was refused.
+    Join { channel: Channel, actor: Address, subscribe: bool, repeat: bool },
     /// Continues a joined channel on a new connection. The messages after `ack` follow, resent. The
     /// first `Resume` or `Join` of a connection supersedes the session's older ones.
     Resume { channel: Channel, actor: Address, binding: Binding, ack: u64, received: u64 },

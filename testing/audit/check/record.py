@@ -163,8 +163,9 @@ class Record:
         Returns what that object had held, if this close is such a refusal. Whose state that was is judged with the histories.
         """
         pattern = f"{re.escape(channel.actor)}: the object (\\S+) (is missing from the store|in the store is damaged)"
-        named = re.fullmatch(pattern, frame.get("reason", ""))
-        if frame["code"] != "halted" or channel.joined or channel.ack or not named:
+        ending = {"halted": "", "expired": "; an earlier copy of this join may be admitted"}.get(frame["code"])
+        named = ending is not None and re.fullmatch(pattern + ending, frame.get("reason", ""))
+        if channel.joined or channel.ack or not named:
             return None
         meanwhile = (it for it in self.damages if it.start <= self.now <= it.put_back + GOES_ON_S and channel.asked_at <= it.end)
         return next((held for it in meanwhile for key, held in it.objects.items() if key.endswith(f"/{named[1]}")), None)

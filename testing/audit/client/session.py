@@ -23,7 +23,7 @@ class Channel:
     def __init__(self, number, actor, subscribe):
         self.number, self.actor, self.subscribe = number, actor, subscribe
         self.binding = None
-        self.closed = self.leaving = False
+        self.closed = self.leaving = self.is_opened = False
         self.sent = self.ack = self.received = self.confirmed = 0
         # The last message that this connection has carried, and how many may be unacknowledged on it.
         self.transmitted = self.window = 0
@@ -35,6 +35,10 @@ class Channel:
 
     def join_frame(self):
         return {"type": "join", "channel": self.number, "actor": self.actor, "subscribe": self.subscribe}
+
+    def next_join(self):
+        repeat, self.is_opened = self.is_opened, True
+        return {**self.join_frame(), "repeat": repeat}
 
 
 class Client:
@@ -60,7 +64,7 @@ class Client:
         self.channels[channel.number], channel.window = channel, self.window // 2
         self.note("join", channel.join_frame())
         if self.socket:
-            self.socket.send(channel.join_frame())
+            self.socket.send(channel.next_join())
         return channel
 
     def send(self, channel, name, body, ask=True):
@@ -206,7 +210,7 @@ class PlainClient(Client):
 
     def continue_channels(self):
         for channel in self.channels.values():
-            self.socket.send(channel.join_frame())
+            self.socket.send(channel.next_join())
 
     def transmit(self, channel, frame):
         self.socket.send({key: value for key, value in frame.items() if key != "seq"}, self.hold_back)
@@ -243,7 +247,7 @@ class ResumingClient(Client):
             if channel.closed:
                 continue
             if channel.binding is None:
-                self.socket.send(channel.join_frame())
+                self.socket.send(channel.next_join())
                 continue
             state = {"binding": channel.binding, "ack": channel.ack, "received": channel.received}
             self.socket.send({"type": "resume", "channel": channel.number, "actor": channel.actor, **state})

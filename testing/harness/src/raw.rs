@@ -102,16 +102,27 @@ impl RawClient {
     /// Opens the channel to an actor, without its broadcasts.
     pub fn join(&mut self, actor: &str) -> Result<Binding, Failure> {
         let actor = actor.parse().unwrap();
-        self.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false });
+        self.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: false });
         self.wait_for(|frame| match frame {
             DoorFrame::Joined { binding, .. } => Some(binding),
             _ => None,
         })
     }
 
+    /// Sends a join again that an earlier connection has had no answer to.
+    pub fn repeat_join(&mut self, actor: &str) {
+        let (channel, actor) = (CHANNEL, actor.parse().unwrap());
+        self.send(&ClientFrame::Join { channel, actor, subscribe: false, repeat: true });
+    }
+
     /// Opens the channel with its broadcasts. No other frame may come before the answer.
     pub fn subscribe(&mut self, actor: &Address) -> Result<Binding, Failure> {
-        self.send(&ClientFrame::Join { channel: CHANNEL, actor: actor.clone(), subscribe: true });
+        self.send(&ClientFrame::Join {
+            channel: CHANNEL,
+            actor: actor.clone(),
+            subscribe: true,
+            repeat: false,
+        });
         self.wait_for(|frame| match frame {
             DoorFrame::Joined { binding, .. } => Some(binding),
             other => panic!("{other:?} came instead of a binding"),

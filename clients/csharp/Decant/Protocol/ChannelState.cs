@@ -39,6 +39,8 @@ namespace Decant.Protocol
         public readonly long Channel;
         readonly string actor;
         readonly bool subscribe;
+        /// <summary>Whether its join has been sent, so that the actor may have admitted it.</summary>
+        bool isOpened;
         /// <summary>By their numbers, which run from the one after Ack to LastSeq.</summary>
         readonly Dictionary<long, ClientFrame.Message> unacknowledged = new Dictionary<long, ClientFrame.Message>();
         Leaving leaving;
@@ -86,7 +88,10 @@ namespace Decant.Protocol
             InFlight = new Amount();
             Window = long.MaxValue;
             if (leaving == Leaving.Sent) leaving = Leaving.Wanted;
-            if (Binding == null) return new ClientFrame.Join { Channel = Channel, Actor = actor, Subscribe = subscribe };
+            var repeat = isOpened;
+            isOpened = true;
+            if (Binding == null)
+                return new ClientFrame.Join { Channel = Channel, Actor = actor, Subscribe = subscribe, Repeat = repeat };
             return new ClientFrame.Resume
             {
                 Channel = Channel, Actor = actor, Binding = Binding.Value, Ack = Ack, Received = Report(),

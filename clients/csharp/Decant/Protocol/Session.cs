@@ -81,7 +81,7 @@ namespace Decant.Protocol
         public long Join(string actor, bool subscribe)
         {
             var state = channels.Add(actor, subscribe);
-            Write(channels.Update(state, () => state.Open(overlaps: false)));
+            if (current != null) Write(channels.Update(state, () => state.Open(overlaps: false)));
             return state.Channel;
         }
 

@@ -22,10 +22,10 @@ namespace Decant.Wire
         {
             public long Channel;
             public string Actor;
-            public bool Subscribe;
+            public bool Subscribe, Repeat;
 
             public override void WriteTo(FrameWriter output) =>
-                output.Byte(0x02).Number(Channel).Text(Actor).Byte(Subscribe ? 1 : 0);
+                output.Byte(Repeat ? 0x0c : 0x02).Number(Channel).Text(Actor).Byte(Subscribe ? 1 : 0);
         }
 
         public sealed class Resume : ClientFrame

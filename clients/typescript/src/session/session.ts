@@ -95,7 +95,7 @@ export class Session {
   /** Opens a channel. Messages may be sent on it at once. */
   join(actor: string, subscribe: boolean): number {
     const state = this.#channels.add(actor, subscribe);
-    this.#write([this.#channels.update(state, () => state.open(false))]);
+    if (this.#current) this.#write([this.#channels.update(state, () => state.open(false))]);
     return state.channel;
   }
 

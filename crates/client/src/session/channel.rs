@@ -57,6 +57,8 @@ pub(super) struct ChannelState {
     pub(super) channel: Channel,
     actor: Address,
     subscribe: bool,
+    /// Whether its join has been sent, so that the actor may have admitted it.
+    is_opened: bool,
     binding: Option<Binding>,
     leave: Leave,
     /// The messages after `ack`, each with whether it is an ask.
@@ -86,6 +88,7 @@ impl ChannelState {
             channel,
             actor,
             subscribe,
+            is_opened: false,
             binding: None,
             leave: Leave::No,
             unacknowledged: VecDeque::new(),
@@ -145,8 +148,9 @@ impl ChannelState {
             self.leave = Leave::Wanted;
         }
         let (channel, actor) = (self.channel, self.actor.clone());
+        let repeat = std::mem::replace(&mut self.is_opened, true);
         match self.binding {
-            None => ClientFrame::Join { channel, actor, subscribe: self.subscribe },
+            None => ClientFrame::Join { channel, actor, subscribe: self.subscribe, repeat },
             Some(binding) => {
                 let received = self.report();
                 ClientFrame::Resume { channel, actor, binding, ack: self.ack, received }

@@ -61,7 +61,9 @@ impl Gateway {
         let Some(connection) = connection.filter(|it| !it.channels.contains_key(&channel)) else {
             return true;
         };
-        let is_on_trial = connection.standing != Standing::Admitted;
+        let is_repeat = matches!(frame, ClientFrame::Join { repeat: true, .. });
+        let awaits_renewal = connection.standing != Standing::Admitted
+            || (is_repeat && connection.grant.has_expired(cx.now.wall));
         // An expired token opens nothing, but its resumes hold though a narrower one has overtaken them.
         let overtaken = connection.overtaken.as_ref().filter(|_| binding.is_some());
         let is_covered =
@@ -70,7 +72,7 @@ impl Gateway {
             if is_covered { check_room(cx, connection) } else { Err(not_covered(cx, actor)) };
         let verdict = verdict.and_then(|()| match binding {
             // It may repeat one that was admitted, and the renewal is only a round trip behind.
-            None if is_on_trial => Ok(()),
+            None if awaits_renewal => Ok(()),
             None => self.check_join(cx, id),
             Some(_) => Ok(()),
         });
@@ -79,6 +81,8 @@ impl Gateway {
             // Messages after `ack` may have run over the old connection. This is the only error
             // code that tells the client so.
             why.code = Code::Expired;
+        } else if is_repeat {
+            why = in_doubt(&why);
         }
         send(cx, id, DoorFrame::Closed { channel, ack, why });
         false
@@ -111,8 +115,7 @@ impl Gateway {
             };
             let connection = self.connections.get_mut(&id).expect("it was just found");
             if let Err(why) = verdict {
-                let why = Failure { code: Code::Expired, ..why };
-                send(cx, id, DoorFrame::Closed { channel, ack: 0, why });
+                send(cx, id, DoorFrame::Closed { channel, ack: 0, why: in_doubt(&why) });
                 connection.remove(cx, id, &mut self.shared, channel);
             } else {
                 connection.channels.entry(channel).and_modify(|it| it.awaits_token = false);
@@ -160,6 +163,12 @@ fn check_room(cx: &mut Context, of: &Connection) -> Result<(), Failure> {
         return Err(refusal(cx, Refused::Sessions, Code::TooLarge, reason));
     }
     Ok(())
+}
+
+/// For a join that can't go on, but of which the actor may admit an earlier copy, or has.
+pub(super) fn in_doubt(why: &Failure) -> Failure {
+    let reason = format!("{}; an earlier copy of this join may be admitted", why.reason);
+    Failure::new(Code::Expired, reason)
 }
 
 pub(super) fn not_covered(cx: &mut Context, actor: &Address) -> Failure {

@@ -7,7 +7,7 @@ use crate::cluster::records::ShardRecord;
 use crate::context::Context;
 use crate::ids::{ActorId, Index, NodeId, Range};
 use crate::log::Copier;
-use crate::mail::Envelope;
+use crate::mail::{Envelope, Mail};
 use crate::peer::Traffic;
 use crate::time::Instant;
 
@@ -149,10 +149,14 @@ impl Shard {
     }
 
     /// Takes mail for a shard that is fenced, and gives any other mail back.
-    pub(super) fn queue(&mut self, cx: &mut Context, envelope: Envelope) -> Option<Envelope> {
+    pub(super) fn queue(&mut self, cx: &mut Context, mut envelope: Envelope) -> Option<Envelope> {
         let Gate::Fenced { queue, forward_to } = &mut self.gate else { return Some(envelope) };
         if let Some(target) = *forward_to {
             cx.send(target, Traffic::ToActor(envelope.clone()));
+            // If the move is aborted, a refusal of this one says nothing of the one that has left.
+            if let Mail::Join { copy, .. } = &mut envelope.mail {
+                *copy = 0;
+            }
         }
         queue.push(envelope);
         None

@@ -40,7 +40,7 @@ pub(crate) enum Mail {
         /// The key that signed the client's token.
         key: KeyName,
         attempt: Attempt,
-        /// Its gateway's count of the copies of this attempt, or 0 if it has been in a mailbox.
+        /// Its gateway's count of the copies of this attempt, or 0 if that may not tell it apart.
         copy: u32,
     },
     Session(SessionId, Binding, SessionMail),

@@ -134,7 +134,12 @@ impl World {
         });
         for key in 0..ACTORS {
             let (channel, actor) = (Channel(key + 1), format!("counter/{key}").parse().unwrap());
-            self.client(ClientEvent::Frame(ClientFrame::Join { channel, actor, subscribe: true }));
+            self.client(ClientEvent::Frame(ClientFrame::Join {
+                channel,
+                actor,
+                subscribe: true,
+                repeat: false,
+            }));
         }
     }
 

@@ -33,6 +33,7 @@ const PING: u8 = 0x08;
 const RENEW: u8 = 0x09;
 const PROBE: u8 = 0x0a;
 const HELLO_WITH_PIECES: u8 = 0x0b;
+const REPEATED_JOIN: u8 = 0x0c;
 
 const WELCOME: u8 = 0x81;
 const JOINED: u8 = 0x82;
@@ -66,8 +67,9 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
             let out = out.byte(if *pieces { HELLO_WITH_PIECES } else { HELLO });
             out.text(token).text(session.as_deref().unwrap_or("")).number(*epoch)
         }
-        ClientFrame::Join { channel, actor, subscribe } => {
-            out.byte(JOIN).number(channel.0).text(actor.as_str()).byte(u8::from(*subscribe))
+        ClientFrame::Join { channel, actor, subscribe, repeat } => {
+            let out = out.byte(if *repeat { REPEATED_JOIN } else { JOIN });
+            out.number(channel.0).text(actor.as_str()).byte(u8::from(*subscribe))
         }
         ClientFrame::Resume { channel, actor, binding, ack, received } => {
             let out = out.byte(RESUME).number(channel.0).text(actor.as_str());
@@ -97,10 +99,11 @@ pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
             epoch: input.small_number("epoch")?,
             pieces: tag == HELLO_WITH_PIECES,
         },
-        JOIN => ClientFrame::Join {
+        tag @ (JOIN | REPEATED_JOIN) => ClientFrame::Join {
             channel: input.channel()?,
             actor: input.actor()?,
             subscribe: input.flag("subscribe")?,
+            repeat: tag == REPEATED_JOIN,
         },
         RESUME => ClientFrame::Resume {
             channel: input.channel()?,

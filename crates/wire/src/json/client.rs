@@ -82,6 +82,8 @@ pub(super) enum Object {
         actor: Address,
         #[serde(default = "yes")]
         subscribe: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        repeat: bool,
     },
     Resume {
         #[serde(default)]
@@ -156,8 +158,8 @@ impl TryFrom<Object> for ClientFrame {
                 epoch,
                 pieces,
             },
-            Object::Join { channel, actor, subscribe } => {
-                Self::Join { channel: Channel(channel), actor, subscribe }
+            Object::Join { channel, actor, subscribe, repeat } => {
+                Self::Join { channel: Channel(channel), actor, subscribe, repeat }
             }
             Object::Resume { channel, actor, binding, ack, received } => {
                 Self::Resume { channel: Channel(channel), actor, binding, ack, received }
@@ -179,8 +181,8 @@ impl From<ClientFrame> for Object {
             ClientFrame::Hello { token, session, epoch, pieces } => {
                 Self::Hello { token, session, epoch, pieces }
             }
-            ClientFrame::Join { channel, actor, subscribe } => {
-                Self::Join { channel: channel.0, actor, subscribe }
+            ClientFrame::Join { channel, actor, subscribe, repeat } => {
+                Self::Join { channel: channel.0, actor, subscribe, repeat }
             }
             ClientFrame::Resume { channel, actor, binding, ack, received } => {
                 Self::Resume { channel: channel.0, actor, binding, ack, received }

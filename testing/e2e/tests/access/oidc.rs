@@ -129,8 +129,12 @@ fn a_new_key_works_at_once_and_a_withdrawn_one_stops() -> Result<()> {
     // What follows the hello, in its message and after it, waits with it.
     provider.state().keys.push(new.jwk());
     let (mut eager, mut message) = (RawClient::stranger(&cluster, "n1"), Vec::new());
-    let join =
-        ClientFrame::Join { channel: Channel(1), actor: "counter/1".parse()?, subscribe: false };
+    let join = ClientFrame::Join {
+        channel: Channel(1),
+        actor: "counter/1".parse()?,
+        subscribe: false,
+        repeat: false,
+    };
     binary::encode_client(
         &ClientFrame::Hello { token: token(&new), session: None, epoch: 0, pieces: false },
         &mut message,
@@ -180,7 +184,7 @@ fn what_follows_a_renewal_waits_with_it_for_a_new_key() -> Result<()> {
     // In the same message, and in the next.
     provider.state().keys.push(keys[1].jwk());
     let actor = "guest/red".parse()?;
-    let join = ClientFrame::Join { channel: Channel(1), actor, subscribe: false };
+    let join = ClientFrame::Join { channel: Channel(1), actor, subscribe: false, repeat: false };
     let mut message = Vec::new();
     [renew(1, "red"), join].iter().for_each(|frame| binary::encode_client(frame, &mut message));
     ada.socket.send(message.into())?;

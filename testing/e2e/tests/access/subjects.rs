@@ -10,7 +10,12 @@ use crate::{is_counted, is_refused, log_in, player_token, start};
 
 fn join(client: &mut RawClient, channel: u32, actor: &str) -> Result<(), Failure> {
     let actor = actor.parse().unwrap();
-    client.send(&ClientFrame::Join { channel: Channel(channel), actor, subscribe: true });
+    client.send(&ClientFrame::Join {
+        channel: Channel(channel),
+        actor,
+        subscribe: true,
+        repeat: false,
+    });
     client.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))
 }
 

@@ -18,7 +18,7 @@ use decant_harness::{
     check,
     cluster::{Cluster, DirectoryKind, NetworkKind, Plan},
     eventually,
-    raw::{CHANNEL, RawClient},
+    raw::RawClient,
     stage::{Line, Stage},
 };
 use decant_wire::{Channel, ClientFrame, Code, DoorFrame, Failure};
@@ -73,7 +73,12 @@ fn an_expired_token_keeps_its_channels_and_opens_no_other_until_it_is_renewed() 
 
     let join_another = |ada: &mut RawClient, channel| {
         let actor = "counter/2".parse().unwrap();
-        ada.send(&ClientFrame::Join { channel: Channel(channel), actor, subscribe: false });
+        ada.send(&ClientFrame::Join {
+            channel: Channel(channel),
+            actor,
+            subscribe: false,
+            repeat: false,
+        });
         ada.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))
     };
     is_refused(join_another(&mut ada, 2), Code::Denied, "expired")?;
@@ -141,11 +146,7 @@ fn a_client_that_renews_during_its_trial_gets_the_last_news_of_a_sleeper() -> Re
 fn repeat_a_join(cluster: &Cluster, token: &str) -> Result<RawClient> {
     come_back(cluster, &player_token(cluster, "ada"), 1)?.join("counter/1")?;
     let mut ada = come_back(cluster, token, 2)?;
-    ada.send(&ClientFrame::Join {
-        channel: CHANNEL,
-        actor: "counter/1".parse()?,
-        subscribe: false,
-    });
+    ada.repeat_join("counter/1");
     Ok(ada)
 }
 
@@ -172,13 +173,20 @@ fn without_a_renewal_that_covers_it_such_a_join_is_not_said_to_be_refused() -> R
     Ok(())
 }
 
-/// The gateway can't tell it from a new join.
 #[test]
-#[should_panic(expected = "it was said to be refused")]
-fn known_issue_a_repeated_join_that_a_good_token_does_not_cover_is_not_said_to_be_refused() {
-    let cluster = start(1, &[]).unwrap();
-    let mut ada = repeat_a_join(&cluster, &cluster.token("ada", &["lobby/*"], false)).unwrap();
-    assert!(ada.failure().code != Code::Denied, "it was said to be refused");
+fn a_repeated_join_that_a_good_token_does_not_cover_is_not_said_to_be_refused() -> Result<()> {
+    let cluster = start(1, &[])?;
+    let mut ada = repeat_a_join(&cluster, &cluster.token("ada", &["lobby/*"], false))?;
+    is_refused(ada.answer(), Code::Expired, "doesn't cover")?;
+    is_refused(ada.join("counter/2"), Code::Denied, "doesn't cover")
+}
+
+#[test]
+fn a_repeated_join_that_meets_a_limit_is_not_said_to_be_refused() -> Result<()> {
+    let cluster = start(1, &["limits.player.sessions=1"])?;
+    let mut ada = repeat_a_join(&cluster, &player_token(&cluster, "ada"))?;
+    is_refused(ada.answer(), Code::Expired, "1 sessions")?;
+    is_refused(ada.join("counter/2"), Code::Limited, "1 sessions")
 }
 
 #[test]

@@ -237,7 +237,12 @@ fn a_player_who_hides_in_a_shared_check_that_aborts_is_barred_and_halts_no_room(
     thread::sleep(Duration::from_millis(200));
     eve.post(None, "abort_in_save", ());
     thread::sleep(Duration::from_millis(50));
-    let join = ClientFrame::Join { channel: CHANNEL, actor: actor.parse()?, subscribe: false };
+    let join = ClientFrame::Join {
+        channel: CHANNEL,
+        actor: actor.parse()?,
+        subscribe: false,
+        repeat: false,
+    };
     bobs.iter_mut().for_each(|(_, bob)| bob.send(&join));
     settles_after(&cluster, 2)?;
     eventually(|| has(&decant(&cluster, "bans").exits_with(0)?, "eve"))?;
@@ -262,7 +267,12 @@ fn a_player_who_shares_a_check_that_aborts_only_with_her_own_join_is_barred_at_o
     eventually(|| check!(marker.exists(), "the long turn hasn't begun"))?;
     eve.post(None, "abort_in_save", ());
     thread::sleep(Duration::from_millis(50));
-    twin.send(&ClientFrame::Join { channel: CHANNEL, actor: actor.parse()?, subscribe: false });
+    twin.send(&ClientFrame::Join {
+        channel: CHANNEL,
+        actor: actor.parse()?,
+        subscribe: false,
+        repeat: false,
+    });
     settles_after(&cluster, 1)?;
     let bans = decant(&cluster, "bans").exits_with(0)?;
     check!(bans.contains("eve") && bans.contains("abort_in_save"), "{bans}")

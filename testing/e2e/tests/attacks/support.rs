@@ -65,7 +65,12 @@ pub(crate) fn connect(cluster: &Cluster, node: &str, token: &str) -> Result<Clie
 
 pub(crate) fn join(client: &mut RawClient, channel: u32, actor: &str) -> Result<(), Failure> {
     let actor = actor.parse().unwrap();
-    client.send(&ClientFrame::Join { channel: Channel(channel), actor, subscribe: false });
+    client.send(&ClientFrame::Join {
+        channel: Channel(channel),
+        actor,
+        subscribe: false,
+        repeat: false,
+    });
     client.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))
 }
 

@@ -235,7 +235,7 @@ fn while_it_moves<T>(
 
 fn start_join(client: &mut RawClient, pitch: &Ref<Pitch>) {
     let actor = pitch.address().clone();
-    client.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false });
+    client.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: false });
     sleep(Duration::from_millis(200));
 }
 
@@ -287,7 +287,7 @@ fn start_with_ann_at_her_limit() -> Result<(Stage, RawClient)> {
             }
             Ok(())
         })?;
-        ann.send(&ClientFrame::Join { channel, actor, subscribe: false });
+        ann.send(&ClientFrame::Join { channel, actor, subscribe: false, repeat: false });
         ann.wait_for(|it| matches!(it, DoorFrame::Joined { .. }).then_some(()))?;
     }
     Ok((stage, ann))
@@ -309,13 +309,16 @@ fn a_join_is_not_both_refused_by_the_limit_on_new_actors_and_admitted() -> Resul
 
 /// The join of her first connection is late, and comes through another node.
 #[test]
-#[should_panic(expected = "it was refused, and admitted")]
-fn known_issue_a_refusal_by_the_limit_on_new_actors_stands_for_a_join_that_it_has_overtaken() {
-    let ((stage, mut new), pitch) = (start_with_ann_at_her_limit().unwrap(), Pitch::at(1));
-    let mut old = RawClient::resumable(&stage, "ann", 1).unwrap();
-    assert_eq!(new.join(pitch.address().as_str()).unwrap_err().code, Code::Limited);
-    Bench::at(&stage, &pitch).unwrap();
-    assert!(old.join(pitch.address().as_str()).is_err(), "it was refused, and admitted");
+fn a_join_that_the_limit_on_new_actors_stops_is_not_said_to_be_refused_while_an_earlier_one_is_late()
+-> Result<()> {
+    let ((stage, mut new), pitch) = (start_with_ann_at_her_limit()?, Pitch::at(1));
+    let mut old = RawClient::resumable(&stage, "ann", 1)?;
+    new.repeat_join(pitch.address().as_str());
+    let why = new.failure();
+    ensure!(why.reason.contains("actors an hour"), "{why}");
+    Bench::at(&stage, &pitch)?;
+    let is_admitted = old.join(pitch.address().as_str()).is_ok();
+    check!(!is_admitted || why.code == Code::Expired, "it was refused, and admitted")
 }
 
 #[test]

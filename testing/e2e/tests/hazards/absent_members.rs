@@ -33,7 +33,12 @@ fn join_and_vanish(
     let mut client = RawClient::resumable(cluster, subject, 1)?;
     let binding = client.subscribe(hall)?;
     for channel in (1..channels).map(|number| Channel(CHANNEL.0 + number)) {
-        client.send(&ClientFrame::Join { channel, actor: hall.clone(), subscribe: true });
+        client.send(&ClientFrame::Join {
+            channel,
+            actor: hall.clone(),
+            subscribe: true,
+            repeat: false,
+        });
         client.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))?;
     }
     Ok(binding)

@@ -118,6 +118,20 @@ fn a_halted_actor_does_not_refuse_a_join_that_it_had_admitted() {
     assert_eq!(join(2), Ok(binding));
 }
 
+/// The first may be on its way still, and come once the actor goes on.
+#[test]
+fn a_halted_actor_refuses_a_new_join_and_leaves_a_repeated_one_in_doubt() {
+    let cluster = start(3, &[]);
+    let actor = actor_of_kind_on(&cluster, "roster", "n2");
+    halt(&cluster, &actor);
+    let mut ann = RawClient::resumable(&cluster, "ann", 2).unwrap();
+    ann.repeat_join(&actor);
+    let why = ann.failure();
+    assert!(why.code == Code::Expired && why.reason.contains("can't be saved"), "{why}");
+    let mut bob = RawClient::resumable(&cluster, "bob", 2).unwrap();
+    assert_eq!(bob.join(&actor).unwrap_err().code, Code::Halted);
+}
+
 fn an_actor_that_runs_faster_than_it_is_replayed_can_be_moved(kind: &str) {
     let cluster = start(3, &[]);
     let actor = actor_of_kind_on(&cluster, kind, "n2");
@@ -138,7 +152,7 @@ fn a_player_that_joins_without_end_is_slowed_down() {
         let channels = (round * 50..(round + 1) * 50).map(Channel);
         for channel in channels.clone() {
             let actor = "counter/1".parse().unwrap();
-            player.send(&ClientFrame::Join { channel, actor, subscribe: true });
+            player.send(&ClientFrame::Join { channel, actor, subscribe: true, repeat: false });
             player.send(&ClientFrame::Leave { channel });
         }
         let closings = channels.map(|_| {

@@ -343,6 +343,9 @@ impl World {
         let has_lost_failures = why.code == Code::Expired
             && why.reason.contains("unread")
             && why.reason.ends_with("; failures were dropped");
+        // No other limit of a join is ever reached here.
+        let is_halt = why.reason.ends_with("an earlier copy of this join may be admitted");
+        let why = &Failure { code: if is_halt { Code::Halted } else { why.code }, ..why.clone() };
         let excused = match why.code {
             Code::Left => open.leaving,
             Code::Ended => true,

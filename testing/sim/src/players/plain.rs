@@ -29,7 +29,7 @@ impl Plain {
     pub(super) fn join(&mut self, actor: Address, subscribe: bool) -> Channel {
         self.channels += 1;
         let channel = Channel(self.channels);
-        self.frames.push_back(ClientFrame::Join { channel, actor, subscribe });
+        self.frames.push_back(ClientFrame::Join { channel, actor, subscribe, repeat: false });
         channel
     }
 
