@@ -27,4 +27,8 @@ player's other connections put them off for ever.
 **The same with the rate of messages.** The tester's script with tells of 500 bytes still showed it, through [the older fix](bug-a-burst-of-asks-was-too-slow.md). Now a connection whose messages wait for any rate is paused while the pool
 is over half full. Its unread confirmations are then excused, as they are while the pool is empty. The test is `players_beyond_their_rate_of_messages_hold_up_no_large_message_of_another`.
 
-**What is left.** While the pool is over half full, the first bug is back (`known_issue_a_player_who_uploads_beyond_its_rate_is_not_closed_beside_a_busy_actor`). A larger reserve would only take more accounts to fill.
+**What that left.** While the pool was over half full, the first bug was back. A larger reserve would only take more accounts to fill.
+
+**The last fix.** The gateway doesn't pause a connection for its rate of bytes, so it gave that excuse only for the rate of messages. Now it also gives it to one that it would read ahead if there were room.
+A hoarder gains nothing that the rate of messages didn't give it. The tests are `a_player_who_uploads_beyond_its_rate_is_not_closed_beside_a_busy_actor`, which was the known issue, and
+`a_client_in_debt_is_excused_its_confirmations_only_if_there_is_no_room_to_read_ahead`. An actor's own limit of 64 MB [still counts](bug-unread-confirmations-filled-an-actor.md) those bytes.

@@ -188,13 +188,10 @@ fn a_player_who_uploads_beyond_its_rate_is_not_closed_for_what_it_is_sent_meanwh
     upload_beyond_the_rate(0)
 }
 
-/// It shows only if the others have filled half of the pool of input in time.
+/// The others fill half of the pool of input, so it isn't read ahead of its rate.
 #[test]
-fn known_issue_a_player_who_uploads_beyond_its_rate_is_not_closed_beside_a_busy_actor() {
-    match upload_beyond_the_rate(5) {
-        Ok(()) => println!("KNOWN ISSUE did not show: the player was not closed"),
-        Err(why) => assert!(why.to_string().contains("left unread"), "{why}"),
-    }
+fn a_player_who_uploads_beyond_its_rate_is_not_closed_beside_a_busy_actor() -> Result<()> {
+    upload_beyond_the_rate(5)
 }
 
 /// Each player leaves 600 KB unconfirmed, and then sends as fast as it is read until its node ends.
