@@ -14,6 +14,8 @@ replay. Any drain just after a recovery could do that. A move to another build n
 **What a tester of this fix found.** A draining node without the store or the directory now held up all of the dead node's actors for 12 to 14 s. It is passed over if it is sick, has failed once, or has been busy for a second without taking
 anything. That waits for 10 s after an outage of the store, whose end it may not have noticed. `a_recovery_does_not_wait_for_a_draining_node_of_its_build_that_is_in_trouble` failed before.
 
+That passing over was [a bug of its own](bug-a-hiccup-left-actors-without-their-build.md), since nothing brought the actors back that needed this node.
+
 The same tester killed the other old node just as it had claimed a shard from the draining one. A move's source can't take that shard in a recovery, so it went to another build. The recovery now settles such a move first, if
 the dead log has the shard and its source is the only heir (`the_last_node_of_a_build_recovers_what_it_has_just_handed_to_the_dead_one`, which failed before).
 

@@ -7,7 +7,7 @@ use crate::handoff::Parts;
 use crate::ids::{NodeId, Range};
 use crate::load::{Load, LoadMessage, Report};
 use crate::log::Proxy;
-use crate::peer::handoff::ToTarget;
+use crate::peer::handoff::{Purpose, ToTarget};
 use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::ProxyMessage;
 use crate::peer::store::GarbageMessage;
@@ -100,7 +100,11 @@ impl Node {
                 self.handoffs.handle_at_source(&mut Parts { cx, log, host }, from, id, &message);
             }
             Traffic::ToTarget(id, message) => {
-                let ready = self.membership.is_joined() && log.is_open() && self.chain.stays_open();
+                let mut ready =
+                    self.membership.is_joined() && log.is_open() && self.chain.stays_open();
+                if matches!(&message, ToTarget::Offer(it) if it.purpose == Purpose::Replay) {
+                    ready &= self.placement.drain.note_replay(cx);
+                }
                 let is_offer = matches!(message, ToTarget::Offer(_));
                 self.handoffs.handle_at_target(
                     &mut Parts { cx, log, host },

@@ -70,6 +70,8 @@ pub(crate) enum Purpose {
     /// To take load off a node that drains or is too full. The target declines if that would make
     /// it fuller than this, since the source has then chosen it by an old report.
     Unload(f64),
+    /// The actor waits for the target's build. So that takes it though it drains, and hands it on as a state.
+    Replay,
 }
 
 /// Why a move didn't happen.

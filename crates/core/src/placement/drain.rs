@@ -11,7 +11,9 @@ use super::headway::{Headway, Reading};
 use super::takes_from;
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{DrainStatus, Health, Notice, Refusal, Standing};
-use crate::api::tuning::drains::{TIMEOUTS_FOR_THE_LAST_OF_A_BUILD, WRITERS_LAG};
+use crate::api::tuning::drains::{
+    TIME_FOR_REPLAYS, TIMEOUTS_FOR_THE_LAST_OF_A_BUILD, WAIT_FOR_REPLAYS, WRITERS_LAG,
+};
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::operator::SUBJECTS_NAMED;
 use crate::api::tuning::placement::LONGEST_IN_VAIN;
@@ -55,6 +57,9 @@ struct Run {
     safe_at: Option<Instant>,
     /// Whether it began before the node restarted itself.
     is_inherited: bool,
+    /// Until when it may be offered an actor that only its build can replay, and since when it could have taken such.
+    replays_until: Instant,
+    replaying: TrueSince,
 }
 
 /// Whether new clients are accepted. An empty node waits for the last handshakes and goodbyes before
@@ -100,6 +105,8 @@ impl Drain {
                 headway: Headway::new(cx.now.instant),
                 safe_at: None,
                 is_inherited: false,
+                replays_until: cx.now.instant,
+                replaying: TrueSince::default(),
             });
             cx.notice(Notice::Info("the drain begins".into()));
         }
@@ -244,8 +251,32 @@ impl Drain {
         }
         let staying = others().next().map(Member::id);
         let owners = cx.view.members().filter(|it| cx.view.holding(it.id()).owned > 0);
-        owners.filter(|it| it.id() != cx.me.id && is_alike(it)).find(|it| {
-            staying.is_none_or(|id| id == it.id()) && (is_young || it.standing == Standing::Dead)
+        owners
+            .filter(|it| it.id() != cx.me.id && is_alike(it))
+            .find(|it| staying.is_none_or(|id| id == it.id()) && (is_young || may_be_dead(cx, it)))
+    }
+
+    /// Notes the offer of an actor that waits for this build. Returns whether the node still takes such.
+    pub(crate) fn note_replay(&mut self, cx: &Context) -> bool {
+        self.run.iter_mut().for_each(|run| run.replays_until = cx.after(WAIT_FOR_REPLAYS));
+        self.run.is_none() || self.awaits_replays(cx)
+    }
+
+    /// A recovery may give its dependant's actors to other builds, which know that they wait only once they are loaded.
+    pub(crate) fn expect_replays(&mut self, cx: &Context) {
+        let is_recovered = self.dependant(cx).is_some_and(|it| may_be_dead(cx, it));
+        let Some(run) = &mut self.run else { return };
+        if is_recovered {
+            run.replays_until = cx.after(WAIT_FOR_REPLAYS);
+        }
+        let is_able = cx.view.reachable && !is_recovered;
+        run.replaying.note(cx.now.instant, is_able && !cx.is_past(run.replays_until));
+    }
+
+    pub(crate) fn awaits_replays(&self, cx: &Context) -> bool {
+        self.run.as_ref().filter(|_| !self.is_over()).is_some_and(|run| {
+            !cx.is_past(run.replays_until)
+                && !run.replaying.has_lasted(TIME_FOR_REPLAYS, cx.now.instant)
         })
     }
 
@@ -442,6 +473,11 @@ fn why_nobody_takes(cx: &Context) -> String {
         None => "every other node is a canary".into(),
     };
     format!("{why}; start a node of version {version} or a newer one, without `canary_share`")
+}
+
+/// A node without the directory hears of no death.
+fn may_be_dead(cx: &Context, node: &Member) -> bool {
+    node.standing == Standing::Dead || !cx.view.reachable
 }
 
 fn replicas_kept(cx: &Context) -> u64 {

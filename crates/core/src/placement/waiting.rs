@@ -7,11 +7,37 @@ use crate::cluster::shares;
 use crate::context::Context;
 use crate::host::{Host, Stopped};
 use crate::ids::Range;
+use crate::load::Cargo;
 use crate::peer::handoff::Purpose;
 use crate::placer;
 
 pub(super) fn next(cx: &mut Context, host: &Host) -> Option<Choice> {
     host.stopped().next()?;
+    for_an_active_node(cx, host).or_else(|| for_an_heir(cx, host))
+}
+
+/// A recovery passes over a draining node that is in trouble, which may be well again in a moment.
+fn for_an_heir(cx: &Context, host: &Host) -> Option<Choice> {
+    let can_hand_on = |heir: &&Identity| {
+        let takes = takes_from(heir);
+        cx.view.active().any(|it| takes(it.identity()))
+    };
+    let heirs = cx.view.heirs().filter(|it| !cx.peers.refuses(it.id, Cargo::Shard, cx.now.instant));
+    let heirs = Vec::from_iter(heirs.filter(|it| it.id != cx.me.id).filter(can_hand_on));
+    heirs.first()?;
+    host.stopped().find_map(|(actor, stopped)| {
+        let Halt::WaitsForBuild(_, build) = stopped.why else { return None };
+        let target = heirs.iter().find(|it| it.build == build)?.id;
+        let shard = host.shard(actor).filter(|it| it.is_idle() && !host.is_being_treated(actor))?;
+        let (shard, range) = (shard.record(), Range::only(actor));
+        Some(match shard.range == range {
+            true => Choice::Move { range, target, purpose: Purpose::Replay },
+            false => Choice::isolate(shard, actor),
+        })
+    })
+}
+
+fn for_an_active_node(cx: &mut Context, host: &Host) -> Option<Choice> {
     let others = other_builds(cx);
     others.first()?;
     let (actor, stopped, shard) = host.stopped().find_map(|(actor, stopped)| {

@@ -297,6 +297,37 @@ fn a_recovery_does_not_wait_for_a_draining_node_of_its_build_that_is_in_trouble(
     }
 }
 
+/// The recovery passes n2 over, which is well again before that has ended, just after, or long after.
+#[test]
+fn that_node_takes_the_actors_that_wait_for_its_build_before_its_drain_is_safe() {
+    for (lacks_store, tenths) in [(false, 32), (false, 36), (false, 400), (true, 60)] {
+        tell_with(
+            |plan| (plan.nodes, plan.config.checkpoint_interval) = (6, Duration::from_secs(4)),
+            |world| {
+                [0, 3, 4, 5].into_iter().try_for_each(|host| upgrade(world, host))?;
+                world.place(REPLAYED, 1)?;
+                let seat = world.sit_at(0, REPLAYED)?;
+                world.drain(2);
+                world.power_off(1)?;
+                world.run_for(SECOND / 2)?;
+                let until = world.now() + tenths * SECOND / 10;
+                match lacks_store {
+                    true => world.machines[2].no_store_until = until,
+                    false => world.cut_directory(2, until),
+                }
+                while !world.machines[2].retired && world.now() < until {
+                    world.run_for(SECOND / 10)?;
+                }
+                world.until("the drain's end", |world| world.machines[2].retired)?;
+                world.start(1);
+                world.run_for(5 * SECOND)?;
+                expect_waiting(world, &[])?;
+                world.ask(seat, Deed::Nothing)
+            },
+        );
+    }
+}
+
 /// The source of a move can't take that shard in a recovery while it keeps its own copy.
 #[test]
 fn the_last_node_of_a_build_recovers_what_it_has_just_handed_to_the_dead_one() {

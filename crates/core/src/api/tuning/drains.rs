@@ -49,3 +49,8 @@ pub(crate) const LULL_COMMITS: u32 = 10;
 /// A drain that leaves one node of its build lasts this many failure timeouts at least. That node may
 /// have just died, with turns that no other could replay.
 pub(crate) const TIMEOUTS_FOR_THE_LAST_OF_A_BUILD: u32 = 2;
+/// The last node of a build waits this long for the offer of an actor that only it can replay: after the
+/// recovery that may have left one elsewhere, and after each such offer. That is longer than it is passed over.
+pub(crate) const WAIT_FOR_REPLAYS: Duration = secs(3);
+/// It takes such actors for this long at most, since one whose replay fails would come again and again.
+pub(crate) const TIME_FOR_REPLAYS: Duration = secs(30);

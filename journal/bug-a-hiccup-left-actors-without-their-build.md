@@ -1,0 +1,16 @@
+# Two seconds of trouble at the last node of a build left replayed actors waiting for an operator
+
+**How it showed.** A tester of [an earlier fix](bug-a-drain-left-a-dead-node-without-its-build.md) drained one of a roll's last two old nodes, killed the other, and took etcd from the first for 2 s. Some 30 of 200 replayed actors then waited for good for
+the old build. The one process that could have replayed them said that it was safe to switch off.
+
+**The cause.** A recovery passes over a draining node that is in trouble, so that the actors which can run anywhere needn't wait. It can't tell those from the others, since only a loaded image shows that. Their new owners send waiting actors only to active nodes.
+
+**The fix.** They now send them to a draining node too, one by one, if no active one has their build. That replays each and hands it on as a state. Its drain waits for 3 s after the recovery, and after each such offer, which it hears even while it can take nothing.
+
+**What was turned down.** Undoing the earlier fix would stop all of the dead node's actors for 12 s again, and trouble that lasts longer would still leave these waiting.
+
+**The test.** `that_node_takes_the_actors_that_wait_for_its_build_before_its_drain_is_safe`, in `sim/src/scenes/releases.rs`, which failed before.
+
+**What is left.** A drain gives this 30 s at most, since an actor whose replay fails would come again and again. Nor does it wait for an owner that takes over 3 s to load the first of them. Such actors wait as they did, and status names them.
+
+**The cost.** Such a drain takes 3 s longer after a death, or after an outage of the directory. The peer protocol has a new purpose for a move.
