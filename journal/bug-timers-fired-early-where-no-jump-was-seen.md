@@ -19,6 +19,9 @@ of four old stories showed it. Another flaw was found by reading: an event has t
 `no_timer_is_late_because_one_machine_was_paused` and `…because_new_machines_have_booted_with_clocks_that_were_behind`. Each failed before. `nor_does_one_that_was_set_before_the_last_stop_of_all_nodes` guards what the old way could do.
 No story runs for an hour, but nothing expires any more.
 
+**What a tester found meanwhile.** All clocks took five steps of 0.8 s, and half of the sleepers fired early. A compaction had given them new rows, and each row a new reading of the clock. The anchor covers steps that add up to over a second, and for
+less a sleeper now keeps its reading (`a_sleepers_new_row_hides_no_small_jump_unless_it_has_run_since`).
+
 **What stays.** A jump while all nodes are down, for which [no fix is possible](bug-a-dead-node-missed-a-jump.md). Nor is one for a pause of all machines, which every clock shows just as it shows a jump. In a cluster of two, one machine's pause
 counts as a jump too, since nothing overrules it until the pong. Two nodes' readings can differ by the time of a message, so an actor that arrives ignores a lead of under a second.
 

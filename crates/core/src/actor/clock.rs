@@ -40,13 +40,15 @@ impl Reading {
 }
 
 impl Clock {
-    /// The clock of an actor that sleeps. It runs on, as it would if the actor were awake.
-    pub(crate) fn of_sleeper(sleep: Sleep, now: Now, uptime: Uptime) -> Self {
+    /// The clock of an actor that sleeps. It runs on, as it would if the actor were awake. The reading of
+    /// the one that it had `before` stands if it has slept since, as through a compaction.
+    pub(crate) fn of_sleeper(sleep: Sleep, now: Now, uptime: Uptime, before: Option<Self>) -> Self {
         let at_the_start = Self { was: sleep.own_time, since: Instant(0), checked: None };
         let slept = Instant(0) + now.wall.since(sleep.wall_time);
         let mut clock = Self { was: at_the_start.own(slept), since: now.instant, checked: None };
         clock.take_jump(now, uptime);
-        clock
+        let earlier = before.and_then(|it| it.checked).filter(|it| it.time >= sleep.own_time);
+        Self { checked: earlier.or(clock.checked), ..clock }
     }
 
     /// Never reads less than `time` from now on.
@@ -127,6 +129,7 @@ impl Actor {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ids::NodeId;
 
     const SECOND: u64 = 1_000_000;
     const NOON: u64 = 1_800_000_000 * SECOND;
@@ -142,6 +145,21 @@ mod tests {
         clock.reach(at(5).wall, at(5).instant);
         assert_eq!(clock.read(at(SECOND)), at(SECOND).wall);
         assert_eq!(clock.when(at(HOUR).wall, at(SECOND)), at(HOUR).instant);
+    }
+
+    #[test]
+    fn a_sleepers_new_row_hides_no_small_jump_unless_it_has_run_since() {
+        let uptime =
+            |seconds| Uptime { elapsed: Duration::from_secs(seconds), ..Uptime::new(NodeId(1)) };
+        let asleep_at =
+            |now: Now| Sleep { own_time: now.wall, wall_time: now.wall, ..Sleep::default() };
+        let first = Clock::of_sleeper(asleep_at(at(0)), at(0), uptime(0), None);
+        let later = Now { wall: at(SECOND + SECOND / 2).wall, ..at(SECOND) };
+        let jump = |sleep| {
+            Clock::of_sleeper(sleep, later, uptime(1), Some(first)).take_jump(later, uptime(1))
+        };
+        assert_eq!(jump(asleep_at(at(0))), Some(Duration::from_millis(500)));
+        assert_eq!(jump(asleep_at(later)), None);
     }
 
     #[test]

@@ -42,11 +42,12 @@ impl Agenda {
 
     /// Replaces the alarm of an actor that has a new row in the catalog.
     pub(in crate::host) fn note_row(&mut self, id: ActorId, wake: Wake, now: Now, uptime: Uptime) {
+        let before = self.clock_of_sleeper(id);
         self.forget_sleep(id);
         let sleep = if let Wake::Later(sleep) = wake { sleep } else { Sleep::default() };
         self.note_parked(id, sleep.parked);
         if let Some(due) = sleep.due {
-            let clock = Clock::of_sleeper(sleep, now, uptime);
+            let clock = Clock::of_sleeper(sleep, now, uptime, before);
             // It must postpone its timers before a stop of all nodes ends this uptime.
             let has_missed_it = !clock.missed_jump(sleep.anchor, now, uptime).is_zero();
             let left = if has_missed_it {
