@@ -15,6 +15,9 @@ was then told that it had the copy. The witness now also names the last challeng
 `they_wait_for_it_on_a_copy_that_lacks_what_they_wrote_without_it` failed before. That wasn't enough for the tester's run, in which the node hadn't noticed its loss, so
 it also names the newest object that its neighbours' pongs have told of (`…that_lacks_a_neighbours_last_object`). A dead node's challenge is kept until it is recovered. If it is deleted in the moment before the last others die, they wait as they used to.
 
+A tester then set all clocks an hour ahead for a moment. An object of that time stayed the newest after it was deleted, so the witness never abstained. It now names the one that a neighbour has last written
+(`they_go_on_though_the_clocks_were_once_ahead`, which failed before).
+
 **What a copy can still do.** It passes if it was made after all those writes, most witnesses were restarted on it, and no proven one reaches the real store. A restart of all nodes
 on it has always passed. What others wrote to the real store in their last seconds is then named as missing, and the runbook says how to copy it.
 Such nodes used to wait, so a second reader listed this as a known issue: `known_issue_they_wait_for_it_on_a_copy_that_was_made_as_they_stopped`.

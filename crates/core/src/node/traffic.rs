@@ -128,7 +128,7 @@ impl Node {
             Traffic::Proof(message) => self.proof.handle(cx, from, message),
             Traffic::Liveness(message) => {
                 if let LivenessMessage::Pong(_, bulletin) = &message {
-                    self.proof.hear_of(bulletin.last_object);
+                    self.proof.hear_of(bulletin.last_object, self.liveness.last_object(from));
                     self.replan |= self.chain.link_up(from);
                 }
                 self.liveness.handle(cx, from, message)

@@ -384,6 +384,26 @@ fn they_go_on_with_the_real_store_though_it_has_long_lacked_that() {
     );
 }
 
+/// The object with the latest date has long been deleted.
+#[test]
+fn they_go_on_though_the_clocks_were_once_ahead() {
+    tell(|world| {
+        let neighbour = *world.ring_after(2).last().expect("five run");
+        world.place(REPLAYED, 2)?;
+        world.place(SAVED, neighbour)?;
+        for offset in [HOUR as i64, 0, 0] {
+            world.machines.iter_mut().for_each(|it| it.wall_offset = offset);
+            world.run_for(SECOND)?;
+            world.put_to_bed(SAVED)?;
+            world.run_for(2 * A_ROUND)?;
+        }
+        world.machines[2].no_store_until = u64::MAX;
+        [0, 1, 3, 4].into_iter().try_for_each(|host| world.crash(host, SECOND))?;
+        world.run_for(30 * SECOND)?;
+        require_proofs(world)
+    });
+}
+
 /// n2 is given a sleeper before its proof. Every witness in its view is gone when it gets the store.
 fn lose_the_directory_before_a_proof(world: &mut World, pause: Micros) -> Verdict {
     world.place(SAVED, 1)?;

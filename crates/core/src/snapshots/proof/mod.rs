@@ -112,9 +112,14 @@ impl Proof {
         Some(Warning::OtherStore { others: self.apart_from.clone()? })
     }
 
-    /// Objects are ordered by when they were written.
-    pub(crate) fn hear_of(&mut self, object: Option<ObjectId>) {
-        self.newest_object = self.newest_object.max(object);
+    /// Takes in a peer's last object, and the one that it named `before`. One that it has only just written
+    /// is the newest whatever its date, since clocks may have been ahead, and their objects are deleted too.
+    pub(crate) fn hear_of(&mut self, object: Option<ObjectId>, before: Option<ObjectId>) {
+        if before.is_none() {
+            self.newest_object = self.newest_object.max(object);
+        } else if object != before {
+            self.newest_object = object;
+        }
     }
 
     /// Has the next proof made soon.
