@@ -71,6 +71,12 @@ impl Memory {
         self.mark.is_none()
     }
 
+    /// Whether the node's last run ended while it used the directory. It saves only the count meanwhile, and
+    /// that up to a second late, so it may have acted on a transaction of which its disk knows nothing.
+    pub fn may_lack_the_newest(&self) -> bool {
+        !self.first_hand && self.forgotten > self.view.as_ref().map_or(0, |view| view.count)
+    }
+
     /// Of two nodes, the one for which this is greater has the newer view.
     pub fn freshness(&self) -> impl Ord + use<> {
         (self.era(), self.view.as_ref().map(|view| view.count))
@@ -156,6 +162,24 @@ fn read<T: DeserializeOwned>(path: &Path) -> Option<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_run_that_has_outlived_the_directory_vouches_for_its_last_second() {
+        let folder = tempfile::tempdir().unwrap();
+        let save = |name, bytes| std::fs::write(folder.path().join(name), bytes).unwrap();
+        let first = Mark { lineage: Lineage::new(7), count: 50 };
+        save(MARK_FILE, encode(&first));
+        let mut memory = Memory::load(folder.path());
+        assert!(memory.may_lack_the_newest());
+        save(MEMORY_FILE, encode(&memory));
+        assert!(Memory::load(folder.path()).may_lack_the_newest());
+
+        memory.note_view(View { count: 60, ..View::default() });
+        save(MEMORY_FILE, encode(&memory));
+        assert!(!Memory::load(folder.path()).may_lack_the_newest());
+        save(MARK_FILE, encode(&Mark { count: 61, ..first }));
+        assert!(Memory::load(folder.path()).may_lack_the_newest());
+    }
 
     #[test]
     fn a_damaged_mark_is_ignored_rather_than_believed() {

@@ -109,7 +109,9 @@ impl Recover {
         let missing = live.filter(|name| !excused().any(|it| it == name));
         let (blank, silent): (Vec<_>, Vec<_>) = missing.partition(|name| blank.contains(*name));
         let silence = (!silent.is_empty()).then(|| format!("no answer from {}", silent.join(", ")));
-        let loss = blank.iter().map(|name| format!("{name} has forgotten the directory"));
+        let loss = blank
+            .iter()
+            .map(|name| format!("{name} has forgotten the directory or its last changes"));
         let gaps: Vec<_> = silence.into_iter().chain(loss).collect();
         if !gaps.is_empty() {
             return Err(format!(
@@ -141,7 +143,8 @@ impl Recover {
 struct Survey {
     /// All answers, since a machine and its replacement may have one name.
     memories: Vec<Memory>,
-    /// The nodes that have answered with a memory of the directory, and those that had none.
+    /// The nodes that have answered with a memory of the directory, and those that had none, or
+    /// none of their last second with it.
     remembering: BTreeSet<String>,
     blank: BTreeSet<String>,
     /// The nodes that all know as drained. Nobody has given them anything since, so they may be
@@ -165,7 +168,11 @@ async fn survey(client: &Client, first: &[String]) -> Result<Survey, Failure> {
                 failure = answer.err();
                 continue;
             };
-            let names = if memory.is_blank() { &mut survey.blank } else { &mut survey.remembering };
+            let names = if memory.is_blank() || memory.may_lack_the_newest() {
+                &mut survey.blank
+            } else {
+                &mut survey.remembering
+            };
             names.insert(name);
             survey.memories.push(memory);
             for MemberStatus { identity, standing, .. } in members {

@@ -13,7 +13,7 @@ use super::door_record::DoorRecord;
 use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
 use crate::api::access::Ban;
 use crate::api::config::Identity;
-use crate::api::directory::{ABORT, BAN, Entry, LIVE, QUARANTINE};
+use crate::api::directory::{ABORT, BAN, Entry, LIVE, QUARANTINE, Txn};
 use crate::api::door::DoorId;
 use crate::api::operator::{Health, Standing};
 use crate::api::work::Quarantine;
@@ -223,6 +223,15 @@ impl View {
     /// What [`records::interrupted`] has for this source.
     pub(crate) fn interrupted(&self, source: NodeId) -> Vec<(Range, Generation)> {
         self.value(&records::interrupted(source)).unwrap_or_default()
+    }
+
+    /// Has a write that hands a shard `back` also say that its target may have run it.
+    pub(crate) fn interrupt(&self, mut txn: Txn, back: ShardRecord) -> Txn {
+        let (key, mut all) = (records::interrupted(back.owner), self.interrupted(back.owner));
+        all.push((back.range, back.generation));
+        txn.expect.push(self.entry(&key));
+        txn.write.push(records::entry(key, &all));
+        txn
     }
 
     /// Whether a salvage has handed a shard back under this record. One write says both.

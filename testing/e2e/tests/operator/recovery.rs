@@ -108,6 +108,26 @@ fn so_must_a_node_that_has_lost_its_disk_since() -> Result<()> {
     cluster.wait_settled()
 }
 
+/// It may have acted on a transaction in its last second, which its disk doesn't show.
+#[test]
+fn and_so_must_one_that_died_with_etcd_and_has_come_back() -> Result<()> {
+    let cluster = Cluster::start(plan(5))?;
+    // It notes how far the directory has come, and never its loss.
+    thread::sleep(Duration::from_secs(2));
+    cluster.pause("n4")?;
+    cluster.directory().destroy()?;
+    cluster.kill("n4")?;
+    start_an_empty_etcd(&cluster)?;
+    cluster.restart("n4")?;
+    retry(PATIENCE, || cluster.status("n4"))?;
+
+    retry(PATIENCE, || {
+        has(&decant(&cluster, &recover(&cluster)).exits_with(5)?, "n4 has forgotten")
+    })?;
+    decant(&cluster, &recover(&cluster)).args(["--without", "n4"]).exits_with(0)?;
+    cluster.wait_settled()
+}
+
 #[test]
 fn nodes_that_restarted_after_the_loss_remember_enough() -> Result<()> {
     let cluster = Cluster::start(plan(4))?;

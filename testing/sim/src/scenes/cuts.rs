@@ -236,6 +236,29 @@ fn known_issue_an_actor_waits_out_an_outage_in_which_the_target_of_its_move_dies
     });
 }
 
+/// The others have lost their way to it a moment before. The operator recovers it without n2.
+#[test]
+fn a_source_goes_on_if_the_directory_was_lost_with_the_only_node_that_knew_of_the_claim() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.put_to_bed(SAVED)?;
+        world.run_for(SECOND)?;
+        world.order(2, Command::Park(Phase::Transferred));
+        world.order_move(SAVED, 2)?;
+        world.until_step("fenced")?;
+        world.run_for(20 * MILLISECOND)?;
+        [0, 1, 3, 4].into_iter().for_each(|host| world.cut_directory(host, world.now() + SECOND));
+        let count = world.directory.count();
+        world.order(2, Command::Unpark);
+        world.until_step("handed")?;
+        world.power_off(2)?;
+        world.run_for(SECOND / 2)?;
+        world.directory.go_back_to(count);
+        world.run_for(5 * SECOND)?;
+        world.sit_at(3, SAVED).map(drop)
+    });
+}
+
 /// Only the source ends a door's move, and until then the target can't be drained.
 #[test]
 fn a_door_settles_though_its_source_alone_loses_the_directory_in_mid_move() {

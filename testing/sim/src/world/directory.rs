@@ -37,6 +37,19 @@ impl Directory {
     }
 
     #[cfg(test)]
+    pub(crate) fn count(&self) -> usize {
+        self.changes.len()
+    }
+
+    /// Keeps only so many changes, as a recovery does that lacks the one node which knew of more.
+    #[cfg(test)]
+    pub(crate) fn go_back_to(&mut self, count: usize) {
+        self.changes.drain(count..).flatten().for_each(|entry| _ = self.written.remove(&entry));
+        let last = BTreeMap::from_iter(self.changes.concat());
+        self.keys = last.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
+    }
+
+    #[cfg(test)]
     pub(crate) fn has_quarantine_in_limbo(&self) -> bool {
         self.limbo.iter().flat_map(|txn| &txn.write).any(|(key, _)| key.starts_with(QUARANTINE))
     }
