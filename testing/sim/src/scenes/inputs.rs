@@ -459,7 +459,8 @@ fn no_timer_fires_early_because_it_comes_to_neighbours_whose_clocks_have_long_be
                     if sleeps {
                         world.until_asleep(SAVED)?;
                     }
-                    if dies { world.crash(1, 60 * SECOND) } else { world.place(SAVED, ring[1]) }
+                    if dies { world.crash(1, 60 * SECOND) } else { world.place(SAVED, ring[1]) }?;
+                    world.run_for(SECOND)
                 })?;
                 ring[2..].iter().for_each(|it| world.order(*it, Command::Uncordon));
                 Ok(())
