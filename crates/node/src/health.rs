@@ -38,12 +38,16 @@ impl Runs {
     }
 }
 
+fn may_hold_replicas(inventory: &Inventory) -> bool {
+    !inventory.segments.is_empty() || inventory.damaged || inventory.unread
+}
+
 #[derive(Clone)]
 pub(crate) struct Health {
     /// The run that used this very data folder before, and so has ended. That of a folder which may
     /// be a copy doesn't count, since it may still be running on the original.
     pub(crate) last_run: Option<NodeId>,
-    /// Whether that run left replicas of logs on the disk.
+    /// Whether that run may have left replicas of logs on the disk.
     pub(crate) began_with_replicas: bool,
     runs: Runs,
     runs_path: PathBuf,
@@ -68,7 +72,7 @@ impl Health {
         let (namesake, blocked_stop, failing_effects) = Default::default();
         let health = Self {
             last_run: before.last.filter(|_| is_original),
-            began_with_replicas: !inventory.segments.is_empty() || inventory.damaged,
+            began_with_replicas: may_hold_replicas(inventory),
             runs,
             runs_path,
             disk,
@@ -161,4 +165,19 @@ fn place_of(_: &Path) -> Option<String> {
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
     shared.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_that_refused_a_read_does_not_pass_for_an_empty_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let began_with_replicas = |unread| {
+            let inventory = Inventory { unread, ..Inventory::default() };
+            Health::begin(folder.path(), NodeId(1), Wait::default(), &inventory).began_with_replicas
+        };
+        assert_eq!([false, true].map(began_with_replicas), [false, true]);
+    }
 }
