@@ -19,6 +19,10 @@ pub(crate) const BLOCK: usize = 4096;
 /// Large reads and writes are done in steps of this size, so that other syncs can run in between.
 pub(crate) const STEP_BYTES: usize = 256 << 10;
 
+/// An operator makes an empty file of this name before taking a file of the log away. Without its newest
+/// file, a folder would else look like a sound one that had not got as far.
+const DAMAGE_NOTE: &str = "damaged";
+
 /// Names a file. It says nothing about the age of what is inside, because files are reused.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct FileId(pub(crate) u32);
@@ -103,11 +107,18 @@ impl Folder {
         Ok(segments)
     }
 
-    pub(crate) fn delete_notes(&self, segments: &[SegmentId]) -> io::Result<()> {
-        if segments.is_empty() {
+    pub(crate) fn has_note_of_damage(&self) -> Result<bool, OpenError> {
+        let path = self.path.join(DAMAGE_NOTE);
+        path.try_exists().map_err(|source| OpenError::Io { path, source })
+    }
+
+    pub(crate) fn delete_notes(&self, forgotten: &[SegmentId]) -> io::Result<()> {
+        let mut notes = Vec::from_iter(forgotten.iter().map(|&it| self.path.join(note_name(it))));
+        notes.extend(Some(self.path.join(DAMAGE_NOTE)).filter(|it| it.exists()));
+        if notes.is_empty() {
             return Ok(());
         }
-        segments.iter().try_for_each(|&it| fs::remove_file(self.path.join(note_name(it))))?;
+        notes.iter().try_for_each(fs::remove_file)?;
         disk::sync_folder(&self.path)
     }
 

@@ -127,7 +127,7 @@ impl Store {
     ) -> Result<(Self, DiskId, Inventory), OpenError> {
         let folder = Folder::lock(path)?;
         let files = folder.open_all()?;
-        let found = recovery::recover(&files, folder.forgotten()?)?;
+        let found = recovery::recover(&files, folder.forgotten()?, folder.has_note_of_damage()?)?;
         let (disk, inventory) = (found.disk, found.inventory());
         let bookmark = Bookmark {
             disk,

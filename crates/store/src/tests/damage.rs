@@ -194,6 +194,20 @@ fn a_file_that_the_disk_refuses_at_one_start_costs_nothing_at_the_next() {
 }
 
 #[test]
+fn a_folder_that_an_operator_has_taken_its_newest_file_from_is_damaged_for_good() {
+    let folder = written(20);
+    let note = folder.path().join("damaged");
+    fs::write(&note, "").unwrap();
+    fs::remove_file(find(folder.path(), FIRST + 19).0).unwrap();
+
+    for _ in 0..2 {
+        let mut disk = Disk::open(folder.path());
+        assert!(disk.inventory.damaged && !note.exists());
+        assert!((FIRST + 1..FIRST + 20).contains(&disk.verify(1, FIRST)));
+    }
+}
+
+#[test]
 fn a_read_that_the_disk_refuses_is_no_empty_page() {
     let folder = written(3);
     let mut disk = Disk::open(folder.path());
