@@ -237,6 +237,9 @@ impl Chain {
                     id,
                     newest.replicas.iter().map(|replica| replica.id).collect(),
                 );
+                if self.record.segments.is_empty() {
+                    log.disown_checkpoints();
+                }
                 self.mark = (cx.now.instant, log.committed());
                 (self.opened_at, self.backfill) = (cx.now.instant, None);
             }

@@ -37,6 +37,10 @@ pub(crate) enum Record<'a> {
     },
     /// What the writer's actors cost at this time. It only guides where a recovery puts them.
     Loads(Profile),
+    /// The log was closed, and begins anew here. It is newer than every checkpoint before this one.
+    Reopened {
+        next_checkpoint: u32,
+    },
 }
 
 /// All or part of a payload. The payload takes effect with its last piece.

@@ -58,6 +58,8 @@ pub(crate) struct Log {
 
     /// What its records come to, for a checkpoint to repeat.
     holds: RangeMap<Generation>,
+    /// The number of the next checkpoint.
+    next_checkpoint: u32,
     /// The last batch at which a recovery may start, or 0.
     checkpoint: Index,
     /// The batch before which no recovery begins, since the directory has said so.
@@ -215,8 +217,20 @@ impl Log {
     pub(crate) fn cut(&mut self, index: Vec<ObjectId>) -> (Index, Vec<u8>) {
         assert!(self.can_cut(), "a checkpoint must begin its batch");
         self.bytes_before_cut = self.bytes;
+        self.next_checkpoint += 1;
         let batch = self.append(&Record::Checkpoint { index, holds: self.holds.iter().collect() });
         (batch, self.open.clone())
+    }
+
+    pub(crate) fn next_checkpoint(&self) -> u32 {
+        self.next_checkpoint
+    }
+
+    /// The store may still have the checkpoints from before the log was closed.
+    pub(super) fn disown_checkpoints(&mut self) {
+        if self.next_checkpoint > 0 {
+            self.append(&Record::Reopened { next_checkpoint: self.next_checkpoint });
+        }
     }
 
     /// Notes that the last cut is committed, and that the object store has all that it names.

@@ -61,9 +61,8 @@ impl Salvage {
                     unreachable!("a list is repeated until it is answered");
                 };
                 self.stored = objects.iter().filter_map(|(key, _)| ObjectId::of(key)).collect();
-                let known = self.from_log.last_index.map(|index| index.checkpoint);
                 let is_newer = |it: &&ObjectId| {
-                    it.writer == self.dead && it.part == 0 && Some(it.checkpoint) > known
+                    it.writer == self.dead && it.part == 0 && self.from_log.is_older_than(**it)
                 };
                 self.indexes = self.stored.iter().filter(is_newer).copied().collect();
                 self.indexes.sort_by_key(|index| index.checkpoint);

@@ -159,6 +159,40 @@ fn a_salvage_waits_for_the_last_replica_however_slow_it_is() {
     });
 }
 
+/// The store still has the last checkpoint from before the drain, and none since.
+#[test]
+fn a_salvage_prefers_a_reopened_log_to_a_checkpoint_from_before_it_was_closed() {
+    let keep_garbage = |plan: &mut crate::Plan| {
+        plan.config.garbage_interval = std::time::Duration::from_secs(600);
+    };
+    super::stage::tell_with(keep_garbage, |world| {
+        let seat = world.writer()?.seat;
+        world.ask(seat, Deed::Nothing)?;
+        world.run_for(SECOND)?;
+        world.order_drain(1, Command::Drain);
+        world.run_for(SECOND)?;
+        world.until_safe(1, 60 * SECOND)?;
+        world.ask(seat, Deed::Nothing)?;
+        world.stand_up(seat)?;
+
+        world.machines[1].no_store_until = u64::MAX;
+        world.operator.safe.remove(&1);
+        world.order(1, Command::Uncordon);
+        world.run_for(SECOND)?;
+        let Writer { id, seat, replicas: [lost, _] } = world.writer()?;
+        world.ask(seat, Deed::Nothing)?;
+        world.stand_up(seat)?;
+        let dead = world.lose_disks(&[1, lost])?;
+        assert!(dead.contains(&id));
+        for _ in 0..20 {
+            world.run_for(SECOND)?;
+            dead.iter().for_each(|dead| world.order_salvage(*dead));
+        }
+        let seat = world.sit(SAVED)?;
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
 /// One replica lags, and the other finds that its disk has rotted. The dead node is back at once
 /// with a sound disk, but its answers come a little later than theirs.
 #[test]

@@ -173,7 +173,8 @@ impl Storage {
         let has_changes = it.has_changes();
         (it.last_cut, it.is_urgent, it.awaited_bytes) = (cx.now.instant, false, 0);
         let written = (cx.now.wall.0 / 1_000_000) as u32;
-        let index = ObjectId { written, writer: cx.me.id, checkpoint: it.number, part: 0 };
+        let checkpoint = log.next_checkpoint();
+        let index = ObjectId { written, writer: cx.me.id, checkpoint, part: 0 };
         let is_whole = has_changes && it.is_time_for_whole_index(cx);
         let kept = it.index.iter().filter(|_| !is_whole).map(|(object, _)| *object);
         let (batch, record) = log.cut(kept.chain(has_changes.then_some(index)).collect());
@@ -189,7 +190,7 @@ impl Storage {
                 base: Base::Whole(Box::new(self.catalog.clone())),
             },
         };
-        it.number += 1;
+        it.number = log.next_checkpoint();
         it.under_way = Some(UnderWay { batch, record, index, is_whole, objects: Vec::new(), step });
         cx.wake_now();
     }
