@@ -38,7 +38,8 @@ pub enum Command {
     /// takes this deadline if it is the earlier.
     DrainWithin { ms: u64 },
     /// Saves every actor after each turn from now on, also those that chose replay, so that the
-    /// node can stop without a drain. See [`NodeStatus::all_saved`].
+    /// node can stop without a drain. See [`NodeStatus::all_saved`]. So do the nodes whose logs can't
+    /// commit without it.
     SaveAll,
     /// Lets this node's version of the game replay the turns that its actors wait for this other
     /// version to replay. Their states may come out otherwise than they were. Replies with

@@ -51,6 +51,8 @@ pub(crate) struct Chain {
     holds_up_a_drain: TrueSince,
     /// The replicas that other nodes have asked it to replace while it lacked the directory.
     unwanted: BTreeSet<NodeId>,
+    /// The replicas that are about to stop without a drain, or have done so.
+    stopping: BTreeSet<NodeId>,
     /// Until when the last of their offers counts, so that one of them would run a write.
     offered_until: Instant,
     active_at: Instant,
@@ -74,6 +76,7 @@ impl Chain {
             opening: TrueSince::default(),
             holds_up_a_drain: TrueSince::default(),
             unwanted: BTreeSet::new(),
+            stopping: BTreeSet::new(),
             offered_until: cx.now.instant,
             active_at: cx.now.instant,
             urgency: Urgency::Routine,
@@ -207,6 +210,20 @@ impl Chain {
             reader.tick(cx);
             reader.retry_if_all_failed(cx);
         }
+    }
+
+    pub(crate) fn note_stopping(&mut self, replica: NodeId) {
+        self.stopping.insert(replica);
+        let replicas = self.replicas().iter().map(|it| it.id);
+        self.stopping = replicas.filter(|it| self.stopping.contains(it)).collect();
+    }
+
+    /// Whether the log will commit nothing more once the nodes that are about to stop have done so.
+    pub(crate) fn rests_on_stopping_nodes(&self, cx: &Context) -> bool {
+        let replicas = || self.replicas().iter().map(|it| it.id);
+        let lasting = replicas().filter(|it| !self.stopping.contains(it) && !cx.view.is_dead(*it));
+        replicas().any(|it| self.stopping.contains(&it))
+            && lasting.count() <= cx.config.replicas / 2
     }
 
     pub(crate) fn is_closed(&self) -> bool {

@@ -61,7 +61,10 @@ impl Node {
                 self.host.treat(cx, ticket, &actor, remedy);
                 return Ok(None);
             }
-            Command::SaveAll => self.host.save_all(),
+            Command::SaveAll => {
+                self.is_stopping = true;
+                self.host.save_all();
+            }
             Command::Backup(order) => {
                 if let BackupOrder::Cut(number) = order {
                     self.backup.cut(cx, (&self.log, &self.chain, &self.host), number);

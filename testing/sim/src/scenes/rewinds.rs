@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use decant_core::api::actors::{ActorName, ParkedAction};
+use decant_core::api::operator::Command;
 use decant_core::api::tuning::credit::Credit;
 use decant_wire::Code;
 
@@ -232,6 +233,52 @@ fn no_clean_stop_rewinds_a_busy_match() {
         world.until_acknowledged(seat)?;
         assert_eq!((world.totals.covered["clean stops"], world.rewinds(seat)), (1, 0));
         Ok(())
+    });
+}
+
+/// When its own turn to stop comes, the last node's log has no replica left to commit with.
+#[test]
+fn no_match_goes_back_if_all_nodes_are_stopped_one_after_the_other() {
+    let three_nodes = |it: &mut Plan| {
+        plan(it);
+        it.nodes = 3;
+    };
+    tell_with(three_nodes, |world| {
+        world.place(MATCH, HOME)?;
+        // Some of them are connected to the last node.
+        let seats: Vec<_> = (0..6).map(|_| world.sit(MATCH)).collect::<Result<_, _>>()?;
+        for host in [0, 2, HOME] {
+            world.order(host, Command::SaveAll);
+            for _ in 0..20 {
+                seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
+                world.run_for(SECOND / 20)?;
+            }
+            world.power_off(host)?;
+        }
+        (0..3).for_each(|host| world.start(host));
+        world.run_for(20 * SECOND)?;
+        for seat in seats {
+            world.until_acknowledged(seat)?;
+            ensure!(world.rewinds(seat) == 0, Rewinds, "it went back after a clean stop");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_match_runs_ahead_again_once_its_log_has_replicas_that_stay() {
+    tell(|world| {
+        world.place(MATCH, HOME)?;
+        let others = [0, 2, 3, 4];
+        others.into_iter().for_each(|host| world.order(host, Command::SaveAll));
+        world.run_for(SECOND)?;
+        for host in others {
+            world.power_off(host)?;
+            world.start(host);
+            world.run_for(10 * SECOND)?;
+        }
+        let seat = world.sit_at_home(MATCH)?;
+        world.be_shown(seat, Deed::Push)
     });
 }
 
