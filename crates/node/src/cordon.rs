@@ -1,7 +1,8 @@
 //! Keeps an operator's order to drain on the disk, for a node that a supervisor starts.
 //!
 //! Nobody watches such a start, so it must not end "safe to switch off". The drain that a signal
-//! orders isn't kept, since whoever restarts a node that way wants it back.
+//! orders isn't kept, since whoever restarts a node that way wants it back. If the disk doesn't take the
+//! order, the directory has to.
 
 use std::{
     fs, io,
@@ -45,7 +46,7 @@ impl KeptCordon {
         self.0.is_cordoned.load(SeqCst)
     }
 
-    /// Passes an operator's command on. An order about the cordon is answered once it is on the disk.
+    /// Passes an operator's command on. An order about the cordon is answered once it is kept.
     pub(crate) fn submit(
         &self,
         inbox: &Inbox,
@@ -58,19 +59,26 @@ impl KeptCordon {
         };
         let (answer, kept, (replier, reply)) =
             (inbox.ask(command), self.clone(), oneshot::channel());
+        let inbox = inbox.clone();
         tokio::spawn(async move {
-            let Ok(answer) = answer.await else { return };
+            let Ok(mut answer) = answer.await else { return };
             if answer.is_ok() {
                 kept.0.is_cordoned.store(cordons, SeqCst);
                 // A node whose disk hangs must still be drained.
-                drop(timeout(CORDON_WRITE_TIME, spawn_blocking(move || kept.write())).await);
+                let written =
+                    timeout(CORDON_WRITE_TIME, spawn_blocking(move || kept.write())).await;
+                if cordons && !matches!(written, Ok(Ok(true))) {
+                    let Ok(by_directory) = inbox.ask(Command::KeepCordon).await else { return };
+                    answer = by_directory;
+                }
             }
             drop(replier.send(answer));
         });
         reply
     }
 
-    fn write(&self) {
+    /// Returns whether the disk has the last order.
+    fn write(&self) -> bool {
         let path = self.0.path.lock().unwrap_or_else(PoisonError::into_inner);
         // An empty file can be made on a full disk.
         let changed = match self.is_cordoned() {
@@ -79,8 +87,9 @@ impl KeptCordon {
             false => fs::remove_file(&*path),
         };
         let synced = changed.and_then(|()| fs::File::open(path.with_file_name(""))?.sync_all());
-        if let Err(error) = synced {
-            tracing::warn!(%error, "the order isn't on the disk, so give it again after a restart");
+        if let Err(error) = &synced {
+            tracing::warn!(%error, "the disk didn't take the order; an uncordon may need repeating after a restart");
         }
+        synced.is_ok()
     }
 }

@@ -55,6 +55,9 @@ pub enum Command {
     Connections(ConnectionFilter),
     /// Applies a remedy to an actor of this node, and replies once that is committed.
     Treat(ActorName, Remedy),
+    /// Writes to the directory that this node is cordoned, because its disk can't keep that for its
+    /// next run. Replies once that is done.
+    KeepCordon,
     /// Cancels or ends a drain, so that the node takes its share again.
     Uncordon,
     /// Moves one actor of this node to the node named `to`, and replies with its new [`Location`].

@@ -40,6 +40,11 @@ pub(crate) fn interrupted(source: NodeId) -> String {
     format!("interrupted/{source}")
 }
 
+/// The key that says that the node of this name was told to drain, if its disk couldn't keep that.
+pub(crate) fn cordon_key(name: &str) -> String {
+    format!("cordon/{name}")
+}
+
 /// The entry that gives `key` this value.
 pub(crate) fn entry(key: String, value: &impl Serialize) -> Entry {
     (key, Some(serde_json::to_string(value).expect("records are plain data")))

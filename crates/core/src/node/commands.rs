@@ -86,6 +86,10 @@ impl Node {
                 self.order_drain(ticket, deadline);
                 return Ok(None);
             }
+            Command::KeepCordon => {
+                self.keep_cordon(ticket);
+                return Ok(None);
+            }
             Command::Uncordon if self.disk_failure.is_some() => return Err(Refusal::DiskFailed),
             Command::Uncordon if self.proof.has_failed() => return Err(Refusal::OtherStore),
             Command::Uncordon => {
