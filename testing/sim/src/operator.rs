@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_core::api::operator::{
-    ClusterStatus, Command, Health, Location, NodeStatus, Refusal, Reply, Standing, Ticket,
+    ClusterStatus, Command, Health, Location, Loss, NodeStatus, Refusal, Reply, Standing, Ticket,
 };
 use decant_core::driver::Event;
 use decant_core::ids::{Generation, NodeId};
@@ -66,6 +66,8 @@ pub(crate) struct Operator {
     /// Whether actors that wait for the old game are replayed by the new one, and when one last waited.
     pub(crate) accepts_replays: bool,
     pub(crate) last_waiting: Micros,
+    /// What the last salvage was said to lose.
+    pub(crate) loss: Option<Loss>,
 }
 
 impl World {
@@ -202,6 +204,7 @@ impl World {
             (Command::AcceptReplay(_), Err(Refusal::StillStopped(_))) if self.plan.flawed => {
                 self.operator.accepts_replays = false;
             }
+            (_, Ok(Reply::Loss(loss))) => self.operator.loss = Some(loss),
             (_, Ok(Reply::Backup(status))) => self.hear_backup(status),
             (Command::Where(_) | Command::Backup(_) | Command::SaveAll, _) => {}
             (Command::Move { .. }, Ok(_)) => self.totals.named_moves += 1,

@@ -162,34 +162,79 @@ fn a_salvage_waits_for_the_last_replica_however_slow_it_is() {
 /// The store still has the last checkpoint from before the drain, and none since.
 #[test]
 fn a_salvage_prefers_a_reopened_log_to_a_checkpoint_from_before_it_was_closed() {
-    let keep_garbage = |plan: &mut crate::Plan| {
-        plan.config.garbage_interval = std::time::Duration::from_secs(600);
+    let seldom = |Plan { config, .. }: &mut Plan| {
+        let span = Duration::from_secs(20);
+        (config.checkpoint_interval, config.garbage_interval) = (span, span);
+        config.sleep_after = span;
     };
-    super::stage::tell_with(keep_garbage, |world| {
-        let seat = world.writer()?.seat;
+    tell_with(seldom, |world| {
+        let Writer { id, seat, .. } = world.writer()?;
         world.ask(seat, Deed::Nothing)?;
-        world.run_for(SECOND)?;
+        let before = world.objects_of(id);
+        world.until("a checkpoint", |world| !world.objects_of(id).is_subset(&before))?;
         world.order_drain(1, Command::Drain);
         world.run_for(SECOND)?;
         world.until_safe(1, 60 * SECOND)?;
         world.ask(seat, Deed::Nothing)?;
         world.stand_up(seat)?;
 
-        world.machines[1].no_store_until = u64::MAX;
         world.operator.safe.remove(&1);
         world.order(1, Command::Uncordon);
         world.run_for(SECOND)?;
-        let Writer { id, seat, replicas: [lost, _] } = world.writer()?;
+        let Writer { seat, replicas: [lost, _], .. } = world.writer()?;
         world.ask(seat, Deed::Nothing)?;
         world.stand_up(seat)?;
         let dead = world.lose_disks(&[1, lost])?;
-        assert!(dead.contains(&id));
-        for _ in 0..20 {
-            world.run_for(SECOND)?;
-            dead.iter().for_each(|dead| world.order_salvage(*dead));
-        }
+        world.salvage_all(&[id])?;
+        let loss = world.operator.loss.take();
+        ensure!(loss.as_ref().is_some_and(|it| !it.from_store), NothingLost, "it says {loss:?}");
+        world.salvage_all(&dead)?;
         let seat = world.sit(SAVED)?;
         world.ask(seat, Deed::Nothing)
+    });
+}
+
+impl World {
+    /// All disks are lost once n2 has claimed a shard of n1's. Salvages n1, and returns all the dead.
+    fn salvage_a_source(&mut self) -> Result<Vec<NodeId>, Violation> {
+        self.order(2, Command::Park(Phase::Claimed));
+        self.order_move(SAVED, 2)?;
+        self.run_for(SECOND / 10)?;
+        let dead = self.lose_disks(&[0, 1, 2, 3, 4])?;
+        self.salvage_all(&dead[1..2]).map(|()| dead)
+    }
+
+    fn salvage_all(&mut self, dead: &[NodeId]) -> Verdict {
+        for _ in 0..20 {
+            self.run_for(SECOND)?;
+            dead.iter().for_each(|dead| self.order_salvage(*dead));
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_salvage_names_the_shard_that_a_dead_target_will_hand_back() {
+    tell(|world| {
+        let seat = world.writer()?.seat;
+        world.stand_up(seat)?;
+        world.run_for(SECOND)?;
+        let dead = world.salvage_a_source()?;
+        let loss = world.operator.loss.take();
+        ensure!(loss.as_ref().is_some_and(|it| it.actors == 1), NothingLost, "it says {loss:?}");
+        world.salvage_all(&dead)
+    });
+}
+
+#[test]
+fn a_salvage_can_start_a_shard_empty_that_was_handed_back_after_it_had_begun() {
+    tell(|world| {
+        world.place(SAVED, 0)?;
+        world.machines[1].no_store_until = u64::MAX;
+        world.place(SAVED, 1)?;
+        let dead = world.salvage_a_source()?;
+        world.salvage_all(&dead)?;
+        world.sit(SAVED).map(drop)
     });
 }
 

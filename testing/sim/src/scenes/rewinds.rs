@@ -248,10 +248,13 @@ fn no_match_goes_back_if_all_nodes_are_stopped_one_after_the_other() {
         // Some of them are connected to the last node.
         let seats: Vec<_> = (0..6).map(|_| world.sit(MATCH)).collect::<Result<_, _>>()?;
         for host in [0, 2, HOME] {
-            world.order(host, Command::SaveAll);
-            for _ in 0..20 {
-                seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
-                world.run_for(SECOND / 20)?;
+            for round in 0..300 {
+                // A node first tries to drain for a while.
+                if round == 200 {
+                    world.order(host, Command::SaveAll);
+                }
+                world.send_from(seats[round % seats.len()], Deed::Nothing)?;
+                world.run_for(SECOND / 100)?;
             }
             world.power_off(host)?;
         }
