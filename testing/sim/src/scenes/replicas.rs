@@ -184,6 +184,7 @@ fn a_salvage_prefers_a_reopened_log_to_a_checkpoint_from_before_it_was_closed() 
         let Writer { seat, replicas: [lost, _], .. } = world.writer()?;
         world.ask(seat, Deed::Nothing)?;
         world.stand_up(seat)?;
+        world.run_for(SECOND / 10)?;
         let dead = world.lose_disks(&[1, lost])?;
         world.salvage_all(&[id])?;
         let loss = world.operator.loss.take();
