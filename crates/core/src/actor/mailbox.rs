@@ -11,7 +11,7 @@ use std::sync::Arc;
 use decant_wire::{Code, Failure};
 
 use super::interruption::{VOID, went_back};
-use super::rights::{outdated_claims, revoked, withdrawn};
+use super::rights::{outdated_claims, revoked, shut_out, withdrawn};
 use super::session::{Attachment, Holder};
 use super::sessions::{expired, left_unread};
 use super::turn::{Entry, Input, TurnRecord};
@@ -383,11 +383,14 @@ impl Actor {
                     }
                 })
             }
-            SessionMail::Leave | SessionMail::Dismiss(_) => sessions.with(id, |session, feed| {
+            SessionMail::Leave | SessionMail::Dismiss { .. } => sessions.with(id, |session, feed| {
                 let is_outdated =
-                    matches!(mail, SessionMail::Dismiss(epoch) if epoch < session.holder.epoch);
+                    matches!(mail, SessionMail::Dismiss { epoch, .. } if epoch < session.holder.epoch);
                 if session.is_open() && !is_outdated {
-                    let why = Failure::new(Code::Left, "the client left");
+                    let why = match mail {
+                        SessionMail::Dismiss { is_denied: true, .. } => shut_out(),
+                        _ => Failure::new(Code::Left, "the client left"),
+                    };
                     queue.push_back(Input::Leave { session: id, why });
                 } else {
                     report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Farewell));

@@ -79,6 +79,10 @@ pub(super) fn revoked() -> Failure {
     Failure::new(Code::Denied, reason)
 }
 
+pub(super) fn shut_out() -> Failure {
+    Failure::new(Code::Denied, "the client was banned, or the key of its token was revoked")
+}
+
 pub(super) fn outdated_claims() -> Failure {
     let reason =
         "the token has expired, and its claims aren't this channel's; renew it and join again";

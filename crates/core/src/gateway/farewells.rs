@@ -32,18 +32,27 @@ struct Farewell {
 }
 
 impl Farewells {
-    /// Takes leave of an ended connection's actors, for good unless its client `may_resume`.
-    ///
+    /// Takes leave of an ended connection's actors, for good if its client is plain.
+    pub(super) fn add(&mut self, cx: &mut Context, connection: &Connection) {
+        self.take_leave(cx, connection, false);
+    }
+
+    /// The same for good, because its grant no longer holds.
+    pub(super) fn add_denied(&mut self, cx: &mut Context, connection: &Connection) {
+        self.take_leave(cx, connection, true);
+    }
+
     /// A client that was asked to hand over is probably on another node. So only the actors that watch
     /// presence are told, and only once they can know of that node. Then they ignore this.
-    pub(super) fn add(&mut self, cx: &mut Context, connection: &Connection, may_resume: bool) {
+    fn take_leave(&mut self, cx: &mut Context, connection: &Connection, is_denied: bool) {
+        let may_resume = !connection.plain && !is_denied;
         let is_in_doubt = may_resume && connection.may_have_handed_over(cx);
         // A new epoch, so that a late attach of this connection can't bring its client back.
         let epoch = Epoch { hops: connection.epoch.hops + 1, ..connection.epoch };
         let news = match may_resume {
             true if is_in_doubt => SessionMail::MayBeAway(epoch),
             true => SessionMail::Away(epoch),
-            false => SessionMail::Dismiss(epoch),
+            false => SessionMail::Dismiss { epoch, is_denied },
         };
         for state in connection.channels.values().filter(|it| it.is_opened) {
             let binding = match state.stage {

@@ -30,7 +30,7 @@ impl Gateway {
     pub(super) fn review(&mut self, cx: &mut Context, id: ConnectionId) {
         let Err(why) = self.check_grant(cx, &self.connections[&id].grant) else { return };
         let Some(connection) = self.remove(id) else { return };
-        self.farewells.add(cx, &connection, false);
+        self.farewells.add_denied(cx, &connection);
         refuse(cx, id, why);
     }
 

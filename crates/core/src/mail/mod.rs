@@ -113,7 +113,11 @@ pub(crate) enum SessionMail {
     MayBeAway(Epoch),
     Leave,
     /// The holder with this epoch has ended the client's connection for good. A later holder may have another.
-    Dismiss(Epoch),
+    Dismiss {
+        epoch: Epoch,
+        /// Whether a ban or a revoked key has ended it, and not its client.
+        is_denied: bool,
+    },
     /// The holder with this epoch has closed the channel, because the actor was halted.
     Halted(Epoch),
     /// The client's new token doesn't cover the actor. Unlike one that leaves, it still wants what is unread.
