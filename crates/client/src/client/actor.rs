@@ -112,7 +112,7 @@ impl Actor {
     /// Waits until the turns of all messages sent so far are committed.
     ///
     /// It fails if one of them was a tell that failed, and no call has said so yet. So a caller that
-    /// never reads pushes learns of that too.
+    /// never reads pushes learns of that too. Each call names one such tell, and the earliest first.
     pub async fn flush(&self) -> Result<(), Error> {
         let sent = self.0.progress.borrow().sent;
         drop(self.wait_until(|progress| progress.ack >= sent).await);
@@ -128,7 +128,7 @@ impl Actor {
         match self.0.unread.lock().await.recv().await {
             Some((content, _room)) => content
                 .map(|content| Push { channel: self.0.channel, content })
-                .inspect_err(|it| _ = self.0.progress.borrow().is_news(it)),
+                .inspect_err(|it| self.0.progress.borrow().note_told(it)),
             None => Err(self.closed().await),
         }
     }

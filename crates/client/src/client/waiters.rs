@@ -3,8 +3,8 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
@@ -27,12 +27,10 @@ pub(super) struct Progress {
     pub(super) ack: u64,
     last_tell: u64,
     pub(super) rewinds: u64,
-    /// The last tell that failed.
-    failed_tell: Option<Error>,
     pub(super) closed: Option<Error>,
-    /// The last failed tell that the caller has been told of, and whether it has been told that the
-    /// channel ended too early.
-    told_of_failure: AtomicU64,
+    /// The tells whose failures no call has named. Each is also unread, which bounds them.
+    untold: Mutex<BTreeMap<u64, Failure>>,
+    /// Whether the caller has been told that the channel ended too early.
     told_of_loss: AtomicBool,
 }
 
@@ -44,20 +42,24 @@ impl Progress {
             self.told_of_loss.store(true, Relaxed);
             return Err(closed);
         }
-        self.failed_tell.clone().filter(|it| self.is_news(it)).map_or(Ok(()), Err)
+        self.untold().pop_first().map_or(Ok(()), |(seq, why)| Err(Error::Failed { seq, why }))
     }
 
-    /// Whether the caller has yet to be told of this failure, which it now is.
-    pub(super) fn is_news(&self, error: &Error) -> bool {
-        matches!(*error, Error::Failed { seq, .. } if self.told_of_failure.fetch_max(seq, Relaxed) < seq)
+    /// Notes that the caller has read this error among its pushes.
+    pub(super) fn note_told(&self, error: &Error) {
+        if let Error::Failed { seq, .. } = error {
+            self.untold().remove(seq);
+        }
+    }
+
+    fn untold(&self) -> MutexGuard<'_, BTreeMap<u64, Failure>> {
+        self.untold.lock().expect("nothing panics while it holds this")
     }
 
     /// Whether a tell of this closed channel failed or never ran, and no call has said so. An ask
     /// says that by itself.
     pub(super) fn owes_report(&self) -> bool {
-        let told = self.told_of_failure.load(Relaxed);
-        matches!(self.failed_tell, Some(Error::Failed { seq, .. }) if seq > told)
-            || (self.ack < self.last_tell && !self.told_of_loss.load(Relaxed))
+        !self.untold().is_empty() || (self.ack < self.last_tell && !self.told_of_loss.load(Relaxed))
     }
 }
 
@@ -135,16 +137,16 @@ impl Waiters {
                 return self.keep(0, Err(Error::Rewound { ran }));
             }
             Delivery::Answer { to, body } => (to, Ok(body)),
-            Delivery::Failed { to, why } => (to, Err(Error::Failed { seq: to, why })),
+            Delivery::Failed { to, why } => (to, Err(why)),
         };
         match (self.asks.remove(&to), outcome) {
             (Some(ask), outcome) => {
-                drop(ask.send(outcome));
+                drop(ask.send(outcome.map_err(|why| Error::Failed { seq: to, why })));
                 true
             }
-            (None, Err(failed)) => {
-                self.progress.send_modify(|progress| progress.failed_tell = Some(failed.clone()));
-                self.keep(0, Err(failed))
+            (None, Err(why)) => {
+                self.progress.borrow().untold().insert(to, why.clone());
+                self.keep(0, Err(Error::Failed { seq: to, why }))
             }
             // The caller has asked for these bytes, so one large state doesn't make it too slow.
             (None, Ok(body)) => self.keep(0, Ok(Content::Answer { to, body })),

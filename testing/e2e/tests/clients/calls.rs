@@ -180,6 +180,21 @@ fn closing_fails_if_a_tell_has_failed() -> Result<()> {
 }
 
 #[test]
+fn each_tell_that_has_failed_is_named_once() -> Result<()> {
+    with_backend(async |_, client| {
+        let shop = client.join("shop/1".parse()?).await?;
+        for _ in 0..4 {
+            shop.tell(&GetProfile {}).await?;
+        }
+        assert!(matches!(shop.next_push().await, Err(Error::Failed { seq: 1, .. })));
+        assert!(matches!(shop.flush().await, Err(Error::Failed { seq: 2, .. })));
+        assert!(matches!(shop.leave().await, Err(Error::Failed { seq: 3, .. })));
+        assert!(matches!(client.close().await, Err(Error::Failed { seq: 4, .. })));
+        Ok(client.close().await?)
+    })
+}
+
+#[test]
 fn a_sender_waits_while_nothing_is_acknowledged_and_closing_sends_the_rest() -> Result<()> {
     with_backend(async |cluster, client| {
         let token = cluster.token("listener", &["lobby/*"], false);
