@@ -134,9 +134,17 @@ namespace Decant
             Ended = why;
             var unanswered = asks.OrderBy(ask => ask.Key).ToList();
             asks.Clear();
-            foreach (var ask in unanswered) ask.Value.SetException(why);
+            foreach (var ask in unanswered) ask.Value.SetException(ask.Key <= ack ? Unanswered(why) : why);
             Wake();
             Closed?.Invoke(why);
+        }
+
+        /// <summary>The error for an ask that has run, since most closes would pass for the word that it never did.</summary>
+        static DecantException Unanswered(DecantException end)
+        {
+            if (end.Scope == Scope.Session || end.Code == Code.Expired || end.Code == Code.Halted) return end;
+            var reason = $"it has run, but its channel closed before its answer: {end.Message}";
+            return new DecantException(Scope.Message, Code.Ended, reason);
         }
 
         static async Task<T> Decode<T>(Task<Body> answer) => (await answer).AsAnswer<T>();

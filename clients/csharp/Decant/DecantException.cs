@@ -38,7 +38,7 @@ namespace Decant
     {
         /// <summary>
         /// One message failed, and the channel goes on. It changed nothing, unless it is an ask that was to be answered
-        /// in a later turn: that did run, and fails as Expired or Ended.
+        /// in a later turn, or whose channel closed first: that did run, and fails as Expired or Ended.
         /// </summary>
         Message,
         /// <summary>What was unacknowledged never ran, unless the code is Expired or Halted.</summary>

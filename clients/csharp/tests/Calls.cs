@@ -63,6 +63,14 @@ namespace Decant.Tests
             }
         }
 
+        public static async Task ACloseTellsAnAskThatHasRunFromOneThatHasNot()
+        {
+            var shop = GameLoop.Connect().Join("shop/csharp-offended");
+            Task ran = shop.Ask("offend"), late = shop.Ask("buy", 1);
+            await Check.Fails(ran, Scope.Message, Code.Ended);
+            await Check.Fails(late, Scope.Channel, Code.Ended);
+        }
+
         public static async Task ClosingFailsIfAMessageNeverRan()
         {
             var client = GameLoop.Connect();

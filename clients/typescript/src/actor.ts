@@ -154,7 +154,8 @@ export class Channel<P extends Protocol> implements Actor<P> {
 
   end(error: DecantError): void {
     this.#error = error;
-    for (const waiter of [...this.#asks.values(), ...this.#waiters.keys()]) waiter.reject(error);
+    for (const [seq, ask] of this.#asks) ask.reject(seq <= this.#ack ? unanswered(error) : error);
+    for (const waiter of this.#waiters.keys()) waiter.reject(error);
     this.#asks.clear();
     this.#waiters.clear();
     this.#resolveClosed(error);
@@ -210,6 +211,13 @@ function unlessErr(answer: unknown): unknown {
   const isErr = answer instanceof Object && "Err" in answer && Object.keys(answer).length === 1;
   if (isErr) throw new AnswerError(answer.Err);
   return answer;
+}
+
+/** The error for an ask that has run, since most closes would pass for the word that it never did. */
+function unanswered(end: DecantError): DecantError {
+  if (end.scope === "session" || end.code === "expired" || end.code === "halted") return end;
+  const reason = `it has run, but its channel closed before its answer: ${end.message}`;
+  return new DecantError("message", { code: "ended", reason });
 }
 
 function tooLarge(reason: string): DecantError {

@@ -3,7 +3,8 @@ import type { Code, Failure } from "./frames.js";
 /**
  * Why a call failed. `scope` says what ended, and so what became of the message:
  * - `message`: the channel goes on. The message changed nothing, unless it is an ask that was to be
- *   answered in a later turn: that did run, and fails as `expired` or `ended`.
+ *   answered in a later turn, or whose channel closed first: that did run, and
+ *   fails as `expired` or `ended`.
  * - `channel`: what was unacknowledged never ran, unless the code is `expired` or `halted`.
  * - `session`: what was unacknowledged may have run.
  */

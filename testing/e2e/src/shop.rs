@@ -1,6 +1,6 @@
 //! An actor that answers with a `Result`, and that can end in the middle of a client's messages.
 
-use decant::{Actor, Context, Handle, Inbox, message};
+use decant::{Actor, Asker, Context, Handle, HandleLater, Inbox, message};
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -10,7 +10,7 @@ impl Actor for Shop {
     const KIND: &str = "shop";
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Buy>().public::<Shut>();
+        inbox.public::<Buy>().public::<Shut>().public::<Offend>();
     }
 }
 
@@ -32,5 +32,16 @@ message!(Shut, "shut");
 impl Handle<Shut> for Shop {
     fn handle(&mut self, _: Shut, cx: &mut Context<Self>) {
         cx.end();
+    }
+}
+
+/// Runs, and has its channel closed before it is answered.
+#[derive(Serialize, Deserialize)]
+pub struct Offend {}
+message!(Offend, "offend");
+
+impl HandleLater<Offend> for Shop {
+    fn handle_later(&mut self, _: Offend, _: Asker<Offend>, cx: &mut Context<Self>) {
+        cx.close(cx.session().expect("a client has sent it"), "get out");
     }
 }

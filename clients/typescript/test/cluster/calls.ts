@@ -63,6 +63,16 @@ test("an answer of Err rejects its ask", async () => {
   ]);
 });
 
+test("a close tells an ask that has run from one that has not", async () => {
+  const client = await Client.connect(config);
+  const shop = await client.join("shop/typescript-offended");
+  await Promise.all([
+    assert.rejects(shop.ask("offend", {}), { scope: "message", code: "ended" }),
+    assert.rejects(shop.ask("buy", 1), { scope: "channel", code: "ended" }),
+  ]);
+  await client.close();
+});
+
 test("closing rejects if a message never ran", async () => {
   const client = await Client.connect(config);
   const shop = await client.join("shop/typescript-closing");

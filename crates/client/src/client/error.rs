@@ -21,7 +21,7 @@ pub enum Error {
     #[error("a body may nest at most {} levels deep", decant_wire::MAX_DEPTH)]
     TooDeep,
     /// One message failed, and the channel goes on. It changed nothing, unless it is an ask that was to
-    /// be answered in a later turn: that did run, and fails as `Expired` or `Ended`.
+    /// be answered in a later turn, or whose channel closed first: that did run, and fails as `Expired` or `Ended`.
     #[error("message {seq} failed: {why}")]
     Failed {
         /// The message's number, as `tell` returned it.

@@ -169,8 +169,19 @@ impl Waiters {
             *why = Failure::new(Code::TooSlow, "4 MiB of pushes were left unread; call next_push");
         }
         self.progress.send_modify(|progress| progress.closed = Some(error.clone()));
-        for ask in self.asks.into_values() {
-            drop(ask.send(Err(error.clone())));
+        let ack = self.progress.borrow().ack;
+        for (seq, ask) in self.asks {
+            drop(ask.send(Err(match &error {
+                // Such a close would pass for the word that it never ran.
+                Error::Closed(why)
+                    if seq <= ack && !matches!(why.code, Code::Expired | Code::Halted) =>
+                {
+                    let reason =
+                        format!("it has run, but its channel closed before its answer: {why}");
+                    Error::Failed { seq, why: Failure::new(Code::Ended, reason) }
+                }
+                _ => error.clone(),
+            })));
         }
     }
 }

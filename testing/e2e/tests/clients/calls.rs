@@ -8,7 +8,7 @@ use arcade::{
     player::GetProfile,
 };
 use decant_client::{Client, Code, Config, Error, Failure};
-use decant_e2e::shop::{Buy, Shut};
+use decant_e2e::shop::{Buy, Offend, Shut};
 use decant_harness::{
     cluster::Cluster,
     raw::{CHANNEL, RawClient},
@@ -191,6 +191,17 @@ fn each_tell_that_has_failed_is_named_once() -> Result<()> {
         assert!(matches!(shop.leave().await, Err(Error::Failed { seq: 3, .. })));
         assert!(matches!(client.close().await, Err(Error::Failed { seq: 4, .. })));
         Ok(client.close().await?)
+    })
+}
+
+#[test]
+fn a_close_tells_an_ask_that_has_run_from_one_that_has_not() -> Result<()> {
+    with_backend(async |_, client| {
+        let shop = client.join("shop/1".parse()?).await?;
+        let (ran, late) = tokio::join!(biased; shop.ask(&Offend {}), shop.ask(&Buy(1)));
+        assert!(matches!(ran, Err(Error::Failed { seq: 1, why }) if why.code == Code::Ended));
+        assert!(matches!(late, Err(Error::Closed(why)) if why.code == Code::Ended));
+        Ok(())
     })
 }
 
