@@ -22,6 +22,10 @@ No story runs for an hour, but nothing expires any more.
 **What a tester found meanwhile.** All clocks took five steps of 0.8 s, and half of the sleepers fired early. A compaction had given them new rows, and each row a new reading of the clock. The anchor covers steps that add up to over a second, and for
 less a sleeper now keeps its reading (`a_sleepers_new_row_hides_no_small_jump_unless_it_has_run_since`).
 
+The same tester moved idle actors while all clocks were set back. Their time went on from their last turn, so the mending of the clocks looked like a jump by their idle time, and their timers were that late. That is most likely the lateness which the
+last fix had left untraced. A jump now counts only as far as it leads beyond the anchor (`no_timer_is_late_because_it_changed_nodes_while_all_clocks_were_set_back`, which failed before). An actor that runs a turn meanwhile is still late. Setting its
+time forward by the uptime was rejected: one machine's faulty monotonic clock could then fire the timers of all.
+
 **What stays.** A jump while all nodes are down, for which [no fix is possible](bug-a-dead-node-missed-a-jump.md). Nor is one for a pause of all machines, which every clock shows just as it shows a jump. In a cluster of two, one machine's pause
 counts as a jump too, since nothing overrules it until the pong. Two nodes' readings can differ by the time of a message, so an actor that arrives ignores a lead of under a second.
 

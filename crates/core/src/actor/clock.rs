@@ -109,6 +109,15 @@ impl Clock {
 }
 
 impl Actor {
+    /// By how much its timers must be postponed. A time that only comes back to their anchor puts off none, as
+    /// when the actor has arrived while the clocks were set back.
+    pub(super) fn jump_of_timers(&mut self, now: Now, uptime: Uptime) -> Option<Duration> {
+        let jump = self.clock.take_jump(now, uptime).filter(|_| self.runtime.has_timers())?;
+        let anchor = self.runtime.anchor.filter(|it| it.first_node == uptime.first_node);
+        let lead = anchor.map_or(jump, |it| uptime.lead_over(it, self.clock.read(now), now.wall));
+        Some(jump.min(lead)).filter(|it| *it > CLOCK_TOLERANCE)
+    }
+
     /// Logs a new anchor after a visit's turns, if the last no longer fits its timers. A time that only
     /// falls behind needs none until a turn has gone by it, or an idle actor would write at every sweep.
     pub(super) fn anchor_timers(&mut self, run: &mut Run, uptime: Uptime, were_postponed: bool) {

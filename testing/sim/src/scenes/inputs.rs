@@ -519,6 +519,29 @@ fn no_timer_is_late_because_new_machines_have_booted_with_clocks_that_were_behin
     });
 }
 
+/// On its new node the actor's time goes on from its last turn, and so lacks the time for which it was idle.
+#[test]
+fn no_timer_is_late_because_it_changed_nodes_while_all_clocks_were_set_back() {
+    for (sleeps, dies) in [false, true].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        tell_with(
+            |plan| plan.config.sleep_after *= if sleeps { 1 } else { 300 },
+            |world| {
+                // The nodes have yet to agree on one uptime.
+                world.run_for(2 * SECOND)?;
+                expect_timer_on_time(world, |world| {
+                    world.run_for(8 * SECOND)?;
+                    world.machines.iter_mut().for_each(|it| it.wall_offset = -700 * SECOND as i64);
+                    world.run_for(SECOND)?;
+                    if dies { world.crash(1, 60 * SECOND) } else { world.place(SAVED, 2) }?;
+                    world.run_for(4 * SECOND)?;
+                    world.machines.iter_mut().for_each(|it| it.wall_offset = 0);
+                    Ok(())
+                })
+            },
+        );
+    }
+}
+
 /// Its monotonic clock leaves the pauses out, as in the live migration of a virtual machine.
 #[test]
 fn no_timer_is_late_because_one_machine_was_paused() {
