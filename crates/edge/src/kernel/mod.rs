@@ -13,5 +13,6 @@ mod syscalls;
 pub(crate) mod tap;
 
 pub(crate) use syscalls::{
-    grow_file_table, quiet_for, sending, shut_time, unread_bytes, wait_for_packets_in_flight,
+    busy_and_shut_time, grow_file_table, quiet_for, sending, unread_bytes,
+    wait_for_packets_in_flight,
 };

@@ -82,12 +82,16 @@ pub(crate) fn quiet_for(socket: &impl AsRawFd) -> io::Result<Duration> {
     Ok(Duration::from_millis(milliseconds.into()))
 }
 
-/// For how long in all a TCP socket has had more to send than its peer's window had room for.
-pub(crate) fn shut_time(socket: &impl AsRawFd) -> io::Result<Duration> {
-    // The last two of these words are `tcpi_rwnd_limited`.
-    let [.., first, second] = get::<46>(socket, libc::SOL_TCP, libc::TCP_INFO)?;
-    let (high, low) = if cfg!(target_endian = "big") { (first, second) } else { (second, first) };
-    Ok(Duration::from_micros(u64::from(high) << 32 | u64::from(low)))
+/// For how long in all a TCP socket has had bytes on their way, and more than its peer's window had room for.
+pub(crate) fn busy_and_shut_time(socket: &impl AsRawFd) -> io::Result<[Duration; 2]> {
+    // The last four of these words are `tcpi_busy_time` and `tcpi_rwnd_limited`.
+    let words = get::<46>(socket, libc::SOL_TCP, libc::TCP_INFO)?;
+    Ok([42, 44].map(|at| {
+        let (first, second) = (words[at], words[at + 1]);
+        let (high, low) =
+            if cfg!(target_endian = "big") { (first, second) } else { (second, first) };
+        Duration::from_micros(u64::from(high) << 32 | u64::from(low))
+    }))
 }
 
 /// Takes a TCP socket's connection away, whoever else holds its file.

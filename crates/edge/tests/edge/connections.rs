@@ -420,6 +420,23 @@ fn a_pass_that_is_cut_short_leaves_the_other_players_for_the_next() {
 
 #[test]
 #[cfg(target_os = "linux")]
+fn a_check_tells_a_flow_that_has_just_begun_from_one_that_lasts() {
+    let server = server();
+    let (_client, id) = server.connect();
+    let was_mostly_idle = || {
+        server.with(move |edge| edge.check_outflow(id));
+        let EdgeEvent::Checked(_, check) = server.next() else { panic!("it wasn't checked") };
+        check.was_mostly_idle
+    };
+    thread::sleep(Duration::from_secs(3));
+    server.with(move |edge| edge.send(id, Kind::Binary, &vec![0; 4_000_000]));
+    assert!(was_mostly_idle());
+    thread::sleep(Duration::from_secs(3));
+    assert!(!was_mostly_idle());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
 fn a_check_says_for_how_long_a_client_has_not_read() {
     let server = server();
     let (mut client, id) = server.connect();

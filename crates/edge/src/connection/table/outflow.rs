@@ -22,6 +22,8 @@ const STUCK_RETRANSMITS: u8 = 2;
 /// The same for probes of a closed window, which is after 3 s or more. A proxy in front of a slow
 /// client opens its window only now and then.
 const STUCK_BACKOFFS: u8 = 4;
+/// The kernel counts a socket's busy time in steps of up to this much.
+const BUSY_TICK: Duration = Duration::from_millis(10);
 
 /// What a socket has yet to get across.
 #[derive(Default)]
@@ -47,13 +49,18 @@ impl Connection {
         Sending { unacknowledged_bytes: 1, retransmits: 0, backoffs }
     }
 
-    /// For how long its client's window has been shut since this was last asked.
-    fn take_shut_time(&mut self) -> Duration {
+    /// Whether it has mostly been idle since this was last asked, and for how long its client's window has
+    /// been shut. Only Linux counts those.
+    fn take_history(&mut self, now: Instant) -> (bool, Duration) {
         #[cfg(linux)]
-        let all = crate::kernel::shut_time(&self.socket).unwrap_or(self.shut_time);
+        let all = crate::kernel::busy_and_shut_time(&self.socket).ok();
         #[cfg(not(linux))]
-        let all = self.shut_time;
-        all.saturating_sub(std::mem::replace(&mut self.shut_time, all))
+        let all: Option<[Duration; 2]> = None;
+        let Some(all) = all else { return (false, Duration::ZERO) };
+        let before = std::mem::replace(&mut self.busy_and_shut_time, all);
+        let [busy, shut] = [0, 1].map(|it| all[it].saturating_sub(before[it]));
+        let passed = now - std::mem::replace(&mut self.checked_at, now);
+        (2 * (busy + BUSY_TICK) < passed, shut)
     }
 
     fn outflow(&self, sending: &Sending) -> Outflow {
@@ -90,7 +97,7 @@ impl Table {
                 if has_late_packets { Outflow::Queued } else { connection.outflow(&sending) };
             let taken_bytes = before.saturating_sub(left);
             let held_bytes = connection.stream.output_memory();
-            let shut_for = connection.take_shut_time();
+            let (was_mostly_idle, shut_for) = connection.take_history(Instant::now());
             let is_behind_with_input = (connection.backlog.is_lasting() && connection.may_read())
                 || self.buffers.keeps_waiting(connection);
             let check = Check {
@@ -98,6 +105,7 @@ impl Table {
                 held_bytes,
                 taken_bytes,
                 shut_for,
+                was_mostly_idle,
                 is_behind_with_input,
                 has_late_packets,
             };

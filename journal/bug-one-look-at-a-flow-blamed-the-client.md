@@ -1,0 +1,12 @@
+# One look at a flow blamed a client for its starved node
+
+**How it showed.** A second reader had a node run for 0.1 s and stand for 1.1 s in turn, while a room sent its clients 3 MB a second over a fast link. Three or four of four clients, which read everything, were closed as `too_slow`.
+
+**The cause.** The node woke, wrote a little, and then looked at the socket. Any real link has bytes in flight at that moment, which counted as a slow client. So all that had waited for the node counted against it.
+
+**The fix.** A flow names the client only if its socket was busy for at least half of the time since the last check. Linux counts that time, in the same call as the time for which the window was shut.
+A client that is too slow for its deliveries keeps its socket busy, so it is named at the second check at the latest.
+
+**The tests.** `a_flow_that_has_only_just_begun_is_no_sign_of_a_slow_client` in the gateway, and `a_check_tells_a_flow_that_has_just_begun_from_one_that_lasts` in the edge. In the tester's case all four clients now get all 1,000 pushes, in two runs of two.
+
+**The cost.** 32 bytes for each connection. A slow client that was idle for long is excused what is undelivered at its first check, as it mostly was before. Other systems than Linux have no such count, and go by the one look.
