@@ -6,10 +6,12 @@
 //!
 //! What has been written isn't the client's fault at once. A node that catches up fills the socket's
 //! buffers faster than any client reads, and one that is behind with reading doesn't see the
-//! confirmations. So an excuse is followed by a [`Grace`].
+//! confirmations. So an excuse is followed by a [`Grace`]. And a client can't help that the answers to its
+//! asks come all at once, so there is [`Patience`] for those.
 
-use crate::api::tuning::actors::{QUESTIONS_PER_BACKLOG, SWEEPS_TO_STAY_STUCK};
+use crate::api::tuning::actors::{QUESTIONS_PER_BACKLOG, SWEEPS_TO_STAY_STUCK, TIME_TO_CONFIRM};
 use crate::mail::Culprit;
+use crate::time::Instant;
 
 /// All sizes are parts of a session's backlog. A move loses them.
 #[derive(Debug, Default)]
@@ -44,7 +46,12 @@ impl Blame {
 
     /// Whether to ask the gateway again because of an excuse.
     pub(super) fn asks_again(&mut self, backlog: usize) -> bool {
-        let asks = self.excused > 0 && self.asked_at.is_none();
+        self.excused > 0 && self.asks_anyway(backlog)
+    }
+
+    /// The same for any reason. It is false only if a question is open.
+    pub(super) fn asks_anyway(&mut self, backlog: usize) -> bool {
+        let asks = self.asked_at.is_none();
         if asks {
             self.asked_at = Some(self.unexcused(backlog));
         }
@@ -122,6 +129,48 @@ impl Grace {
 
     pub(super) fn bytes(&self) -> usize {
         self.0[0].max(self.0[1])
+    }
+}
+
+/// The time that a client gets to confirm something, while only answers have it over its limit. They
+/// still count for its subject and for its actor.
+#[derive(Debug, Default)]
+pub(super) struct Patience {
+    /// The last delivery that it had confirmed when that time began.
+    received: u64,
+    stage: Stage,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    Unused,
+    Begun,
+    Until(Instant),
+    Over,
+}
+
+impl Patience {
+    /// Whether it is over for a client that has confirmed this delivery. If that is news, it begins anew.
+    pub(super) fn is_over(&mut self, received: u64) -> bool {
+        if self.stage == Stage::Unused || received != self.received {
+            *self = Self { received, stage: Stage::Begun };
+        }
+        self.stage == Stage::Over
+    }
+
+    pub(super) fn is_running(&self) -> bool {
+        matches!(self.stage, Stage::Begun | Stage::Until(_))
+    }
+
+    /// Returns whether it has just ended.
+    pub(super) fn ends(&mut self, now: Instant) -> bool {
+        self.stage = match self.stage {
+            Stage::Begun => Stage::Until(now + TIME_TO_CONFIRM),
+            Stage::Until(end) if end <= now => Stage::Over,
+            _ => return false,
+        };
+        self.stage == Stage::Over
     }
 }
 

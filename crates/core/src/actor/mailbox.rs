@@ -346,13 +346,16 @@ impl Actor {
             SessionMail::Received(received) => {
                 sessions.with(id, |session, feed| session.hear(feed, received));
             }
-            SessionMail::Slow { finding, received } => sessions.with(id, |session, feed| {
-                session.hear(feed, received);
-                let limit = setup.session_backlog_bytes;
-                if via == session.holder.node && session.is_too_slow(feed, finding, limit) {
-                    self.mailbox.from_within.push_front(left_unread(id, limit));
-                }
-            }),
+            SessionMail::Slow { finding, received } => {
+                sessions.with(id, |session, feed| {
+                    session.hear(feed, received);
+                    let limit = setup.session_backlog_bytes;
+                    if via == session.holder.node && session.is_too_slow(feed, finding, limit) {
+                        self.mailbox.from_within.push_front(left_unread(id, limit));
+                    }
+                });
+                sessions.note_patience(id);
+            }
             SessionMail::Inquire(_) => sessions.with(id, |session, feed| {
                 report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Reattach));
             }),

@@ -135,6 +135,12 @@ impl Unread {
             + feed.bytes_between(place.cursor, self.feed_end(feed))
     }
 
+    /// The weight of the answers to its asks.
+    pub(super) fn answer_bytes(&self) -> usize {
+        let lasting = self.own.iter().filter_map(|own| own.lasting.as_ref());
+        lasting.filter(|it| matches!(it, Delivery::Answer { .. })).map(delivery_weight).sum()
+    }
+
     /// The weight of all that is unread.
     pub(super) fn bytes(&self, feed: &Feed) -> usize {
         let broadcast = feed.newest_bytes_between(self.read.cursor, self.feed_end(feed));

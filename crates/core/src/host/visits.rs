@@ -168,8 +168,8 @@ impl Host {
             return self.lose(cx, log, id, why);
         }
         let actor = report.actor.take().expect("only an unreadable actor stays away");
-        // A held actor has to look at its sessions though no mail comes.
-        if actor.has_postponed() || (actor.is_held() && actor.halt().is_none()) {
+        // An actor may have to look at its sessions though no mail comes.
+        if actor.has_postponed() || (actor.needs_looks() && actor.halt().is_none()) {
             self.scheduler.note_postponed(id);
         }
         if actor.has_unacked_letters() {

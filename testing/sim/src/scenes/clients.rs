@@ -533,6 +533,41 @@ fn known_issue_confirmations_behind_more_messages_than_the_reserve_holds_do_not_
     fill_an_actor_for_a_paused_listener(1, 1);
 }
 
+/// The answers come to over 20 KB, and are on their way for so long.
+fn fetch_much_at_once(adjust: fn(&mut Plan), on_their_way: Micros, closing_code: Option<Code>) {
+    tell_with(adjust, |world| {
+        let seat = world.sit(ROOM)?;
+        world.trickle(seat.player);
+        world.stop_reading(seat.player, true);
+        for _ in 0..20 {
+            (0..10).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
+            world.run_for(SECOND / 100)?;
+        }
+        world.run_for(on_their_way)?;
+        world.stop_reading(seat.player, false);
+        world.run_for(10 * SECOND)?;
+        let (log, code) = (world.log_of(seat), world.closing_code(seat));
+        ensure!(code == closing_code, Undisturbed, "{log} was closed as {code:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_client_has_time_to_read_the_answers_that_come_all_at_once() {
+    fetch_much_at_once(little_room_for_a_session, 2 * SECOND, None);
+}
+
+#[test]
+fn a_client_that_confirms_none_of_those_answers_is_closed_within_seconds() {
+    fetch_much_at_once(little_room_for_a_session, 3 * SECOND + SECOND / 2, Some(Code::TooSlow));
+}
+
+#[test]
+#[should_panic(expected = "was closed: TooSlow: one node kept")]
+fn known_issue_a_player_has_time_to_read_more_answers_than_are_kept_for_it() {
+    fetch_much_at_once(|plan| plan.config.access.player.kept_bytes = 16 << 10, SECOND, None);
+}
+
 /// Its confirmations come behind the asks that its rate keeps waiting.
 fn ask_for_much_at_once(reads: bool) {
     let adjust = |plan: &mut Plan| {

@@ -23,6 +23,8 @@ pub(crate) const DEFERRED_ASK_BYTES: usize = 1 << 10;
 pub(crate) const QUESTIONS_PER_BACKLOG: usize = 4;
 /// A client whose socket takes nothing for so many sweeps has to answer for all of its backlog.
 pub(crate) const SWEEPS_TO_STAY_STUCK: u32 = 3;
+/// A client that only answers have put over its limit is closed once it has confirmed nothing for this long.
+pub(crate) const TIME_TO_CONFIRM: Duration = secs(3);
 /// An actor goes this long without a turn, and until its next sweep, for nodes that are slow to deliver.
 pub(crate) const LONGEST_HOLD: Duration = secs(8);
 /// Meanwhile it asks this often who is slow.
