@@ -20,3 +20,6 @@ and keeps its window open, is only seen at the instant of a question. Other syst
 **Cost.** One more system call for each check. An honest client that has just finished a long download isn't excused for some seconds, should its node turn slow just then.
 
 **Second reading.** The fix changed no older test. But what is left of the bug let [one client stop a room](bug-one-burst-stopped-a-room.md).
+
+**An attempt at the first burst.** A client that was named as slow for three sweeps lost its excuses, as one that is stuck does. The known issue's story then passed. But a second story had an honest client on a slow link,
+whose node had been a second late with a burst. It caught up before, and was now closed. Sparing those who keep a least rate was given up on paper: at 32 KB a second a hoarder keeps 64 MB for half an hour, and can then ask for more. It was taken out.

@@ -19,3 +19,7 @@ or the pauses, or that such a drain ends.
   And a room's clock would be slowed for everybody by the debts of the player who happened to wind it.
 - The attack needs a bound for the whole node: timers wait while too much waits for the log. That makes honest timers late too, unless the node knows whose bytes those are.
 - Letting a fenced shard's writes go first would shorten the pauses, and not the growth.
+
+**An attempt.** The first of those was then built. What a player's timers push and broadcast counted against its rate of bytes at their node, and its timers were parked while it was in debt.
+The story still failed, with 1.1 MB logged in place of 1.8, since a debt shows only after a visit and the node allows what two gateways do. And in a second story a player with forty loud timers stopped
+the clock that it had wound, for the other member of its room, for over five seconds. That needs no bug in the game, so it is worse than what it mends. It was taken out.

@@ -67,3 +67,6 @@ The entries above blamed a busy machine. Running each unsteady test hundreds of 
 **Still open.** Of three runs in a row in a fresh clone, on 32 cores, the first two passed in 10 and 11 minutes. The third took 13 on a slower host, and one of its 1,003 tests failed:
 `a_thousand_accounts_that_send_a_message_that_hangs_are_all_barred_and_restart_no_node`. The node reached `MOST_ABANDONED_BY_PLAYERS`, its last resort, and so stopped that handler for all players.
 Three other nodes had found the directory unreachable 5 s before. Why so many turns were admitted is not known, and neither the system nor the test has been changed.
+
+`five_thousand_clients_of_one_address_log_in_at_once_and_hand_over` needs the CPU time for its handshakes within the 15 s that a library waits. It passed on one core of a busy machine, nodes and clients together, and failed on a quarter of one.
+`make test` runs it alone, so only a run beside much other work can fail it.
