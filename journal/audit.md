@@ -526,3 +526,50 @@ Not checked: the two rows that need 200 nodes, and a drain with 5,000 streams.
     so the next flush rightly succeeded; the recorder took that ask for sent, as in 42. Neither complaint remains with that mended.
 46. **With no health checks, 31 of 653 logins got `unavailable`,** from a node that was starting after its drain. The documents demand those checks, and with them none of 477 failed. Each drain still ended in about 7 s.
 47. **All nodes stood still for 2.6 s, with no fault,** and an answer waited 2.85 s. In the same seconds etcd answered no node, and all shared one disk with other work. That the disk stalled is inferred.
+
+## Against the frozen list, at d6dc2fb
+
+Somebody who wrote none of the runtime checked [the list](../testing/audit/promises.md) again, on eight cores of a shared machine, with up to five runs at once. Each seed was fresh, and these are all the runs under load.
+Except by a salvage, none lost, repeated or reordered an acknowledged message, and none showed two owners. In some runs the libraries renewed their tokens every few seconds.
+
+| commit | seed | what | acknowledged | verdict |
+| --- | --- | --- | --- | --- |
+| d6dc2fb7 | 117726859 | the standard audit, 104 episodes | 5,420,090 | **failed** (48) |
+| d6dc2fb7 | 56978 | the recorder: overlapping faults, releases and restores | 81,560 | passed |
+| d6dc2fb7 | 56979 | single faults, with doors and TLS | 104,962 | passed |
+| d6dc2fb7 | 56980 | single faults, without doors | 93,569 | passed |
+| d6dc2fb7 | 56981 | large states and bursts | 65,444 | **failed** (49) |
+| d6dc2fb7 | 56982 | hangs, crashes and a worn store | 43,288 | passed |
+| d6dc2fb7 | 56983 | a salvage under load | 6,197 | passed |
+| d6dc2fb7 | 122079 | behind an HAProxy that ends TLS, and is starved and paused | 34,193 | passed |
+| d6dc2fb7 | 114055 | a restored and a full etcd, a long outage, partial cuts, quick moves and crashes | 47,961 | passed |
+| d6dc2fb7 | 112036 | drains without doors, with tokens that are too old to resume | 7,599 | passed |
+| d6dc2fb7 | 117951 | a salvage, with two disks lost | 7,156 | passed |
+| d6dc2fb7 | 104622 | a salvage, with three disks lost | 8,772 | **failed** (51) |
+| d6dc2fb7 | 104127 | wrong clocks | 39,350 | **failed** (50, 51) |
+| d6dc2fb7 | 114346 | a starved node | 11,782 | passed |
+| 9b7249a5 | 122145 | wrong clocks | 39,494 | **failed** (50) |
+| 9b7249a5 | 131800 | overlapping faults, releases and a restore | 69,445 | passed |
+| 9b7249a5 | 124025 | single faults and partial cuts, with doors and TLS | 70,078 | passed |
+| 9b7249a5 | 111357 | single faults, storms and a restored etcd, without doors | 46,470 | passed |
+| 9b7249a5 | 106621 | behind an HAProxy that passes TLS through | 37,854 | **failed** (51) |
+| 839a5370 | 2187691908 | the audit, 18 episodes | 583,190 | passed |
+| 839a5370 | 116175 | the recorder: overlapping faults, releases and a restore | 58,609 | **failed** (51) |
+| 839a5370 | 103765 | a salvage | 5,924 | passed |
+
+The audit's S3 server was told once, after 67 episodes, to give back the space of deleted objects.
+
+Of the 98 scripts that first showed the bugs of d22bcac, 97 held at d6dc2fb7. The other stopped with an error, and held with the line `# end` in `token.key`, as before. Two runs cut the power again and again, and lost none of
+68,001 turns. With its logs' syncs left out, that script failed, as it must. The recorder's short cases held. In one, a node with 14,001 awake actors and 5,000 plain connections drained in 4.4 s, and each connection went on.
+In another, a backup named 30 of 60 halted actors and counted the rest, so 44 is mended.
+
+Four known issues were played on real processes, and showed at all three commits. A sold lot came back as an open one after a move, since its `untagged` variants looked alike. An actor gave no answer for 15 s, when the target
+of its move died in an outage. A timer of 40 s fired within 10 s, when all nodes restarted with their clocks a minute ahead. And a drain without doors closed a plain client. The first three held without their triggers.
+
+48. **A starved node gave no status for 10 s.** With 0.046 cores it began to empty itself after 25.4 s, and the audit, which asks from 25 s on, got no answer. It kept its id and its connections. The same episode passed once at 839a5370, which shows no mend.
+49. **An answer waited 2.3 s, where the recorder allows 2.** Its actor saves 2.5 MB after each turn, and ran turns throughout, while other runs filled the cores. The episode's backup and drain had ended. That this was overload is inferred.
+50. **Timers fired early by the client's clock, when their actor came to a node whose clock was ahead.** With up to three wrong clocks of five, 6 of 1,414 timers of 3 s were early, by up to 1.7 s. d7f8bdc4 mended the larger part: after it 2 of 1,374 were
+    early, by 0.2 s. What is left is a node that is under a second ahead. One move to a node that is 0.9 s ahead fires such a timer after 2.1 s, in 4 of 4 tries at the two later commits. With 0 or 2.5 s it is on time.
+51. **Four failures were the recorder's own.** In 104127 its tokens lasted 200 s, so a node whose clock was 30 minutes ahead denied 236 joins. In 104622 it couldn't look up the id of an actor that the salvage had lost altogether, so 4 of 19 lost answers
+    weren't compared with the named ranges. In 106621 the TypeScript library refused four asks at once on a channel that the actor had ended, and they never ran; its code for that is `left`, which misleads. In 116175 four asks that had run
+    [failed as `ended`](bug-an-ask-that-ran-got-its-channels-error.md) when the game closed their channels, which is new and right.
