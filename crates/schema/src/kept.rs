@@ -13,6 +13,7 @@ use std::collections::{HashMap, HashSet};
 use decant_wire::item::Item;
 use decant_wire::typed::{self, Label, Labels, Sort, hash_in_any_order};
 
+use crate::order::{Free, is_reordered};
 use crate::pairing::{Member, bytes_of, pair};
 use crate::piece::{Entry, Piece, Value, hash};
 use crate::shape::Segment;
@@ -24,13 +25,17 @@ pub(crate) fn require_kept(
     reader: &Reader,
     rewrite: Rewrite,
     old: &[u8],
-    new: &[u8],
-    labels: &Labels,
+    (new, labels): (&[u8], &Labels),
+    free: Free,
 ) -> Result<(), String> {
     let values = [old, new].map(Value::of);
     let ([old, new], shape) = (values.each_ref().map(Value::whole), reader.shape());
     // A body without fields is read in any of its spellings.
     if matches!(old.item(), Item::Nil | Item::List(0) | Item::Map(0)) {
+        return Ok(());
+    }
+    // Pairing can spend its budget, and a build must be able to load whatever it has saved.
+    if is_reordered(old, new, labels, free) {
         return Ok(());
     }
     let check = |rewrite| {
@@ -232,10 +237,13 @@ impl<'a> Check<'a> {
             match entries[at][1] {
                 same if same == value => {}
                 // A field that isn't read has its default, which may be the same in another order.
+                // That is a loss, unless what has changed its order is hashed.
                 _ if matches!(format, Format::Struct(_))
                     && self.shape.enter(format, segment_of(key)).is_none() =>
                 {
-                    self.within(segment_of(key), |it| Err(it.loss(Lost::Field)))?
+                    if !is_reordered(value, entries[at][1], self.labels, Free::Hashed) {
+                        self.within(segment_of(key), |it| Err(it.loss(Lost::Field)))?
+                    }
                 }
                 tag if tag.text().is_some() && self.is_name(tag) => {
                     self.inner(format, segment_of(key), value, tag)?
@@ -454,7 +462,7 @@ impl<'a> Check<'a> {
                             .filter(|it| it[1].text().is_some() && self.is_name(it[1]));
                         all.extend(tags.map(|[key, tag]| (hash((origin, key.text())), tag.0)));
                     }
-                    Sort::Tuple | Sort::Name => {}
+                    Sort::Tuple | Sort::Set | Sort::Name => {}
                 }
             }
             all

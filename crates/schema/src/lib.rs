@@ -8,6 +8,7 @@
 mod compare;
 mod history;
 mod kept;
+mod order;
 mod pairing;
 mod piece;
 mod reader;

@@ -14,6 +14,8 @@ use super::writer::Fingerprint;
 pub enum Sort {
     /// A list whose elements have fixed places.
     Tuple,
+    /// A list that is known to be made of a hashed collection.
+    Set,
     /// A map whose keys are all fields.
     Struct,
     /// Any other map. It may be a struct that has a flattened field.
@@ -36,7 +38,7 @@ pub struct Label {
     omitted: u32,
 }
 
-/// The labels of a value. A list has none, nor has a scalar that is no name.
+/// The labels of a value. A plain list has none, nor has a scalar that is no name.
 #[derive(Default)]
 pub struct Labels {
     /// In the order of their parts.

@@ -424,6 +424,9 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, elements: I) -> Written {
         let mut elements = elements.into_iter();
         let count = exact_length(&elements);
+        if self.labels.is_some() && is_hashed::<I>() {
+            self.label(Sort::Set, "");
+        }
         let mut list = self.begin_collection((LIST, Term::List), count, || !is_hashed::<I>())?;
         list.is_set = list.is_excerpted && is_set::<I>();
         elements.try_for_each(|it| list.serialize_element(&it))?;

@@ -1,0 +1,116 @@
+//! What passes the read-back of a save is acknowledged, so the build that wrote it must load it.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::hash::{Hash, Hasher};
+
+use decant_schema::Reader;
+use decant_wire::typed;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// It makes the shape of a state partly opaque.
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "type")]
+enum Phase {
+    Open,
+}
+
+/// Loads it as a state and as a letter, a few times, since each load has another order.
+fn loads<T: Serialize + DeserializeOwned>(value: T) {
+    let (value, mut bytes) = ((Phase::Open, value), Vec::new());
+    typed::keep(&mut bytes, &value, usize::MAX).unwrap();
+    let reader = Reader::of::<(Phase, T)>();
+    for _ in 0..3 {
+        let copy = typed::read::<(Phase, T)>(&bytes).unwrap();
+        assert_eq!(reader.require_whole_of_own_shape(&bytes, &copy), Ok(false));
+        assert_eq!(reader.require_whole(&bytes, &copy), Ok(()));
+    }
+}
+
+fn prices() -> HashMap<String, HashSet<(u8, u8)>> {
+    (0..20).map(|it| (format!("item {it}"), (0..9).map(|size| (size, it)).collect())).collect()
+}
+
+#[derive(Serialize, Deserialize)]
+struct Shop {
+    gold: u32,
+    #[serde(skip_deserializing, default = "prices")]
+    prices: HashMap<String, HashSet<(u8, u8)>>,
+}
+
+#[test]
+fn a_hashed_field_that_is_written_and_not_read_comes_back() {
+    loads(Shop { gold: 7, prices: prices() });
+}
+
+#[test]
+fn an_index_that_is_rebuilt_as_a_list_or_a_text_comes_back() {
+    #[derive(Deserialize)]
+    struct Raw {
+        letters: Vec<char>,
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "Raw")]
+    struct Word {
+        letters: Vec<char>,
+        distinct: Vec<char>,
+        by_text: BTreeMap<String, u8>,
+    }
+    impl From<Raw> for Word {
+        fn from(Raw { letters }: Raw) -> Self {
+            let distinct = Vec::from_iter(HashSet::<char>::from_iter(letters.clone()));
+            Self { letters, by_text: [(distinct.iter().collect(), 1)].into(), distinct }
+        }
+    }
+    loads(Word::from(Raw { letters: ('a'..='z').collect() }));
+}
+
+/// All have the same numbers, so nothing proposes which became which.
+#[test]
+fn a_large_set_whose_elements_differ_only_in_their_grouping_comes_back() {
+    #[derive(PartialEq, Eq, Serialize, Deserialize)]
+    struct Draw([HashSet<u8>; 2]);
+    impl Hash for Draw {
+        fn hash<H: Hasher>(&self, hasher: &mut H) {
+            self.0[0].iter().map(|it| 1 << it).sum::<u32>().hash(hasher);
+        }
+    }
+    let team = |bits: u16| (0..16).filter(|it| bits >> it & 1 == 1).collect();
+    let even = (0..=u16::MAX).filter(|it| it.count_ones() == 8).take(4000);
+    loads(HashSet::<Draw>::from_iter(even.map(|it| Draw([team(it), team(!it)]))));
+}
+
+#[test]
+fn a_release_may_add_a_field_beside_a_hashed_one_that_is_not_read() {
+    #[derive(Serialize, Deserialize)]
+    struct Later {
+        gold: u32,
+        gems: Option<u32>,
+        #[serde(skip_deserializing, default = "prices")]
+        prices: HashMap<String, HashSet<(u8, u8)>>,
+    }
+    let verdict = |prices| {
+        let bytes = typed::encode(&Shop { gold: 7, prices }).unwrap();
+        let later: Later = typed::read(&bytes).unwrap();
+        Reader::of::<Later>().require_whole_of_older_version(&bytes, &later)
+    };
+    assert_eq!(verdict(prices()), Ok(()));
+    let turn = |sizes: HashSet<(u8, u8)>| sizes.into_iter().map(|(a, b)| (b, a)).collect();
+    let turned = prices().into_iter().map(|(name, sizes)| (name, turn(sizes)));
+    assert!(verdict(turned.collect()).unwrap_err().ends_with("`prices`"));
+}
+
+#[test]
+fn a_release_that_stops_reading_a_shuffled_list_is_refused() {
+    fn deck() -> Vec<u8> {
+        vec![1, 2, 3]
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Table {
+        #[serde(skip_deserializing, default = "deck")]
+        deck: Vec<u8>,
+    }
+    let bytes = typed::encode(&Table { deck: vec![3, 1, 2] }).unwrap();
+    let table: Table = typed::read(&bytes).unwrap();
+    assert!(Reader::of::<Table>().require_whole_of_older_version(&bytes, &table).is_err());
+}

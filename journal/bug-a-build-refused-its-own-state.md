@@ -1,0 +1,20 @@
+# A state was acknowledged, and then the same build couldn't load it
+
+**How it showed.** A tester of the core wrote a state with a tagged enum, and with a `HashMap` that is written but rebuilt on a load, as `skip_deserializing` or `from` does it. Every turn was
+acknowledged. At their next move, sleep or panic, 30 of 30 actors halted with "this build doesn't know its field". Letters of such a type were parked. The bytes were intact.
+
+**The cause.** The save and the load had two ideas of the same value. The save's read-back lets any list, map or text come back in another order. The load refused that in a field which isn't read.
+Elsewhere it paired the elements, which has a budget. A set of 4,000 elements that have the same numbers in other groups hadn't loaded after a minute.
+
+**The fix.** A load first asks what the save has asked: whether the two values differ only in their order (`crates/schema/src/order.rs`). That takes one hash of each, and has no budget.
+Tuples, fields' names and variants keep their order, as they do for the save. Only a value that differs in more is compared part by part.
+
+The state of an older version has had no read-back by this build. There a field that isn't read may differ only in the order of its maps and hashed sets, which the writer now labels. So a
+release that stops reading a shuffled deck is still refused.
+
+**What was dropped.** Running the load's check in each save would fail the turns of sound games, and a small map would pass it by chance.
+
+**The tests** are in `crates/schema/tests/own_values.rs`.
+
+**What it costs.** A `Vec` that isn't read, and whose default has the same elements in another order, now comes back as that default from a letter or from a state with an opaque part. It always did from
+other states, and the guarantees say that this order isn't compared. No format changed.
