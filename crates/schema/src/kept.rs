@@ -491,7 +491,18 @@ impl<'a> Check<'a> {
         };
         let was_choosing = self.is_choosing;
         self.is_choosing |= new.len() > 1;
-        let verdict = pair(self, old, new, fits, alone);
+        let verdict = pair(self, old, new, fits, alone).and_then(|[old, new]| {
+            let Some(&stayed) = new.first().filter(|_| !old.is_empty()) else { return Ok(()) };
+            let each = [&self.path[..], &[Segment::Element(0)]].concat();
+            if !self.reader.is_retired(&each) {
+                return Ok(());
+            }
+            // A new element is left over, so one of these hasn't gone, but has lost a part.
+            let losses = old.into_iter().filter_map(|old| compare(self, old, stayed).err());
+            let within =
+                losses.filter(|it| it.path.len() > each.len() || it.sort == Lost::Patience);
+            within.max_by_key(|it| (it.sort, it.path.len())).map_or(Ok(()), Err)
+        });
         self.is_choosing = was_choosing;
         verdict
     }
@@ -540,8 +551,11 @@ impl<'a> Check<'a> {
         check: impl FnOnce(&mut Self) -> Verdict<'a>,
     ) -> Verdict<'a> {
         self.path.push(segment);
-        let verdict = check(self)
-            .or_else(|loss| if self.reader.is_retired(&self.path) { Ok(()) } else { Err(loss) });
+        let verdict = check(self).or_else(|loss| {
+            let is_retired =
+                self.reader.is_retired(&self.path) && self.reader.is_retired(&loss.path);
+            if is_retired { Ok(()) } else { Err(loss) }
+        });
         self.path.pop();
         verdict
     }

@@ -34,14 +34,14 @@ enum Clue {
 
 /// Gives each old member a new one of its own that it `fits`, and fails at the first that has none and may not be `alone`.
 ///
-/// That is told of the new members that are still free.
+/// That is told of the new members that are still free. It returns the old and the new members that have no partner.
 pub(crate) fn pair<'a, C, E, const N: usize>(
     judge: &mut C,
     mut old: Vec<Member<'a, N>>,
     mut new: Vec<Member<'a, N>>,
     fits: impl Fn(&mut C, Member<'a, N>, Member<'a, N>) -> Result<bool, E>,
     alone: impl Fn(&mut C, Member<'a, N>, &[Member<'a, N>]) -> Result<(), E>,
-) -> Result<(), E> {
+) -> Result<[Vec<Member<'a, N>>; 2], E> {
     for clue in [Clue::Bytes, Clue::Parts, Clue::Scalars, Clue::Nothing] {
         let is_last = clue == Clue::Nothing;
         if old.is_empty() || (new.len() <= FEW && matches!(clue, Clue::Parts | Clue::Scalars)) {
@@ -69,10 +69,10 @@ pub(crate) fn pair<'a, C, E, const N: usize>(
                         }
                         misfits.push(next);
                     }
-                    match is_last {
-                        true => alone(judge, *member, &misfits)?,
-                        false => old.push(*member),
+                    if is_last {
+                        alone(judge, *member, &misfits)?;
                     }
+                    old.push(*member);
                 }
                 free.extend(misfits.into_iter().rev());
             }
@@ -80,7 +80,7 @@ pub(crate) fn pair<'a, C, E, const N: usize>(
         }
         new.extend(news.map(|it| it.1));
     }
-    Ok(())
+    Ok([old, new])
 }
 
 pub(crate) fn bytes_of(member: &[Piece]) -> usize {

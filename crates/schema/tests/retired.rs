@@ -1,0 +1,64 @@
+//! Retiring the elements of a collection lets some of them go, and nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use decant_schema::Reader;
+use decant_wire::typed;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+struct Bag<T> {
+    items: T,
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct Gems {
+    id: u8,
+    gems: u8,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Plain {
+    id: u8,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Gained {
+    id: u8,
+    wear: Option<u8>,
+}
+
+fn loss_as<T: Serialize + DeserializeOwned>(items: impl Serialize, retired: &[&str]) -> String {
+    let (mut reader, bytes) = (Reader::of::<Bag<T>>(), typed::encode(&Bag { items }).unwrap());
+    retired.iter().for_each(|it| reader.retire(it));
+    let bag: Bag<T> = typed::read(&bytes).unwrap();
+    reader.require_whole(&bytes, &bag).err().unwrap_or_default()
+}
+
+const IDS: [&[u8]; 4] = [&[1], &[2, 1], &[1, 1], &[7, 6, 6, 5, 4, 3, 2, 1, 1]];
+
+#[test]
+fn retired_elements_may_merge() {
+    for ids in IDS {
+        let items = Vec::from_iter(ids.iter().map(|&id| Plain { id }));
+        assert_eq!(loss_as::<BTreeSet<Plain>>(&items, &["items[]"]), "");
+        assert_eq!(loss_as::<BTreeSet<Gained>>(&items, &["items[]"]), "");
+    }
+}
+
+#[test]
+fn those_that_stay_may_lose_only_the_fields_that_are_retired_too() {
+    let unknown = "this build doesn't know its field `items[].gems`";
+    for ids in IDS {
+        let items = Vec::from_iter(ids.iter().map(|&id| Gems { id, gems: 9 }));
+        let by_id = BTreeMap::from_iter(items.iter().map(|it| (it.id, *it)));
+        for (retired, loss) in
+            [(&["items[]"][..], unknown), (&["items[]", "items[].gems"], ""), (&["items"], "")]
+        {
+            assert_eq!(loss_as::<BTreeSet<Plain>>(&items, retired), loss, "{ids:?}");
+            assert_eq!(loss_as::<Vec<Plain>>(&items, retired), loss, "{ids:?}");
+            assert_eq!(loss_as::<BTreeMap<u8, Plain>>(&by_id, retired), loss, "{ids:?}");
+        }
+    }
+}
