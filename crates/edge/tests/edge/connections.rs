@@ -263,6 +263,27 @@ fn a_check_says_that_the_edge_is_behind_with_a_clients_input_unless_that_is_paus
     assert_eq!(findings, [false, false, false, false, true, true]);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_check_says_for_how_long_nothing_has_come_unless_input_is_left_unread() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| edge.pause(id));
+    let quiet_for = || {
+        thread::sleep(Duration::from_millis(300));
+        server.with(move |edge| {
+            edge.check_outflow(id);
+            let Some(EdgeEvent::Checked(_, check)) = edge.poll() else {
+                panic!("it has no answer")
+            };
+            check.quiet_for
+        })
+    };
+    assert!(quiet_for() > Duration::from_millis(200));
+    client.send("unread".into()).unwrap();
+    assert_eq!(quiet_for(), Duration::ZERO);
+}
+
 /// What the checks that are queued say of their clients' input.
 fn findings(edge: &mut Edge) -> Vec<bool> {
     Vec::from_iter(std::iter::from_fn(|| match edge.poll()? {

@@ -10,7 +10,9 @@ use decant_core::api::operator::Command;
 use decant_harness::{
     check,
     cluster::{Cluster, Disk, NetworkKind, Plan, retry},
+    raw::{CHANNEL, RawClient},
 };
+use decant_wire::{ClientFrame, Code};
 use nix::{
     sys::{
         ptrace,
@@ -218,6 +220,22 @@ fn a_handover_is_tried_until_it_works_and_uses_the_old_connection_until_the_new_
     cluster.switch_off("n1", Disk::Empty)?;
     talk.wait_for_progress()?;
     each_resumed(&talk.finish()?, 0)
+}
+
+/// Nothing has probed the old connection, as when its client has seen it break.
+#[test]
+#[should_panic(expected = "the late join was admitted")]
+fn known_issue_a_join_that_a_proxy_holds_until_its_session_is_forgotten_is_not_admitted_again() {
+    let settings = ["protocol.session_timeout_ms=5000"];
+    let cluster = Cluster::start(Plan { nodes: 1, ..plan() }.with(&settings)).unwrap();
+    let _bystander = RawClient::joined(&cluster, "n1", "counter/1");
+    let [mut old, mut new] = [1, 2].map(|it| RawClient::resumable(&cluster, "ann", it).unwrap());
+    let first = new.join("counter/1").unwrap();
+    new.send(&ClientFrame::Leave { channel: CHANNEL });
+    assert_eq!(new.failure().code, Code::Left);
+    thread::sleep(Duration::from_secs(15));
+    let late = old.join("counter/1");
+    assert!(late.is_err() || late == Ok(first), "the late join was admitted");
 }
 
 /// A path that loses many packets is silent for seconds at a time, and can't be told from a broken one.

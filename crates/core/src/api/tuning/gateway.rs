@@ -26,6 +26,9 @@ pub(crate) const BACKEND_CHANNELS: usize = 16_384;
 pub(crate) const PLAYER_JOINS: Rate = Rate { amount: 256, per: ms(12_800) };
 /// A library takes up to 3 s for its dial, and keeps its old connection for as long again.
 pub(crate) const TIME_TO_HAND_OVER: Duration = secs(8);
+/// A connection that was probed is closed if nothing comes on it for this long. A library has left it by
+/// then or has pinged again, and by default an actor remembers a closed session for twice as long.
+pub(crate) const LONGEST_DOUBT: Duration = secs(60);
 /// Each request brings a new pass, so this only has to cover a dial and the nodes' clocks.
 pub(crate) const PASS_LIFE: Duration = secs(120);
 /// Allows for a clock that is ahead of that of the token's issuer.

@@ -108,6 +108,7 @@ impl Table {
                 was_mostly_idle,
                 is_behind_with_input,
                 has_late_packets,
+                quiet_for: connection.quiet_for(),
             };
             self.events.push_back(EdgeEvent::Checked(id, check));
         }

@@ -120,6 +120,11 @@ impl Connection {
         None
     }
 
+    pub(super) fn quiet_for(&self) -> Duration {
+        let last = self.last_input().filter(|_| !self.is_kept_from_answering());
+        last.map_or(Duration::ZERO, |it| it.elapsed())
+    }
+
     /// Unread input may have closed TCP's window, or be the answer itself.
     fn is_kept_from_answering(&self) -> bool {
         self.stage != Stage::Live
