@@ -65,11 +65,12 @@ impl Gateway {
         let awaits_renewal = connection.standing != Standing::Admitted
             || (is_repeat && connection.grant.has_expired(cx.now.wall));
         // An expired token opens nothing, but its resumes hold though a narrower one has overtaken them.
-        let overtaken = connection.overtaken.as_ref().filter(|_| binding.is_some());
-        let is_covered =
-            connection.grant.covers(actor) || overtaken.is_some_and(|it| it.covers(actor));
-        let verdict =
-            if is_covered { check_room(cx, connection) } else { Err(not_covered(cx, actor)) };
+        let grant = if binding.is_some() { connection.grant_for(actor) } else { &connection.grant };
+        let verdict = if grant.covers(actor) {
+            check_room(cx, connection)
+        } else {
+            Err(not_covered(cx, actor))
+        };
         let verdict = verdict.and_then(|()| match binding {
             // It may repeat one that was admitted, and the renewal is only a round trip behind.
             None if awaits_renewal => Ok(()),
