@@ -178,7 +178,7 @@ impl ClientLoop {
                         if steers_packets(&action) {
                             self.reading.suspend(Instant::now());
                         }
-                        translator.edge.act(ownership, action);
+                        translator.act_on_door(ownership, action);
                     }
                     EdgeCommand::CloseEntrance => translator.close_entrance(),
                     EdgeCommand::OpenEntrance => translator.open_entrance()?,
