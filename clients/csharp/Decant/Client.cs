@@ -71,7 +71,7 @@ namespace Decant
         public DecantException Ended { get; private set; }
 
         /// <summary>Waits until a door has accepted the token.</summary>
-        public Task WhenConnected() => connected.Task;
+        public Task WhenConnected() => Unshared(connected.Task);
 
         /// <summary>Opens a channel to an actor such as room/7.</summary>
         public Channel Join(string actor) => Open(actor, subscribe: false);
@@ -122,7 +122,7 @@ namespace Decant
             driver.CheckThread();
             closeBy = Math.Min(closeBy, polledAt + LingerMs);
             var all = channels.Values.Concat(untold.Where(channel => channel.OwesReport));
-            return Task.WhenAll(all.Select(channel => channel.Leave()).Concat(new[] { ended.Task }));
+            return Task.WhenAll(all.Select(channel => channel.Leave()).Concat(new[] { Unshared(ended.Task) }));
         }
 
         /// <summary>Disconnects at once, and fails the tasks that still wait. Unacknowledged messages may be lost.</summary>
@@ -132,6 +132,12 @@ namespace Decant
             Fail(Code.Left, "the client was disposed");
             Poll();
         }
+
+        /// <summary>
+        /// A task for one caller, since Microsoft's runtime goes on inside Poll with only the first who awaits a task.
+        /// WhenAll of just one task may be that very task.
+        /// </summary>
+        static Task Unshared(Task shared) => Task.WhenAll(shared, Task.CompletedTask);
 
         static bool IsWebSocketUrl(string door) =>
             Uri.TryCreate(door, UriKind.Absolute, out var url) && (url.Scheme == "ws" || url.Scheme == "wss");
