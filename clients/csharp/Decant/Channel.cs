@@ -18,6 +18,8 @@ namespace Decant
         /// <summary>The least room that a message takes, which bounds their number.</summary>
         const int LeastCost = 1 << 10;
 
+        static readonly Body NoFields = Body.From(new object());
+
         sealed class Waiter
         {
             public Func<bool> IsDone;
@@ -72,14 +74,17 @@ namespace Decant
         /// <summary>Waits until the actor has admitted the channel. Messages may be sent before that.</summary>
         public Task WhenJoined() => Until(() => isJoined);
 
-        /// <summary>Sends a message that needs no answer, and returns its number. Without a body it has {}.</summary>
+        /// <summary>Sends a message that needs no answer, and returns its number. A body of null is Rust's None.</summary>
         /// <exception cref="DecantException">The message is too large, or the channel is over.</exception>
-        public long Tell(string name, object body = null) => lastTell = Send(new ClientFrame.Tell(), name, body);
+        public long Tell(string name, object body) => lastTell = Send(new ClientFrame.Tell(), name, body);
+
+        /// <summary>The same, with {} as the body.</summary>
+        public long Tell(string name) => Tell(name, NoFields);
 
         /// <summary>Sends a message and waits for its answer, however long a move or a recovery takes.</summary>
         /// <remarks>If a real-time actor answers and is then rewound, the ask runs again, and its second answer is dropped.</remarks>
         /// <exception cref="AnswerException">The handler answered with an <c>Err</c>.</exception>
-        public Task<Body> Ask(string name, object body = null)
+        public Task<Body> Ask(string name, object body)
         {
             var answer = new TaskCompletionSource<Body>();
             try
@@ -93,8 +98,14 @@ namespace Decant
             return answer.Task;
         }
 
-        /// <summary>The same, and decodes the answer, or what is inside it if it is an <c>Ok</c>.</summary>
-        public Task<T> Ask<T>(string name, object body = null) => Decode<T>(Ask(name, body));
+        /// <summary>The same, with {} as the body.</summary>
+        public Task<Body> Ask(string name) => Ask(name, NoFields);
+
+        /// <summary>Asks, and decodes the answer, or what is inside it if it is an <c>Ok</c>.</summary>
+        public Task<T> Ask<T>(string name, object body) => Decode<T>(Ask(name, body));
+
+        /// <summary>The same, with {} as the body.</summary>
+        public Task<T> Ask<T>(string name) => Ask<T>(name, NoFields);
 
         /// <summary>Waits until the turns of all messages sent so far are committed, and their failures heard.</summary>
         public Task Flush()
@@ -156,7 +167,7 @@ namespace Decant
             if (held >= MostHeld)
                 throw new DecantException(Scope.Message, Code.TooLarge, "too much is unacknowledged; heed IsBacklogged");
             message.Name = name ?? throw new ArgumentNullException(nameof(name));
-            message.Body = Body.From(body ?? new object());
+            message.Body = Body.From(body);
             var seq = driver.Session.Send(number, message);
             var cost = Math.Max(message.Body.Bytes.Length, LeastCost);
             costs.Enqueue(cost);

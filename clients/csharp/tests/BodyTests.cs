@@ -172,6 +172,62 @@ namespace Decant.Tests
             Check.Same(Body.From(new { }).Bytes, Cases.FromHex("80"));
         }
 
+        /// <summary>The names of its parts are gone at run time, and by position they could be swapped.</summary>
+        public static void AValueTupleIsRefused()
+        {
+            Check.Throws<ArgumentException>(() => Body.From((x: 3, y: 4)));
+            Check.Throws<ArgumentException>(() => Body.From(new { to = (3, 4) }));
+        }
+
+        public static void AnArrayOfTwoDimensionsIsNotFlattened() =>
+            Check.Throws<ArgumentException>(() => Body.From(new int[2, 2]));
+
+        public static void AnIntegerIsNotRoundedToAFloat()
+        {
+            Check.Throws<FormatException>(() => Body.From(16777217).As<float>());
+            Check.Throws<FormatException>(() => Body.From(76561198000000001).As<double>());
+            Check.Throws<FormatException>(() => Body.From(long.MaxValue).As<double>());
+            Check.Throws<FormatException>(() => Body.From(ulong.MaxValue).As<double>());
+            Check.Same(Body.From(-16777216).As<float>(), -16777216f);
+            Check.Same(Body.From(1UL << 63).As<double>(), Math.Pow(2, 63));
+            Check.Same(Body.From(long.MinValue).As<float>(), (float)long.MinValue);
+        }
+
+        public static void ALargeNumberDoesNotBecomeInfinite()
+        {
+            Check.Throws<FormatException>(() => Body.From(1e300).As<float>());
+            Check.Same(Body.From(double.NegativeInfinity).As<float>(), float.NegativeInfinity);
+            Check.Same(Body.From(0.1).As<float>(), 0.1f);
+        }
+
+        public static void KeysThatDifferAreNotMerged()
+        {
+            var floors = new[] { 0, 1 }.ToDictionary(z => new { x = 1, y = 2, z }, z => z);
+            Check.Throws<FormatException>(() => Body.From(floors).As<Dictionary<Point, int>>());
+        }
+
+        public static void AByteDoesNotBecomeNegative()
+        {
+            Check.Throws<FormatException>(() => Body.From(new byte[] { 200 }).As<sbyte[]>());
+            Check.Throws<FormatException>(() => Body.From(new byte[] { 200 }).As<IList<sbyte>>());
+            Check.Same(Body.From(new byte[] { 200 }).As<IList<byte>>(), new[] { 200 });
+        }
+
+        public static void AnEmptyMapIsNoZero()
+        {
+            Check.Throws<FormatException>(() => Body.From(new { }).As<decimal>());
+            Check.Throws<FormatException>(() => Body.From(new { }).As<DateTime>());
+            Check.Throws<FormatException>(() => Body.From(new { }).As<KeyValuePair<int, int>>());
+        }
+
+        public static void AnIntegerOf128BitsIsOnlyReadAsItsBytes()
+        {
+            var seven = new Body(Cases.FromHex("c4 10" + Times(15, "00") + "07"));
+            Check.Same(seven.As<byte[]>()[15], 7);
+            var error = Check.Throws<FormatException>(() => seven.As<ulong>());
+            Check.That(error.Message.Contains("u128"), error.Message);
+        }
+
         public static void AStackComesBackWithTheSameTop() =>
             Check.Same(Body.From(new Stack<int>(new[] { 1, 2, 3 })).As<Stack<int>>().Peek(), 3);
 

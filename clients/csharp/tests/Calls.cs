@@ -51,6 +51,25 @@ namespace Decant.Tests
             Check.Same(Check.Throws<DecantException>(() => client.Join("lobby/late")).Scope, Scope.Session);
         }
 
+        /// <summary>As {} it would fill a struct with its defaults. A line has none, so the reason tells them apart.</summary>
+        public static async Task ABodyOfNullIsNotAnEmptyMap()
+        {
+            var lobby = GameLoop.Connect().Join("lobby/null");
+            var ofNone = await Check.Fails(lobby.Ask("say"), Scope.Message, Code.Malformed);
+            var ofNull = await Check.Fails(lobby.Ask("say", null), Scope.Message, Code.Malformed);
+            Check.That(ofNone.Message.Contains("missing field"), ofNone.Message);
+            Check.That(!ofNull.Message.Contains("missing field"), ofNull.Message);
+        }
+
+        /// <summary>Microsoft's runtime goes on at once with only the first who awaits a task.</summary>
+        public static async Task EachWhoWaitsForTheConnectionHasATaskOfItsOwn()
+        {
+            var client = GameLoop.Connect();
+            Task first = client.WhenConnected(), second = client.WhenConnected();
+            Check.That(first != second, "they share a task");
+            await Task.WhenAll(first, second);
+        }
+
         public static async Task AnAnswerOfErrFailsItsAsk()
         {
             var shop = GameLoop.Connect().Join("shop/csharp");

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use decant_wire::{
-    Channel, ClientFrame, DecodeError, Delivery, DoorFrame, MAX_DEPTH, Message, binary, json,
+    Channel, ClientFrame, DecodeError, Delivery, DoorFrame, MAX_DEPTH, Message, binary, json, typed,
 };
 use serde_json::{Value, json};
 
@@ -149,6 +149,22 @@ fn a_number_in_a_json_body_keeps_its_last_bit() {
         let Ok(ClientFrame::Send { message, .. }) = frame else { panic!("{frame:?}") };
         assert_eq!(rmp_serde::from_slice::<f64>(&message.body).unwrap(), number);
     }
+}
+
+#[test]
+fn an_integer_of_128_bits_is_exact_or_refused() {
+    let from_json = |body: &str| {
+        let frame = json::decode_client(&format!(r#"{{"type":"tell","name":"n","body":{body}}}"#));
+        let Ok(ClientFrame::Send { message, .. }) = frame else { panic!("{frame:?}") };
+        typed::decode_from_client::<u128>(&message.body).ok()
+    };
+    assert_eq!(from_json("18446744073709551615"), Some(u64::MAX.into()));
+    for other in ["18446744073709551617", "-1", "1.5", &format!("{:?}", [1; 16])] {
+        assert_eq!(from_json(other), None, "{other}");
+    }
+    let body = typed::encode(&7_u128).unwrap();
+    assert_eq!(body, [&[0xc4, 16][..], &[0; 15], &[7]].concat());
+    assert_eq!(typed::decode_from_client::<u128>(&body).unwrap(), 7);
 }
 
 #[test]

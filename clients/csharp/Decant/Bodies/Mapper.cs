@@ -17,6 +17,7 @@ namespace Decant.Bodies
             var inner = Nullable.GetUnderlyingType(type);
             if (value == null) return inner != null || !type.IsValueType ? (object)null : throw Misfit(null, type);
             type = inner ?? type;
+            if (value is byte[] bytes) return FromBytes(bytes, type);
             if (type.IsInstanceOfType(value)) return value;
             if (value is string text) return FromText(text, type);
             if (value is object[] items) return FromItems(items, type);
@@ -42,6 +43,17 @@ namespace Decant.Bodies
         static bool IsStack(Type type) =>
             type.IsGenericType && new[] { typeof(Stack<>), typeof(ConcurrentStack<>) }.Contains(type.GetGenericTypeDefinition());
 
+        static object FromBytes(byte[] bytes, Type type)
+        {
+            // To the runtime, an array of bytes is one of sbyte or of a small enum too.
+            var element = ElementOf(type);
+            if (type.IsInstanceOfType(bytes) && (element == null || element == typeof(byte))) return bytes;
+            var advice = bytes.Length == 16 ? "; if they are a u128 or an i128, have the actor send a text" : "";
+            throw new FormatException($"{bytes.Length} bytes can't be read as a {type}, only as a byte[]{advice}");
+        }
+
+        static Type ElementOf(Type type) => type.IsArray ? type.GetElementType() : type.GetGenericArguments().FirstOrDefault();
+
         static object FromText(string text, Type type)
         {
             if (type == typeof(Guid)) return new Guid(text);
@@ -58,7 +70,8 @@ namespace Decant.Bodies
                 throw Misfit(value, type);
             try
             {
-                return Convert.ChangeType(value, type, CultureInfo.InvariantCulture);
+                var number = Convert.ChangeType(value, type, CultureInfo.InvariantCulture);
+                return !takesFractions || IsKept(value, Convert.ToDouble(number)) ? number : throw new OverflowException();
             }
             catch (OverflowException)
             {
@@ -66,9 +79,16 @@ namespace Decant.Bodies
             }
         }
 
+        /// <summary>A fraction may lose its last digits to a float. An integer may be an id, so it must stay exact.</summary>
+        static bool IsKept(object value, double read)
+        {
+            if (value is double real) return double.IsInfinity(real) == double.IsInfinity(read);
+            return value is long integer ? checked((long)read) == integer : checked((ulong)read) == (ulong)value;
+        }
+
         static object FromItems(object[] items, Type type)
         {
-            var element = type.IsArray ? type.GetElementType() : type.GetGenericArguments().FirstOrDefault();
+            var element = ElementOf(type);
             if (element == null || !typeof(IEnumerable).IsAssignableFrom(type)) throw Misfit(items, type);
             var array = Array.CreateInstance(element, items.Length);
             for (var index = 0; index < items.Length; index++) array.SetValue(Map(items[index], element), index);
@@ -88,11 +108,12 @@ namespace Decant.Bodies
                 var concrete = type.IsInterface ? typeof(Dictionary<,>).MakeGenericType(arguments) : type;
                 var result = Create(concrete) as IDictionary ?? throw Misfit(map, type);
                 foreach (var entry in map) result[Map(entry.Key, arguments[0])] = Map(entry.Value, arguments[1]);
-                return result;
+                if (result.Count == map.Count) return result;
+                throw new FormatException($"keys that differ are the same as a {arguments[0]}; read them as a type that has all their parts");
             }
             if (type.IsPrimitive || type.IsEnum || type.IsAbstract || typeof(IEnumerable).IsAssignableFrom(type))
                 throw Misfit(map, type);
-            return ToRecord(map, type);
+            return Member.AreAllPrivateIn(type) ? throw Misfit(map, type) : ToRecord(map, type);
         }
 
         /// <summary>A member that kept its default without a word would pass for something that the actor said.</summary>

@@ -52,6 +52,9 @@ namespace Decant.Bodies
 
         public static Member[] Of(Type type) => Known.GetOrAdd(type, _ => Find(type).ToArray());
 
+        /// <summary>Whether the type has a value, of which no part can be written or read.</summary>
+        public static bool AreAllPrivateIn(Type type) => Of(type).Length == 0 && HasPrivateFields(type);
+
         public static string SnakeCase(string name) =>
             Regex.Replace(name, "(?<=[a-z0-9])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])", "_").ToLowerInvariant();
 
@@ -75,6 +78,10 @@ namespace Decant.Bodies
         /// <summary>The field that the compiler makes for a property such as <c>int Level { get; }</c>.</summary>
         static FieldInfo BackingField(PropertyInfo property) =>
             property.DeclaringType.GetField($"<{property.Name}>k__BackingField", BindingFlags.NonPublic | BindingFlags.Instance);
+
+        static bool HasPrivateFields(Type type) =>
+            type != null
+            && (type.GetFields(BindingFlags.NonPublic | BindingFlags.Instance).Any() || HasPrivateFields(type.BaseType));
 
         static bool IsIn(string space, Type type) => (type.Namespace + ".").StartsWith(space, StringComparison.Ordinal);
 

@@ -2,7 +2,6 @@ using System;
 using System.Collections;
 using System.IO;
 using System.Linq;
-using System.Reflection;
 using System.Text;
 
 namespace Decant.Bodies
@@ -35,6 +34,8 @@ namespace Decant.Bodies
             else if (value is Body body) Raw(body.Bytes);
             // To `is`, an array of sbyte or of a small enum is one of bytes too.
             else if (value.GetType() == typeof(byte[])) Binary((byte[])value);
+            else if (value is Array array && array.Rank > 1)
+                throw new ArgumentException($"a {value.GetType()} would arrive as one flat list; send an array of arrays");
             else if (value is IEnumerable && HasMembersBesideItems(value.GetType()))
                 throw new ArgumentException($"a {value.GetType()} has both items and members; send a type that has only one sort");
             else if (value is IDictionary map) Map(map, Deeper(depth));
@@ -108,12 +109,15 @@ namespace Decant.Bodies
         void Record(object value, int depth)
         {
             var type = value.GetType();
+            // The names of its parts are gone at run time, so it would arrive with the keys item1 and item2.
+            if (type.Namespace == "System" && type.Name.StartsWith("ValueTuple`", StringComparison.Ordinal))
+                throw new ArgumentException("a body can't hold a tuple; send new { x, y } for a struct, or an array for a Rust tuple");
             // Such a type, like DateTime or decimal, keeps its value private, so it would arrive empty.
             if (type.Namespace == "System" && !type.IsGenericType && type != typeof(object))
                 throw new ArgumentException($"a body can't hold a {type}; send a number or a text for it");
-            var members = Member.Of(type);
-            if (members.Length == 0 && HasPrivateFields(type))
+            if (Member.AreAllPrivateIn(type))
                 throw new ArgumentException($"a {type} would arrive empty; send a type with public fields for it");
+            var members = Member.Of(type);
             StartMap(members.Length);
             foreach (var member in members)
             {
@@ -121,10 +125,6 @@ namespace Decant.Bodies
                 Value(member.Get(value), depth);
             }
         }
-
-        static bool HasPrivateFields(Type type) =>
-            type != null
-            && (type.GetFields(BindingFlags.NonPublic | BindingFlags.Instance).Any() || HasPrivateFields(type.BaseType));
 
         void StartMap(int count)
         {
