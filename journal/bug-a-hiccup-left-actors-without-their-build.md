@@ -11,6 +11,9 @@ the old build. The one process that could have replayed them said that it was sa
 
 **The test.** `that_node_takes_the_actors_that_wait_for_its_build_before_its_drain_is_safe`, in `sim/src/scenes/releases.rs`, which failed before.
 
-**What is left.** A drain gives this 30 s at most, since an actor whose replay fails would come again and again. Nor does it wait for an owner that takes over 3 s to load the first of them. Such actors wait as they did, and status names them.
+**What a tester of this fix found.** A drain gave this 30 s at most, since an actor whose replay fails would come again and again. With 3,500 actors it said "safe" when half were done. That time now counts from the last new actor
+(`a_drain_replays_waiting_actors_for_as_long_as_new_ones_come`). A node takes some 50 a second, so thousands can make it miss its deadline.
+
+**What is left.** A drain doesn't wait for an owner that takes over 3 s to load the first of them. Such actors wait as they did, and status names them.
 
 **The cost.** Such a drain takes 3 s longer after a death, or after an outage of the directory. The peer protocol has a new purpose for a move.

@@ -103,8 +103,10 @@ impl Node {
             Traffic::ToTarget(id, message) => {
                 let mut ready =
                     self.membership.is_joined() && log.is_open() && self.chain.stays_open();
-                if matches!(&message, ToTarget::Offer(it) if it.purpose == Purpose::Replay) {
-                    ready &= self.placement.drain.note_replay(cx);
+                if let ToTarget::Offer(offer) = &message
+                    && offer.purpose == Purpose::Replay
+                {
+                    ready &= self.placement.drain.note_replay(cx, offer.record.range.first);
                 }
                 let is_offer = matches!(message, ToTarget::Offer(_));
                 self.handoffs.handle_at_target(

@@ -25,6 +25,7 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::driver::Action;
 use crate::health;
+use crate::ids::ActorId;
 use crate::load::{Cargo, Deadline};
 use crate::time::{Instant, TrueSince};
 
@@ -60,6 +61,8 @@ struct Run {
     /// Until when it may be offered an actor that only its build can replay, and since when it could have taken such.
     replays_until: Instant,
     replaying: TrueSince,
+    /// Those that it has been offered. That time begins again with each new one.
+    replays: BTreeSet<ActorId>,
 }
 
 /// Whether new clients are accepted. An empty node waits for the last handshakes and goodbyes before
@@ -107,6 +110,7 @@ impl Drain {
                 is_inherited: false,
                 replays_until: cx.now.instant,
                 replaying: TrueSince::default(),
+                replays: BTreeSet::new(),
             });
             cx.notice(Notice::Info("the drain begins".into()));
         }
@@ -257,9 +261,13 @@ impl Drain {
     }
 
     /// Notes the offer of an actor that waits for this build. Returns whether the node still takes such.
-    pub(crate) fn note_replay(&mut self, cx: &Context) -> bool {
-        self.run.iter_mut().for_each(|run| run.replays_until = cx.after(WAIT_FOR_REPLAYS));
-        self.run.is_none() || self.awaits_replays(cx)
+    pub(crate) fn note_replay(&mut self, cx: &Context, actor: ActorId) -> bool {
+        let Some(run) = &mut self.run else { return true };
+        run.replays_until = cx.after(WAIT_FOR_REPLAYS);
+        if run.replays.insert(actor) {
+            run.replaying = TrueSince::default();
+        }
+        self.awaits_replays(cx)
     }
 
     /// A recovery may give its dependant's actors to other builds, which know that they wait only once they are loaded.
@@ -505,4 +513,34 @@ fn late_writers(cx: &Context, run: &Run) -> Option<String> {
              if that lasts, look at their links to the directory and to all other nodes"
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::config::{Config, Identity};
+    use crate::ids::NodeId;
+    use crate::time::{Now, WallTime};
+
+    /// The first second of two minutes in which a drain refuses that second's actor.
+    fn first_refusal(actor: fn(u64) -> u64) -> Option<u64> {
+        let now = Now { instant: Instant(0), wall: WallTime(0) };
+        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        cx.facts_mut().view.reachable = true;
+        let (mut drain, deadline) =
+            (Drain::default(), Deadline::none(&cx.config.tuning, now.instant));
+        drain.begin(cx, Remains::default(), deadline);
+        (0..120).find(|second| {
+            cx.facts_mut().now.instant = Instant(second * 1_000_000);
+            let is_taken = drain.note_replay(cx, ActorId(actor(*second).into()));
+            drain.expect_replays(cx);
+            !is_taken
+        })
+    }
+
+    #[test]
+    fn a_drain_replays_waiting_actors_for_as_long_as_new_ones_come() {
+        assert_eq!(first_refusal(|second| second), None);
+        assert_eq!(first_refusal(|second| second.min(50)), Some(80));
+    }
 }

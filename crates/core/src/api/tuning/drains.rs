@@ -52,5 +52,5 @@ pub(crate) const TIMEOUTS_FOR_THE_LAST_OF_A_BUILD: u32 = 2;
 /// The last node of a build waits this long for the offer of an actor that only it can replay: after the
 /// recovery that may have left one elsewhere, and after each such offer. That is longer than it is passed over.
 pub(crate) const WAIT_FOR_REPLAYS: Duration = secs(3);
-/// It takes such actors for this long at most, since one whose replay fails would come again and again.
+/// It gives up this long after the last new one, since one whose replay fails would come again and again.
 pub(crate) const TIME_FOR_REPLAYS: Duration = secs(30);
