@@ -69,7 +69,9 @@ impl Node {
                 if let BackupOrder::Cut(number) = order {
                     self.backup.cut(cx, (&self.log, &self.chain, &self.host), number);
                 }
-                return Ok(Some(Reply::Backup(self.backup.obey(cx, order))));
+                let status = self.backup.obey(cx, order);
+                self.placement.drain.note_backup(cx, self.backup.needs_log());
+                return Ok(Some(Reply::Backup(status)));
             }
             Command::Salvage { dead, start_empty } => {
                 let loss = self.recovery.salvage(cx, dead, start_empty);

@@ -55,6 +55,8 @@ struct Run {
     refusing_since: Option<Instant>,
     is_late: bool,
     headway: Headway,
+    /// Whether a backup needed its log in the last pass.
+    awaited_backup: bool,
     safe_at: Option<Instant>,
     /// Whether it began before the node restarted itself.
     is_inherited: bool,
@@ -106,6 +108,7 @@ impl Drain {
                 refusing_since: None,
                 is_late: false,
                 headway: Headway::new(cx.now.instant),
+                awaited_backup: false,
                 safe_at: None,
                 is_inherited: false,
                 replays_until: cx.now.instant,
@@ -193,6 +196,16 @@ impl Drain {
         let is_rested = is_emptying && !remains.moves_sockets;
         let is_meant_to_wait = owned + lent == 0 && (awaits_clients || is_rested);
         run.headway.note(reading, is_meant_to_wait, cx.now.instant);
+    }
+
+    /// The end of a wait for a backup is progress, or its standstill would be blamed on something else.
+    pub(crate) fn note_backup(&mut self, cx: &Context, needs_log: bool) {
+        if let Some(run) = &mut self.run
+            && std::mem::replace(&mut run.awaited_backup, needs_log)
+            && !needs_log
+        {
+            run.headway.note_gain(cx.now.instant);
+        }
     }
 
     pub(crate) fn stands_still(&self, cx: &Context) -> bool {

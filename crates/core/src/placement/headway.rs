@@ -35,13 +35,17 @@ impl Headway {
     pub(super) fn note(&mut self, reading: Reading, is_meant_to_wait: bool, now: Instant) {
         let left = std::array::from_fn(|it| reading.left[it].min(self.best.left[it]));
         if left != self.best.left || is_meant_to_wait {
-            (self.gained_at, self.copied_at) = (now, Some(now));
+            self.note_gain(now);
         } else if reading.undone != self.best.undone {
             self.copied_at = None;
         } else if reading.copied_bytes != self.best.copied_bytes || reading.is_paced {
             self.copied_at = self.copied_at.map(|_| now);
         }
         self.best = Reading { left, ..reading };
+    }
+
+    pub(super) fn note_gain(&mut self, now: Instant) {
+        (self.gained_at, self.copied_at) = (now, Some(now));
     }
 
     pub(super) fn is_lacking(&self, now: Instant) -> bool {

@@ -74,6 +74,9 @@ fn a_drain_that_waits_for_a_backup_says_so() {
         let names_it = drain.blocked.as_ref().is_some_and(|it| it.contains("backup"));
         ensure!(!drain.safe && names_it, Progress, "{drain:?}");
         world.order(1, Command::Backup(BackupOrder::End(CutNumber(1))));
+        let status = world.status(1)?;
+        let said = [status.problems, status.warnings].concat().concat();
+        ensure!(!said.contains("no progress"), Undisturbed, "after the backup it says {said:?}");
         world.until_safe(1, 30 * SECOND).map(drop)
     });
 }
