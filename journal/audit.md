@@ -556,20 +556,23 @@ Except by a salvage, none lost, repeated or reordered an acknowledged message, a
 | 839a5370 | 2187691908 | the audit, 18 episodes | 583,190 | passed |
 | 839a5370 | 116175 | the recorder: overlapping faults, releases and a restore | 58,609 | **failed** (51) |
 | 839a5370 | 103765 | a salvage | 5,924 | passed |
+| d4db379a | 129610 | large states and bursts | 48,207 | **failed** (51) |
+| d4db379a | 126124 | wrong clocks | 29,500 | **failed** (50) |
 
-The audit's S3 server was told once, after 67 episodes, to give back the space of deleted objects.
+The recorder's checker noticed all 11 errors that were planted in the record of 56982. The audit's S3 server was told once, after 67 episodes, to give back the space of deleted objects.
 
 Of the 98 scripts that first showed the bugs of d22bcac, 97 held at d6dc2fb7. The other stopped with an error, and held with the line `# end` in `token.key`, as before. Two runs cut the power again and again, and lost none of
 68,001 turns. With its logs' syncs left out, that script failed, as it must. The recorder's short cases held. In one, a node with 14,001 awake actors and 5,000 plain connections drained in 4.4 s, and each connection went on.
 In another, a backup named 30 of 60 halted actors and counted the rest, so 44 is mended.
 
-Four known issues were played on real processes, and showed at all three commits. A sold lot came back as an open one after a move, since its `untagged` variants looked alike. An actor gave no answer for 15 s, when the target
+Four known issues were played on real processes, and showed at the first three commits. A sold lot came back as an open one after a move, since its `untagged` variants looked alike. An actor gave no answer for 15 s, when the target
 of its move died in an outage. A timer of 40 s fired within 10 s, when all nodes restarted with their clocks a minute ahead. And a drain without doors closed a plain client. The first three held without their triggers.
 
 48. **A starved node gave no status for 10 s.** With 0.046 cores it began to empty itself after 25.4 s, and the audit, which asks from 25 s on, got no answer. It kept its id and its connections. The same episode passed once at 839a5370, which shows no mend.
 49. **An answer waited 2.3 s, where the recorder allows 2.** Its actor saves 2.5 MB after each turn, and ran turns throughout, while other runs filled the cores. The episode's backup and drain had ended. That this was overload is inferred.
 50. **Timers fired early by the client's clock, when their actor came to a node whose clock was ahead.** With up to three wrong clocks of five, 6 of 1,414 timers of 3 s were early, by up to 1.7 s. d7f8bdc4 mended the larger part: after it 2 of 1,374 were
-    early, by 0.2 s. What is left is a node that is under a second ahead. One move to a node that is 0.9 s ahead fires such a timer after 2.1 s, in 4 of 4 tries at the two later commits. With 0 or 2.5 s it is on time.
-51. **Four failures were the recorder's own.** In 104127 its tokens lasted 200 s, so a node whose clock was 30 minutes ahead denied 236 joins. In 104622 it couldn't look up the id of an actor that the salvage had lost altogether, so 4 of 19 lost answers
+    early, by 0.2 s. What is left is a node that is under a second ahead. One move to a node that is 0.9 s ahead fires such a timer after 2.1 s, in 5 of 6 tries at the later commits. With 0 or 2.5 s it is on time.
+    At d4db379a 2 of 1,008 were early, by 0.2 s.
+51. **Five failures were the recorder's own.** In 104127 its tokens lasted 200 s, so a node whose clock was 30 minutes ahead denied 236 joins. In 104622 it couldn't look up the id of an actor that the salvage had lost altogether, so 4 of 19 lost answers
     weren't compared with the named ranges. In 106621 the TypeScript library refused four asks at once on a channel that the actor had ended, and they never ran; its code for that is `left`, which misleads. In 116175 four asks that had run
-    [failed as `ended`](bug-an-ask-that-ran-got-its-channels-error.md) when the game closed their channels, which is new and right.
+    [failed as `ended`](bug-an-ask-that-ran-got-its-channels-error.md) when the game closed their channels, which is new and right. So did 25 in 129610.
