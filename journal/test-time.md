@@ -70,3 +70,6 @@ Three other nodes had found the directory unreachable 5 s before. Why so many tu
 
 `five_thousand_clients_of_one_address_log_in_at_once_and_hand_over` needs the CPU time for its handshakes within the 15 s that a library waits. It passed on one core of a busy machine, nodes and clients together, and failed on a quarter of one.
 `make test` runs it alone, so only a run beside much other work can fail it.
+
+**Close to its limit.** In 141 runs on a loaded machine, `pushes_whose_keys_never_repeat_count_against_their_subject` never failed, but a node grew by 46 to 95 MB where 100 are allowed. All of that comes within a third of a second,
+in many buffers of 32 to 512 KB, while a burst runs at 64 actors. No one cause was found, and nothing was changed.
