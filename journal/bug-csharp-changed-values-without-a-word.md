@@ -6,7 +6,7 @@ of the packer and the mapper found more, and a test showed each.
 | what the game did | what happened | now |
 | --- | --- | --- |
 | sent a tuple | its keys were `item1` and `item2` | refused |
-| sent `null` as the body | it arrived as `{}`, so as defaults, or as `Some` of them | it is nil, as in TypeScript |
+| sent `null` as the body | it arrived as `{}`, which an `Option` of a struct with defaults takes for `Some` | it is nil, as in TypeScript |
 | sent an `int[,]` | it arrived as one flat list | refused |
 | read an id as a `double`, or 16,777,217 as a `float` | it was rounded | refused |
 | read 1e300 as a `float` | it was infinite | refused |
@@ -21,9 +21,10 @@ of the packer and the mapper found more, and a test showed each.
 **What is no wrong value.** The tester also read that a `u128` or an `i128` reaches clients as 16 bytes. So it does, and exactly: C# refuses to read them as a number, and the node refuses a number that JSON
 has rounded. Writing the small ones as integers would give one field two types, and let JavaScript round it. The documents now give the form, and C#'s error says what to do.
 
-**What stays.** A fraction loses its last digits in a `float`. Half of a surrogate pair becomes U+FFFD, as in TypeScript, since a chat line that was cut shouldn't throw. In TypeScript `-0` goes as 0, since an integer field
+**What stays.** The node reads a body of nil as `{}` if its type has no nil, on purpose, so `null` still gives a plain struct its defaults. The first test of `null` expected a refusal there, and failed.
+A fraction loses its last digits in a `float`. Half of a surrogate pair becomes U+FFFD, as in TypeScript, since a chat line that was cut shouldn't throw. In TypeScript `-0` goes as 0, since an integer field
 would refuse the float, and keys that differ only in type, such as `None` and `Some("null")`, are one key of an object. That last was only read.
 
 **The tests** are those from `AValueTupleIsRefused` to `AnIntegerOf128BitsIsOnlyReadAsItsBytes` in `BodyTests.cs`, `ABodyOfNullIsNotAnEmptyMap` in `Calls.cs`, and `an_integer_of_128_bits_is_exact_or_refused`.
 
-**What it costs.** A game that passed `null` for no body gets `malformed`. One that reads large integers as floats must read them as integers.
+**What it costs.** A game that reads large integers as floats must read them as integers.

@@ -1,8 +1,10 @@
 using System;
 using System.Collections.Generic;
 using System.Linq;
+using System.Text;
 using System.Threading;
 using System.Threading.Tasks;
+using Decant.Sockets;
 
 namespace Decant.Tests
 {
@@ -51,14 +53,35 @@ namespace Decant.Tests
             Check.Same(Check.Throws<DecantException>(() => client.Join("lobby/late")).Scope, Scope.Session);
         }
 
-        /// <summary>As {} it would fill a struct with its defaults. A line has none, so the reason tells them apart.</summary>
+        /// <summary>Keeps what is sent, with one character for each byte.</summary>
+        sealed class Tapped : ISocket
+        {
+            public ISocket Inner;
+            public StringBuilder Sent;
+
+            public bool HasOpened => Inner.HasOpened;
+            public string Problem => Inner.Problem;
+            public byte[] Receive() => Inner.Receive();
+            public void Dispose() => Inner.Dispose();
+
+            public void Send(byte[] message)
+            {
+                Sent.Append(message.Select(it => (char)it).ToArray());
+                Inner.Send(message);
+            }
+        }
+
+        /// <summary>To an <c>Option</c> of a struct with defaults, {} is <c>Some</c>. The arcade has none, so this looks at the bytes.</summary>
         public static async Task ABodyOfNullIsNotAnEmptyMap()
         {
-            var lobby = GameLoop.Connect().Join("lobby/null");
-            var ofNone = await Check.Fails(lobby.Ask("say"), Scope.Message, Code.Malformed);
-            var ofNull = await Check.Fails(lobby.Ask("say", null), Scope.Message, Code.Malformed);
-            Check.That(ofNone.Message.Contains("missing field"), ofNone.Message);
-            Check.That(!ofNull.Message.Contains("missing field"), ofNull.Message);
+            var sent = new StringBuilder();
+            var client = GameLoop.Connect(config => config.OpenSocket =
+                url => new Tapped { Inner = new NetSocket(url, Pins.From(config.PinnedCertificates)), Sent = sent });
+            var lobby = client.Join("lobby/null");
+            await Check.Fails(lobby.Ask("without"), Scope.Message, Code.Unknown);
+            await Check.Fails(lobby.Ask("with_null", null), Scope.Message, Code.Unknown);
+            Check.That(sent.ToString().Contains("without\u0001\u0080"), "no body is not {}");
+            Check.That(sent.ToString().Contains("with_null\u0001\u00c0"), "null is not nil");
         }
 
         /// <summary>Microsoft's runtime goes on at once with only the first who awaits a task.</summary>
