@@ -10,3 +10,6 @@ A client that is too slow for its deliveries keeps its socket busy, so it is nam
 **The tests.** `a_flow_that_has_only_just_begun_is_no_sign_of_a_slow_client` in the gateway, and `a_check_tells_a_flow_that_has_just_begun_from_one_that_lasts` in the edge. In the tester's case all four clients now get all 1,000 pushes, in two runs of two.
 
 **The cost.** 32 bytes for each connection. A slow client that was idle for long is excused what is undelivered at its first check, as it mostly was before. Other systems than Linux have no such count, and go by the one look.
+
+**What its tester found.** A player who read nothing resumed twice a second on a connection that it had left idle. Each first check excused its whole backlog, so it kept 66 MB and not 4, and its room waited for it.
+Idleness now counts only from 8 s after a connection's last resume (`a_client_earns_no_excuse_by_resuming_on_a_connection_that_it_has_left_idle`). In that time a starved node's client is judged by the one look again.
