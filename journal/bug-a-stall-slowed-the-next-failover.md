@@ -16,3 +16,4 @@ The fix at first reworded promise 8 to allow this. That was wrong, and the wordi
 **Why no rule of the libraries mends it.** They see a silence, an answer and another silence, whether the node is starved or has died after a stall. Only a dial tells which. The promise needs that dial within 3 s of the ping,
 and [the mend of an overload](bug-dials-fed-an-overload.md) needs it not to come for 10 s: `dials back off from one silence to the next` has just these inputs. Backing off only from the second silence on would
 keep the promise, and cost each client of a starved node one more dial, each time that it has forgotten. That was not built, since it loosens that test.
+To keep the spare open after a stall, and probe on it at the next silence, would need no more dials. It was only weighed: it changes what about ten conformance cases demand, and helps no client whose dial the stall has held up too.

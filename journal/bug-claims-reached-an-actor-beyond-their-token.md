@@ -10,3 +10,4 @@ Otherwise any good token would let an expired one [bring a lost right back](bug-
 **The test.** `a_token_gives_its_claims_to_no_actor_that_it_does_not_cover`, in the gateway, fails without the fix.
 
 **The cost.** A channel is 8 bytes larger, and a message costs one more test. What peers say has changed.
+An expired token's resume that needs a renewal, and gets one that doesn't cover it, ends as `expired` after 8 s, and without a sleeper's last deliveries.

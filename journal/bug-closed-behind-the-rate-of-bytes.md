@@ -30,5 +30,8 @@ is over half full. Its unread confirmations are then excused, as they are while 
 **What that left.** While the pool was over half full, the first bug was back. A larger reserve would only take more accounts to fill.
 
 **The last fix.** The gateway doesn't pause a connection for its rate of bytes, so it gave that excuse only for the rate of messages. Now it also gives it to one that it would read ahead if there were room.
-A hoarder gains nothing that the rate of messages didn't give it. The tests are `a_player_who_uploads_beyond_its_rate_is_not_closed_beside_a_busy_actor`, which was the known issue, and
+The tests are `a_player_who_uploads_beyond_its_rate_is_not_closed_beside_a_busy_actor`, which was the known issue, and
 `a_client_in_debt_is_excused_its_confirmations_only_if_there_is_no_room_to_read_ahead`. An actor's own limit of 64 MB [still counts](bug-unread-confirmations-filled-an-actor.md) those bytes.
+
+**Its cost,** as a tester measured it. While four backends kept the pool half full, one account in debt that confirmed nothing was sent 88 MB and was still open, where it had been closed at 23 MB. With small messages
+the rate of messages allowed that before. It is a known issue. To cap the excuse at what a library's window can hide has not been tried.
