@@ -390,6 +390,8 @@ impl Actor {
                 let is_outdated =
                     matches!(mail, SessionMail::Dismiss { epoch, .. } if epoch < session.holder.epoch);
                 if session.is_open() && !is_outdated {
+                    // Its leave waits in a hold, which must not wait for it in turn.
+                    session.going_away |= matches!(mail, SessionMail::Dismiss { .. });
                     let why = match mail {
                         SessionMail::Dismiss { is_denied: true, .. } => shut_out(),
                         _ => Failure::new(Code::Left, "the client left"),
@@ -401,6 +403,7 @@ impl Actor {
             }),
             SessionMail::Halted(epoch) => sessions.with(id, |session, feed| {
                 if session.is_open() && epoch >= session.holder.epoch {
+                    session.going_away = true;
                     let why = Failure::new(
                         Code::Halted,
                         "the channel was closed while its actor was halted",

@@ -387,6 +387,24 @@ fn a_node_that_delivers_nothing_holds_up_a_full_actor_only_for_seconds() {
     });
 }
 
+/// Its gateway answers no question about it any more, and its leave can't run in a hold.
+#[test]
+fn a_plain_client_that_hangs_up_ends_the_hold_for_its_node() {
+    tell_with(small_actors, |world| {
+        let (speaker, listener) = speaker_and_listener(world)?;
+        world.delay_packets(0, 1, SECOND / 2);
+        (0..10).try_for_each(|_| world.send_from(speaker, burst_of(100)))?;
+        world.run_for(SECOND / 10)?;
+        world.send_from(speaker, Deed::Nothing)?;
+        world.run_for(SECOND / 10)?;
+        assert!(!world.is_answered(speaker), "the actor isn't held");
+        world.player_hangs_up(listener.player)?;
+        world.run_for(SECOND)?;
+        ensure!(world.is_answered(speaker), Undisturbed, "it waits for a client that has gone");
+        Ok(())
+    });
+}
+
 /// Each actor makes one delivery, so none of them could have waited.
 #[test]
 #[should_panic(expected = "was closed: TooSlow: one node kept")]
