@@ -29,4 +29,7 @@ time forward by the uptime was rejected: one machine's faulty monotonic clock co
 **What stays.** A jump while all nodes are down, for which [no fix is possible](bug-a-dead-node-missed-a-jump.md). Nor is one for a pause of all machines, which every clock shows just as it shows a jump. In a cluster of two, one machine's pause
 counts as a jump too, since nothing overrules it until the pong. Two nodes' readings can differ by the time of a message, so an actor that arrives ignores a lead of under a second.
 
+A check of the promises showed that on real nodes: `known_issue_no_timer_fires_early_on_neighbours_whose_clocks_are_under_a_second_ahead`. A lower limit would put timers off with right clocks, whenever a new node's first pongs were slow. Each reading could
+carry a bound on its error, from the round trips that it came by, and the limit could follow that. That was not tried.
+
 **The cost.** An actor logs 18 bytes with its first timer, and again only if its time has shifted or all nodes have stopped. A sleeper with a timer takes 24 bytes more in memory. The log, the index and the pong have changed, in their new versions.

@@ -559,6 +559,18 @@ fn no_timer_is_late_because_one_machine_was_paused() {
     );
 }
 
+/// So small a lead could as well be an error of a node's reading of the uptime.
+#[test]
+#[should_panic(expected = "it fired early")]
+fn known_issue_no_timer_fires_early_on_neighbours_whose_clocks_are_under_a_second_ahead() {
+    tell(|world| {
+        let ring = world.ring_after(1);
+        ring[..2].iter().for_each(|it| world.machines[*it].wall_offset = 900 * MILLISECOND as i64);
+        world.run_for(2 * SECOND)?;
+        expect_timer_on_time(world, |world| world.place(SAVED, ring[1]))
+    });
+}
+
 /// No clock is left that could tell the nodes that an hour hasn't passed.
 #[test]
 #[should_panic(expected = "it fired early")]
