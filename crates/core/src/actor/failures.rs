@@ -7,7 +7,7 @@
 use decant_wire::{Code, Delivery, Failure};
 
 use super::Setup;
-use super::parking::{Parked, Unrun, may_have_run, may_run_later};
+use super::parking::{Parked, Unrun, may_have_run, may_run_later, waits_in_line};
 use super::runtime_state::{Asker, RuntimeState, Sink};
 use super::turn::Input;
 use crate::ids::ParkedId;
@@ -25,8 +25,7 @@ impl RuntimeState {
             }
             Input::Letter(Letter { from, content, .. }) => {
                 if content.keeps_order() && self.parking.has_line_of(from) {
-                    let reason = format!("it waits behind an earlier letter from {from}");
-                    return Some(Failure::new(Code::Halted, reason));
+                    return Some(waits_in_line(from));
                 }
                 content.is_orphan_in(self.life)
             }

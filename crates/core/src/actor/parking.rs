@@ -96,6 +96,11 @@ pub(super) fn waits_for_its_turn() -> Failure {
     Failure::new(Code::Halted, "it waits, since many turns of its handler are overdue")
 }
 
+/// Why a letter is parked that has had no try yet.
+pub(super) fn waits_in_line(from: &Address) -> Failure {
+    Failure::new(Code::Halted, format!("it waits behind an earlier letter from {from}"))
+}
+
 /// Whether a letter's turn was refused because its receiver can't know if it has had one before.
 pub(super) fn may_have_run(why: &Failure) -> bool {
     why.code == Code::Expired
@@ -184,13 +189,17 @@ impl Parking {
         })
     }
 
-    /// Has the letters that are in line now wait no longer. Each is tried first, since most may only
-    /// be held up. Returns the inputs that are in no line, and have had a try. A letter that may have
-    /// run is not to be returned with all the others, since its sender would hear that it never ran.
+    /// Has the letters that are in line now wait no longer. Those that were only held up are tried first.
+    /// Returns the inputs that have had a try, and must get no other. A letter that may have run is
+    /// not to be returned with all the others, since its sender would hear that it never ran.
     pub(super) fn clear_lines(&mut self, action: ParkedAction) -> Vec<ParkedId> {
         self.order = Some((self.last, action));
         let waits = waits_for_its_turn();
-        let failed = self.iter().filter(|(id, it)| !self.in_line.contains(id) && it.why != waits);
+        let is_held_up = |id, it: &Parked| {
+            let sender = it.input.place_in_line().filter(|_| self.in_line.contains(&id));
+            it.why == waits || sender.is_some_and(|(from, _)| it.why == waits_in_line(from))
+        };
+        let failed = self.iter().filter(|(id, it)| !is_held_up(*id, it));
         let meant = failed.filter(|(_, it)| action != ParkedAction::Return || !it.may_have_run());
         meant.map(|(id, _)| id).collect()
     }
@@ -381,6 +390,16 @@ mod tests {
         assert_eq!(parking.next_to_try(Life::default()), Some(ParkedId(2)));
         parking.finish(ParkedId(2));
         assert_eq!((parking.len(), parking.line_bytes(), parking.lines.len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn an_order_to_discard_takes_the_letter_that_has_failed_at_once_and_not_those_behind_it() {
+        let (parking, from) = (&mut Parking::default(), "hero/ann".parse().unwrap());
+        park_letter(parking, "hero/ann");
+        let why = waits_in_line(&from);
+        let letter = Unrun::Letter { from, content: Content::Tell(message(), Life::default()) };
+        parking.add(letter, Instigator::default(), why, WallTime(0));
+        assert_eq!(parking.clear_lines(ParkedAction::Discard), [ParkedId(1)]);
     }
 
     #[test]

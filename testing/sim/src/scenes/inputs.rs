@@ -855,6 +855,35 @@ fn an_order_that_discards_the_parked_inputs_of_a_halted_actor_is_not_said_to_be_
     });
 }
 
+/// It would else be tried again when the actor goes on, perhaps by a build that can run it.
+#[test]
+fn an_order_reaches_the_parked_letter_of_a_halted_actor_and_spares_the_one_behind_it() {
+    const MATCH: u32 = 2;
+    let little_room = |plan: &mut Plan| plan.config.tuning.credit.stranded_bytes = 2000;
+    tell_with(little_room, |world| {
+        let (seat, writer) = (world.sit(MATCH)?, world.sit(SAVED)?);
+        world.ask(writer, new_letter_and_old(MATCH))?;
+        world.run_for(SECOND)?;
+        let one = Deed::Later(Occasion::Result, Deed::Bug.into());
+        world.ask(seat, (0..4).fold(one, |it, _| Deed::Both(it.clone().into(), it.into())))?;
+        let owner = world.owner(MATCH)?;
+        world.await_problem(owner, "too many parked inputs")?;
+
+        let name = || ActorName::Address(address(MATCH));
+        world.treat_parked(name(), ParkedAction::Return)?;
+        let contents = world.show(address(MATCH))?.and_then(|it| it.contents);
+        let parked = contents.into_iter().flat_map(|it| it.parked);
+        let letters = parked.filter(|it| it.other.is_some()).count();
+        ensure!(letters == 1, Contract, "{letters} letters are left");
+        world.history().is_mended = true;
+        world.order(owner, Command::Treat(name(), Remedy::Resume));
+        world.until("the good letter", |world| world.has_run(is_letter))?;
+        world.until("the returned letter", |world| world.has_run(has_come_back))?;
+        // The effects whose results it had dropped run again.
+        world.run_for(SECOND)
+    });
+}
+
 #[test]
 fn a_sleeper_runs_its_parked_result_once_the_quarantine_is_lifted() {
     tell(|world| {
