@@ -270,7 +270,8 @@ impl Instance for Actor {
             self.state.last = Some(TurnId(0));
             std::panic::resume_unwind(Box::new("panicked as asked"));
         }
-        if deed == Deed::Spoil {
+        let is_absence = matches!(input, Input::Away(_) | Input::Leave(_));
+        if deed == Deed::Spoil || (is_absence && self.witness.history().absences_spoil) {
             self.is_spoiled = true;
             return Ok(None);
         }

@@ -46,12 +46,14 @@ pub(super) struct Inputs {
     pub(super) bytes: usize,
     /// How many of them are news of a client's presence.
     news: usize,
+    leaves: usize,
 }
 
 impl Inputs {
     fn insert(&mut self, place: usize, input: Input) {
         self.bytes += input.weight();
         self.news += usize::from(is_news(&input));
+        self.leaves += usize::from(matches!(input, Input::Leave { .. }));
         self.all.insert(place, input);
     }
 
@@ -96,6 +98,7 @@ impl Inputs {
         let input = self.all.pop_front()?;
         self.bytes -= input.weight();
         self.news -= usize::from(is_news(&input));
+        self.leaves -= usize::from(matches!(input, Input::Leave { .. }));
         Some(input)
     }
 }
@@ -173,12 +176,17 @@ impl Mailbox {
         }
     }
 
-    /// The next input from within that doesn't follow a postponed letter.
+    /// Whether a client's absence, return or leave is ready to run.
+    pub(super) fn has_news_or_leaves(&self) -> bool {
+        [&self.from_clients, &self.from_within].iter().any(|it| it.news + it.leaves > 0)
+    }
+
     pub(super) fn has_letters_or_results(&self) -> bool {
         let is_one = |it: &Input| matches!(it, Input::Letter(_) | Input::EffectDone { .. });
         self.postponed.values().chain([&self.from_within]).flat_map(|it| &it.all).any(is_one)
     }
 
+    /// The next input from within that doesn't follow a postponed letter.
     fn next_from_within(&mut self) -> Option<Input> {
         loop {
             let input = self.from_within.pop_front()?;

@@ -42,6 +42,7 @@ pub(super) struct Run<'a, 'b> {
     /// No turn starts from then on, because the node may no longer own the actor.
     pub(super) deadline: Instant,
     pub(super) may_share_a_check: bool,
+    pub(super) was_taken_back: bool,
     pub(super) room_for_letters: usize,
     pub(super) room_to_linger: usize,
     pub(super) is_outflow_short: bool,
@@ -113,6 +114,7 @@ impl Actor {
             && self.state.halt().is_none()
             && !self.state.needs_replay()
             && !self.is_held()
+            && !self.must_become_careful(run)
             && let Some(input) = self.next_input(run.runner.setup, run.time, run.report)
         {
             let replays = self.replays(setup)
@@ -141,6 +143,12 @@ impl Actor {
             }
             began = ended;
         }
+    }
+
+    /// What a visit finds of its clients may come again only with a later sweep. So an actor that a turn has
+    /// rewound leaves it to its next visit, which saves each turn.
+    fn must_become_careful(&self, run: &Run) -> bool {
+        run.was_taken_back && self.unsaved.is_some() && self.mailbox.has_news_or_leaves()
     }
 
     fn run_unsaved(&mut self, run: &mut Run, input: Input) {

@@ -131,6 +131,8 @@ pub(crate) struct History {
     pub(crate) expected_bytes: usize,
     /// Whether the handlers that panic or hang by mistake have stopped doing so.
     pub(crate) is_mended: bool,
+    /// Whether a client's absence or leave gives a state that can't be saved. Only stories set this.
+    pub(crate) absences_spoil: bool,
     /// Whether all that could run by itself has had the time to.
     pub(crate) is_at_rest: bool,
     /// The actors at which the operator has had parked inputs retried.

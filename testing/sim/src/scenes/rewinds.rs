@@ -415,6 +415,26 @@ fn so_does_a_letter_that_panics_and_is_slow_to_come_again() {
     });
 }
 
+/// Only a sweep finds that the client's time is over, and sweeps are further apart than an actor is careful.
+#[test]
+fn so_does_a_client_whose_absence_leaves_a_state_that_cannot_be_saved() {
+    let adjust = |it: &mut Plan| {
+        plan(it);
+        it.config.session_timeout = Duration::from_secs(30);
+    };
+    tell_with(adjust, |world| {
+        let (seat, absent) = (world.sit_at_home(MATCH)?, world.sit(MATCH)?);
+        world.history().absences_spoil = true;
+        world.cut_connections(absent.player)?;
+        world.keep_asking(seat, 55 * SECOND)?;
+        ensure!(world.rewinds(seat) == 1, Rewinds, "it went back {} times", world.rewinds(seat));
+        assert_eq!(world.parked_at(MATCH)?, 1);
+        world.history().absences_spoil = false;
+        world.treat_parked(ActorName::Address(address(MATCH)), ParkedAction::Retry)?;
+        world.player_returns(absent.player)
+    });
+}
+
 /// The attach from the client's new node waits behind a long turn, and is in the visit that is discarded.
 #[test]
 fn turns_that_are_taken_back_leave_no_client_away_that_has_changed_nodes() {

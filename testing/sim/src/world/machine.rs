@@ -422,11 +422,14 @@ impl World {
                 self.has_closed_clients |= !self.plan.is_gentle();
             }
             // Nobody has seen the turns of a shared check, so this excuses no rewind.
-            Warning::TakenBack { why, .. } if why.to_string().contains(SPOILED) => {
+            Warning::TakenBack { actor, why }
+                if why.to_string().contains(SPOILED) && !self.plan.real_time.has(actor) =>
+            {
                 self.totals.count("shared checks that failed", 1);
             }
-            Warning::TakenBack { actor, .. } => {
-                ensure!(!is_deterministic(actor), Rewinds, "n{host}: {warning}");
+            Warning::TakenBack { actor, why } => {
+                let is_spoiled = why.to_string().contains(SPOILED);
+                ensure!(is_spoiled || !is_deterministic(actor), Rewinds, "n{host}: {warning}");
                 self.totals.count("replays that were given up", 1);
                 self.history().excuses.note_warning(actor);
             }
