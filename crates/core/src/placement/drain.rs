@@ -372,8 +372,8 @@ impl Drain {
         self.writing = Some((cx.submit(Txn { expect, write }), record));
     }
 
-    /// Notes what is left, and whether that makes the node safe to switch off.
-    pub(crate) fn review(&mut self, cx: &mut Context, remains: Remains) {
+    /// Notes what is left, and whether that makes the node safe to switch off. It isn't, unless its cordon `is_lasting`.
+    pub(crate) fn review(&mut self, cx: &mut Context, remains: Remains, is_lasting: bool) {
         let Some(run) = &mut self.run else { return };
         run.unloaded.note(cx.now.instant, remains.actors == 0 && remains.connections == 0);
         run.is_unloaded = remains.connections == 0 && !cx.view.names(cx.me.id);
@@ -392,7 +392,8 @@ impl Drain {
         {
             let left = cx.drain_deadline.and_then(|it| it.time_left(cx.now.instant));
             (run.safe_at, run.is_late) = (Some(cx.now.instant), left == Some(Duration::ZERO));
-            cx.notice(Notice::Info("the drain is done: safe to switch off".into()));
+            let outlook = if is_lasting { "safe to switch off" } else { "the node may come back" };
+            cx.notice(Notice::Info(format!("the drain is done: {outlook}")));
         }
         self.review_entrance(cx);
     }

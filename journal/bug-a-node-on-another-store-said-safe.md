@@ -1,0 +1,10 @@
+# A node on another store said that it was safe, and came back
+
+**How it showed.** A tester of the operator's tools read it in the code, and a story then showed it. A node that finds itself on a copy of the store drains without an order. It then said "safe to switch off", and
+`decant_drained` was 1. But it takes actors again as soon as its mount is right, perhaps just as its machine is switched off.
+
+**The cause.** That drain was reported as any other, though its cordon doesn't last.
+
+**The fix.** A drain is reported as safe only if its cordon lasts. An empty node on a copy says what to do, and is safe at once after `decant drain`.
+
+**The test** is `a_node_on_a_copy_is_safe_to_switch_off_only_by_order_and_then_stays_so` in `testing/sim/src/scenes/storage.rs`.
