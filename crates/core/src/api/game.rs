@@ -280,3 +280,22 @@ pub fn catching<T>(code: impl FnOnce() -> T) -> Result<T, String> {
         text.unwrap_or("a panic with no message").chars().take(PANIC_CHARS).collect()
     })
 }
+
+/// For tests that run no turn.
+#[cfg(test)]
+pub(crate) struct NoGame;
+
+#[cfg(test)]
+impl Game for NoGame {
+    fn create(&self, _: &Address) -> Result<Box<dyn Instance>, Failure> {
+        unreachable!()
+    }
+
+    fn load(&self, _: &Address, _: &[u8]) -> Result<Box<dyn Instance>, String> {
+        unreachable!()
+    }
+
+    fn replays(&self, _: &Address) -> bool {
+        false
+    }
+}

@@ -59,6 +59,10 @@ impl Host {
                 return false;
             }
             _ if !is_in_vain && self.storage.wake(&mut self.actors, id) => {}
+            // Nothing else bounds the batch of a log that can't commit. Its sender will repeat it.
+            Mail::Join { .. } | Mail::Letter { .. } if !log.has_room() && !log.has_lease(cx) => {
+                return false;
+            }
             Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } => {
                 if let Some(refusal) = self.new_actors.refusal(cx, envelope) {
                     // A node that has lost the shard doesn't know of newer actors. So the refusal
@@ -200,5 +204,51 @@ fn refuse(cx: &mut Context, log: &mut Log, mut refusals: Vec<Outgoing>) {
     if !refusals.is_empty() {
         let proof = log.next_batch();
         log.hold(cx, proof, &mut refusals);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use decant_wire::Message;
+
+    use super::*;
+    use crate::api::config::{Config, Identity};
+    use crate::api::game::NoGame;
+    use crate::api::tuning::log::UNCOMMITTED_BYTES;
+    use crate::ids::{Generation, Life, NodeId, StreamId};
+    use crate::mail::{Content, Letter};
+    use crate::time::{Now, WallTime};
+
+    #[test]
+    fn a_log_that_cannot_commit_takes_no_new_actors_once_it_is_full() {
+        let now = Now { instant: Instant(1), wall: WallTime(0) };
+        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        let (mut host, log) = (Host::new(cx, Arc::new(NoGame)), &mut Log::default());
+        let name = "x".repeat(100);
+        let is_made = |number: &usize| {
+            let message = Message { name: "gift".into(), body: Default::default() };
+            let letter = Letter {
+                from: "hero/ann".parse().unwrap(),
+                stream: StreamId(1),
+                seq: 1,
+                acked: 0,
+                content: Content::Tell(message, Life::default()),
+                instigator: Default::default(),
+                salvaged_from: None,
+            };
+            let to = format!("hero/{name}{number}").parse().unwrap();
+            let (id, mail) =
+                (host.setup.key.id_of(&to), Mail::Letter { to, letter, is_probe: false });
+            host.bring_in(
+                cx,
+                log,
+                &Envelope { to: id, via: NodeId(2), generation: Generation(1), mail },
+            )
+        };
+        let too_many = UNCOMMITTED_BYTES / name.len();
+        let made = (0..too_many).take_while(is_made).count();
+        assert!((1000..too_many).contains(&made), "{made} were made");
     }
 }
