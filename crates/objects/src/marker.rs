@@ -7,7 +7,7 @@
 //! The marker also names the cluster's *home*, the folder that has all its objects. Two clusters
 //! under one prefix therefore share no key, even if no marker is left to warn them.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, time::Duration};
 
 use crate::{Error, Objects, backend::Backend, folder, lanes::promptly};
 
@@ -140,13 +140,14 @@ impl Objects {
         }
     }
 
-    /// From now on requests are served, for as long as this marker is in the store.
-    pub fn serve(&self, marker: Marker) {
+    /// From now on requests are served, for as long as this marker is in the store. What a crash leaves
+    /// half written in a folder goes within `erase_within`.
+    pub fn serve(&self, marker: Marker, erase_within: Duration) {
         if self.service.marker.set(marker).is_ok()
             && let Some(root) = self.service.backend.folder().cloned()
         {
             let home = root.join(marker.home());
-            self.threads.handle.spawn_blocking(move || folder::remove_abandoned_drafts(&home));
+            self.threads.handle.spawn(folder::keep_removing_drafts(home, erase_within));
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A node that has read the cluster's marker notes that on its disk, and needs no answer from the
 //! store when it starts again. Otherwise an outage of the store would keep crashed nodes down.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, time::Duration};
 
 use decant_admin::Metrics;
 use decant_core::{
@@ -39,6 +39,7 @@ pub(crate) struct SnapshotStore {
     note_path: PathBuf,
     /// Only if it is about the store that is configured now.
     note: Option<Note>,
+    erase_within: Duration,
 }
 
 impl SnapshotStore {
@@ -57,7 +58,8 @@ impl SnapshotStore {
         let note_path = config.data_dir.join(NOTE_FILE);
         let note = fs::read(&note_path).ok().and_then(|text| serde_json::from_slice(&text).ok());
         let note = note.filter(|note: &Note| note.address == objects.address());
-        let store = Self { objects, note_path, note };
+        let erase_within = config.protocol.settings().erase_within;
+        let store = Self { objects, note_path, note, erase_within };
         store.check_access().await.map_err(|why| store.explain(why))?;
         Ok(store)
     }
@@ -100,7 +102,7 @@ impl SnapshotStore {
                 tracing::warn!(%why, "this node will need the object store for its next start");
             }
         }
-        self.objects.serve(marker);
+        self.objects.serve(marker, self.erase_within);
         Ok(())
     }
 

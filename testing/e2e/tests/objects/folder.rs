@@ -59,6 +59,18 @@ fn the_folder_stays_when_its_last_object_is_deleted() {
 }
 
 #[test]
+fn a_draft_that_another_nodes_crash_leaves_is_erased_without_a_restart() {
+    let root = tempdir().unwrap();
+    let _founder = Client::founder(Options::Folder(root.path().into()));
+    let other = Client::stranger(Options::Folder(root.path().into()));
+    other.objects.serve(MARKER, Duration::from_secs(2));
+    let home = root.path().join(format!("cluster-{MARKER}"));
+    fs::create_dir_all(&home).unwrap();
+    File::create(home.join("key#1")).unwrap();
+    eventually(|| check!(!home.join("key#1").exists(), "the draft stays")).unwrap();
+}
+
+#[test]
 fn what_a_crash_left_half_written_is_never_listed_and_goes_once_it_is_old() {
     let root = tempdir().unwrap();
     let home = root.path().join(format!("cluster-{MARKER}"));

@@ -39,7 +39,7 @@ impl Client {
         wait(client.objects.check_access()).unwrap();
         wait(client.objects.propose(MARKER)).unwrap();
         wait(client.objects.verify(MARKER, 2)).unwrap();
-        client.objects.serve(MARKER);
+        client.objects.serve(MARKER, Duration::MAX);
         client
     }
 

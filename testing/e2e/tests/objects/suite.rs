@@ -91,7 +91,7 @@ fn a_prefix_belongs_to_one_cluster(store: Store) {
     assert_eq!(wait(other.objects.verify(MARKER, 3)), Ok(()));
 
     // A store that was emptied has lost more than one object.
-    other.objects.serve(MARKER);
+    other.objects.serve(MARKER, Duration::MAX);
     wait(other.objects.withdraw(MARKER)).unwrap();
     assert_unavailable(&other.ask_all([get("key", None), list("")]), "marker is not there");
 }
@@ -106,7 +106,7 @@ fn two_clusters_under_one_prefix_share_no_object(store: Store) {
     // The prefix is emptied and used anew, while a node of the first cluster runs on.
     owner.ask(delete(&["key"])).ok();
     wait(other.objects.propose(foreign)).unwrap();
-    other.objects.serve(foreign);
+    other.objects.serve(foreign, Duration::MAX);
     other.ask(put("key", "mine")).unwrap();
     assert_unavailable(&owner.ask_all([get("key", None), list("")]), "marker is not there");
     owner.ask_all([put("key", "theirs"), delete(&["key"])]);
