@@ -4,10 +4,8 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_wire::Address;
 
-use crate::actor::Report;
-use crate::api::actors::ActorContents;
+use crate::actor::{Inspection, Report};
 use crate::api::backup::Part;
 use crate::api::errors::{DataError, Halt};
 use crate::api::operator::Ticket;
@@ -39,7 +37,7 @@ pub(crate) enum JobResult {
     Visit(Box<Report>),
     Twin(Box<TwinSaved>),
     Fetch(Errand, Fetched),
-    Inspection(Ticket, Box<Result<(Address, ActorContents), DataError>>),
+    Inspection(Ticket, Box<Result<Inspection, DataError>>),
     Checkpoint(Packed),
     /// The long tails of a dead node's log.
     Tails(Packed),

@@ -1,5 +1,6 @@
 //! Reading an actor's image for an operator. The actor itself is not touched.
 
+use bytes::Bytes;
 use decant_wire::{Address, json};
 
 use super::parking::{Parked, Unrun};
@@ -22,13 +23,21 @@ pub(crate) fn address_in(mut runtime: &[u8]) -> Result<Address, DataError> {
     Ok(take(&mut runtime)?)
 }
 
+pub(crate) struct Inspection {
+    pub(crate) actor: Address,
+    pub(crate) contents: ActorContents,
+    /// Whether the state that is shown is what a replay of all turns gave.
+    pub(crate) is_replayed: bool,
+}
+
 /// The state that results from applying an image. The last turns of a replayed or a real-time actor
-/// run again for that, on a copy.
+/// run again for that, on a copy. A state that was `kept` from an earlier replay is shown in its place.
 pub(crate) fn inspect(
     setup: &Setup,
     worker: &mut dyn Worker,
     (snapshot, entries): &(Snapshot, Rope),
-) -> Result<(Address, ActorContents), DataError> {
+    kept: Option<Bytes>,
+) -> Result<Inspection, DataError> {
     let (runner, entries) = (&mut GameRunner { setup, worker }, entries.joined());
     let mut copy = Actor::restore(runner, snapshot, &entries, Replay::OwnBuild)?;
     let (address, mut caveat) = (copy.address().clone(), None);
@@ -37,7 +46,9 @@ pub(crate) fn inspect(
         copy = Actor::restore(runner, snapshot, &entries, Replay::Unchecked)?;
         caveat = Some("this is what a replay gives, though it differs from the first run".into());
     }
-    let saved = copy.state.bytes(runner, &address).unwrap_or_else(|failure| {
+    let saved = kept.map_or_else(|| copy.state.bytes(runner, &address), Ok);
+    let is_replayed = copy.is_ahead() && saved.as_ref().is_ok_and(|it| it.len() <= MAX_SHOWN_BYTES);
+    let saved = saved.unwrap_or_else(|failure| {
         let why = copy.halt().map_or(failure.reason, ToString::to_string);
         caveat = Some(format!("this is the last saved state, without the turns since: {why}"));
         copy.state.saved.clone()
@@ -60,7 +71,7 @@ pub(crate) fn inspect(
         effects: runtime.effects.len(),
         parked: show_parked(&copy),
     };
-    Ok((address, contents))
+    Ok(Inspection { actor: address, contents, is_replayed })
 }
 
 /// The oldest parked inputs, with as many of their bodies as fit into [`MAX_SHOWN_BYTES`].

@@ -8,6 +8,7 @@ use super::scheduler::Running;
 use super::shard::Gate;
 use super::writes::Then;
 use crate::actor::{Chores, Replay, Report, Visit};
+use crate::api::actors::Remedy;
 use crate::api::errors::Halt;
 use crate::api::tuning::turns::{LONG_SLICE, SLICE, START_WITHIN};
 use crate::api::warning::Warning;
@@ -103,11 +104,14 @@ impl Host {
             awaits_holders: false,
             chores: Chores::default(),
             remedy: None,
+            accepted: None,
             mirror: None,
         };
         if visit.lease.is_some() {
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
             visit.remedy = slot.remedy;
+            let shown = slot.shown.as_ref().filter(|_| slot.remedy == Some(Remedy::Resume));
+            visit.accepted = shown.and_then(|it| it.state.clone());
             // The last visit was discarded with its mail.
             if visit.chores.reattach {
                 slot.note_dropped_mail(cx.now.instant);
@@ -177,6 +181,9 @@ impl Host {
         }
         if actor.halt().is_some() {
             self.actors.get_mut(id).expect("it was visited").note_dropped_mail(cx.now.instant);
+        }
+        if actor.halt().is_none() || report.handlers > 0 {
+            self.actors.get_mut(id).expect("it was visited").shown = None;
         }
         self.actors.take_back(cx, id, actor, self.shards.get(id).is_some());
         if report.was_treated {

@@ -8,7 +8,8 @@ use decant_core::api::operator::NodeStatus;
 use decant_e2e::{
     puppet::{Order, Puppet},
     troublemaker::{
-        Add, Counter, CounterOf, Detour, HangInLoad, Panic, Peril, Read, ReplayedCounter, RiskBy,
+        Add, Counter, CounterOf, Detour, Glance, HangInLoad, Panic, Peril, Read, ReplayedCounter,
+        RiskBy,
     },
 };
 use decant_harness::{
@@ -194,6 +195,22 @@ fn actors_are_reset_and_deleted_while_they_move_and_no_other_notices() -> Result
         moves.join().expect("a move panicked")
     })?;
     crowd.finish_undisturbed()
+}
+
+#[test]
+fn an_actor_whose_replays_all_differ_is_resumed_in_the_state_that_was_shown() -> Result<()> {
+    let stage = Stage::start(plan(4))?;
+    let counter = ReplayedCounter::at("restless");
+    stage.backend(&counter)?.ask(Glance(()))?;
+    stage.kill(&stage.location(&counter)?.node)?;
+    eventually(|| check!(show(&stage, &counter)?["condition"] == "halted", "it isn't halted"))?;
+
+    let shown = || show(&stage, &counter).map(|it| it["contents"]["state"].clone());
+    let first = shown()?;
+    assert_eq!(shown()?, first);
+    order(&stage, "resume", &counter, 0)?;
+    assert_eq!(first, stage.backend(&counter)?.ask(Read(None))?);
+    Ok(())
 }
 
 fn an_unloadable_actor_is_shown_and_reset<const R: bool>() -> Result<()> {

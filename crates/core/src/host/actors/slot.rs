@@ -1,5 +1,6 @@
 //! What the host keeps for each actor that is awake.
 
+use bytes::Bytes;
 use decant_wire::Address;
 
 use super::credit::Account;
@@ -7,6 +8,7 @@ use super::state::{Obstacle, State};
 use super::usage::Usage;
 use crate::actor::{Actor, Chores};
 use crate::api::actors::Remedy;
+use crate::api::operator::Ticket;
 use crate::api::tuning::actors::TIME_TO_NAME_HOLDERS;
 use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::api::work::JobId;
@@ -37,6 +39,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) awaits_holders_until: Instant,
     /// What an operator has ordered, until a visit has done it.
     pub(in crate::host) remedy: Option<Remedy>,
+    /// What operators are shown of it while it is halted.
+    pub(in crate::host) shown: Option<Box<Shown>>,
     /// A copy of [`Actor::holds_ended_state`], because a busy actor is usually with a worker.
     pub(in crate::host) holds_ended_state: bool,
     /// The batch with its last entries, which its outputs wait for.
@@ -57,6 +61,15 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) usage: Usage,
     pub(in crate::host) audience: Audience,
     pub(super) account: Account,
+}
+
+/// Each replay of a handler that isn't deterministic may give another state. So the one that an operator
+/// has first seen is kept, for later looks and for a resume.
+#[derive(Default)]
+pub(in crate::host) struct Shown {
+    /// The looks that have begun since it halted, and before there was such a state.
+    pub(in crate::host) looks: Vec<Ticket>,
+    pub(in crate::host) state: Option<Bytes>,
 }
 
 /// How long the actor may stay in memory. See `storage::crowding`.
@@ -103,6 +116,7 @@ impl Slot {
             holds_back_effects: false,
             awaits_holders_until: Instant::default(),
             remedy: None,
+            shown: None,
             holds_ended_state: false,
             last_batch: Index::default(),
             shown_after: Index::default(),

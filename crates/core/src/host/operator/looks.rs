@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use decant_wire::Address;
 
 use super::Outcome;
-use crate::actor::{ADDRESS_BYTES, address_in, inspect};
+use crate::actor::{ADDRESS_BYTES, Inspection, address_in, inspect};
 use crate::api::actors::{
     ActorContents, ActorDetails, ActorName, ActorPage, ActorSummary, Condition, ListRequest,
 };
@@ -189,15 +188,21 @@ impl Host {
     }
 
     fn read(
-        &self,
+        &mut self,
         cx: &mut Context,
         ticket: Ticket,
         summary: ActorSummary,
         image: (Snapshot, Rope),
     ) -> Step {
-        let setup = self.setup.clone();
+        let (setup, mut kept) = (self.setup.clone(), None);
+        let is_halted = summary.condition == Condition::Halted;
+        if let Some(slot) = self.actors.get_mut(summary.id).filter(|_| is_halted) {
+            let shown = slot.shown.get_or_insert_default();
+            kept.clone_from(&shown.state);
+            shown.looks.extend(kept.is_none().then_some(ticket));
+        }
         cx.spawn(Lane::Bulk, move |worker| {
-            JobResult::Inspection(ticket, Box::new(inspect(&setup, worker, &image)))
+            JobResult::Inspection(ticket, Box::new(inspect(&setup, worker, &image, kept)))
         });
         Step::Reading(summary)
     }
@@ -245,14 +250,17 @@ impl Host {
         &mut self,
         cx: &mut Context,
         ticket: Ticket,
-        inspected: Result<(Address, ActorContents), DataError>,
+        inspected: Result<Inspection, DataError>,
     ) {
         let Some(mut look) = self.take_look(ticket) else {
             return cx.discard(inspected);
         };
         if let Step::Reading(summary) = look.step {
             look.step = match inspected {
-                Ok((actor, contents)) => {
+                Ok(found) if !self.note_shown(look.id, ticket, &found) => {
+                    Step::ToShow(Unsaved::Shown)
+                }
+                Ok(Inspection { actor, contents, .. }) => {
                     self.details(ActorSummary { actor: Some(actor), ..summary }, Some(contents))
                 }
                 Err(why) => {
@@ -261,6 +269,17 @@ impl Host {
             };
         }
         self.commands.looks.push(look);
+    }
+
+    /// Keeps what a replay of a halted actor gave. Returns false if another look was first with another state.
+    fn note_shown(&mut self, id: ActorId, ticket: Ticket, found: &Inspection) -> bool {
+        let Some(shown) = self.actors.get_mut(id).and_then(|it| it.shown.as_mut()) else {
+            return true;
+        };
+        let is_known = shown.looks.extract_if(.., |it| *it == ticket).count() > 0;
+        let saved = &found.contents.saved;
+        !(is_known && found.is_replayed)
+            || shown.state.get_or_insert_with(|| saved.clone()) == saved
     }
 
     fn take_look(&mut self, ticket: Ticket) -> Option<Look> {
