@@ -43,3 +43,10 @@ Two ways remain, and neither was built, since each would fail the turns of sound
 
 - A `Debug` bound would show the variants' names. It also shows the skipped fields, which rightly come back as others, and nothing says which name in its text is whose. And it breaks every game.
 - Giving a field twice shows how many variants read it. But two variants that hold the same struct do that too. It would refuse the first variant along with the second, and miss `Seller(String)` beside `Buyer(String)`.
+
+**It was wider than it was said to be.** A tester of the core read that the variants needn't have the same types, and that a `transparent` wrapper hides the enum too. Both are so. Worst was
+our own `Ref`: in an `Option`, a `Ref<Guild>` came back as a `Ref<Player>` of the same key. It now tells serde its kind, as the name of a newtype, which the read-back compares and the bytes lack. So that
+turn fails, wherever the enum is. `a_reference_that_would_come_back_as_one_of_another_kind_is_refused` shows it.
+
+Two empty lists of different types still swap, which has a `known_issue_` test. A writer is shown the type of their elements, and comparing that was considered and not built. A
+hand-written `Serialize` may give an empty list in two ways, so it could fail the turns of a sound game. And as part of the digest, it could halt one whose replay is right.

@@ -361,6 +361,21 @@ fn known_issue_a_wrapped_untagged_variant_that_looks_like_an_earlier_one_comes_b
 }
 
 #[test]
+#[should_panic(expected = "Hidden(Names([])): Ok(Hidden(Numbers([]))), None")]
+fn known_issue_so_does_an_empty_list_of_another_type_in_a_transparent_wrapper() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum List {
+        Numbers(Vec<u8>),
+        Names(Vec<String>),
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(transparent)]
+    struct Hidden(List);
+    refusal(&Hidden(List::Names(Vec::new())));
+}
+
+#[test]
 fn an_untagged_variant_that_would_come_back_as_a_string_is_refused() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]

@@ -127,7 +127,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BodyError> {
 ///
 /// The same is what says the same to serde, so this can't notice a field with `#[serde(skip)]`. The
 /// variants of an untagged enum are compared too, if it is the value, a field or an element. They aren't
-/// always if it is in an `Option` or a `Box`, or within a tagged, untagged or flattened type.
+/// always if it is in an `Option` or a `Box`, or within a transparent, converted, tagged, untagged or flattened type.
 ///
 /// It isn't read back if `out` then has over `most_bytes`, which the caller must refuse.
 pub fn keep<T>(out: &mut Vec<u8>, value: &T, most_bytes: usize) -> Result<(), BodyError>
