@@ -8,7 +8,7 @@ use decant_wire::typed;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// It makes the shape of a state partly opaque.
+/// It makes the shape of a state partly opaque. It comes last, since it hides the rest of its tuple too.
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type")]
 enum Phase {
@@ -17,11 +17,11 @@ enum Phase {
 
 /// Loads it as a state and as a letter, a few times, since each load has another order.
 fn loads<T: Serialize + DeserializeOwned>(value: T) {
-    let (value, mut bytes) = ((Phase::Open, value), Vec::new());
+    let (value, mut bytes) = ((value, Phase::Open), Vec::new());
     typed::keep(&mut bytes, &value, usize::MAX).unwrap();
-    let reader = Reader::of::<(Phase, T)>();
+    let reader = Reader::of::<(T, Phase)>();
     for _ in 0..3 {
-        let copy = typed::read::<(Phase, T)>(&bytes).unwrap();
+        let copy = typed::read::<(T, Phase)>(&bytes).unwrap();
         assert_eq!(reader.require_whole_of_own_shape(&bytes, &copy), Ok(false));
         assert_eq!(reader.require_whole(&bytes, &copy), Ok(()));
     }
