@@ -23,6 +23,7 @@ take an actor for each refusal, which is what that limit forbids, and any client
 - `a_join_that_is_repeated_with_a_pass_waits_for_its_renewal` and `a_refusal_that_nothing_remembers_is_a_no_only_once_every_copy_has_had_it`, in the gateway.
 - `only a join that has been sent before says that it is a repeat`, in the conformance scripts.
 
-The simulator's judge and the audit take a halt's refusal with the new code under the same conditions as with the old.
+The simulator's judge and the audit take a halt's refusal with the new code under the same conditions as with the old. A second reader found that the judge took any join in doubt for that, and it now demands a halt's reason.
+The audit can't see a gateway's copies, so it only counts the joins in doubt. That a first join gets `halted` is left to the test of a halted actor above, and to the story of a damaged object.
 
 **The cost.** The client protocol has a new tag. A join that meets a halt or the limit on new actors just after its actor has moved gets `expired`, since its first copy was dropped on the old route. The next one gets `halted` or `limited`.

@@ -6,6 +6,6 @@
 
 **The fix.** Each library fails an acknowledged ask as a message, with `ended`, which already stood for an ask that has run. A close with `expired` or `halted`, and the end of a session, claim nothing and stay as they were.
 
-**The tests.** `a_close_tells_an_ask_that_has_run_from_one_that_has_not`, and its twins in the calls of TypeScript and C#, fail without the fix.
+**The tests.** `a_close_tells_an_ask_that_has_run_from_one_that_has_not` and its twin in the calls of C# fail without the fix. The calls of TypeScript have one too, and then never end.
 
 **The cost.** Such an ask names the close's code only in its reason.

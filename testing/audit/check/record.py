@@ -151,6 +151,8 @@ class Record:
             channel.refused_for = self.spoiled_object(channel, frame)
             if channel.refused_for:
                 self.findings.checked["joins_refused_for_damage"] += 1
+                if frame["code"] == "expired":
+                    self.findings.checked["joins_in_doubt_for_damage"] += 1
             # A leave that is sent again on a new connection may find the channel gone.
             elif not (channel.leaving and frame["code"] in ("left", "expired")):
                 self.flag("closed", channel, frame)

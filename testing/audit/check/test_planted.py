@@ -181,6 +181,14 @@ class Planted(Planting):
         for damages in ([], *([damage._replace(**it)] for it in ({"start": 7}, {"end": 4}, {"objects": another_key}))):
             self.expect("closed", "halted", self.summary(damages))
 
+    def test_a_join_is_left_in_doubt_only_for_such_an_object_and_only_in_those_words(self):
+        missing = f"ledger/{self.history('note')[0]['actor']}: the object a-1 is missing from the store"
+        doubt = "; an earlier copy of this join may be admitted"
+        for reason, violations in ((missing + doubt, {}), (missing, {"closed": 1}), ("too many joins" + doubt, {"closed": 1})):
+            self.setUp()
+            self.refuse_a_join(code="expired", reason=reason)
+            self.assertEqual(self.summary([self.damage()]).findings.violations, violations)
+
     def test_a_join_is_refused_long_after_its_object_is_back(self):
         for at, violations in ((11.9, {}), (12.1, {"closed": 1})):
             self.setUp()

@@ -343,8 +343,10 @@ impl World {
         let has_lost_failures = why.code == Code::Expired
             && why.reason.contains("unread")
             && why.reason.ends_with("; failures were dropped");
-        // No other limit of a join is ever reached here.
-        let is_halt = why.reason.ends_with("an earlier copy of this join may be admitted");
+        // Of all that can leave a join in doubt, only a halt names its actor first.
+        let is_halt = why.code == Code::Expired
+            && why.reason.starts_with(&format!("{}: ", self.players.logs[index].actor))
+            && why.reason.ends_with("; an earlier copy of this join may be admitted");
         let why = &Failure { code: if is_halt { Code::Halted } else { why.code }, ..why.clone() };
         let excused = match why.code {
             Code::Left => open.leaving,
