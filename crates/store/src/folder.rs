@@ -9,9 +9,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use decant_core::ids::{NodeId, SegmentId};
+use decant_core::ids::{DiskId, NodeId, SegmentId};
 
-use crate::{OpenError, disk};
+use crate::{OpenError, disk, recovery::new_disk};
 
 /// Every write covers whole blocks, and no block is written again while it is needed. So a torn
 /// write can't harm an earlier one.
@@ -22,6 +22,7 @@ pub(crate) const STEP_BYTES: usize = 256 << 10;
 /// An operator makes an empty file of this name before taking a file of the log away. Without its newest
 /// file, a folder would else look like a sound one that had not got as far.
 const DAMAGE_NOTE: &str = "damaged";
+const LOSS_NOTE: &str = "lost-frames-";
 
 /// Names a file. It says nothing about the age of what is inside, because files are reused.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -110,6 +111,24 @@ impl Folder {
     pub(crate) fn has_note_of_damage(&self) -> Result<bool, OpenError> {
         let path = self.path.join(DAMAGE_NOTE);
         path.try_exists().map_err(|source| OpenError::Io { path, source })
+    }
+
+    /// Changes the disk's id for good. A replica that began in a lost frame has left no trace that could
+    /// be marked as damaged, so only the id can tell that it was here.
+    pub(crate) fn note_loss(&self) -> io::Result<()> {
+        File::create(self.path.join(format!("{LOSS_NOTE}{:016x}", new_disk().0)))?.sync_all()?;
+        disk::sync_folder(&self.path)
+    }
+
+    /// The id that the cluster knows the disk by, given the one in its frames.
+    pub(crate) fn id(&self, DiskId(mut id): DiskId) -> Result<DiskId, OpenError> {
+        let refused = |source| OpenError::Io { path: self.path.clone(), source };
+        for entry in fs::read_dir(&self.path).map_err(refused)? {
+            let name = entry.map_err(refused)?.file_name();
+            let digits = name.to_str().and_then(|it| it.strip_prefix(LOSS_NOTE));
+            id ^= digits.and_then(|it| u64::from_str_radix(it, 16).ok()).unwrap_or(0);
+        }
+        Ok(DiskId(id))
     }
 
     pub(crate) fn delete_notes(&self, forgotten: &[SegmentId]) -> io::Result<()> {

@@ -127,8 +127,17 @@ impl Store {
     ) -> Result<(Self, DiskId, Inventory), OpenError> {
         let folder = Folder::lock(path)?;
         let files = folder.open_all()?;
-        let found = recovery::recover(&files, folder.forgotten()?, folder.has_note_of_damage()?)?;
-        let (disk, inventory) = (found.disk, found.inventory());
+        let mut found =
+            recovery::recover(&files, folder.forgotten()?, folder.has_note_of_damage()?)?;
+        let inventory = found.inventory();
+        if found.frames_lost
+            && !inventory.unread
+            && let Err(error) = folder.note_loss()
+        {
+            // The next write would hide the loss.
+            found.refusal = Some(format!("can't make a file in {}: {error}", path.display()));
+        }
+        let disk = folder.id(found.disk)?;
         let bookmark = Bookmark {
             disk,
             found: (!inventory.damaged && !inventory.unread).then_some(found.next_frame),

@@ -208,6 +208,27 @@ fn a_folder_that_an_operator_has_taken_its_newest_file_from_is_damaged_for_good(
 }
 
 #[test]
+fn a_disk_that_has_lost_frames_never_has_its_old_id_again() {
+    let by_an_operator = |folder: &Path| fs::write(folder.join("damaged"), "").unwrap();
+    let by_rot = |folder: &Path| flip(folder, FIRST + 1);
+    for lose in [by_an_operator, by_rot] {
+        let folder = tempdir().unwrap();
+        let mut disk = Disk::open(folder.path());
+        assert!((FIRST..FIRST + 3).all(|index| disk.write(1, index, SIZE)));
+        let old = disk.id;
+        drop(disk);
+        lose(folder.path());
+
+        let disk = Disk::open(folder.path());
+        disk.store.submit(vec![DiskRequest::Forget(segment(1))]);
+        let new = disk.id;
+        drop(disk);
+        let disk = Disk::open(folder.path());
+        assert!(!disk.inventory.damaged && disk.id == new && new != old);
+    }
+}
+
+#[test]
 fn a_read_that_the_disk_refuses_is_no_empty_page() {
     let folder = written(3);
     let mut disk = Disk::open(folder.path());
