@@ -67,7 +67,7 @@ impl KeptCordon {
                 // A node whose disk hangs must still be drained.
                 let written =
                     timeout(CORDON_WRITE_TIME, spawn_blocking(move || kept.write())).await;
-                if cordons && !matches!(written, Ok(Ok(true))) {
+                if !cordons || !matches!(written, Ok(Ok(true))) {
                     let Ok(by_directory) = inbox.ask(Command::KeepCordon).await else { return };
                     answer = by_directory;
                 }

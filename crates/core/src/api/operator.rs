@@ -56,7 +56,7 @@ pub enum Command {
     /// Applies a remedy to an actor of this node, and replies once that is committed.
     Treat(ActorName, Remedy),
     /// Writes to the directory that this node is cordoned, because its disk can't keep that for its
-    /// next run. Replies once that is done.
+    /// next run, or deletes that after an uncordon. Replies once that is done.
     KeepCordon,
     /// Cancels or ends a drain, so that the node takes its share again.
     Uncordon,

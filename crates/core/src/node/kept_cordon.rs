@@ -14,7 +14,7 @@ use crate::driver::Action;
 pub(super) struct KeptCordon {
     /// Whether an earlier run's key counts. If not, it is deleted.
     is_heeded: bool,
-    /// Those who wait for the key to be written.
+    /// Those who wait for the key to be written or deleted.
     waiting: Vec<Ticket>,
     /// The change of the key that is under way, and whether that sets it.
     write: Option<(Write, bool)>,
@@ -28,6 +28,7 @@ impl Node {
 
     pub(super) fn keep_cordon(&mut self, ticket: Ticket) {
         self.kept_cordon.waiting.push(ticket);
+        self.tend_kept_cordon();
     }
 
     /// This comes before the join, so that the node is never active.
@@ -50,23 +51,28 @@ impl Node {
         {
             (*write, is_written) = (None, sets && matches!(verdict, Verdict::Won));
         }
-        if is_written || !is_cordoned {
+        if waiting.is_empty() && is_cordoned {
+            return;
+        }
+        let (key, now) = cx.view.entry(&cordon_key(&cx.me.name));
+        let is_deleted = !is_written && now.is_none() && write.is_none();
+        if (is_cordoned && is_written) || (!is_cordoned && is_deleted) {
             waiting.drain(..).for_each(|it| cx.act(Action::Reply(it, Ok(Reply::Done))));
         } else if !cx.view.reachable {
             let refuse = |it| cx.act(Action::Reply(it, Err(Refusal::DirectoryUnreachable)));
             waiting.drain(..).for_each(refuse);
         }
 
-        let sets = !waiting.is_empty();
-        if write.is_some() || !self.membership.is_joined() || (is_cordoned && !sets) {
-            return;
-        }
-        let (key, now) = cx.view.entry(&cordon_key(&cx.me.name));
-        if sets || now.is_some() {
+        let needs_change = if is_cordoned { !waiting.is_empty() } else { now.is_some() };
+        if needs_change && write.is_none() && self.membership.is_joined() {
             // No value comes twice, so a late repeat of a deletion can't undo a newer order.
-            let next =
-                if sets { entry(key.clone(), &cx.random.u64(..)) } else { (key.clone(), None) };
-            *write = Some((cx.submit(Txn { expect: vec![(key, now)], write: vec![next] }), sets));
+            let next = if is_cordoned {
+                entry(key.clone(), &cx.random.u64(..))
+            } else {
+                (key.clone(), None)
+            };
+            let txn = Txn { expect: vec![(key, now)], write: vec![next] };
+            *write = Some((cx.submit(txn), is_cordoned));
         }
     }
 }
