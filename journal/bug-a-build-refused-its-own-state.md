@@ -9,12 +9,16 @@ Elsewhere it paired the elements, which has a budget. A set of 4,000 elements th
 **The fix.** A load first asks what the save has asked: whether the two values differ only in their order (`crates/schema/src/order.rs`). That takes one hash of each, and has no budget.
 Tuples, fields' names and variants keep their order, as they do for the save. Only a value that differs in more is compared part by part.
 
-The state of an older version has had no read-back by this build. There a field that isn't read may differ only in the order of its maps and hashed sets, which the writer now labels. So a
-release that stops reading a shuffled deck is still refused.
+A letter, or the state of an older version, may be of a build that reads more. There a field that isn't read may differ only in the order of its maps and hashed sets, which the writer now labels,
+or in an order that changes from one read to the next. So a build that doesn't read a shuffled deck still refuses it.
+
+**What a tester of the fix found.** At first a letter was treated as a state of the build's own. So one from a later build ran with the default in place of its shuffled list, where it had been parked.
 
 **What was dropped.** Running the load's check in each save would fail the turns of sound games, and a small map would pass it by chance.
 
 **The tests** are in `crates/schema/tests/own_values.rs`.
 
-**What it costs.** A `Vec` that isn't read, and whose default has the same elements in another order, now comes back as that default from a letter or from a state with an opaque part. It always did from
+**What it costs.** A `Vec` that isn't read, and whose default has the same elements in another order, now comes back as that default from a state with an opaque part. It always did from
 other states, and the guarantees say that this order isn't compared. No format changed.
+
+**What is left.** A build parks its own letter if that has such a `Vec` whose default always has one order, and the letter has another. It can't tell that from a later build's.

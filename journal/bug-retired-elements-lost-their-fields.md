@@ -10,3 +10,6 @@ that only a later build knows, and dropped the field. Without the retirement it 
 **The tests** are in `crates/schema/tests/retired.rs`.
 
 **What it costs.** A game that has dropped a field of the items under cover of `items[]` must now retire that field too. Its letters are parked until then.
+
+**What a tester of the fix found.** A map whose keys merge was parked, though its entries were retired. It keeps the first key with the last value, which looked like a changed one. Now the value of a
+key that stays may be that of any entry that went, and must still be whole.

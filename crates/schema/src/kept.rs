@@ -237,11 +237,10 @@ impl<'a> Check<'a> {
             match entries[at][1] {
                 same if same == value => {}
                 // A field that isn't read has its default, which may be the same in another order.
-                // That is a loss, unless what has changed its order is hashed.
                 _ if matches!(format, Format::Struct(_))
                     && self.shape.enter(format, segment_of(key)).is_none() =>
                 {
-                    if !is_reordered(value, entries[at][1], self.labels, Free::Hashed) {
+                    if !self.is_reordered_by_chance(format, value, entries[at])? {
                         self.within(segment_of(key), |it| Err(it.loss(Lost::Field)))?
                     }
                 }
@@ -268,6 +267,16 @@ impl<'a> Check<'a> {
         if unpaired.is_empty() {
             return self.values(format, &pairs);
         }
+        if self.are_elements_retired() {
+            // Of keys that merge, a map keeps the first one with the last one's value.
+            let olds =
+                pairs.iter().map(|[old, _]| old).chain(&unpaired).map(|it| [it[1]]).collect();
+            let news = pairs.drain(..).map(|[_, new]| [new[1]]).collect();
+            let compare = |it: &mut Self, [old]: Member<'a, 1>, [new]: Member<'a, 1>| {
+                it.inner(format, Segment::Value, old, new)
+            };
+            self.pair([olds, news], compare, |_, _| Ok(()))?;
+        }
         let label = self.label(new).ok_or_else(|| self.loss(Lost::Value))?;
         let variant = self.site(new, label);
         let site = unpaired.iter().map(|[key, _]| hash(key.0)).fold(variant, u64::wrapping_add);
@@ -288,6 +297,26 @@ impl<'a> Check<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether a field that isn't read differs only in the order of what is hashed, or is made of such a thing.
+    fn is_reordered_by_chance(
+        &mut self,
+        format: &'a Format,
+        old: Piece<'a>,
+        new: Entry<'a>,
+    ) -> Result<bool, Loss<'a>> {
+        if is_reordered(old, new[1], self.labels, Free::Hashed) {
+            return Ok(true);
+        } else if !is_reordered(old, new[1], self.labels, Free::AsWhenSaved) {
+            return Ok(false);
+        }
+        let varies = self.trials.varies(hash((std::ptr::from_ref(format), new[0].0)), new);
+        self.afforded(varies)
+    }
+
+    fn are_elements_retired(&self) -> bool {
+        self.reader.is_retired(&[&self.path[..], &[Segment::Element(0)]].concat())
     }
 
     fn values(&mut self, format: &'a Format, pairs: &[[Entry<'a>; 2]]) -> Verdict<'a> {
@@ -493,14 +522,13 @@ impl<'a> Check<'a> {
         self.is_choosing |= new.len() > 1;
         let verdict = pair(self, old, new, fits, alone).and_then(|[old, new]| {
             let Some(&stayed) = new.first().filter(|_| !old.is_empty()) else { return Ok(()) };
-            let each = [&self.path[..], &[Segment::Element(0)]].concat();
-            if !self.reader.is_retired(&each) {
+            if !self.are_elements_retired() {
                 return Ok(());
             }
+            let depth = self.path.len() + 1;
             // A new element is left over, so one of these hasn't gone, but has lost a part.
             let losses = old.into_iter().filter_map(|old| compare(self, old, stayed).err());
-            let within =
-                losses.filter(|it| it.path.len() > each.len() || it.sort == Lost::Patience);
+            let within = losses.filter(|it| it.path.len() > depth || it.sort == Lost::Patience);
             within.max_by_key(|it| (it.sort, it.path.len())).map_or(Ok(()), Err)
         });
         self.is_choosing = was_choosing;

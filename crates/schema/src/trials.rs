@@ -21,6 +21,9 @@ const UNREADABLE: &[u8] = &[0xd4, 126, 0];
 const BYTES: usize = 64 << 20;
 const BYTES_PER_BYTE: usize = 256;
 
+/// Two hashed elements come in the same order so often only once in billions.
+const READS_TO_SEE_AN_ORDER: usize = 32;
+
 /// The work that a value may still cause.
 pub(crate) struct Budget(usize);
 
@@ -45,6 +48,7 @@ pub(crate) type Site = u64;
 enum Question<'a> {
     Field(&'a str),
     Skipped(&'a str),
+    Varies,
     FieldAlias(&'a str, &'a str),
     VariantAlias(&'a str, &'a str),
 }
@@ -98,6 +102,26 @@ impl<'a> Trials<'a> {
     pub(crate) fn new(rewrite: Option<Rewrite<'a>>, old: Piece<'a>, new: Piece<'a>) -> Self {
         let (answers, own_names) = Default::default();
         Self { rewrite, old, new, budget: Budget::of(old), answers, own_names }
+    }
+
+    /// Whether this field of the new value is another from one read to the next.
+    pub(crate) fn varies(&mut self, site: Site, [key, value]: Entry) -> Result<bool, Spent> {
+        let Some(rewrite) = self.rewrite else { return Ok(false) };
+        if let Some(&known) = self.answers.get(&(site, Question::Varies)) {
+            return Ok(known);
+        }
+        let field = [key.0, value.0].concat();
+        let count = |bytes: &[u8]| bytes.windows(field.len()).filter(|it| *it == field).count();
+        let (first, mut varies) = (count(self.new.0), false);
+        for _ in 0..READS_TO_SEE_AN_ORDER {
+            self.budget.spend(self.old.0.len())?;
+            varies = rewrite(self.old.0).is_ok_and(|again| count(&again) != first);
+            if varies {
+                break;
+            }
+        }
+        self.answers.insert((site, Question::Varies), varies);
+        Ok(varies)
     }
 
     /// Whether this entry of an old `map` is read as a field. Serde refuses only such a key if it comes twice.

@@ -63,6 +63,7 @@ fn an_index_that_is_rebuilt_as_a_list_or_a_text_comes_back() {
         }
     }
     loads(Word::from(Raw { letters: ('a'..='z').collect() }));
+    loads(Vec::from_iter((0..50).map(|_| Word::from(Raw { letters: vec!['a', 'b'] }))));
 }
 
 /// All have the same numbers, so nothing proposes which became which.
@@ -92,7 +93,7 @@ fn a_release_may_add_a_field_beside_a_hashed_one_that_is_not_read() {
     let verdict = |prices| {
         let bytes = typed::encode(&Shop { gold: 7, prices }).unwrap();
         let later: Later = typed::read(&bytes).unwrap();
-        Reader::of::<Later>().require_whole_of_older_version(&bytes, &later)
+        Reader::of::<Later>().require_whole(&bytes, &later)
     };
     assert_eq!(verdict(prices()), Ok(()));
     let turn = |sizes: HashSet<(u8, u8)>| sizes.into_iter().map(|(a, b)| (b, a)).collect();
@@ -101,7 +102,7 @@ fn a_release_may_add_a_field_beside_a_hashed_one_that_is_not_read() {
 }
 
 #[test]
-fn a_release_that_stops_reading_a_shuffled_list_is_refused() {
+fn a_build_that_does_not_read_a_shuffled_list_refuses_another_builds() {
     fn deck() -> Vec<u8> {
         vec![1, 2, 3]
     }
@@ -112,5 +113,5 @@ fn a_release_that_stops_reading_a_shuffled_list_is_refused() {
     }
     let bytes = typed::encode(&Table { deck: vec![3, 1, 2] }).unwrap();
     let table: Table = typed::read(&bytes).unwrap();
-    assert!(Reader::of::<Table>().require_whole_of_older_version(&bytes, &table).is_err());
+    assert!(Reader::of::<Table>().require_whole(&bytes, &table).is_err());
 }

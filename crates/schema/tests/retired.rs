@@ -1,5 +1,6 @@
 //! Retiring the elements of a collection lets some of them go, and nothing else.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_schema::Reader;
@@ -61,4 +62,36 @@ fn those_that_stay_may_lose_only_the_fields_that_are_retired_too() {
             assert_eq!(loss_as::<BTreeMap<u8, Plain>>(&by_id, retired), loss, "{ids:?}");
         }
     }
+}
+
+#[test]
+fn a_key_that_stays_may_have_the_value_of_one_that_merged_with_it() {
+    #[derive(Serialize, Deserialize)]
+    struct Nick(String);
+    impl Ord for Nick {
+        fn cmp(&self, other: &Self) -> Ordering {
+            self.0.to_lowercase().cmp(&other.0.to_lowercase())
+        }
+    }
+    impl PartialOrd for Nick {
+        fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+            Some(self.cmp(other))
+        }
+    }
+    impl PartialEq for Nick {
+        fn eq(&self, other: &Self) -> bool {
+            self.cmp(other).is_eq()
+        }
+    }
+    impl Eq for Nick {}
+
+    // It inserts, and so keeps the first key with the last value.
+    type Scores<T> = BTreeMap<Nick, T>;
+    let ids = [("Ann", 1), ("ann", 2), ("bob", 3)];
+    let plain = BTreeMap::from(ids.map(|(name, id)| (name, Plain { id })));
+    assert_eq!(loss_as::<Scores<Plain>>(&plain, &["items[]"]), "");
+    assert_eq!(loss_as::<Scores<Gained>>(&plain, &["items[]"]), "");
+    assert_ne!(loss_as::<Scores<Plain>>(&plain, &[]), "");
+    let gems = BTreeMap::from(ids.map(|(name, id)| (name, Gems { id, gems: 9 })));
+    assert!(loss_as::<Scores<Plain>>(&gems, &["items[]"]).ends_with("`items[].gems`"));
 }
