@@ -34,4 +34,4 @@ The tests are `a_player_who_uploads_beyond_its_rate_is_not_closed_beside_a_busy_
 `a_client_in_debt_is_excused_its_confirmations_only_if_there_is_no_room_to_read_ahead`. An actor's own limit of 64 MB [still counts](bug-unread-confirmations-filled-an-actor.md) those bytes.
 
 **Its cost,** as a tester measured it. While four backends kept the pool half full, one account in debt that confirmed nothing was sent 88 MB and was still open, where it had been closed at 23 MB. With small messages
-the rate of messages allowed that before. It is a known issue. To cap the excuse at what a library's window can hide has not been tried.
+the rate of messages allowed that before. So the excuse [now has an end](bug-an-excuse-for-unread-confirmations-had-no-end.md).

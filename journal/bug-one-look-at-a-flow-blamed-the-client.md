@@ -12,4 +12,5 @@ A client that is too slow for its deliveries keeps its socket busy, so it is nam
 **The cost.** 32 bytes for each connection. A slow client that was idle for long is excused what is undelivered at its first check, as it mostly was before. Other systems than Linux have no such count, and go by the one look.
 
 **What its tester found.** A player who read nothing resumed twice a second on a connection that it had left idle. Each first check excused its whole backlog, so it kept 66 MB and not 4, and its room waited for it.
-Idleness now counts only from 8 s after a connection's last resume (`a_client_earns_no_excuse_by_resuming_on_a_connection_that_it_has_left_idle`). In that time a starved node's client is judged by the one look again.
+The first check after a resume now finds no idleness, unless it comes over 8 s later (`a_client_earns_no_excuse_by_resuming_on_a_connection_that_it_has_left_idle`). Four such players of four are closed at 4.5 MB again.
+At first no check of those 8 s did. But the second covers no time before the resume, and a starved node's clients are the ones that resume. So now only one check goes by the one look.
