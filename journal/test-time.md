@@ -73,3 +73,6 @@ Three other nodes had found the directory unreachable 5 s before. Why so many tu
 
 **Close to its limit.** In 141 runs on a loaded machine, `pushes_whose_keys_never_repeat_count_against_their_subject` never failed, but a node grew by 46 to 95 MB where 100 are allowed. All of that comes within a third of a second,
 in many buffers of 32 to 512 KB, while a burst runs at 64 actors. No one cause was found, and nothing was changed.
+A heap profile of the two largest of 28 further runs had a peak of about 52 MB, of which no part is over a fifth: the broadcasts' bodies 10 MB, snapshots 5 to 8, the 64 mailboxes' queues 6 to 7, the images' entries
+3 to 5, the pass's list of actions 4, the keyed maps 4 and turns' records 2 to 4. So about 10,000 bodies were alive, where `kept_bytes` covers 4,000. By reading, a window of messages runs before the sessions that are shed have left.
+The rest of the growth wasn't live at that peak, and is probably what the allocator keeps. To free the spare room of each encoded body was tried and taken out: 44 to 90 MB in 28 runs without it, 44 to 94 with it, and a median of 56 in both.
