@@ -25,15 +25,18 @@ fn for_an_heir(cx: &Context, host: &Host) -> Option<Choice> {
     let heirs = cx.view.heirs().filter(|it| !cx.peers.refuses(it.id, Cargo::Shard, cx.now.instant));
     let heirs = Vec::from_iter(heirs.filter(|it| it.id != cx.me.id).filter(can_hand_on));
     heirs.first()?;
-    host.stopped().find_map(|(actor, stopped)| {
+    let waiting = host.stopped().filter_map(|(actor, stopped)| {
         let Halt::WaitsForBuild(_, build) = stopped.why else { return None };
         let target = heirs.iter().find(|it| it.build == build)?.id;
         let shard = host.shard(actor).filter(|it| it.is_idle() && !host.is_being_treated(actor))?;
-        let (shard, range) = (shard.record(), Range::only(actor));
-        Some(match shard.range == range {
-            true => Choice::Move { range, target, purpose: Purpose::Replay },
-            false => Choice::isolate(shard, actor),
-        })
+        Some((stopped.since, actor, shard, target))
+    });
+    // One whose replay fails comes back, and must not go again before the others have been.
+    let (_, actor, shard, target) = waiting.min_by_key(|(since, ..)| *since)?;
+    let (shard, range) = (shard.record(), Range::only(actor));
+    Some(match shard.range == range {
+        true => Choice::Move { range, target, purpose: Purpose::Replay },
+        false => Choice::isolate(shard, actor),
     })
 }
 

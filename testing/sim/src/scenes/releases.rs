@@ -328,6 +328,94 @@ fn that_node_takes_the_actors_that_wait_for_its_build_before_its_drain_is_safe()
     }
 }
 
+/// The recovery passes n2 over, as it lacks the directory for a moment.
+fn drain_the_last_node_of_a_build_in_a_hiccup(world: &mut World) -> Verdict {
+    world.drain(2);
+    world.power_off(1)?;
+    world.run_for(SECOND / 2)?;
+    world.cut_directory(2, world.now() + 4 * SECOND);
+    world.run_for(4 * SECOND)
+}
+
+/// An actor whose replay fails comes back from that node, and waits for its build again.
+#[test]
+fn actors_whose_replay_fails_keep_no_others_from_that_node() {
+    let adjust = |plan: &mut Plan| {
+        (plan.nodes, plan.actors) = (6, 200);
+        plan.config.sleep_after = Duration::from_secs(600);
+        plan.config.checkpoint_interval = Duration::from_secs(600);
+    };
+    tell_with(adjust, |world| {
+        [0, 3, 4, 5].into_iter().try_for_each(|host| upgrade(world, host))?;
+        world.history().is_mended = true;
+        let mut sound = Vec::new();
+        for actor in (0..200).step_by(2) {
+            world.place(actor, 1)?;
+            let seat = world.sit_at(0, actor)?;
+            if actor < 40 {
+                sound.push(seat);
+            } else {
+                world.ask(seat, Deed::Bug)?;
+                world.stand_up(seat)?;
+            }
+        }
+        world.run_for(SECOND)?;
+        world.history().is_mended = false;
+        world.history().has_relapsed = true;
+        drain_the_last_node_of_a_build_in_a_hiccup(world)?;
+        // Slow moves keep the owners' lines long.
+        let usual = std::mem::replace(&mut world.plan.directory_latency, 100 * MILLISECOND);
+        let until = world.now() + 180 * SECOND;
+        while !world.machines[2].retired && world.now() < until {
+            world.run_for(SECOND / 10)?;
+        }
+        ensure!(world.machines[2].retired, Progress, "the drain doesn't end");
+        world.plan.directory_latency = usual;
+        sound.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
+        world.run_for(5 * SECOND)?;
+        let waiting = sound.iter().filter(|seat| !world.is_answered(**seat)).count();
+        ensure!(waiting == 0, Progress, "{waiting} sound actors wait for the old build");
+
+        world.history().is_mended = true;
+        world.operator.upgraded = false;
+        world.start(1);
+        world.operator.upgraded = true;
+        world.run_for(30 * SECOND)
+    });
+}
+
+/// Only a loaded image shows that its actor needs the old build.
+#[test]
+#[should_panic(expected = "it waits for a build whose last node was called safe")]
+fn known_issue_that_node_waits_for_an_owner_that_is_slow_to_load_such_an_actor() {
+    tell_with(
+        |plan| {
+            (plan.nodes, plan.config.checkpoint_interval) = (6, Duration::from_secs(1));
+            plan.config.sleep_after = Duration::from_secs(600);
+        },
+        |world| {
+            [0, 3, 4, 5].into_iter().try_for_each(|host| upgrade(world, host))?;
+            world.place(REPLAYED, 1)?;
+            let seat = world.sit_at(0, REPLAYED)?;
+            world.run_for(A_ROUND)?;
+            world.ask(seat, Deed::Nothing)?;
+            world.objects.gets_take = 4 * SECOND;
+            drain_the_last_node_of_a_build_in_a_hiccup(world)?;
+            world.until("the drain's end", |world| world.machines[2].retired)?;
+            world.objects.gets_take = 0;
+            world.start(1);
+            world.send_from(seat, Deed::Nothing)?;
+            world.run_for(15 * SECOND)?;
+            if !world.is_answered(seat) {
+                expect_waiting(world, &[REPLAYED])?;
+            }
+            let why = "it waits for a build whose last node was called safe";
+            ensure!(world.is_answered(seat), Progress, "{why}");
+            Ok(())
+        },
+    );
+}
+
 /// The source of a move can't take that shard in a recovery while it keeps its own copy.
 #[test]
 fn the_last_node_of_a_build_recovers_what_it_has_just_handed_to_the_dead_one() {

@@ -407,6 +407,8 @@ impl World {
         }
         match warning {
             Warning::Halted { why: Halt::Broken(why), .. } if self.plan.may_fill_parking(why) => {}
+            Warning::Halted { why: Halt::Broken(why), .. }
+                if self.history().has_relapsed && why.starts_with("replaying") => {}
             Warning::Halted { actor, why } if why.is_wait() => {
                 self.hear_of_waiting_actor(host, actor, why)?;
             }

@@ -193,7 +193,8 @@ impl Actors {
             None => _ = self.stopped.remove(&id),
             Some(why) if self.stopped(id).is_some_and(|known| known.why == *why) => {}
             Some(why) => {
-                let stopped = Stopped { address: Some(actor.address().clone()), why: why.clone() };
+                let address = Some(actor.address().clone());
+                let stopped = Stopped { address, why: why.clone(), since: cx.now.instant };
                 if is_owner {
                     cx.warn(stopped.warning(id));
                 }
@@ -215,7 +216,7 @@ impl Actors {
     pub(super) fn lose(&mut self, cx: &mut Context, id: ActorId, why: DataError) {
         let address = self.enter(id, State::Blocked(Obstacle::Lost)).address.clone();
         self.credit.close(&mut self.by_id.get_mut(&id).expect("it is awake").account);
-        let stopped = Stopped { address, why: why.into() };
+        let stopped = Stopped { address, why: why.into(), since: cx.now.instant };
         if self.stopped(id).is_none() {
             cx.warn(stopped.warning(id));
         }
