@@ -17,6 +17,8 @@ pub(crate) struct Uptime {
     /// The node that began to count it. This tells it from the uptimes before a stop of all nodes.
     pub(crate) first_node: NodeId,
     pub(crate) elapsed: Duration,
+    /// By how much that may be too low: the round trips of the pongs that it came by.
+    pub(crate) error: Duration,
     /// When it began, by the wall clocks as they were first compared. Older timers are taken to agree with those.
     pub(crate) began: Option<WallTime>,
 }
@@ -31,7 +33,12 @@ pub(crate) struct Anchor {
 impl Uptime {
     /// That of a node which has heard of no other.
     pub(crate) fn new(first_node: NodeId) -> Self {
-        Self { first_node, elapsed: Duration::ZERO, began: None }
+        Self { first_node, elapsed: Duration::ZERO, error: Duration::ZERO, began: None }
+    }
+
+    /// The most that it can be.
+    pub(crate) fn most(self) -> Duration {
+        self.elapsed.saturating_add(self.error)
     }
 
     /// The anchor of a clock that reads `time` now.

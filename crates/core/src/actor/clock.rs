@@ -73,7 +73,7 @@ impl Clock {
     /// How far it has jumped ahead of timers that another node may have anchored.
     pub(crate) fn missed_jump(&self, anchor: Option<Anchor>, now: Now, uptime: Uptime) -> Duration {
         let lead = anchor.map(|it| uptime.lead_over(it, self.read(now), now.wall));
-        lead.filter(|it| *it > LARGE_JUMP).unwrap_or_default()
+        lead.filter(|it| *it > tolerance(uptime)).unwrap_or_default()
     }
 
     /// Takes the reading from which the next jump counts, unless there is one. It leaves out what the actor
@@ -108,6 +108,11 @@ impl Clock {
     }
 }
 
+/// The greatest lead over an anchor that is taken for no jump. A reading that is too low shows as a lead.
+fn tolerance(uptime: Uptime) -> Duration {
+    CLOCK_TOLERANCE.saturating_add(uptime.error).min(LARGE_JUMP)
+}
+
 impl Actor {
     /// By how much its timers must be postponed. A time that only comes back to their anchor puts off none, as
     /// when the actor has arrived while the clocks were set back.
@@ -124,8 +129,11 @@ impl Actor {
         let (new, have_changed) = (uptime.anchor(run.time), were_postponed || run.report.turns > 0);
         let fits = |old: Anchor| {
             let (rise, fall) = (new.began.since(old.began), old.began.since(new.began));
-            let is_near =
-                if have_changed { rise.max(fall) <= CLOCK_TOLERANCE } else { rise <= LARGE_JUMP };
+            let is_near = if have_changed {
+                rise.max(fall) <= CLOCK_TOLERANCE
+            } else {
+                rise <= tolerance(uptime)
+            };
             old.first_node == new.first_node && is_near
         };
         if self.runtime.has_timers() && !self.runtime.anchor.is_some_and(fits) {

@@ -7,9 +7,10 @@
 //! A jump that isn't overruled shows against the cluster's [uptime](crate::uptime), which is kept here too.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::api::tuning::liveness::{
-    CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, LARGE_JUMP, READING_COUNTS_FOR,
+    CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, LARGE_JUMP, READING_COUNTS_FOR, WAIT_AFTER_A_JUMP,
 };
 use crate::ids::NodeId;
 use crate::time::{Instant, Now, WallTime};
@@ -26,6 +27,9 @@ struct Lead {
 pub(crate) struct Clocks {
     /// This node's wall clock as it was last read, right or wrong.
     pub(crate) own: WallTime,
+    own_lead: i128,
+    /// What that was before a jump, while a pong may yet show that this was a pause.
+    lead_before_jump: Option<i128>,
     peers: BTreeMap<NodeId, (Lead, Instant)>,
     /// That of the peer whose clock is furthest ahead, if enough peers are known.
     furthest: Option<Lead>,
@@ -35,16 +39,21 @@ pub(crate) struct Clocks {
     followed: Option<i128>,
     has_jumped: bool,
     /// As it was at `read_at`.
-    pub(crate) uptime: Uptime,
+    uptime: Uptime,
     read_at: Instant,
-    /// What peers have said of it in this pass.
-    told: Vec<Uptime>,
+    /// What peers have said of it in this pass, and when each was asked.
+    told: Vec<(Uptime, Instant)>,
+    /// Its start, or the last jump of its own wall clock, unless a peer has told the uptime since. Such a jump
+    /// may be a pause that the monotonic clock has left out.
+    in_doubt_since: Option<Instant>,
 }
 
 impl Clocks {
     pub(crate) fn new(me: NodeId, now: Now) -> Self {
         Self {
             own: now.wall,
+            own_lead: lead(now.wall, now.instant),
+            lead_before_jump: None,
             peers: BTreeMap::new(),
             furthest: None,
             lowest: None,
@@ -53,6 +62,7 @@ impl Clocks {
             uptime: Uptime::new(me),
             read_at: now.instant,
             told: Vec::new(),
+            in_doubt_since: Some(now.instant),
         }
     }
 
@@ -60,9 +70,12 @@ impl Clocks {
     pub(crate) fn correct(&mut self, now: Now) -> Now {
         self.own = now.wall;
         let (own, tolerance) = (lead(now.wall, now.instant), CLOCK_TOLERANCE.as_micros() as i128);
+        self.note_own(own, now.instant);
         let followed = match (self.furthest, self.lowest) {
             (Some(furthest), _) if own > furthest.most + tolerance => furthest.least,
             (_, Some(lowest)) if own < lowest - tolerance => lowest,
+            // One peer overrules no clock, but its next pong tells a pause from a jump.
+            (None, _) if !self.peers.is_empty() => self.lead_before_jump.unwrap_or(own).min(own),
             _ => own,
         };
         let least = self.followed.map_or(followed, |least| least.min(followed));
@@ -77,6 +90,16 @@ impl Clocks {
         Now { wall, ..now }
     }
 
+    fn note_own(&mut self, lead: i128, now: Instant) {
+        let is_awaited = self.in_doubt_since.is_some_and(|it| now.since(it) < WAIT_AFTER_A_JUMP);
+        self.lead_before_jump.take_if(|_| !is_awaited);
+        let before = std::mem::replace(&mut self.own_lead, lead);
+        if lead > before + CLOCK_TOLERANCE.as_micros() as i128 {
+            self.in_doubt_since = Some(now);
+            self.lead_before_jump.get_or_insert(before);
+        }
+    }
+
     /// Notes when the uptime began, unless that is known. The time `wall` is as right as this node can have it.
     pub(crate) fn date_the_uptime(&mut self, wall: WallTime) {
         let began = self.uptime.anchor(wall).began;
@@ -88,16 +111,23 @@ impl Clocks {
         self.read_at = self.read_at.max(now);
     }
 
-    pub(crate) fn hear_of(&mut self, uptime: Uptime) {
-        self.told.push(uptime);
+    pub(crate) fn uptime(&self) -> Uptime {
+        let doubt = self.in_doubt_since.map_or(Duration::ZERO, |_| LARGE_JUMP);
+        Uptime { error: self.uptime.error.max(doubt), ..self.uptime }
+    }
+
+    pub(crate) fn hear_of(&mut self, uptime: Uptime, asked: Instant) {
+        self.told.push((uptime, asked));
     }
 
     /// Goes on from the longest uptime that it has heard of. An event's time can be from before its pong
     /// was sent, and would add to the uptime of all nodes. So this must be given a later one.
     pub(crate) fn follow_peers(&mut self, now: Instant) {
         self.count_until(now);
-        for told in self.told.drain(..) {
+        for (told, asked) in self.told.drain(..) {
+            self.in_doubt_since.take_if(|since| *since <= asked);
             let own = self.uptime;
+            let told = Uptime { error: told.error.saturating_add(now.since(asked)), ..told };
             if told.elapsed > own.elapsed + LARGE_JUMP && told.first_node != own.first_node {
                 self.uptime = told;
             } else if told.elapsed + LARGE_JUMP >= own.elapsed {
@@ -105,7 +135,12 @@ impl Clocks {
                 let first_node = own.first_node.min(told.first_node);
                 // Clocks that were behind at their boot must put off no timer.
                 let began = own.began.max(told.began);
-                self.uptime = Uptime { first_node, elapsed: own.elapsed.max(told.elapsed), began };
+                let elapsed = own.elapsed.max(told.elapsed);
+                // The closer bound counts, unless the other reading shows that it is wrong.
+                let bounds = [own.most(), told.most()].into_iter();
+                let error =
+                    bounds.filter_map(|it| it.checked_sub(elapsed)).min().unwrap_or_default();
+                self.uptime = Uptime { first_node, elapsed, error, began };
             }
         }
     }
@@ -181,7 +216,7 @@ mod tests {
             nodes.iter_mut().for_each(|it| _ = it.correct(at(ms - 1)));
             let told = Vec::from_iter(nodes.iter().map(|it| it.uptime));
             for (node, told) in nodes.iter_mut().zip(told.iter().cycle().skip(1)) {
-                node.hear_of(*told);
+                node.hear_of(*told, at(ms - 1).instant);
                 node.follow_peers(at(ms).instant);
             }
         }
@@ -195,6 +230,27 @@ mod tests {
         let staggered = uptimes(&[(1, 1600), (3, 0), (2, 800)]);
         let is_alike = |it: &(u64, u128)| it.0 == staggered[0].0 && it.1.abs_diff(59_999) <= 1;
         assert!(staggered.iter().all(is_alike), "{staggered:?}");
+    }
+
+    #[test]
+    fn an_uptimes_error_is_its_quickest_round_trip_unless_it_may_lack_a_pause() {
+        let at = |ms: u64| Now { instant: Instant(ms * 1000), wall: WallTime(NOON + ms * 1000) };
+        // The cluster is a minute older than this node, and each pong is slow only on its way back.
+        let pong = |clocks: &mut Clocks, asked: u64, took: u64| {
+            let elapsed = Duration::from_millis(60_000 + asked);
+            clocks.hear_of(Uptime { elapsed, ..Uptime::new(NodeId(1)) }, at(asked).instant);
+            clocks.follow_peers(at(asked + took).instant);
+            clocks.correct(at(asked + took));
+            clocks.uptime().error.as_millis()
+        };
+        let clocks = &mut Clocks::new(NodeId(9), at(0));
+        assert_eq!(clocks.uptime().error, LARGE_JUMP);
+        assert_eq!(pong(clocks, 0, 600), 600);
+        assert_eq!(pong(clocks, 1000, 2), 2);
+        assert_eq!(pong(clocks, 2000, 600), 2);
+        clocks.correct(Now { wall: at(3800).wall, ..at(3000) });
+        assert_eq!(pong(clocks, 2999, 2), 1000);
+        assert_eq!(pong(clocks, 4000, 2), 2);
     }
 
     #[test]

@@ -559,10 +559,71 @@ fn no_timer_is_late_because_one_machine_was_paused() {
     );
 }
 
-/// So small a lead could as well be an error of a node's reading of the uptime.
+/// One peer overrules no clock. The actor has a turn to run before the next pong comes.
 #[test]
-#[should_panic(expected = "it fired early")]
-fn known_issue_no_timer_fires_early_on_neighbours_whose_clocks_are_under_a_second_ahead() {
+fn no_timer_is_late_because_one_of_two_machines_was_paused() {
+    tell_with(
+        |plan| {
+            (plan.nodes, plan.config.replicas) = (2, 1);
+            plan.config.sleep_after *= 300;
+        },
+        |world| {
+            expect_timer_on_time(world, |world| {
+                let seat = world.sit(SAVED)?;
+                for _ in 0..4 {
+                    world.run_for(3 * SECOND)?;
+                    world.ask(seat, Deed::Nothing)?;
+                    world.suspend(1, 800 * MILLISECOND);
+                    world.ask(seat, Deed::Nothing)?;
+                }
+                Ok(())
+            })
+        },
+    );
+}
+
+/// Its time goes on from its last turn, and the next one anchors its timers to that.
+#[test]
+#[should_panic(expected = "it fired late")]
+fn known_issue_no_timer_is_late_because_its_actor_moved_and_ran_while_all_clocks_were_set_back() {
+    tell(|world| {
+        // The nodes have yet to agree on one uptime.
+        world.run_for(2 * SECOND)?;
+        expect_timer_on_time(world, |world| {
+            world.run_for(8 * SECOND)?;
+            world.machines.iter_mut().for_each(|it| it.wall_offset = -700 * SECOND as i64);
+            world.run_for(SECOND)?;
+            world.crash(1, 60 * SECOND)?;
+            world.run_for(4 * SECOND)?;
+            let seat = world.sit_at(0, SAVED)?;
+            world.ask(seat, Deed::Nothing)?;
+            world.machines.iter_mut().for_each(|it| it.wall_offset = 0);
+            Ok(())
+        })
+    });
+}
+
+/// Their wall clocks are right, but the new node's reading of the uptime may lag.
+#[test]
+fn no_timer_is_late_because_it_keeps_moving_to_nodes_that_have_just_started_or_been_paused() {
+    tell(|world| {
+        world.run_for(2 * SECOND)?;
+        expect_timer_on_time(world, |world| {
+            for _ in 0..3 {
+                let new = world.add_machine();
+                world.start(new);
+                world.run_for(SECOND)?;
+                world.place(SAVED, new)?;
+                world.suspend(2, 800 * MILLISECOND);
+                world.place(SAVED, 2)?;
+            }
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn no_timer_fires_early_on_neighbours_whose_clocks_are_under_a_second_ahead() {
     tell(|world| {
         let ring = world.ring_after(1);
         ring[..2].iter().for_each(|it| world.machines[*it].wall_offset = 900 * MILLISECOND as i64);

@@ -36,9 +36,11 @@ pub(crate) const MOST_TIMEOUT_STRETCH: u32 = 10;
 pub(crate) const CLOCK_TOLERANCE: Duration = ms(100);
 /// After a jump of more than this, every actor that has a timer is woken to postpone it, while the cluster
 /// still knows by how much. Two nodes' readings of its uptime differ by less, so an actor that arrives
-/// postpones its timers only for such a jump.
+/// postpones its timers for such a jump, however uncertain its node's reading is.
 pub(crate) const LARGE_JUMP: Duration = ms(1000);
 /// How many peers it takes to overrule a clock, since one alone may as well be the one that is wrong.
 pub(crate) const CLOCKS_TO_OVERRULE: usize = 2;
+/// How long a node with one peer ignores a jump of its own clock, unless a pong comes sooner.
+pub(crate) const WAIT_AFTER_A_JUMP: Duration = ms(1000);
 /// How long a peer's reading of its wall clock counts.
 pub(crate) const READING_COUNTS_FOR: Duration = ms(10_000);
