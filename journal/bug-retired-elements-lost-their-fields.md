@@ -13,3 +13,5 @@ that only a later build knows, and dropped the field. Without the retirement it 
 
 **What a tester of the fix found.** A map whose keys merge was parked, though its entries were retired. It keeps the first key with the last value, which looked like a changed one. Now the value of a
 key that stays may be that of any entry that went, and must still be whole.
+
+The same tester found that [merging twins had become slow](bug-merged-twins-were-compared-each-with-each.md).

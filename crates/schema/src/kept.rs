@@ -502,7 +502,7 @@ impl<'a> Check<'a> {
     /// Finds a new member for each old one, unless that may be `missing`.
     fn pair<const N: usize>(
         &mut self,
-        [old, new]: [Vec<Member<'a, N>>; 2],
+        [mut old, new]: [Vec<Member<'a, N>>; 2],
         compare: impl Fn(&mut Self, Member<'a, N>, Member<'a, N>) -> Verdict<'a>,
         missing: impl Fn(&mut Self, Member<'a, N>) -> Verdict<'a>,
     ) -> Verdict<'a> {
@@ -518,13 +518,24 @@ impl<'a> Check<'a> {
                 losses.fold(loss, |a, b| std::cmp::max_by_key(b, a, |it| (it.sort, it.path.len())))
             })
         };
+        // Twins that have merged would spoil the clues, and each member be compared with each.
+        let (mut seen, mut twins) = (HashSet::new(), Vec::new());
+        if old.len() > new.len()
+            && self.are_elements_retired()
+            && new.iter().all(|it| seen.insert(it.map(|it| it.0)))
+        {
+            seen.clear();
+            twins.extend(old.extract_if(.., |it| !seen.insert(it.map(|it| it.0))));
+        }
         let was_choosing = self.is_choosing;
         self.is_choosing |= new.len() > 1;
         let verdict = pair(self, old, new, fits, alone).and_then(|[old, new]| {
-            let Some(&stayed) = new.first().filter(|_| !old.is_empty()) else { return Ok(()) };
-            if !self.are_elements_retired() {
+            if old.is_empty() || new.is_empty() || !self.are_elements_retired() {
                 return Ok(());
             }
+            // Twins may also have stayed, and have come to differ.
+            let [_, new] = pair(self, twins, new, fits, alone)?;
+            let Some(&stayed) = new.first() else { return Ok(()) };
             let depth = self.path.len() + 1;
             // A new element is left over, so one of these hasn't gone, but has lost a part.
             let losses = old.into_iter().filter_map(|old| compare(self, old, stayed).err());

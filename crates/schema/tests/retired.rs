@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{self, AtomicU32};
 
 use decant_schema::Reader;
 use decant_wire::typed;
@@ -94,4 +95,48 @@ fn a_key_that_stays_may_have_the_value_of_one_that_merged_with_it() {
     assert_ne!(loss_as::<Scores<Plain>>(&plain, &[]), "");
     let gems = BTreeMap::from(ids.map(|(name, id)| (name, Gems { id, gems: 9 })));
     assert!(loss_as::<Scores<Plain>>(&gems, &["items[]"]).ends_with("`items[].gems`"));
+}
+
+/// Comparing each with each would spend the budget, which counts bytes and not time.
+#[test]
+fn thousands_of_twins_may_merge_as_they_gain_a_field_but_not_as_they_lose_one() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct Stack {
+        id: u32,
+    }
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct Worn {
+        id: u32,
+        #[serde(default)]
+        wear: u8,
+    }
+    let ids = |count| (0..count).chain(0..count);
+    let stacks = Vec::from_iter(ids(10_000).map(|id| Stack { id }));
+    assert_eq!(loss_as::<BTreeSet<Worn>>(&stacks, &["items[]"]), "");
+    let worn = Vec::from_iter(ids(100).map(|id| Worn { id, wear: 9 }));
+    assert!(loss_as::<BTreeSet<Stack>>(&worn, &["items[]"]).ends_with("`items[].wear`"));
+    assert!(loss_as::<BTreeSet<Worn>>(&worn, &[]).contains("drop or merge"));
+}
+
+#[test]
+fn twins_may_both_stay_and_come_to_differ_while_another_element_goes() {
+    fn next() -> u32 {
+        static NEXT: AtomicU32 = AtomicU32::new(0);
+        NEXT.fetch_add(1, atomic::Ordering::Relaxed)
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Numbered {
+        id: u8,
+        #[serde(default = "next")]
+        serial: u32,
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "Vec<Numbered>")]
+    struct FirstTwo(Vec<Numbered>);
+    impl From<Vec<Numbered>> for FirstTwo {
+        fn from(all: Vec<Numbered>) -> Self {
+            Self(all.into_iter().take(2).collect())
+        }
+    }
+    assert_eq!(loss_as::<FirstTwo>([1, 1, 2].map(|id| Plain { id }), &["items[]"]), "");
 }
