@@ -13,6 +13,8 @@ A letter, or the state of an older version, may be of a build that reads more. T
 or in an order that changes from one read to the next. So a build that doesn't read a shuffled deck still refuses it.
 
 **What a tester of the fix found.** At first a letter was treated as a state of the build's own. So one from a later build ran with the default in place of its shuffled list, where it had been parked.
+That still happened if the same unread field also had a `HashSet`, since its bytes then differ from read to read. Now reads are compared without the order of hashed sets and maps. The test of that,
+`a_hashed_set_does_not_excuse_a_shuffled_list_in_the_same_unread_field`, showed a second cause: the elements of a tuple had one place, so a set freed the list beside it.
 
 **What was dropped.** Running the load's check in each save would fail the turns of sound games, and a small map would pass it by chance.
 
@@ -22,3 +24,5 @@ or in an order that changes from one read to the next. So a build that doesn't r
 other states, and the guarantees say that this order isn't compared. No format changed.
 
 **What is left.** A build parks its own letter if that has such a `Vec` whose default always has one order, and the letter has another. It can't tell that from a later build's.
+And a list that is made of a set still excuses a shuffled one in the same unread field, since the trial doesn't say which of them varies. A letter with thousands of such lists can also spend the budget for pairing.
+Each of these has a `known_issue_` test there, and so has the cost above.

@@ -311,7 +311,8 @@ impl<'a> Check<'a> {
         } else if !is_reordered(old, new[1], self.labels, Free::AsWhenSaved) {
             return Ok(false);
         }
-        let varies = self.trials.varies(hash((std::ptr::from_ref(format), new[0].0)), new);
+        let site = hash((std::ptr::from_ref(format), new[0].0));
+        let varies = self.trials.varies(site, new, self.labels);
         self.afforded(varies)
     }
 

@@ -26,7 +26,7 @@ pub(crate) fn is_reordered(old: Piece, new: Piece, labels: &Labels, free: Free) 
     if old.0.len() != new.0.len() {
         return false;
     }
-    let mut places = Places { labels, free, marked: HashSet::new() };
+    let mut places = Places { labels, free, marked: HashSet::new(), tuples: HashSet::new() };
     places.mark(new, 0);
     places.digest(old, 0) == places.digest(new, 0)
 }
@@ -35,6 +35,8 @@ struct Places<'a> {
     labels: &'a Labels,
     free: Free,
     marked: HashSet<Place>,
+    /// Their elements have a place each, so that a hashed set frees no list beside it.
+    tuples: HashSet<Place>,
 }
 
 impl Places<'_> {
@@ -49,8 +51,14 @@ impl Places<'_> {
         if is_free {
             self.marked.insert(place);
         }
+        if sort == Some(Sort::Tuple) && self.free == Free::Hashed {
+            self.tuples.insert(place);
+        }
         match item {
-            Item::List(_) => new.parts().for_each(|it| self.mark(it, of_elements(place))),
+            Item::List(_) => new
+                .parts()
+                .enumerate()
+                .for_each(|(index, it)| self.mark(it, self.of_element(place, index))),
             Item::Map(_) => new.entries().for_each(|[key, value]| {
                 if !matches!(sort, Some(Sort::Struct | Sort::Variant)) {
                     self.mark(key, of_keys(place));
@@ -67,7 +75,10 @@ impl Places<'_> {
             Item::List(_) => {
                 let is_free = is_free();
                 let each = piece.parts().enumerate().map(|(index, it)| {
-                    hash(((!is_free).then_some(index), self.digest(it, of_elements(place))))
+                    hash((
+                        (!is_free).then_some(index),
+                        self.digest(it, self.of_element(place, index)),
+                    ))
                 });
                 hash(("list", each.fold(0, u64::wrapping_add)))
             }
@@ -88,10 +99,10 @@ impl Places<'_> {
             _ => hash(piece.0),
         }
     }
-}
 
-fn of_elements(place: Place) -> Place {
-    hash((place, "element"))
+    fn of_element(&self, place: Place, index: usize) -> Place {
+        hash((place, "element", self.tuples.contains(&place).then_some(index)))
+    }
 }
 
 fn of_keys(place: Place) -> Place {

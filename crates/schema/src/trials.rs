@@ -8,8 +8,10 @@ use std::collections::HashMap;
 use std::iter;
 
 use decant_wire::item::{self, Item};
+use decant_wire::typed::Labels;
 
-use crate::piece::{Entry, Piece, hash};
+use crate::order::{Free, is_reordered};
+use crate::piece::{Entry, Piece, Value, hash};
 
 /// Reads a whole value, and writes it again.
 pub(crate) type Rewrite<'a> = &'a dyn Fn(&[u8]) -> Result<Vec<u8>, String>;
@@ -98,20 +100,35 @@ fn outline<'a>(items: &mut impl Iterator<Item = Item<'a>>, is_key: bool) -> u64 
     }
 }
 
+/// Counts them at any depth.
+fn count_entries(piece: Piece, is_wanted: &dyn Fn(Entry) -> bool) -> usize {
+    let own = match piece.item() {
+        Item::Map(_) => piece.entries().filter(|it| is_wanted(*it)).count(),
+        Item::List(_) => 0,
+        _ => return 0,
+    };
+    own + piece.parts().map(|it| count_entries(it, is_wanted)).sum::<usize>()
+}
+
 impl<'a> Trials<'a> {
     pub(crate) fn new(rewrite: Option<Rewrite<'a>>, old: Piece<'a>, new: Piece<'a>) -> Self {
         let (answers, own_names) = Default::default();
         Self { rewrite, old, new, budget: Budget::of(old), answers, own_names }
     }
 
-    /// Whether this field of the new value is another from one read to the next.
-    pub(crate) fn varies(&mut self, site: Site, [key, value]: Entry) -> Result<bool, Spent> {
+    /// Whether this field of the new value is another from one read to the next, in more than its hashed sets and maps.
+    pub(crate) fn varies(
+        &mut self,
+        site: Site,
+        [key, value]: Entry,
+        labels: &Labels,
+    ) -> Result<bool, Spent> {
         let Some(rewrite) = self.rewrite else { return Ok(false) };
         if let Some(&known) = self.answers.get(&(site, Question::Varies)) {
             return Ok(known);
         }
-        let field = [key.0, value.0].concat();
-        let count = |bytes: &[u8]| bytes.windows(field.len()).filter(|it| *it == field).count();
+        let is_same = |it: Entry| it[0] == key && is_reordered(it[1], value, labels, Free::Hashed);
+        let count = |bytes: &[u8]| count_entries(Value::of(bytes).whole(), &is_same);
         let (first, mut varies) = (count(self.new.0), false);
         for _ in 0..READS_TO_SEE_AN_ORDER {
             self.budget.spend(self.old.0.len())?;

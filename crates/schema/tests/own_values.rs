@@ -115,3 +115,101 @@ fn a_build_that_does_not_read_a_shuffled_list_refuses_another_builds() {
     let table: Table = typed::read(&bytes).unwrap();
     assert!(Reader::of::<Table>().require_whole(&bytes, &table).is_err());
 }
+
+/// Its default has the cards in order, and it isn't read.
+#[derive(Serialize, Deserialize)]
+#[serde(bound(deserialize = ""))]
+struct Unread<T: Default> {
+    #[serde(skip_deserializing)]
+    table: (Cards, T),
+}
+
+#[derive(Serialize)]
+struct Cards(Vec<u8>);
+
+impl Default for Cards {
+    fn default() -> Self {
+        Self(vec![1, 2, 3])
+    }
+}
+
+#[derive(Serialize)]
+struct Seats<T>(T);
+
+impl<T: FromIterator<u8>> Default for Seats<T> {
+    fn default() -> Self {
+        Self(HashSet::<u8>::from_iter(0..20).into_iter().collect())
+    }
+}
+
+fn unread<T: Default>(cards: [u8; 3]) -> Unread<T> {
+    Unread { table: (Cards(cards.into()), T::default()) }
+}
+
+fn as_a_letter<T: Serialize + DeserializeOwned>(value: T) -> Result<(), String> {
+    let bytes = typed::encode(&value).unwrap();
+    Reader::of::<T>().require_whole(&bytes, &typed::read::<T>(&bytes).unwrap())
+}
+
+#[test]
+fn a_hashed_set_does_not_excuse_a_shuffled_list_in_the_same_unread_field() {
+    assert_eq!(as_a_letter(unread::<Seats<HashSet<u8>>>([1, 2, 3])), Ok(()));
+    assert_eq!(as_a_letter(unread::<Seats<Vec<u8>>>([1, 2, 3])), Ok(()));
+    let verdict = as_a_letter(unread::<Seats<HashSet<u8>>>([3, 1, 2]));
+    assert!(verdict.unwrap_err().ends_with("`table`"));
+}
+
+/// A trial shows that the field's order is by chance, and not which of its lists that holds for.
+#[test]
+#[should_panic(expected = "it runs with the cards in another order")]
+fn known_issue_a_list_made_of_a_set_does_not_excuse_a_shuffled_one_in_the_same_unread_field() {
+    let verdict = as_a_letter(unread::<Seats<Vec<u8>>>([3, 1, 2]));
+    assert!(verdict.is_err(), "it runs with the cards in another order");
+}
+
+#[test]
+#[should_panic(expected = "the cards come back in another order")]
+fn known_issue_a_state_whose_shuffled_list_is_not_read_is_refused() {
+    let mut bytes = Vec::new();
+    let Ok(_) = typed::keep(&mut bytes, &(unread::<()>([3, 1, 2]), Phase::Open), usize::MAX) else {
+        return;
+    };
+    let copy: (Unread<()>, Phase) = typed::read(&bytes).unwrap();
+    let verdict = Reader::of::<(Unread<()>, Phase)>().require_whole_of_own_shape(&bytes, &copy);
+    let is_kept = copy.0.table.0.0 == [3, 1, 2];
+    assert!(is_kept || verdict.is_err(), "the cards come back in another order");
+}
+
+/// The turn that sends it should fail, since no node of its build will run it.
+#[test]
+#[should_panic(expected = "doesn't know its field `table`")]
+fn known_issue_a_letter_whose_shuffled_list_is_not_read_is_refused_before_it_is_parked() {
+    let letter = unread::<()>([3, 1, 2]);
+    if typed::keep(&mut Vec::new(), &letter, usize::MAX).is_ok() {
+        as_a_letter(letter).unwrap();
+    }
+}
+
+/// Nothing says that these lists are sets, so a letter's elements are paired, and they all have the same numbers.
+#[test]
+#[should_panic(expected = "changes too much to be checked")]
+fn known_issue_a_letter_may_have_thousands_of_lists_that_are_made_of_sets() {
+    #[derive(PartialEq, Eq, Serialize, Deserialize)]
+    #[serde(from = "HashSet<u8>")]
+    struct Team(Vec<u8>);
+    impl From<HashSet<u8>> for Team {
+        fn from(players: HashSet<u8>) -> Self {
+            Self(players.into_iter().collect())
+        }
+    }
+    #[derive(PartialEq, Eq, Serialize, Deserialize)]
+    struct Draw([Team; 2]);
+    impl Hash for Draw {
+        fn hash<H: Hasher>(&self, hasher: &mut H) {
+            self.0[0].0.iter().map(|it| 1 << it).sum::<u32>().hash(hasher);
+        }
+    }
+    let team = |bits: u16| Team((0..16).filter(|it| bits >> it & 1 == 1).collect());
+    let even = (0..=u16::MAX).filter(|it| it.count_ones() == 8).take(4000);
+    as_a_letter(HashSet::<Draw>::from_iter(even.map(|it| Draw([team(it), team(!it)])))).unwrap();
+}
