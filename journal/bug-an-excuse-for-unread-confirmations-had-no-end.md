@@ -16,5 +16,6 @@ In the testers' cases the players are now closed at 4 to 8.5 MB, and the account
 
 **The cost.** 24 bytes for each channel, and a few additions for each message and delivery. A client that ignores its `window` is excused only for that many messages.
 
-**What is left,** by reading. A connection that is read very little keeps the excuse for long, as when its subject's other connections use up the rate. An honest one looks the same. It is a known issue.
+**What is left,** by reading. A connection that is read very little keeps the excuse for long, as when its subject's other connections use up the rate. An honest one looks the same. It is a known issue:
+`known_issue_a_confirmation_is_not_excused_for_long_on_a_connection_that_is_read_little`.
 A move of the socket, or a new connection, begins the count again.
