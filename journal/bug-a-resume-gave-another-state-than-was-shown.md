@@ -9,3 +9,4 @@ would let anybody's look change what an operator is about to accept.
 **The test** is `an_actor_whose_replays_all_differ_is_resumed_in_the_state_that_was_shown`, on real nodes.
 
 **What is left.** The state is kept only in that node's memory. After a move or a restart it takes another `show`, as the runbook says.
+`known_issue_an_actor_is_resumed_in_the_state_that_was_shown_before_its_node_restarted` shows it.

@@ -213,6 +213,30 @@ fn an_actor_whose_replays_all_differ_is_resumed_in_the_state_that_was_shown() ->
     Ok(())
 }
 
+/// Only the memory of its node has the state that was shown.
+#[test]
+#[should_panic(expected = "it was resumed in a state that nobody was shown")]
+fn known_issue_an_actor_is_resumed_in_the_state_that_was_shown_before_its_node_restarted() {
+    let states = || -> Result<_> {
+        let stage = Stage::start(plan(4))?;
+        let counter = ReplayedCounter::at("restless");
+        let halted = || check!(show(&stage, &counter)?["condition"] == "halted", "it isn't halted");
+        stage.backend(&counter)?.ask(Glance(()))?;
+        stage.kill(&stage.location(&counter)?.node)?;
+        eventually(halted)?;
+
+        let shown = show(&stage, &counter)?["contents"]["state"].clone();
+        let node = stage.location(&counter)?.node;
+        stage.kill(&node)?;
+        stage.restart(&node)?;
+        eventually(halted)?;
+        order(&stage, "resume", &counter, 0)?;
+        Ok((shown, stage.backend(&counter)?.ask(Read(None))?))
+    };
+    let (shown, resumed) = states().unwrap();
+    assert_eq!(shown, resumed, "it was resumed in a state that nobody was shown");
+}
+
 fn an_unloadable_actor_is_shown_and_reset<const R: bool>() -> Result<()> {
     let stage = Stage::start(plan(3).with(&["limits.stuck_turn_ms=500"]))?;
     let counter = CounterOf::<R>::at(1);
