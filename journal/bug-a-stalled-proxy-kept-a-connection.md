@@ -15,8 +15,7 @@ Input that the node has left unread, or a download, ends the doubt. A client tha
 **The tests.** `a_connection_is_closed_only_if_nothing_comes_on_it_for_a_minute_after_a_probe` in the gateway, and `a_check_says_for_how_long_nothing_has_come_unless_input_is_left_unread` at the edge.
 On real nodes behind a balancer that was stalled towards them, each library resumed once and heard every line. That takes two minutes, and isn't kept as a test.
 
-**What is left.** A client that sees its connection break doesn't probe, and its join can still come late (`known_issue_a_join_that_a_proxy_holds_until_its_session_is_forgotten_is_not_admitted_again`).
-So can one whose socket moves in that minute, or whose node isn't Linux, or with a `session_timeout` of about a minute or less. The fix left to try is a join that echoes the door's time, and is asked for again if that is old.
+**What is left.** A join could still come late on a connection that nobody probed. That was [mended later](bug-a-late-join-was-admitted-again.md).
 A client that hears pushes sees no silence, so it stays on a connection that is stalled only towards the node, until its actor closes it as too slow.
 
 **The cost.** Two system calls for each check of a connection. A client is closed whose upload a proxy hides for a minute after a probe, or that is suspended for a minute straight after one.

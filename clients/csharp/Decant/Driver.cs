@@ -18,6 +18,9 @@ namespace Decant
             public bool HasOpened;
         }
 
+        /// <summary>Less than this between the two clocks is their jitter.</summary>
+        static readonly TimeSpan ShortestSleep = TimeSpan.FromSeconds(1);
+
         readonly Session session;
         readonly Func<string, ISocket> openSocket;
         readonly int thread = Thread.CurrentThread.ManagedThreadId;
@@ -25,6 +28,8 @@ namespace Decant
         readonly List<Link> links = new List<Link>();
         readonly List<Addressed> frames = new List<Addressed>();
         readonly FrameWriter writer = new FrameWriter();
+        /// <summary>The date at which the clock seems to have started. It may stand still while the device sleeps.</summary>
+        DateTime start = DateTime.UtcNow;
 
         public Driver(Config config, Func<string, ISocket> openSocket)
         {
@@ -72,9 +77,17 @@ namespace Decant
                 else if (next is SessionEvent.Hangup hangup) Drop(Find(hangup.Link));
                 else News.Enqueue(next);
             }
+            NoticeSleep();
             session.TakeFrames(Now, frames);
             foreach (var link in links) Write(link);
             frames.Clear();
+        }
+
+        void NoticeSleep()
+        {
+            var before = start;
+            start = DateTime.UtcNow - clock.Elapsed;
+            if (start - before > ShortestSleep) session.HandleSleep((start - before).TotalMilliseconds);
         }
 
         void Read(double now, Link link)

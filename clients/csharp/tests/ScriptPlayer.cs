@@ -94,6 +94,7 @@ namespace Decant.Tests
                 case "opened": session.HandleOpened(now, link); break;
                 case "broken": session.HandleBroken(now, link); break;
                 case "wait": WaitUntil(now + Number(input, "ms")); break;
+                case "sleep": session.HandleSleep(Number(input, "ms")); break;
                 case "stall": session.HandleTimeout(now += Number(input, "ms")); break;
                 default: session.HandleFrame(now, link, Cases.Build<DoorFrame>(input)); break;
             }
@@ -137,6 +138,7 @@ namespace Decant.Tests
                     ["type"] = Cases.NameOf(message.GetType()),
                     ["channel"] = message.Channel, ["seq"] = message.Seq, ["received"] = message.Received,
                 };
+                if (next.Frame is ClientFrame.Join join && join.Repeat == null) fields["repeat"] = false;
                 outputs.Enqueue(new Fields(fields) { ["link"] = next.Link });
             }
         }

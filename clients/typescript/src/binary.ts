@@ -12,8 +12,10 @@ function fieldsOf(frame: ClientFrame): Field[] {
   switch (frame.type) {
     case "hello":
       return [frame.pieces ? 0x0b : 0x01, frame.token, frame.session ?? "", frame.epoch];
-    case "join":
-      return [frame.repeat ? 0x0c : 0x02, frame.channel, frame.actor, Number(frame.subscribe)];
+    case "join": {
+      const fields = [frame.channel, frame.actor, Number(frame.subscribe)];
+      return frame.repeat === undefined ? [0x02, ...fields] : [0x0c, ...fields, frame.repeat];
+    }
     case "resume":
       return [0x03, frame.channel, frame.actor, frame.binding, frame.ack, frame.received];
     case "tell":
@@ -120,6 +122,10 @@ function readFrame(input: Reader): DoorFrame {
       return { type: "rewound", ...numbers(), ran: input.number() };
     case 0x96:
       return { type: "flowing" };
+    case 0x98:
+      return { type: "again", channel: input.channel() };
+    case 0x99:
+      return { type: "joining", channel: input.channel() };
     case 0x97:
       return { type: "piece", last: input.number(1) === 1, bytes: input.bytes() };
     default:

@@ -17,6 +17,9 @@ export interface Socket {
   addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
 }
 
+/** Less than this between the two clocks is their jitter. */
+const SHORTEST_SLEEP_MS = 1000;
+
 /** The events that are not about sockets. */
 export type News = Exclude<SessionEvent, { type: "dial" | "hangup" }>;
 
@@ -25,6 +28,8 @@ export class Driver {
   #timer: ReturnType<typeof setTimeout> | undefined;
   #wakeAt = Infinity;
   #flushing = false;
+  /** How far the date was ahead of `performance.now()`, which may stand still while the device sleeps. */
+  #leadMs = Date.now() - performance.now();
   /** What the game has yet to hear. */
   readonly #news = new Queue<News>();
   /**
@@ -62,6 +67,9 @@ export class Driver {
     } while (this.session.events.length > 0);
     this.#flushing = false;
     const now = performance.now();
+    const leadMs = Date.now() - now;
+    if (leadMs - this.#leadMs > SHORTEST_SLEEP_MS) this.session.handleSleep(leadMs - this.#leadMs);
+    this.#leadMs = leadMs;
     this.#write(now);
     const { deadline } = this.session;
     // A timer that is early does no harm, so it isn't set anew for every frame.

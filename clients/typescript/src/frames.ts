@@ -41,7 +41,7 @@ export const MAX_TOKEN_BYTES = 8 << 10;
 
 export type ClientFrame =
   | { type: "hello"; token: string; session?: string; epoch: number; pieces?: boolean }
-  | { type: "join"; channel: number; actor: string; subscribe: boolean; repeat?: boolean }
+  | { type: "join"; channel: number; actor: string; subscribe: boolean; repeat?: number }
   | {
       type: "resume";
       channel: number;
@@ -69,6 +69,8 @@ export type DoorFrame =
   | { type: "joined"; channel: number; binding: number }
   | { type: "ack"; channel: number; ack: number }
   | { type: "resumed"; channel: number }
+  | { type: "again"; channel: number }
+  | { type: "joining"; channel: number }
   | { type: "window"; channel: number; messages: number }
   | { type: "skip"; channel: number; seq: number }
   | Delivery

@@ -103,6 +103,8 @@ class Player {
         return session.handleBroken(this.now, input.link);
       case "wait":
         return this.waitUntil(this.now + input.ms);
+      case "sleep":
+        return session.handleSleep(input.ms);
       case "stall":
         return session.handleTimeout((this.now += input.ms));
       default:
@@ -125,7 +127,7 @@ class Player {
       this.outputs.push({ ...event, ...(delivery && { seq: delivery.seq, kind: delivery.type }) });
     }
     for (const [link, frame] of this.session.takeFrames(this.now))
-      this.outputs.push({ ...frame, link });
+      this.outputs.push({ ...(frame.type === "join" && { repeat: false }), ...frame, link });
   }
 }
 

@@ -74,6 +74,7 @@ impl Player {
                 }
                 self.now = later;
             }
+            "sleep" => self.session.handle_sleep(later - self.now),
             "stall" => {
                 self.now = later;
                 self.session.handle_timeout(later);
@@ -93,8 +94,8 @@ impl Player {
         while let Some((link, frame)) = self.session.poll_frame(self.now) {
             let mut output: Value = json::encode_client(&frame).parse().unwrap();
             output["link"] = link.0.into();
-            if let ClientFrame::Join { repeat, .. } = frame {
-                output["repeat"] = repeat.into();
+            if let ClientFrame::Join { repeat: None, .. } = frame {
+                output["repeat"] = false.into();
             }
             self.outputs.push(output);
         }

@@ -67,7 +67,8 @@ impl Player {
             (CHANNEL, self.actor.clone(), self.ack, self.received);
         let open = match self.binding {
             None => {
-                ClientFrame::Join { channel, actor, subscribe: subscribed, repeat: self.epoch > 1 }
+                let repeat = (self.epoch > 1).then_some(0);
+                ClientFrame::Join { channel, actor, subscribe: subscribed, repeat }
             }
             Some(binding) => ClientFrame::Resume { channel, actor, binding, ack, received },
         };

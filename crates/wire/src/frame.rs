@@ -39,9 +39,10 @@ pub enum ClientFrame {
     Hello { token: String, session: Option<String>, epoch: u32, pieces: bool },
     /// Opens a channel; with `subscribe` it also gets the actor's broadcasts. A client that means
     /// to resume sends nothing else on the channel until it has seen `Joined`, and repeats this
-    /// frame on a new connection if it hasn't. It then sets `repeat`, so that a door which can't
-    /// pass the frame on doesn't say that the first was refused.
-    Join { channel: Channel, actor: Address, subscribe: bool, repeat: bool },
+    /// frame on a new connection if it hasn't. It then sets `repeat` to the milliseconds since it sent
+    /// the first or last heard `Joining`. So a door which can't pass the frame on doesn't say that the
+    /// first was refused, and none passes it on when the actor may have forgotten the first.
+    Join { channel: Channel, actor: Address, subscribe: bool, repeat: Option<u64> },
     /// Continues a joined channel on a new connection. The messages after `ack` follow, resent. The
     /// first `Resume` or `Join` of a connection supersedes the session's older ones.
     Resume { channel: Channel, actor: Address, binding: Binding, ack: u64, received: u64 },
@@ -112,6 +113,11 @@ pub enum DoorFrame {
     Behind { seconds: u32 },
     /// Answers `Resume`, once the actor delivers to this connection.
     Resumed { channel: Channel },
+    /// The door has dropped this channel's `Join`, since it can't tell how long that was on its way.
+    /// The client sends it again on the same connection.
+    Again { channel: Channel },
+    /// The door has this channel's `Join`, and still waits for the actor.
+    Joining { channel: Channel },
     /// Until the next such frame or connection, at most so many of the channel's messages may be
     /// unacknowledged. One always may.
     Window { channel: Channel, messages: u32 },

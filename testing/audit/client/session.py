@@ -23,7 +23,8 @@ class Channel:
     def __init__(self, number, actor, subscribe):
         self.number, self.actor, self.subscribe = number, actor, subscribe
         self.binding = None
-        self.closed = self.leaving = self.is_opened = False
+        self.closed = self.leaving = self.is_repeat = False
+        self.join_sent_at = None
         self.sent = self.ack = self.received = self.confirmed = 0
         # The last message that this connection has carried, and how many may be unacknowledged on it.
         self.transmitted = self.window = 0
@@ -37,8 +38,14 @@ class Channel:
         return {"type": "join", "channel": self.number, "actor": self.actor, "subscribe": self.subscribe}
 
     def next_join(self):
-        repeat, self.is_opened = self.is_opened, True
-        return {**self.join_frame(), "repeat": repeat}
+        self.is_repeat = self.join_sent_at is not None
+        return self.dated_join()
+
+    def dated_join(self):
+        if self.is_repeat:
+            return {**self.join_frame(), "repeat": max(0, int(1000 * (time.time() - self.join_sent_at)))}
+        self.join_sent_at = time.time()
+        return self.join_frame()
 
 
 class Client:
@@ -177,6 +184,10 @@ class Client:
                 self.on_answer(frame)
         elif kind == "window":
             channel.window = min(frame["messages"], self.window // 2)
+        elif kind == "again":
+            self.socket.send(channel.dated_join())
+        elif kind == "joining":
+            channel.join_sent_at = time.time()
         elif kind == "joined":
             channel.binding = frame["binding"]
         elif kind == "closed":

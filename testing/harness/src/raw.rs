@@ -27,6 +27,8 @@ pub const CHANNEL: Channel = Channel(1);
 pub struct RawClient {
     /// For messages that are not frames of the protocol.
     pub socket: WebSocket<MaybeTlsStream<TcpStream>>,
+    /// The joins that it sends again if the door asks for that.
+    pub joins: Vec<(Channel, ClientFrame)>,
 }
 
 /// The start of a TLS configuration that trusts the cluster's authority.
@@ -51,7 +53,7 @@ impl RawClient {
     /// Opens a WebSocket to any URL.
     pub fn at(url: &str, connector: Connector) -> Self {
         let opened = tungstenite::client_tls_with_config(url, dial(url), None, Some(connector));
-        Self { socket: opened.unwrap().0 }
+        Self { socket: opened.unwrap().0, joins: Vec::new() }
     }
 
     /// A connection that has said nothing yet.
@@ -102,7 +104,7 @@ impl RawClient {
     /// Opens the channel to an actor, without its broadcasts.
     pub fn join(&mut self, actor: &str) -> Result<Binding, Failure> {
         let actor = actor.parse().unwrap();
-        self.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: false });
+        self.send(&ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: None });
         self.wait_for(|frame| match frame {
             DoorFrame::Joined { binding, .. } => Some(binding),
             _ => None,
@@ -112,7 +114,7 @@ impl RawClient {
     /// Sends a join again that an earlier connection has had no answer to.
     pub fn repeat_join(&mut self, actor: &str) {
         let (channel, actor) = (CHANNEL, actor.parse().unwrap());
-        self.send(&ClientFrame::Join { channel, actor, subscribe: false, repeat: true });
+        self.send(&ClientFrame::Join { channel, actor, subscribe: false, repeat: Some(0) });
     }
 
     /// Opens the channel with its broadcasts. No other frame may come before the answer.
@@ -121,7 +123,7 @@ impl RawClient {
             channel: CHANNEL,
             actor: actor.clone(),
             subscribe: true,
-            repeat: false,
+            repeat: None,
         });
         self.wait_for(|frame| match frame {
             DoorFrame::Joined { binding, .. } => Some(binding),
@@ -175,16 +177,35 @@ impl RawClient {
 
     /// Sends one frame, as JSON.
     pub fn send(&mut self, frame: &ClientFrame) {
+        if let ClientFrame::Join { channel, .. } = frame {
+            self.joins.push((*channel, frame.clone()));
+        }
         self.socket.send(json::encode_client(frame).into()).unwrap();
     }
 
-    /// The next frame, or `None` at the end of the connection.
+    /// The next frame, or `None` at the end of the connection. It deals with those about an unanswered join itself.
     pub fn frame(&mut self) -> Option<DoorFrame> {
+        loop {
+            match self.read_frame()? {
+                DoorFrame::Joining { .. } => {}
+                DoorFrame::Again { channel } => {
+                    let Some(place) = self.joins.iter().rposition(|it| it.0 == channel) else {
+                        return Some(DoorFrame::Again { channel });
+                    };
+                    let (_, join) = self.joins.remove(place);
+                    self.send(&join);
+                }
+                frame => return Some(frame),
+            }
+        }
+    }
+
+    fn read_frame(&mut self) -> Option<DoorFrame> {
         use tungstenite::{Error::Io, Message::*};
         match self.socket.read() {
             Ok(Text(text)) => Some(json::decode_door(&text).unwrap()),
             Ok(Binary(mut bytes)) => Some(decant_wire::binary::decode_door(&mut bytes).unwrap()),
-            Ok(Ping(_) | Pong(_)) => self.frame(),
+            Ok(Ping(_) | Pong(_)) => self.read_frame(),
             Err(Io(why)) if why.kind() == std::io::ErrorKind::WouldBlock => panic!("no answer"),
             Ok(Close(_) | Frame(_)) | Err(_) => None,
         }

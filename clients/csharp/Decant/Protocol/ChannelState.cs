@@ -41,6 +41,8 @@ namespace Decant.Protocol
         readonly bool subscribe;
         /// <summary>Whether its join has been sent, so that the actor may have admitted it.</summary>
         bool isOpened;
+        /// <summary>Whether a connection before the present one has carried its join.</summary>
+        bool isRepeat;
         /// <summary>By their numbers, which run from the one after Ack to LastSeq.</summary>
         readonly Dictionary<long, ClientFrame.Message> unacknowledged = new Dictionary<long, ClientFrame.Message>();
         Leaving leaving;
@@ -61,6 +63,8 @@ namespace Decant.Protocol
 
         /// <summary>Null until the actor has admitted the channel.</summary>
         public long? Binding { get; set; }
+        /// <summary>When its join was first sent, or a door last said that it waits.</summary>
+        public double? JoinSentAt { get; set; }
         public long Ack { get; private set; }
         public long Received { get; private set; }
         /// <summary>The first of the unacknowledged messages, which went out on the present connection.</summary>
@@ -88,14 +92,22 @@ namespace Decant.Protocol
             InFlight = new Amount();
             Window = long.MaxValue;
             if (leaving == Leaving.Sent) leaving = Leaving.Wanted;
-            var repeat = isOpened;
+            isRepeat = isOpened;
             isOpened = true;
-            if (Binding == null)
-                return new ClientFrame.Join { Channel = Channel, Actor = actor, Subscribe = subscribe, Repeat = repeat };
+            if (Binding == null) return Join();
             return new ClientFrame.Resume
             {
                 Channel = Channel, Actor = actor, Binding = Binding.Value, Ack = Ack, Received = Report(),
             };
+        }
+
+        public ClientFrame Join() => new ClientFrame.Join { Channel = Channel, Actor = actor, Subscribe = subscribe };
+
+        /// <summary>Notes that its join goes out now, and returns that frame's Repeat.</summary>
+        public long? DateJoin(double now)
+        {
+            if (!isRepeat || JoinSentAt == null) JoinSentAt = now;
+            return isRepeat ? (long)(now - JoinSentAt.Value) : (long?)null;
         }
 
         /// <summary>Numbers a message and keeps it, unless the channel is being left.</summary>

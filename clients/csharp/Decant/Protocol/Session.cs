@@ -53,6 +53,8 @@ namespace Decant.Protocol
         /// </summary>
         int silences;
         double ackAt = Never;
+        /// <summary>The time that the clock has left out. It counts only for the age of a join.</summary>
+        double slept;
 
         /// <summary>No other session of the token's subject may have this name.</summary>
         public Session(double now, string name, Config config, Random random)
@@ -189,9 +191,14 @@ namespace Decant.Protocol
                 heartbeat.Expect(now, channels.IsExpecting);
             }
             if (!channels.HasUnreported) ackAt = Never;
+            foreach (var next in frames)
+                if (next.Frame is ClientFrame.Join join) join.Repeat = channels.Find(join.Channel)?.DateJoin(now + slept);
             output.AddRange(frames);
             frames.Clear();
         }
+
+        /// <summary>So many milliseconds have passed that the clock leaves out, as when the device has slept.</summary>
+        public void HandleSleep(double milliseconds) => slept += milliseconds;
 
         /// <summary>Without a connection nothing is kept, since the next starts every channel afresh.</summary>
         void Write(ClientFrame frame)

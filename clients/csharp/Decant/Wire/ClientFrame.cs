@@ -22,10 +22,14 @@ namespace Decant.Wire
         {
             public long Channel;
             public string Actor;
-            public bool Subscribe, Repeat;
+            public bool Subscribe;
+            public long? Repeat;
 
-            public override void WriteTo(FrameWriter output) =>
-                output.Byte(Repeat ? 0x0c : 0x02).Number(Channel).Text(Actor).Byte(Subscribe ? 1 : 0);
+            public override void WriteTo(FrameWriter output)
+            {
+                output.Byte(Repeat != null ? 0x0c : 0x02).Number(Channel).Text(Actor).Byte(Subscribe ? 1 : 0);
+                if (Repeat != null) output.Number(Repeat.Value);
+            }
         }
 
         public sealed class Resume : ClientFrame

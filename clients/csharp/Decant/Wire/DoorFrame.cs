@@ -22,6 +22,12 @@ namespace Decant.Wire
 
         public sealed class Resumed : OfChannel { }
 
+        /// <summary>The door has dropped the channel's join, and wants it again.</summary>
+        public sealed class Again : OfChannel { }
+
+        /// <summary>The door has the channel's join, and still waits for the actor.</summary>
+        public sealed class Joining : OfChannel { }
+
         public sealed class Window : OfChannel
         {
             public long Messages;

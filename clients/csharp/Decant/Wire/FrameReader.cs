@@ -81,6 +81,10 @@ namespace Decant.Wire
                     return new DoorFrame.Rewound { Channel = Small(), Seq = Number(), Ack = Number(), Ran = Number() };
                 case 0x96:
                     return new DoorFrame.Flowing();
+                case 0x98:
+                    return new DoorFrame.Again { Channel = Small() };
+                case 0x99:
+                    return new DoorFrame.Joining { Channel = Small() };
                 case 0x97:
                     return new DoorFrame.Piece { Last = Flag(), Bytes = input.Bytes(Number()) };
                 default:

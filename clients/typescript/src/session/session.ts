@@ -71,6 +71,8 @@ export class Session {
    */
   #silences = 0;
   #ackAt = Infinity;
+  /** The time that `now` has left out. It counts only for the age of a join. */
+  #sleptMs = 0;
   /** Frames that don't count against the window. */
   #frames: [link: number, frame: ClientFrame][] = [];
 
@@ -112,6 +114,11 @@ export class Session {
   leave(channel: number): void {
     const state = this.#channels.get(channel);
     if (state) this.#channels.update(state, () => state.leave());
+  }
+
+  /** So much time has passed that `now` leaves out, as when the device has slept. */
+  handleSleep(sleptMs: number): void {
+    this.#sleptMs += sleptMs;
   }
 
   /** Replaces the token, on the open connection and for later ones. */
@@ -222,6 +229,9 @@ export class Session {
         return;
       case "piece":
         return;
+      case "again":
+      case "joining":
+        return this.#handleUnansweredJoin(now, frame);
       // A late answer, from when this connection was the spare.
       case "gone":
       case "alive":
@@ -259,6 +269,11 @@ export class Session {
   /** The frames to write now. */
   takeFrames(now: number): [link: number, frame: ClientFrame][] {
     const frames = this.#frames.splice(0);
+    for (const [, frame] of frames) {
+      if (frame.type !== "join") continue;
+      const repeat = this.#channels.get(frame.channel)?.dateJoin(now + this.#sleptMs);
+      if (repeat !== undefined) frame.repeat = repeat;
+    }
     if (this.#current) {
       for (let next; (next = this.#channels.nextFrame());) {
         frames.push([this.#current.link, next], ...this.#repeatOnOverlapping(next));
@@ -382,6 +397,13 @@ export class Session {
     return [[this.#overlap.link, { ...frame, received: 0 }]];
   }
 
+  #handleUnansweredJoin(now: number, frame: { type: "again" | "joining"; channel: number }): void {
+    const state = this.#channels.get(frame.channel);
+    if (!state || state.binding !== undefined) return;
+    if (frame.type === "again") this.#write([state.join()]);
+    else state.joinSentAt = now + this.#sleptMs;
+  }
+
   /** Messages after `most` are not taken for acknowledged. */
   #handleChannelFrame(now: number, link: number, frame: ChannelFrame, most: number): void {
     const { channel } = frame;
@@ -392,6 +414,7 @@ export class Session {
       this.#channels.update(state, () => (state.binding = frame.binding));
       return this.events.push({ type: "joined", channel });
     }
+    if (frame.type === "again" || frame.type === "joining") return;
     if (frame.type === "resumed") {
       return this.#channels.update(state, () => (state.overlap = undefined));
     }

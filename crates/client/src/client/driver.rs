@@ -5,7 +5,7 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use decant_wire::{Address, Channel, Code, Failure};
@@ -27,6 +27,9 @@ const CLIENT_ROOM: usize = 32 << 20;
 
 /// How long a closing client goes on trying. The actors forget its session after the same time.
 const LINGER: Duration = Duration::from_secs(120);
+
+/// Less than this between the two clocks is their jitter.
+const SHORTEST_SLEEP: Duration = Duration::from_secs(1);
 
 pub(super) struct Driver {
     state: Mutex<State>,
@@ -50,6 +53,8 @@ pub(super) struct State {
     wake_at: Option<Instant>,
     /// Set once the client is closing.
     give_up_at: Option<Instant>,
+    /// Both clocks at the last call. The first may stand still while the device sleeps.
+    clocks: (Instant, SystemTime),
 }
 
 impl State {
@@ -61,6 +66,14 @@ impl State {
             self.untold.push(waiters.progress.subscribe());
         }
         waiters.close(error);
+    }
+
+    fn notice_sleep(&mut self, now: Instant, date: SystemTime) {
+        let (then, last_date) = std::mem::replace(&mut self.clocks, (now, date));
+        let slept = date.duration_since(last_date).unwrap_or_default().saturating_sub(now - then);
+        if slept > SHORTEST_SLEEP {
+            self.session.handle_sleep(slept);
+        }
     }
 
     fn deadline(&self) -> Option<Instant> {
@@ -87,6 +100,7 @@ impl Driver {
                 last_failure: "no answer".into(),
                 wake_at: None,
                 give_up_at: None,
+                clocks: (Instant::now(), SystemTime::now()),
             }),
             status: watch::Sender::default(),
             room: Arc::new(Semaphore::new(CLIENT_ROOM)),
@@ -104,6 +118,7 @@ impl Driver {
         let state = &mut *self.state.lock().expect("the client's state is sound");
         let result = change(state);
         let now = Instant::now();
+        state.notice_sleep(now, SystemTime::now());
         while let Some(event) = state.session.poll_event() {
             self.handle_event(state, event);
         }

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeSet, VecDeque},
     ops::{AddAssign, SubAssign},
+    time::Instant,
 };
 
 use decant_wire::{Address, Binding, Channel, ClientFrame, Delivery, Message};
@@ -59,6 +60,10 @@ pub(super) struct ChannelState {
     subscribe: bool,
     /// Whether its join has been sent, so that the actor may have admitted it.
     is_opened: bool,
+    /// When its join was first sent, or a door last said that it waits.
+    pub(super) join_sent_at: Option<Instant>,
+    /// Whether a connection before the present one has carried its join.
+    is_repeat: bool,
     binding: Option<Binding>,
     leave: Leave,
     /// The messages after `ack`, each with whether it is an ask.
@@ -89,6 +94,8 @@ impl ChannelState {
             actor,
             subscribe,
             is_opened: false,
+            join_sent_at: None,
+            is_repeat: false,
             binding: None,
             leave: Leave::No,
             unacknowledged: VecDeque::new(),
@@ -148,14 +155,31 @@ impl ChannelState {
             self.leave = Leave::Wanted;
         }
         let (channel, actor) = (self.channel, self.actor.clone());
-        let repeat = std::mem::replace(&mut self.is_opened, true);
+        self.is_repeat = std::mem::replace(&mut self.is_opened, true);
         match self.binding {
-            None => ClientFrame::Join { channel, actor, subscribe: self.subscribe, repeat },
+            None => self.join(),
             Some(binding) => {
                 let received = self.report();
                 ClientFrame::Resume { channel, actor, binding, ack: self.ack, received }
             }
         }
+    }
+
+    /// The join for a door that has dropped it, unless it is answered.
+    pub(super) fn join_again(&self) -> Option<ClientFrame> {
+        self.binding.is_none().then(|| self.join())
+    }
+
+    fn join(&self) -> ClientFrame {
+        let (channel, actor) = (self.channel, self.actor.clone());
+        ClientFrame::Join { channel, actor, subscribe: self.subscribe, repeat: None }
+    }
+
+    /// Notes that its join goes out now, and returns that frame's `repeat`.
+    pub(super) fn date_join(&mut self, now: Instant) -> Option<u64> {
+        let sent_at = self.join_sent_at.filter(|_| self.is_repeat).unwrap_or(now);
+        self.join_sent_at = Some(sent_at);
+        self.is_repeat.then(|| (now - sent_at).as_millis() as u64)
     }
 
     /// Returns whether this is news.

@@ -73,6 +73,8 @@ pub struct Session {
     /// a large message for longer than `patience` without the node's knowing, so each doubles it.
     silences: u8,
     ack_at: Option<Instant>,
+    /// The time that `now` has left out. It counts only for the age of a join.
+    slept: Duration,
     /// Frames that don't count against the window.
     frames: VecDeque<(Link, ClientFrame)>,
     events: VecDeque<Event>,
@@ -102,6 +104,7 @@ impl Session {
             reading: true,
             silences: 0,
             ack_at: None,
+            slept: Duration::ZERO,
             frames: VecDeque::new(),
             events: VecDeque::new(),
         };
@@ -215,6 +218,11 @@ impl Session {
         }
     }
 
+    /// So much time has passed that `now` leaves out, as when the device has slept.
+    pub fn handle_sleep(&mut self, slept: Duration) {
+        self.slept += slept;
+    }
+
     /// When to call [`Self::handle_timeout`]. Calling it early does no harm.
     pub fn deadline(&self) -> Option<Instant> {
         let heartbeat = self.heartbeat.deadline(&self.timing).filter(|_| self.reading);
@@ -251,11 +259,14 @@ impl Session {
     /// The next frame to write. A WebSocket message may carry several, up to [`MAX_MESSAGE_BYTES`]
     /// and [`decant_wire::MAX_FRAMES_PER_MESSAGE`].
     pub fn poll_frame(&mut self, now: Instant) -> Option<(Link, ClientFrame)> {
-        let frame = self.frames.pop_front().or_else(|| {
+        let mut frame = self.frames.pop_front().or_else(|| {
             let (link, frame) = (self.link()?, self.channels.next_frame()?);
             self.repeat_on_overlapping(&frame);
             Some((link, frame))
         });
+        if let Some((_, ClientFrame::Join { channel, repeat, .. })) = &mut frame {
+            *repeat = self.channels.update(*channel, |it| it.date_join(now + self.slept)).flatten();
+        }
         self.heartbeat.expect(now, self.channels.is_expecting());
         if !self.channels.has_unreported() {
             self.ack_at = None;

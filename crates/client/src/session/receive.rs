@@ -48,6 +48,13 @@ impl Session {
                     self.events.push_back(Event::Joined { channel });
                 }
             }
+            DoorFrame::Again { channel } => {
+                let join = self.channels.get(channel).and_then(ChannelState::join_again);
+                self.frames.extend(join.map(|frame| (link, frame)));
+            }
+            DoorFrame::Joining { channel } => {
+                self.channels.update(channel, |state| state.join_sent_at = Some(now + self.slept));
+            }
             DoorFrame::Resumed { channel } => {
                 _ = self.channels.update(channel, ChannelState::end_overlap)
             }

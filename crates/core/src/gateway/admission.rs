@@ -57,11 +57,17 @@ impl Gateway {
         if !self.put_in_use(cx, id) {
             return false;
         }
-        let connection = self.connections.get(&id);
+        let connection = self.connections.get_mut(&id);
         let Some(connection) = connection.filter(|it| !it.channels.contains_key(&channel)) else {
             return true;
         };
-        let is_repeat = matches!(frame, ClientFrame::Join { repeat: true, .. });
+        if let ClientFrame::Join { repeat, .. } = *frame
+            && let Some(answer) = connection.stop_late_join(cx, channel, repeat)
+        {
+            send(cx, id, answer);
+            return false;
+        }
+        let is_repeat = matches!(frame, ClientFrame::Join { repeat: Some(_), .. });
         let awaits_renewal = connection.standing != Standing::Admitted
             || (is_repeat && connection.grant.has_expired(cx.now.wall));
         // An expired token opens nothing, but its resumes hold though a narrower one has overtaken them.

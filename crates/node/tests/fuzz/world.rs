@@ -138,7 +138,7 @@ impl World {
                 channel,
                 actor,
                 subscribe: true,
-                repeat: false,
+                repeat: None,
             }));
         }
     }

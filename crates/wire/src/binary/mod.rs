@@ -58,6 +58,8 @@ const WINDOW: u8 = 0x94;
 const REWOUND: u8 = 0x95;
 const FLOWING: u8 = 0x96;
 const PIECE: u8 = 0x97;
+const AGAIN: u8 = 0x98;
+const JOINING: u8 = 0x99;
 
 /// Appends a client's frame.
 pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
@@ -68,8 +70,9 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
             out.text(token).text(session.as_deref().unwrap_or("")).number(*epoch)
         }
         ClientFrame::Join { channel, actor, subscribe, repeat } => {
-            let out = out.byte(if *repeat { REPEATED_JOIN } else { JOIN });
-            out.number(channel.0).text(actor.as_str()).byte(u8::from(*subscribe))
+            let out = out.byte(if repeat.is_some() { REPEATED_JOIN } else { JOIN });
+            let out = out.number(channel.0).text(actor.as_str()).byte(u8::from(*subscribe));
+            repeat.iter().fold(out, |out, age| out.number(*age))
         }
         ClientFrame::Resume { channel, actor, binding, ack, received } => {
             let out = out.byte(RESUME).number(channel.0).text(actor.as_str());
@@ -103,7 +106,7 @@ pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
             channel: input.channel()?,
             actor: input.actor()?,
             subscribe: input.flag("subscribe")?,
-            repeat: tag == REPEATED_JOIN,
+            repeat: (tag == REPEATED_JOIN).then(|| input.number("repeat")).transpose()?,
         },
         RESUME => ClientFrame::Resume {
             channel: input.channel()?,
@@ -169,6 +172,8 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
         DoorFrame::Piece { last, bytes } => out.byte(PIECE).byte(u8::from(*last)).bytes(bytes),
         DoorFrame::Behind { seconds } => out.byte(BEHIND).number(*seconds),
         DoorFrame::Resumed { channel } => out.byte(RESUMED).number(channel.0),
+        DoorFrame::Again { channel } => out.byte(AGAIN).number(channel.0),
+        DoorFrame::Joining { channel } => out.byte(JOINING).number(channel.0),
         DoorFrame::Window { channel, messages } => {
             out.byte(WINDOW).number(channel.0).number(*messages)
         }
@@ -219,6 +224,8 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
         PIECE => DoorFrame::Piece { last: input.flag("last")?, bytes: input.bytes("bytes")? },
         BEHIND => DoorFrame::Behind { seconds: input.small_number("seconds")? },
         RESUMED => DoorFrame::Resumed { channel: input.channel()? },
+        AGAIN => DoorFrame::Again { channel: input.channel()? },
+        JOINING => DoorFrame::Joining { channel: input.channel()? },
         WINDOW => DoorFrame::Window {
             channel: input.channel()?,
             messages: input.small_number("messages")?,

@@ -82,8 +82,8 @@ pub(super) enum Object {
         actor: Address,
         #[serde(default = "yes")]
         subscribe: bool,
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        repeat: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        repeat: Option<u64>,
     },
     Resume {
         #[serde(default)]

@@ -91,6 +91,12 @@ pub(super) enum Object {
     Behind {
         seconds: u32,
     },
+    Again {
+        channel: Channel,
+    },
+    Joining {
+        channel: Channel,
+    },
     Resumed {
         channel: Channel,
     },
@@ -136,6 +142,8 @@ impl From<DoorFrame> for Object {
             DoorFrame::Flowing => Self::Flowing,
             DoorFrame::Piece { last, bytes } => Self::Piece { last, bytes: bytes.into() },
             DoorFrame::Behind { seconds } => Self::Behind { seconds },
+            DoorFrame::Again { channel } => Self::Again { channel },
+            DoorFrame::Joining { channel } => Self::Joining { channel },
             DoorFrame::Resumed { channel } => Self::Resumed { channel },
             DoorFrame::Window { channel, messages } => Self::Window { channel, messages },
         }
@@ -185,6 +193,8 @@ impl TryFrom<Object> for DoorFrame {
             Object::Flowing => Self::Flowing,
             Object::Piece { last, bytes } => Self::Piece { last, bytes: bytes.into() },
             Object::Behind { seconds } => Self::Behind { seconds },
+            Object::Again { channel } => Self::Again { channel },
+            Object::Joining { channel } => Self::Joining { channel },
             Object::Resumed { channel } => Self::Resumed { channel },
             Object::Window { channel, messages } => Self::Window { channel, messages },
         })

@@ -59,7 +59,8 @@ fn behind_a_balancer_each_client_counts_by_its_own_address() -> Result<()> {
     let open = |address: &str| -> Result<RawClient> {
         let mut request = url.as_str().into_client_request()?;
         request.headers_mut().insert("X-Real-IP", address.parse()?);
-        Ok(RawClient { socket: tungstenite::client(request, MaybeTlsStream::Plain(dial(&url)))?.0 })
+        let socket = tungstenite::client(request, MaybeTlsStream::Plain(dial(&url)))?.0;
+        Ok(RawClient { socket, joins: Vec::new() })
     };
     let honest: Result<Vec<_>> = (1..=10).map(|last| open(&format!("192.0.2.{last}"))).collect();
     let flood: Result<Vec<_>> = (0..4).map(|_| open("203.0.113.7")).collect();

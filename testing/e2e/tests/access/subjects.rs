@@ -14,7 +14,7 @@ fn join(client: &mut RawClient, channel: u32, actor: &str) -> Result<(), Failure
         channel: Channel(channel),
         actor,
         subscribe: true,
-        repeat: false,
+        repeat: None,
     });
     client.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))
 }

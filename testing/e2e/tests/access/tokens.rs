@@ -77,7 +77,7 @@ fn an_expired_token_keeps_its_channels_and_opens_no_other_until_it_is_renewed() 
             channel: Channel(channel),
             actor,
             subscribe: false,
-            repeat: false,
+            repeat: None,
         });
         ada.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))
     };

@@ -241,7 +241,7 @@ fn a_player_who_hides_in_a_shared_check_that_aborts_is_barred_and_halts_no_room(
         channel: CHANNEL,
         actor: actor.parse()?,
         subscribe: false,
-        repeat: false,
+        repeat: None,
     };
     bobs.iter_mut().for_each(|(_, bob)| bob.send(&join));
     settles_after(&cluster, 2)?;
@@ -271,7 +271,7 @@ fn a_player_who_shares_a_check_that_aborts_only_with_her_own_join_is_barred_at_o
         channel: CHANNEL,
         actor: actor.parse()?,
         subscribe: false,
-        repeat: false,
+        repeat: None,
     });
     settles_after(&cluster, 1)?;
     let bans = decant(&cluster, "bans").exits_with(0)?;

@@ -69,7 +69,7 @@ pub(crate) fn join(client: &mut RawClient, channel: u32, actor: &str) -> Result<
         channel: Channel(channel),
         actor,
         subscribe: false,
-        repeat: false,
+        repeat: None,
     });
     client.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))
 }

@@ -12,7 +12,7 @@ use decant_harness::{
     cluster::{Cluster, Disk, NetworkKind, Plan, retry},
     raw::{CHANNEL, RawClient},
 };
-use decant_wire::{ClientFrame, Code};
+use decant_wire::{Channel, ClientFrame, Code, DoorFrame};
 use nix::{
     sys::{
         ptrace,
@@ -224,18 +224,32 @@ fn a_handover_is_tried_until_it_works_and_uses_the_old_connection_until_the_new_
 
 /// Nothing has probed the old connection, as when its client has seen it break.
 #[test]
-#[should_panic(expected = "the late join was admitted")]
-fn known_issue_a_join_that_a_proxy_holds_until_its_session_is_forgotten_is_not_admitted_again() {
+fn a_join_that_a_proxy_holds_until_its_session_is_forgotten_is_not_admitted_again() {
     let settings = ["protocol.session_timeout_ms=5000"];
     let cluster = Cluster::start(Plan { nodes: 1, ..plan() }.with(&settings)).unwrap();
     let _bystander = RawClient::joined(&cluster, "n1", "counter/1");
     let [mut old, mut new] = [1, 2].map(|it| RawClient::resumable(&cluster, "ann", it).unwrap());
-    let first = new.join("counter/1").unwrap();
+    new.join("counter/1").unwrap();
     new.send(&ClientFrame::Leave { channel: CHANNEL });
     assert_eq!(new.failure().code, Code::Left);
     thread::sleep(Duration::from_secs(15));
-    let late = old.join("counter/1");
-    assert!(late.is_err() || late == Ok(first), "the late join was admitted");
+    let actor = "counter/1".parse().unwrap();
+    let join = ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: None };
+    old.send(&join);
+    // Its client has left this connection, and answers nothing on it.
+    old.joins.clear();
+    assert_eq!(old.frame(), Some(DoorFrame::Again { channel: CHANNEL }));
+    thread::sleep(Duration::from_secs(2));
+    old.send(&ClientFrame::Ping);
+    assert_eq!(old.frame(), Some(DoorFrame::Pong), "the late join was admitted");
+    // A client that is still there loses nothing by that.
+    new.send(&ClientFrame::Join {
+        channel: Channel(2),
+        actor: "counter/1".parse().unwrap(),
+        subscribe: false,
+        repeat: None,
+    });
+    assert!(matches!(new.frame(), Some(DoorFrame::Joined { channel: Channel(2), .. })));
 }
 
 /// A path that loses many packets is silent for seconds at a time, and can't be told from a broken one.

@@ -37,7 +37,7 @@ fn join_and_vanish(
             channel,
             actor: hall.clone(),
             subscribe: true,
-            repeat: false,
+            repeat: None,
         });
         client.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))?;
     }

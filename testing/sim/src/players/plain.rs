@@ -29,7 +29,7 @@ impl Plain {
     pub(super) fn join(&mut self, actor: Address, subscribe: bool) -> Channel {
         self.channels += 1;
         let channel = Channel(self.channels);
-        self.frames.push_back(ClientFrame::Join { channel, actor, subscribe, repeat: false });
+        self.frames.push_back(ClientFrame::Join { channel, actor, subscribe, repeat: None });
         channel
     }
 
@@ -53,6 +53,8 @@ impl Plain {
             | DoorFrame::Window { .. }
             | DoorFrame::Behind { .. }
             | DoorFrame::Resumed { .. }
+            | DoorFrame::Again { .. }
+            | DoorFrame::Joining { .. }
             | DoorFrame::Gone
             | DoorFrame::Flowing
             | DoorFrame::Piece { .. }

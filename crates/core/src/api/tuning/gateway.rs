@@ -27,8 +27,13 @@ pub(crate) const PLAYER_JOINS: Rate = Rate { amount: 256, per: ms(12_800) };
 /// A library takes up to 3 s for its dial, and keeps its old connection for as long again.
 pub(crate) const TIME_TO_HAND_OVER: Duration = secs(8);
 /// A connection that was probed is closed if nothing comes on it for this long. A library has left it by
-/// then or has pinged again, and by default an actor remembers a closed session for twice as long.
+/// then or has pinged again.
 pub(crate) const LONGEST_DOUBT: Duration = secs(60);
+/// A join is asked for again if it may have been on its way for this part of `session_timeout`. An actor
+/// remembers a client that is away for half a timeout longer than a repeat may be old, which covers this.
+pub(crate) const JOIN_DELAYS_PER_TIMEOUT: u32 = 4;
+/// How often in a `session_timeout` a client is told that its join still waits for the actor.
+pub(crate) const JOIN_REPORTS_PER_TIMEOUT: u32 = 8;
 /// Each request brings a new pass, so this only has to cover a dial and the nodes' clocks.
 pub(crate) const PASS_LIFE: Duration = secs(120);
 /// Allows for a clock that is ahead of that of the token's issuer.
