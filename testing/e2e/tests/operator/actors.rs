@@ -197,13 +197,25 @@ fn actors_are_reset_and_deleted_while_they_move_and_no_other_notices() -> Result
     crowd.finish_undisturbed()
 }
 
+/// Kills its node after a turn that no replay repeats. That is never the node which `decant` asks.
+fn halt_in_a_replay(stage: &Stage, counter: &Ref<ReplayedCounter>) -> Result<()> {
+    let line = stage.backend(counter)?;
+    line.ask(Read(None))?;
+    stage.move_actor(counter.address(), "n2", Duration::ZERO)?;
+    line.ask(Glance(()))?;
+    stage.kill("n2")?;
+    await_halt(stage, counter)
+}
+
+fn await_halt(stage: &Stage, counter: &Ref<ReplayedCounter>) -> Result<()> {
+    eventually(|| check!(show(stage, counter)?["condition"] == "halted", "it isn't halted"))
+}
+
 #[test]
 fn an_actor_whose_replays_all_differ_is_resumed_in_the_state_that_was_shown() -> Result<()> {
     let stage = Stage::start(plan(4))?;
     let counter = ReplayedCounter::at("restless");
-    stage.backend(&counter)?.ask(Glance(()))?;
-    stage.kill(&stage.location(&counter)?.node)?;
-    eventually(|| check!(show(&stage, &counter)?["condition"] == "halted", "it isn't halted"))?;
+    halt_in_a_replay(&stage, &counter)?;
 
     let shown = || show(&stage, &counter).map(|it| it["contents"]["state"].clone());
     let first = shown()?;
@@ -220,16 +232,13 @@ fn known_issue_an_actor_is_resumed_in_the_state_that_was_shown_before_its_node_r
     let states = || -> Result<_> {
         let stage = Stage::start(plan(4))?;
         let counter = ReplayedCounter::at("restless");
-        let halted = || check!(show(&stage, &counter)?["condition"] == "halted", "it isn't halted");
-        stage.backend(&counter)?.ask(Glance(()))?;
-        stage.kill(&stage.location(&counter)?.node)?;
-        eventually(halted)?;
+        halt_in_a_replay(&stage, &counter)?;
 
         let shown = show(&stage, &counter)?["contents"]["state"].clone();
         let node = stage.location(&counter)?.node;
         stage.kill(&node)?;
         stage.restart(&node)?;
-        eventually(halted)?;
+        await_halt(&stage, &counter)?;
         order(&stage, "resume", &counter, 0)?;
         Ok((shown, stage.backend(&counter)?.ask(Read(None))?))
     };
