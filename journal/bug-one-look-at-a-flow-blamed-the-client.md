@@ -14,3 +14,4 @@ A client that is too slow for its deliveries keeps its socket busy, so it is nam
 **What its tester found.** A player who read nothing resumed twice a second on a connection that it had left idle. Each first check excused its whole backlog, so it kept 66 MB and not 4, and its room waited for it.
 The first check after a resume now finds no idleness, unless it comes over 8 s later (`a_client_earns_no_excuse_by_resuming_on_a_connection_that_it_has_left_idle`). Four such players of four are closed at 4.5 MB again.
 At first no check of those 8 s did. But the second covers no time before the resume, and a starved node's clients are the ones that resume. So now only one check goes by the one look.
+A player who repeated its join in place of a resume still kept over 40 MB. A join whose session already has deliveries now counts as a resume (`nor_by_joining_again_on_one`).
