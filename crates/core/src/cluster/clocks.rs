@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::api::tuning::liveness::{
-    CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, LARGE_JUMP, READING_COUNTS_FOR, WAIT_AFTER_A_JUMP,
+    CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, LARGE_JUMP, LONGEST_UPTIME, READING_COUNTS_FOR,
+    WAIT_AFTER_A_JUMP,
 };
 use crate::ids::NodeId;
 use crate::time::{Instant, Now, WallTime};
@@ -117,7 +118,9 @@ impl Clocks {
     }
 
     pub(crate) fn hear_of(&mut self, uptime: Uptime, asked: Instant) {
-        self.told.push((uptime, asked));
+        if uptime.elapsed <= LONGEST_UPTIME {
+            self.told.push((uptime, asked));
+        }
     }
 
     /// Goes on from the longest uptime that it has heard of. An event's time can be from before its pong

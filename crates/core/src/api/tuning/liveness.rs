@@ -38,6 +38,8 @@ pub(crate) const CLOCK_TOLERANCE: Duration = ms(100);
 /// still knows by how much. Two nodes' readings of its uptime differ by less, so an actor that arrives
 /// postpones its timers for such a jump, however uncertain its node's reading is.
 pub(crate) const LARGE_JUMP: Duration = ms(1000);
+/// A peer that tells of a longer uptime is wrong, and sums with that could overflow.
+pub(crate) const LONGEST_UPTIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 /// How many peers it takes to overrule a clock, since one alone may as well be the one that is wrong.
 pub(crate) const CLOCKS_TO_OVERRULE: usize = 2;
 /// How long a node with one peer ignores a jump of its own clock, unless a pong comes sooner.
