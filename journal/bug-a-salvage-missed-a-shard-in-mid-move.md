@@ -8,3 +8,5 @@ older one, so a write from before the printed time was gone. A tester of the ope
 **The fix.** It also names the shards that a dead target may hand back. `--start-empty` begins it again, if it is stuck on a shard that it didn't know of.
 
 **The tests.** `a_salvage_names_the_shard_that_a_dead_target_will_hand_back` and `a_salvage_can_start_a_shard_empty_that_was_handed_back_after_it_had_begun`.
+
+**The second reader** ran both cases and eight random salvages on real nodes, and they held.

@@ -10,3 +10,5 @@ object store: 9 of 12 actors started empty, and 3 went back. A tester of the ope
 **The test.** `a_salvage_prefers_a_reopened_log_to_a_checkpoint_from_before_it_was_closed`.
 
 **The cost.** One more kind of record, in the log's new format.
+
+**The second reader** ran twelve rounds of reopened logs with kills, wiped disks and backups, and it held. The story at first passed without the fix, since its node cut a checkpoint at once.

@@ -8,3 +8,5 @@ of three unrecovered logs. A tester of the operator's tools found that on real n
 **The fix.** Those count too, so the node keeps running, and says why.
 
 **The test.** `a_disk_that_refused_a_read_does_not_pass_for_an_empty_one`.
+
+**The second reader** tried it on real nodes, and it held.
