@@ -378,6 +378,9 @@ fn an_operator_can_keep_a_sick_node_or_drain_it_for_good() {
         world.await_emptying(0)?;
         let drain = world.status(0)?.drain;
         ensure!(drain.is_some_and(|it| !it.safe), Progress, "it says that it is safe, unasked");
+        world.run_for(5 * SECOND)?;
+        let is_drained = world.records_of("standing/", 0).any(|(_, it)| it.contains("drained"));
+        ensure!(!is_drained, Progress, "it has ended its drain, unasked");
         world.await_drain(0)
     });
 }
