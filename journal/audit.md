@@ -576,3 +576,6 @@ of its move died in an outage. A timer of 40 s fired within 10 s, when all nodes
 51. **Five failures were the recorder's own.** In 104127 its tokens lasted 200 s, so a node whose clock was 30 minutes ahead denied 236 joins. In 104622 it couldn't look up the id of an actor that the salvage had lost altogether, so 4 of 19 lost answers
     weren't compared with the named ranges. In 106621 the TypeScript library refused four asks at once on a channel that the actor had ended, and they never ran; its code for that is `left`, which misleads. In 116175 four asks that had run
     [failed as `ended`](bug-an-ask-that-ran-got-its-channels-error.md) when the game closed their channels, which is new and right. So did 25 in 129610.
+
+At 3f011b9, with clients that keep joining on old connections, seed 3998122338 passed 21 episodes. Seed 128248914, without doors, failed once with a wait of 5.33 s where 5 s are promised, while a build shared its cores.
+It passed when it was run alone, with 3.58 s. That the build was the cause is not proven.

@@ -530,12 +530,13 @@ impl<'a> Check<'a> {
         }
         let was_choosing = self.is_choosing;
         self.is_choosing |= new.len() > 1;
-        let verdict = pair(self, old, new, fits, alone).and_then(|[old, new]| {
+        let may_merge = old.len() > new.len() && self.are_elements_retired();
+        let verdict = pair(self, old, new, may_merge, fits, alone).and_then(|[old, new]| {
             if old.is_empty() || new.is_empty() || !self.are_elements_retired() {
                 return Ok(());
             }
             // Twins may also have stayed, and have come to differ.
-            let [_, new] = pair(self, twins, new, fits, alone)?;
+            let [_, new] = pair(self, twins, new, false, fits, alone)?;
             let Some(&stayed) = new.first() else { return Ok(()) };
             let depth = self.path.len() + 1;
             // A new element is left over, so one of these hasn't gone, but has lost a part.

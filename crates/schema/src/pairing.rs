@@ -29,6 +29,8 @@ enum Clue {
     Parts,
     /// The same without lists and maps, which may be in another order.
     Scalars,
+    /// The scalars that both sides have under the same key, however often. This is for members that may merge.
+    Shared,
     Nothing,
 }
 
@@ -39,12 +41,14 @@ pub(crate) fn pair<'a, C, E, const N: usize>(
     judge: &mut C,
     mut old: Vec<Member<'a, N>>,
     mut new: Vec<Member<'a, N>>,
+    may_merge: bool,
     fits: impl Fn(&mut C, Member<'a, N>, Member<'a, N>) -> Result<bool, E>,
     alone: impl Fn(&mut C, Member<'a, N>, &[Member<'a, N>]) -> Result<(), E>,
 ) -> Result<[Vec<Member<'a, N>>; 2], E> {
-    for clue in [Clue::Bytes, Clue::Parts, Clue::Scalars, Clue::Nothing] {
+    for clue in [Clue::Bytes, Clue::Parts, Clue::Scalars, Clue::Shared, Clue::Nothing] {
         let is_last = clue == Clue::Nothing;
-        if old.is_empty() || (new.len() <= FEW && matches!(clue, Clue::Parts | Clue::Scalars)) {
+        let is_needless = new.len() <= FEW && clue != Clue::Bytes && !is_last;
+        if old.is_empty() || is_needless || (clue == Clue::Shared && !may_merge) {
             continue;
         }
         let [mut olds, mut news] = marked(clue, [old, new]);
@@ -96,13 +100,17 @@ fn marked<const N: usize>(clue: Clue, sides: [Vec<Member<N>>; 2]) -> [Vec<(u64, 
             .zip(member)
             .for_each(|(place, it)| note_clues(clue, *it, place, CLUE_LEVELS, note)),
     };
-    let mut surplus = HashMap::<u64, i64, BuildHasherDefault<Hashed>>::default();
-    for (side, step) in sides.iter().zip([1, -1]) {
-        side.iter().for_each(|it| clues(it, &mut |clue| *surplus.entry(clue).or_default() += step));
+    let mut counts = HashMap::<u64, [u32; 2], BuildHasherDefault<Hashed>>::default();
+    for (at, side) in sides.iter().enumerate() {
+        side.iter().for_each(|it| clues(it, &mut |clue| counts.entry(clue).or_default()[at] += 1));
     }
+    let is_kept = |it: u64| match counts[&it] {
+        [old, new] if clue == Clue::Shared => old.min(new) > 0,
+        [old, new] => old == new,
+    };
     let mark = |member: Member<N>| {
         let mut sum = if clue == Clue::Bytes { hash(member.map(|it| it.0).as_slice()) } else { 0 };
-        clues(&member, &mut |it| sum = sum.wrapping_add(if surplus[&it] == 0 { it } else { 0 }));
+        clues(&member, &mut |it| sum = sum.wrapping_add(if is_kept(it) { it } else { 0 }));
         sum
     };
     sides.map(|side| side.into_iter().map(|it| (mark(it), it)).collect())
@@ -133,7 +141,9 @@ fn note_clues(clue: Clue, piece: Piece, key: u64, levels: usize, note: &mut dyn 
         Item::F64(number) => hash(number.to_bits()),
         _ => hash(piece.0),
     };
-    note(value);
+    if clue != Clue::Shared {
+        note(value);
+    }
     note(value.rotate_left(32).wrapping_mul(key | 1));
 }
 

@@ -140,3 +140,41 @@ fn twins_may_both_stay_and_come_to_differ_while_another_element_goes() {
     }
     assert_eq!(loss_as::<FirstTwo>([1, 1, 2].map(|id| Plain { id }), &["items[]"]), "");
 }
+
+#[test]
+fn thousands_of_elements_may_merge_as_they_lose_a_retired_field() {
+    #[derive(Serialize, Deserialize)]
+    struct Point {
+        x: u32,
+        y: u32,
+        z: u32,
+    }
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct Flat {
+        x: u32,
+        y: u32,
+    }
+    let points =
+        Vec::from_iter((0..20_000).map(|n| Point { x: n / 200, y: n / 2 % 100, z: n % 2 }));
+    assert_eq!(loss_as::<BTreeSet<Flat>>(&points, &["items[]", "items[].z"]), "");
+    assert_ne!(loss_as::<BTreeSet<Flat>>(&points[..200], &["items[]"]), "");
+}
+
+#[test]
+#[should_panic(expected = "the gems are gone without a word")]
+fn known_issue_an_element_that_has_merged_hides_no_loss_in_another_variant() {
+    #[derive(Serialize, Deserialize)]
+    enum Rich {
+        Potion,
+        Sword { id: u32, gems: u32 },
+    }
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    enum Poor {
+        Potion,
+        Sword { id: u32 },
+    }
+    let gear = vec![Rich::Potion, Rich::Potion, Rich::Sword { id: 1, gems: 9 }];
+    assert!(loss_as::<BTreeSet<Poor>>(&gear[1..], &["items[]"]).contains("gems"));
+    let loss = loss_as::<BTreeSet<Poor>>(&gear, &["items[]"]);
+    assert!(loss.contains("gems"), "the gems are gone without a word");
+}
