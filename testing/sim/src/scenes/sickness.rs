@@ -373,16 +373,19 @@ fn an_operator_can_keep_a_sick_node_or_drain_it_for_good() {
         world.await_health(0, Health::Sick)?;
         world.watch_healths(|all| all[0] == Health::Sick)
     });
-    tell_with(gentle, |world| {
+    // The order comes while the node empties itself, and after it has.
+    fn drain_after(world: &mut World, wait: Micros) -> Verdict {
         world.machines[0].slowness = BAD_NETWORK;
         world.await_emptying(0)?;
         let drain = world.status(0)?.drain;
         ensure!(drain.is_some_and(|it| !it.safe), Progress, "it says that it is safe, unasked");
-        world.run_for(5 * SECOND)?;
+        world.run_for(wait)?;
         let is_drained = world.records_of("standing/", 0).any(|(_, it)| it.contains("drained"));
         ensure!(!is_drained, Progress, "it has ended its drain, unasked");
         world.await_drain(0)
-    });
+    }
+    tell_with(gentle, |world| drain_after(world, 0));
+    tell_with(gentle, |world| drain_after(world, 5 * SECOND));
 }
 
 #[test]
