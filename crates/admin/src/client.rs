@@ -9,6 +9,7 @@ use decant_core::api::{
     access::{Ban, ConnectionFilter, ConnectionList},
     operator::{ClusterStatus, Command, Location, NodeStatus, Reply},
 };
+use decant_core::ids::ReplayId;
 use decant_credentials::PEER_NAME;
 use decant_directory::Memory;
 use decant_wire::Address;
@@ -26,7 +27,7 @@ use crate::{
     messages::{
         AcceptReplayRequest, Accepted, ActorRequest, CloseBackupRequest, CommandRequest,
         DrainRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkedRequest,
-        SubjectRequest, WhereRequest,
+        ResumeRequest, SubjectRequest, WhereRequest,
     },
     server::{ACTOR_TIME, IDLE_TIMEOUT, extra_time, move_time},
     tls,
@@ -151,9 +152,11 @@ impl Client {
         self.about_actor("show", actor).await
     }
 
-    /// Lets a halted actor go on, even if a replay gives other outputs than its turns did.
-    pub async fn resume_actor(&self, actor: &ActorName) -> Answer<()> {
-        self.about_actor("resume", actor).await
+    /// Lets a halted actor go on as its turns left it, or in the state of the replay that is to be
+    /// accepted, which [`show_actor`](Self::show_actor) has named.
+    pub async fn resume_actor(&self, actor: &ActorName, accept: Option<ReplayId>) -> Answer<()> {
+        let request = ResumeRequest { actor: actor.clone(), accept };
+        self.allowing(ACTOR_TIME).post("/v1/actors/resume", &request).await
     }
 
     /// Drops an actor's state, so that its next message starts it anew.

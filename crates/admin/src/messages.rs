@@ -9,7 +9,7 @@ use decant_core::api::{
     access::Ban,
     operator::{ClusterStatus, Command, NodeStatus, Phase},
 };
-use decant_core::ids::ParkedId;
+use decant_core::ids::{ParkedId, ReplayId};
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
@@ -199,6 +199,13 @@ pub(crate) struct CloseBackupRequest {
 #[serde(deny_unknown_fields)]
 pub(crate) struct ActorRequest {
     pub(crate) actor: ActorName,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ResumeRequest {
+    pub(crate) actor: ActorName,
+    pub(crate) accept: Option<ReplayId>,
 }
 
 /// The body of an order that has no options.

@@ -29,7 +29,7 @@ use crate::{
     messages::{
         AcceptReplayRequest, Accepted, ActorRequest, CloseBackupRequest, CommandRequest,
         DrainRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, ParkedRequest,
-        PlainRequest, SubjectRequest, WhereRequest,
+        PlainRequest, ResumeRequest, SubjectRequest, WhereRequest,
     },
     token::Rights,
 };
@@ -53,7 +53,7 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/move", post(move_actor))
         .route("/v1/actors/list", post(list_actors))
         .route("/v1/actors/show", post(show_actor))
-        .route("/v1/actors/resume", post(|here, body| treat(here, body, Remedy::Resume)))
+        .route("/v1/actors/resume", post(resume))
         .route("/v1/actors/reset", post(|here, body| treat(here, body, Remedy::Reset)))
         .route("/v1/actors/delete", post(|here, body| treat(here, body, Remedy::Delete)))
         .route("/v1/actors/parked", post(treat_parked))
@@ -272,6 +272,12 @@ async fn treat(
 ) -> Answer<Json<()>> {
     tracing::info!(actor = %body.actor, ?remedy, "an operator gave an order");
     node.treat_actor(body.actor, remedy).await.map(Json)
+}
+
+async fn resume(here: Here, Body(body): Body<ResumeRequest>) -> Answer<Json<()>> {
+    let ResumeRequest { actor, accept } = body;
+    treat(here, Body(ActorRequest { actor }), accept.map_or(Remedy::Resume, Remedy::ResumeWith))
+        .await
 }
 
 async fn treat_parked(here: Here, Body(body): Body<ParkedRequest>) -> Answer<Json<()>> {

@@ -8,6 +8,7 @@ use decant_core::api::{
     actors::{ActorDetails, ActorName, ActorSummary, ListRequest},
     operator::Refusal,
 };
+use decant_core::ids::ReplayId;
 use indicatif::HumanBytes;
 use serde_json::json;
 
@@ -23,8 +24,15 @@ pub(crate) enum Command {
     List(List),
     /// Show an actor's state, without creating or waking it
     Show(One),
-    /// Let a halted actor go on, with the state that `show` gives
-    Resume(One),
+    /// Let a halted actor go on, as its turns left it
+    Resume {
+        #[command(flatten)]
+        one: One,
+        /// Go on in the state of this replay, which `show` has named, though it differs from what
+        /// players were told
+        #[arg(long, value_name = "REPLAY")]
+        accept: Option<ReplayId>,
+    },
     /// Drop an actor's state and close its sessions; its next message starts it anew
     Reset(One),
     /// The same, and also erase what its clients haven't read
@@ -77,7 +85,9 @@ impl Command {
                 });
                 return Ok(());
             }
-            Self::Resume(One { actor }) => ("resumed", node.resume_actor(&actor).await, actor),
+            Self::Resume { one: One { actor }, accept } => {
+                ("resumed", node.resume_actor(&actor, accept).await, actor)
+            }
             Self::Reset(One { actor }) => ("reset", node.reset_actor(&actor).await, actor),
             Self::Delete(One { actor }) => ("deleted", node.delete_actor(&actor).await, actor),
         };
@@ -179,6 +189,10 @@ fn describe(ActorDetails { summary, quarantined, contents }: &ActorDetails) -> S
         lines.push(format!("effects\t{}", it.effects));
         lines.extend(it.parked.iter().map(|input| format!("parked {}\t{input}", input.id.0)));
         lines.extend(it.caveat.iter().map(|caveat| format!("caveat\t{caveat}")));
+        lines.extend(it.replay.map(|id| {
+            let name = summary.name();
+            format!("replay\t{id}; to go on in this state, run `decant actor resume {name} --accept {id}`")
+        }));
         lines.push(format!("state\t{}", HumanBytes(it.state_bytes as u64)));
         lines.extend((!it.state.is_null()).then(|| format!("{:#}", it.state)));
     }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use decant_wire::{Address, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::parking::{Parked, Unrun};
 use super::state::GameRunner;
@@ -12,7 +13,7 @@ use crate::api::tuning::operator::{MAX_SHOWN_BYTES, MAX_SHOWN_INPUTS};
 use crate::api::warning::Warning;
 use crate::api::work::Worker;
 use crate::encoding::{Rope, take};
-use crate::ids::ParkedId;
+use crate::ids::{ParkedId, ReplayId};
 use crate::mail::Content;
 use crate::stored::Snapshot;
 
@@ -26,12 +27,13 @@ pub(crate) fn address_in(mut runtime: &[u8]) -> Result<Address, DataError> {
 pub(crate) struct Inspection {
     pub(crate) actor: Address,
     pub(crate) contents: ActorContents,
-    /// Whether the state that is shown is what a replay of all turns gave.
-    pub(crate) is_replayed: bool,
+    /// Set if the state that is shown is what a replay gave which differs from the first run.
+    pub(crate) replay: Option<ReplayId>,
 }
 
 /// The state that results from applying an image. The last turns of a replayed or a real-time actor
-/// run again for that, on a copy. A state that was `kept` from an earlier replay is shown in its place.
+/// run again for that, on a copy. If they turn out otherwise than at first, a state that was `kept` from an
+/// earlier such replay is shown.
 pub(crate) fn inspect(
     setup: &Setup,
     worker: &mut dyn Worker,
@@ -41,13 +43,16 @@ pub(crate) fn inspect(
     let (runner, entries) = (&mut GameRunner { setup, worker }, entries.joined());
     let mut copy = Actor::restore(runner, snapshot, &entries, Replay::OwnBuild)?;
     let (address, mut caveat) = (copy.address().clone(), None);
-    if matches!(copy.halt(), Some(Halt::Unreadable(_) | Halt::Broken(_))) {
+    let differs = matches!(copy.halt(), Some(Halt::Unreadable(_) | Halt::Broken(_)));
+    if differs && kept.is_none() {
         copy.free_copy(runner);
         copy = Actor::restore(runner, snapshot, &entries, Replay::Unchecked)?;
+    }
+    let saved = kept.filter(|_| differs).map_or_else(|| copy.state.bytes(runner, &address), Ok);
+    let replay = saved.as_ref().ok().filter(|_| differs).map(|it| ReplayId(xxh3_64(it)));
+    if differs {
         caveat = Some("this is what a replay gives, though it differs from the first run".into());
     }
-    let saved = kept.map_or_else(|| copy.state.bytes(runner, &address), Ok);
-    let is_replayed = copy.is_ahead() && saved.as_ref().is_ok_and(|it| it.len() <= MAX_SHOWN_BYTES);
     let saved = saved.unwrap_or_else(|failure| {
         let why = copy.halt().map_or(failure.reason, ToString::to_string);
         caveat = Some(format!("this is the last saved state, without the turns since: {why}"));
@@ -55,7 +60,8 @@ pub(crate) fn inspect(
     });
     copy.free_copy(runner);
     let state = if saved.len() > MAX_SHOWN_BYTES {
-        caveat = Some(format!("a state of over {MAX_SHOWN_BYTES} bytes is not shown"));
+        let first = caveat.map_or(String::new(), |it| it + "; ");
+        caveat = Some(format!("{first}a state of over {MAX_SHOWN_BYTES} bytes is not shown"));
         None
     } else {
         (!saved.is_empty()).then(|| json::from_message_pack(setup.game.fields(&saved)))
@@ -64,6 +70,7 @@ pub(crate) fn inspect(
     let contents = ActorContents {
         state: state.unwrap_or_default(),
         caveat,
+        replay: None,
         state_bytes: saved.len(),
         saved,
         sessions: runtime.sessions.all.values().filter(|it| it.is_open()).count(),
@@ -71,7 +78,7 @@ pub(crate) fn inspect(
         effects: runtime.effects.len(),
         parked: show_parked(&copy),
     };
-    Ok(Inspection { actor: address, contents, is_replayed })
+    Ok(Inspection { actor: address, contents, replay })
 }
 
 /// The oldest parked inputs, with as many of their bodies as fit into [`MAX_SHOWN_BYTES`].

@@ -128,6 +128,11 @@ pub enum Refusal {
     NoSuchActor,
     #[error("the actor is not halted")]
     NotHalted,
+    #[error(
+        "the actor's node has shown no such replay, and forgets one at a move or a restart; see \
+         `decant actor show` again, and accept the state that it gives now"
+    )]
+    NotShown,
     #[error("still stopped: {0}")]
     StillStopped(String),
     #[error("not finished in time, because {0}")]

@@ -110,8 +110,9 @@ impl Host {
         if visit.lease.is_some() {
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
             visit.remedy = slot.remedy;
-            let shown = slot.shown.as_ref().filter(|_| slot.remedy == Some(Remedy::Resume));
-            visit.accepted = shown.and_then(|it| it.state.clone());
+            if let Some(Remedy::ResumeWith(replay)) = slot.remedy {
+                visit.accepted = slot.shown_state(replay).cloned();
+            }
             // The last visit was discarded with its mail.
             if visit.chores.reattach {
                 slot.note_dropped_mail(cx.now.instant);
@@ -182,7 +183,7 @@ impl Host {
         if actor.halt().is_some() {
             self.actors.get_mut(id).expect("it was visited").note_dropped_mail(cx.now.instant);
         }
-        if actor.halt().is_none() || report.handlers > 0 {
+        if actor.halt().is_none() || report.handlers > 0 || !actor.has_turns_to_replay() {
             self.actors.get_mut(id).expect("it was visited").shown = None;
         }
         self.actors.take_back(cx, id, actor, self.shards.get(id).is_some());

@@ -67,6 +67,13 @@ fn await_heard(cluster: &Cluster, member: &Ref<Member>, letters: u64) -> Result<
     })
 }
 
+/// The resume that accepts what the halted member's replay gives.
+fn accepting(cluster: &Cluster, member: &Ref<Member>) -> Result<String> {
+    let shown = decant(cluster, &format!("actor show {} --json", member.address())).json(0)?;
+    let replay = shown["contents"]["replay"].as_str().context("it names no replay")?;
+    Ok(format!("resume --accept {replay}"))
+}
+
 fn a_guild_serves_on_while_a_member_is_halted_and_no_letter_is_dropped<const R: bool>() -> Result<()>
 {
     let stage = start(4)?;
@@ -80,7 +87,8 @@ fn a_guild_serves_on_while_a_member_is_halted_and_no_letter_is_dropped<const R: 
     let line = stage.backend(&guild)?;
     assert_eq!(line.ask(Say(Vec::new()))?[halted.key()], letters);
 
-    decant(&stage, &format!("actor resume {}", halted.address())).exits_with(0)?;
+    decant(&stage, &format!("actor {} {}", accepting(&stage, &halted)?, halted.address()))
+        .exits_with(0)?;
     await_heard(&stage, &halted, letters.sent)?;
     eventually(|| {
         let sent = line.ask(Say(vec![(halted.clone(), LETTER_BYTES)]))?[halted.key()].sent;
@@ -137,8 +145,9 @@ fn an_operator_can_see_a_halted_actor_and_let_it_go_on_reset_it_or_delete_it() -
     }
 
     let as_before = Profile { motto: MOTTO.into(), ..Profile::default() };
+    let resume = accepting(&stage, &members[0])?;
     let cures =
-        [("resume", as_before), ("reset", Profile::default()), ("delete", Profile::default())];
+        [(&*resume, as_before), ("reset", Profile::default()), ("delete", Profile::default())];
     for (member, (cure, expected)) in members.iter().zip(cures) {
         let address = member.address().to_string();
         eventually(|| status_names(&stage, member))?;

@@ -211,39 +211,63 @@ fn await_halt(stage: &Stage, counter: &Ref<ReplayedCounter>) -> Result<()> {
     eventually(|| check!(show(stage, counter)?["condition"] == "halted", "it isn't halted"))
 }
 
+/// The state that `show` gives, and the order that accepts it.
+fn show_replay(stage: &Stage, counter: &Ref<ReplayedCounter>) -> Result<(Value, String)> {
+    let contents = show(stage, counter)?["contents"].take();
+    let replay = contents["replay"].as_str().context("it names no replay")?;
+    Ok((contents["state"].clone(), format!("resume --accept {replay}")))
+}
+
 #[test]
 fn an_actor_whose_replays_all_differ_is_resumed_in_the_state_that_was_shown() -> Result<()> {
     let stage = Stage::start(plan(4))?;
     let counter = ReplayedCounter::at("restless");
     halt_in_a_replay(&stage, &counter)?;
 
-    let shown = || show(&stage, &counter).map(|it| it["contents"]["state"].clone());
-    let first = shown()?;
-    assert_eq!(shown()?, first);
-    order(&stage, "resume", &counter, 0)?;
+    has(&order(&stage, "resume", &counter, 5)?, "`decant actor show ")?;
+    let (first, accept) = show_replay(&stage, &counter)?;
+    assert_eq!(show_replay(&stage, &counter)?.0, first);
+    has(&order(&stage, "resume", &counter, 5)?, "--accept")?;
+    order(&stage, &accept, &counter, 0)?;
     assert_eq!(first, stage.backend(&counter)?.ask(Read(None))?);
     Ok(())
 }
 
-/// Only the memory of its node has the state that was shown.
-#[test]
-#[should_panic(expected = "it was resumed in a state that nobody was shown")]
-fn known_issue_an_actor_is_resumed_in_the_state_that_was_shown_before_its_node_restarted() {
-    let states = || -> Result<_> {
-        let stage = Stage::start(plan(4))?;
-        let counter = ReplayedCounter::at("restless");
-        halt_in_a_replay(&stage, &counter)?;
+/// Only the memory of its node has the state that was shown, and anybody may look at it since.
+fn a_replay_that_is_forgotten_is_shown_again(
+    forget: fn(&Stage, &Ref<ReplayedCounter>, &str) -> Result<()>,
+) -> Result<()> {
+    let stage = Stage::start(plan(4))?;
+    let counter = ReplayedCounter::at("restless");
+    halt_in_a_replay(&stage, &counter)?;
+    let (_, stale) = show_replay(&stage, &counter)?;
 
-        let shown = show(&stage, &counter)?["contents"]["state"].clone();
-        let node = stage.location(&counter)?.node;
-        stage.kill(&node)?;
-        stage.restart(&node)?;
-        await_halt(&stage, &counter)?;
-        order(&stage, "resume", &counter, 0)?;
-        Ok((shown, stage.backend(&counter)?.ask(Read(None))?))
-    };
-    let (shown, resumed) = states().unwrap();
-    assert_eq!(shown, resumed, "it was resumed in a state that nobody was shown");
+    forget(&stage, &counter, &stage.location(&counter)?.node)?;
+    await_halt(&stage, &counter)?;
+    let (shown, accept) = show_replay(&stage, &counter)?;
+    has(&order(&stage, &stale, &counter, 5)?, "`decant actor show` again")?;
+    order(&stage, "resume", &counter, 5)?;
+    order(&stage, &accept, &counter, 0)?;
+    assert_eq!(shown, stage.backend(&counter)?.ask(Read(None))?);
+
+    stage.kill(&stage.location(&counter)?.node)?;
+    assert_eq!(shown, eventually(|| stage.backend(&counter)?.ask(Read(None)))?);
+    Ok(())
+}
+
+#[test]
+fn an_actor_is_not_resumed_in_another_state_than_was_shown_before_its_node_restarted() -> Result<()>
+{
+    a_replay_that_is_forgotten_is_shown_again(|stage, _, node| {
+        stage.kill(node)?;
+        stage.restart(node)?;
+        stage.wait_settled().map(drop)
+    })
+}
+
+#[test]
+fn an_actor_is_not_resumed_in_another_state_than_was_shown_before_it_moved() -> Result<()> {
+    a_replay_that_is_forgotten_is_shown_again(|stage, counter, _| stage.displace(counter))
 }
 
 fn an_unloadable_actor_is_shown_and_reset<const R: bool>() -> Result<()> {

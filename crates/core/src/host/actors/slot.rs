@@ -14,7 +14,7 @@ use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::api::work::JobId;
 use crate::host::outflow::Audience;
 use crate::host::shard::Queue;
-use crate::ids::Index;
+use crate::ids::{Index, ReplayId};
 use crate::stored::{Image, Snapshot, Wake};
 use crate::time::{Instant, WallTime};
 
@@ -64,12 +64,12 @@ pub(in crate::host) struct Slot {
 }
 
 /// Each replay of a handler that isn't deterministic may give another state. So the one that an operator
-/// has first seen is kept, for later looks and for a resume.
+/// has first seen is kept, for later looks and for a resume that names it.
 #[derive(Default)]
 pub(in crate::host) struct Shown {
     /// The looks that have begun since it halted, and before there was such a state.
     pub(in crate::host) looks: Vec<Ticket>,
-    pub(in crate::host) state: Option<Bytes>,
+    pub(in crate::host) state: Option<(ReplayId, Bytes)>,
 }
 
 /// How long the actor may stay in memory. See `storage::crowding`.
@@ -152,6 +152,11 @@ impl Slot {
 
     pub(in crate::host) fn note_dropped_mail(&mut self, now: Instant) {
         self.awaits_holders_until = now + LONGEST_RESEND + TIME_TO_NAME_HOLDERS;
+    }
+
+    pub(in crate::host) fn shown_state(&self, replay: ReplayId) -> Option<&Bytes> {
+        let (kept, state) = self.shown.as_ref()?.state.as_ref()?;
+        (*kept == replay).then_some(state)
     }
 
     pub(in crate::host) fn is_lost(&self) -> bool {

@@ -44,6 +44,17 @@ impl Stopped {
         format!("{}; {advice}", self.warning(id))
     }
 
+    /// Says why a resume that has accepted no replay was in vain.
+    pub(crate) fn refuse_resume(&self, id: ActorId) -> String {
+        let (warning, name) = (self.warning(id), self.name(id));
+        match self.why {
+            Halt::Broken(_) => format!(
+                "{warning}; if `decant actor show {name}` names a replay, `resume --accept` takes its state"
+            ),
+            _ => warning.to_string(),
+        }
+    }
+
     /// The refusal for a client that tries to join. A client that has already joined waits instead.
     pub(in crate::host) fn refusal(&self, envelope: &Envelope) -> Option<Outgoing> {
         let Mail::Join { actor, .. } = &envelope.mail else { return None };

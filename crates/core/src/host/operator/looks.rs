@@ -198,7 +198,7 @@ impl Host {
         let is_halted = summary.condition == Condition::Halted;
         if let Some(slot) = self.actors.get_mut(summary.id).filter(|_| is_halted) {
             let shown = slot.shown.get_or_insert_default();
-            kept.clone_from(&shown.state);
+            kept = shown.state.as_ref().map(|(_, state)| state.clone());
             shown.looks.extend(kept.is_none().then_some(ticket));
         }
         cx.spawn(Lane::Bulk, move |worker| {
@@ -257,11 +257,13 @@ impl Host {
         };
         if let Step::Reading(summary) = look.step {
             look.step = match inspected {
-                Ok(found) if !self.note_shown(look.id, ticket, &found) => {
-                    Step::ToShow(Unsaved::Shown)
-                }
-                Ok(Inspection { actor, contents, .. }) => {
-                    self.details(ActorSummary { actor: Some(actor), ..summary }, Some(contents))
+                Ok(mut found) => {
+                    if self.note_shown(look.id, ticket, &mut found) {
+                        let summary = ActorSummary { actor: Some(found.actor), ..summary };
+                        self.details(summary, Some(found.contents))
+                    } else {
+                        Step::ToShow(Unsaved::Shown)
+                    }
                 }
                 Err(why) => {
                     self.details(ActorSummary { why: Some(why.to_string()), ..summary }, None)
@@ -271,15 +273,19 @@ impl Host {
         self.commands.looks.push(look);
     }
 
-    /// Keeps what a replay of a halted actor gave. Returns false if another look was first with another state.
-    fn note_shown(&mut self, id: ActorId, ticket: Ticket, found: &Inspection) -> bool {
+    /// Keeps and names a halted actor's replay that differs. Returns false if another look was first with another.
+    fn note_shown(&mut self, id: ActorId, ticket: Ticket, found: &mut Inspection) -> bool {
         let Some(shown) = self.actors.get_mut(id).and_then(|it| it.shown.as_mut()) else {
             return true;
         };
         let is_known = shown.looks.extract_if(.., |it| *it == ticket).count() > 0;
-        let saved = &found.contents.saved;
-        !(is_known && found.is_replayed)
-            || shown.state.get_or_insert_with(|| saved.clone()) == saved
+        let Some(replay) = found.replay else { return true };
+        if is_known {
+            shown.state.get_or_insert_with(|| (replay, found.contents.saved.clone()));
+        }
+        let kept = shown.state.as_ref().map(|(kept, _)| *kept);
+        found.contents.replay = kept;
+        kept.is_none_or(|it| it == replay)
     }
 
     fn take_look(&mut self, ticket: Ticket) -> Option<Look> {

@@ -127,9 +127,14 @@ impl Host {
             _ if !self.has(id) => return Err(Refusal::NoSuchActor),
             // It may be on its way to the old version, which couldn't read the new one's state.
             (Remedy::AcceptReplay, _) if !self.shards.is_at_home(id) => return Ok(false),
-            (Remedy::Resume | Remedy::AcceptReplay, None) => return Err(Refusal::NotHalted),
-            (Remedy::Resume, Some(it)) if it.why.is_wait() => {
+            (_, None) if remedy.resumes_actor() => return Err(Refusal::NotHalted),
+            (Remedy::Resume | Remedy::ResumeWith(_), Some(it)) if it.why.is_wait() => {
                 return Err(Refusal::StillStopped(it.advise(id)));
+            }
+            (Remedy::ResumeWith(replay), _)
+                if self.actors.get(id).and_then(|it| it.shown_state(replay)).is_none() =>
+            {
+                return Err(Refusal::NotShown);
             }
             _ => {}
         }
@@ -146,8 +151,10 @@ impl Host {
         (id, remedy): (ActorId, Remedy),
         is_late: bool,
     ) -> Progress {
-        let still_stopped =
-            self.actors.stopped(id).map(|it| Refusal::StillStopped(it.warning(id).to_string()));
+        let still_stopped = self.actors.stopped(id).map(|it| match remedy {
+            Remedy::Resume => Refusal::StillStopped(it.refuse_resume(id)),
+            _ => Refusal::StillStopped(it.warning(id).to_string()),
+        });
         let Some(slot) = self.actors.get_mut(id) else {
             // It has left before its visit. Its new owner must be asked.
             return Some(self.runs_here(cx, id).and_then(|_| Err(self.delay(id))));
