@@ -34,7 +34,7 @@ pub(crate) struct Operator {
     pub(crate) drains_of_story: std::collections::BTreeSet<Host>,
     pub(crate) statuses: BTreeMap<Host, NodeStatus>,
     /// For each node that was asked, what it finds unsettled about the cluster.
-    doubts: BTreeMap<Host, Option<ClusterStatus>>,
+    pub(crate) doubts: BTreeMap<Host, Option<ClusterStatus>>,
     pub(crate) locations: Vec<Location>,
     /// The answer to the last question about an actor, or why there is none.
     pub(crate) shown: Option<Result<Reply, Refusal>>,
