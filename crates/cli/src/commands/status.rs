@@ -41,7 +41,7 @@ struct Standings {
 }
 
 pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Failure> {
-    let fleet = cluster.entry.fleet().await?;
+    let fleet = survey(cluster).await?;
     let total = |figure: fn(&NodeStatus) -> u64| statuses(&fleet).map(figure).sum();
     let standing = |is| fleet.cluster.members.iter().filter(|node| node.standing == is).count();
     // A move may be listed at both of its ends.
@@ -73,6 +73,19 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
     } else {
         Err(Failure { kind: Kind::Unhealthy, error: None })
     }
+}
+
+/// The directory calls a node drained once it is empty. But that one may yet come back by itself, so its own
+/// word counts.
+async fn survey(cluster: &Cluster) -> Result<Fleet, Failure> {
+    let mut fleet = cluster.entry.fleet().await?;
+    for (member, report) in fleet.cluster.members.iter_mut().zip(&fleet.nodes) {
+        let drain = report.status.as_ref().and_then(|it| it.drain.as_ref());
+        if member.standing == Standing::Drained && drain.is_some_and(|it| !it.safe) {
+            member.standing = Standing::Draining;
+        }
+    }
+    Ok(fleet)
 }
 
 fn statuses(fleet: &Fleet) -> impl Iterator<Item = &NodeStatus> {
@@ -126,7 +139,7 @@ struct Row<'a> {
 }
 
 pub(crate) async fn nodes(cluster: &Cluster, output: Output) -> Result<(), Failure> {
-    let fleet = cluster.entry.fleet().await?;
+    let fleet = survey(cluster).await?;
     let rows = fleet.cluster.members.iter().zip(&fleet.nodes);
     let doors = |name: &String| {
         let owned = fleet.cluster.doors.iter().filter(|door| door.owner.as_ref() == Some(name));

@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use decant_core::api::operator::Standing;
 use decant_harness::{check, cluster::Cluster, crowd::Crowd, eventually};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
@@ -76,6 +77,30 @@ fn a_node_on_a_copy_of_a_store_in_use_takes_no_actors_until_it_has_the_right_mou
     await_no_problem(&cluster)?;
     eventually(|| check!(!cluster.status("n4")?.ranges.is_empty(), "n4 has no shard"))?;
     crowd.finish_undisturbed()
+}
+
+/// It comes back by itself once its mount is right, so nobody may take it for safe to switch off.
+#[test]
+fn a_node_on_a_copy_is_listed_as_drained_only_once_that_was_ordered() -> Result<()> {
+    let cluster = Cluster::start(plan(4))?;
+    cluster.terminate("n4")?;
+    cluster.set_own_settings("n4", &[&copy_store(&cluster)?])?;
+    cluster.restart("n4")?;
+    eventually(|| {
+        let (id, members) = (cluster.status("n4")?.id, cluster.overview()?.members);
+        let is_empty =
+            members.iter().any(|it| it.identity.id == id && it.standing == Standing::Drained);
+        check!(is_empty, "n4 isn't empty")
+    })?;
+
+    let nodes = eventually(|| {
+        let nodes = decant(&cluster, "nodes").exits_with(0)?;
+        check!(nodes.contains("drain"), "n1 hasn't heard of it").map(|()| nodes)
+    })?;
+    ensure!(!nodes.contains("drained"), "{nodes}");
+    assert_eq!(decant(&cluster, "status --json").json(6)?["nodes"]["drained"], 0);
+    decant(&cluster, "drain n4").exits_with(0)?;
+    eventually(|| has(&decant(&cluster, "nodes").exits_with(0)?, "drained"))
 }
 
 /// The copy has the marker, but none of the sleepers.
