@@ -17,7 +17,6 @@ the old build. The one process that could have replayed them said that it was sa
 The same tester then put 600 actors whose replay fails beside 110 sound ones, and 12 of those were left waiting. An owner always offered the lowest id, also if that had just come back. It now offers the one that has waited there longest
 (`actors_whose_replay_fails_keep_no_others_from_that_node`, which failed before). To offer each only once was turned down, since a sound one can come back too, if that node's store was away. The story makes replays fail on purpose, and only there does the judge accept that.
 
-**What is left.** A drain doesn't wait for an owner that takes over 3 s to load the first of them. Such actors wait as they did, and status names them (`known_issue_that_node_waits_for_an_owner_that_is_slow_to_load_such_an_actor`).
-A longer wait would only move the limit. Each owner would have to tell that node when it has loaded all that it has recovered, and that was not tried.
+**What it left.** A drain didn't wait for an owner that took over 3 s to load the first of them. That was [mended later](bug-a-drain-did-not-wait-for-a-slow-owner.md).
 
 **The cost.** Such a drain takes 3 s longer after a death, or after an outage of the directory. The peer protocol has a new purpose for a move.

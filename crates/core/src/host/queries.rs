@@ -8,6 +8,7 @@ use super::shard::Gate;
 use super::shard::Shard;
 use crate::actor::Setup;
 use crate::api::aborts::Closure;
+use crate::api::tuning::drains::USUAL_LOAD;
 use crate::api::work::Quarantined;
 use crate::context::Context;
 use crate::ids::{ActorId, Generation, Range};
@@ -71,6 +72,18 @@ impl Host {
     /// The actors of this node's shards that can't run.
     pub(crate) fn stopped(&self) -> impl Iterator<Item = (ActorId, &Stopped)> {
         self.actors.stopped_in(Range::ALL).filter(|(id, _)| self.shard(*id).is_some())
+    }
+
+    /// An actor that was awake on another node, and is slow to be loaded here. Only that shows whether it can run.
+    pub(crate) fn first_unloaded(&self, cx: &Context) -> Option<ActorId> {
+        let shards = self.shards().filter(|it| cx.is_past(it.changed_at() + USUAL_LOAD));
+        let mut slots = shards.flat_map(|it| self.actors.within(it.record().range));
+        let is_unloaded = |(id, slot): &(ActorId, &Slot)| {
+            slot.awaits_first_visit()
+                && (slot.image.entry_bytes() > 0 || self.storage.was_awake_when_stored(*id))
+                && !self.storage.fetches_in_vain(*id)
+        };
+        slots.find(is_unloaded).map(|(id, _)| id)
     }
 
     pub(crate) fn closures(&self) -> &[Closure] {

@@ -79,6 +79,7 @@ impl Node {
                 log.handle(cx, from, segment, message);
             }
             Traffic::Stopping => self.chain.note_stopping(from),
+            Traffic::MayWait(actor) => self.placement.drain.expect_replay(cx, from, actor),
             Traffic::Sealed(writer, response) => {
                 self.recovery.take_seal_response(cx, from, writer, response)
             }

@@ -25,7 +25,7 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::driver::Action;
 use crate::health;
-use crate::ids::ActorId;
+use crate::ids::{ActorId, NodeId};
 use crate::load::{Cargo, Deadline};
 use crate::time::{Instant, TrueSince};
 
@@ -65,6 +65,8 @@ struct Run {
     replaying: TrueSince,
     /// Those that it has been offered. That time begins again with each new one.
     replays: BTreeSet<ActorId>,
+    /// The node that has last told of one that is yet to be offered.
+    awaited_owner: Option<NodeId>,
 }
 
 /// Whether new clients are accepted. An empty node waits for the last handshakes and goodbyes before
@@ -114,6 +116,7 @@ impl Drain {
                 replays_until: cx.now.instant,
                 replaying: TrueSince::default(),
                 replays: BTreeSet::new(),
+                awaited_owner: None,
             });
             cx.notice(Notice::Info("the drain begins".into()));
         }
@@ -278,14 +281,39 @@ impl Drain {
         let Some(run) = &mut self.run else { return true };
         run.replays_until = cx.after(WAIT_FOR_REPLAYS);
         if run.replays.insert(actor) {
-            run.replaying = TrueSince::default();
+            (run.replaying, run.awaited_owner) = (TrueSince::default(), None);
         }
         self.awaits_replays(cx)
     }
 
+    /// Notes that `owner` may yet offer this actor. One that has never been offered is awaited without a limit.
+    pub(crate) fn expect_replay(&mut self, cx: &Context, owner: NodeId, actor: ActorId) {
+        let Some(run) = &mut self.run else { return };
+        run.replays_until = cx.after(WAIT_FOR_REPLAYS);
+        if !run.replays.contains(&actor) {
+            (run.replaying, run.awaited_owner) = (TrueSince::default(), Some(owner));
+        }
+    }
+
+    /// What to tell an operator while it [awaits replays](Self::awaits_replays).
+    pub(crate) fn why_it_awaits_replays(&self, cx: &Context) -> Option<String> {
+        let run = self.run.as_ref().filter(|_| self.awaits_replays(cx))?;
+        Some(match run.awaited_owner {
+            None => "it replays the actors that wait for its build".into(),
+            Some(owner) => format!(
+                "{} has yet to load or send actors that may need this node's build; if that lasts, \
+                 look at its links to the object store and the directory",
+                cx.view.name(owner)
+            ),
+        })
+    }
+
     /// A recovery may give its dependant's actors to other builds, which know that they wait only once they are loaded.
     pub(crate) fn expect_replays(&mut self, cx: &Context) {
-        let is_recovered = self.dependant(cx).is_some_and(|it| may_be_dead(cx, it));
+        // The new owner of such actors may die too, and is then silent until the next has them.
+        let is_lost = |it: &Member| cx.view.is_dead(it.id()) && cx.view.holding(it.id()).owned > 0;
+        let is_recovered = self.dependant(cx).is_some_and(|it| may_be_dead(cx, it))
+            || (self.awaits_replays(cx) && cx.view.members().any(is_lost));
         let Some(run) = &mut self.run else { return };
         if is_recovered {
             run.replays_until = cx.after(WAIT_FOR_REPLAYS);
@@ -533,7 +561,6 @@ fn late_writers(cx: &Context, run: &Run) -> Option<String> {
 mod tests {
     use super::*;
     use crate::api::config::{Config, Identity};
-    use crate::ids::NodeId;
     use crate::time::{Now, WallTime};
 
     /// The first second of two minutes in which a drain refuses that second's actor.

@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::host::{Host, Stopped};
 use crate::ids::Range;
 use crate::load::Cargo;
+use crate::peer::Traffic;
 use crate::peer::handoff::Purpose;
 use crate::placer;
 
@@ -16,14 +17,36 @@ pub(super) fn next(cx: &mut Context, host: &Host) -> Option<Choice> {
     for_an_active_node(cx, host).or_else(|| for_an_heir(cx, host))
 }
 
+/// Keeps the last node of a build from ending its drain, while an actor here may yet be offered to it.
+pub(crate) fn hold_heirs(cx: &mut Context, host: &Host) {
+    let heirs = other_heirs(cx).filter(|it| it.build != cx.me.build);
+    let heirs = Vec::from_iter(heirs.map(|it| (it.id, it.build)));
+    if heirs.is_empty() {
+        return;
+    }
+    let unloaded = host.first_unloaded(cx);
+    for (heir, build) in heirs {
+        let waits = |it: &Stopped| matches!(it.why, Halt::WaitsForBuild(_, of) if of == build);
+        let waiting = host.stopped().filter(|(_, it)| waits(it));
+        let next = || waiting.min_by_key(|(_, it)| it.since).map(|(actor, _)| actor);
+        if let Some(actor) = unloaded.or_else(next) {
+            cx.send(heir, Traffic::MayWait(actor));
+        }
+    }
+}
+
+/// Those that could hand an actor on.
+fn other_heirs(cx: &Context) -> impl Iterator<Item = &Identity> {
+    cx.view.heirs().filter(|heir| {
+        let takes = takes_from(heir);
+        heir.id != cx.me.id && cx.view.active().any(|it| takes(it.identity()))
+    })
+}
+
 /// A recovery passes over a draining node that is in trouble, which may be well again in a moment.
 fn for_an_heir(cx: &Context, host: &Host) -> Option<Choice> {
-    let can_hand_on = |heir: &&Identity| {
-        let takes = takes_from(heir);
-        cx.view.active().any(|it| takes(it.identity()))
-    };
-    let heirs = cx.view.heirs().filter(|it| !cx.peers.refuses(it.id, Cargo::Shard, cx.now.instant));
-    let heirs = Vec::from_iter(heirs.filter(|it| it.id != cx.me.id).filter(can_hand_on));
+    let is_willing = |it: &&Identity| !cx.peers.refuses(it.id, Cargo::Shard, cx.now.instant);
+    let heirs = Vec::from_iter(other_heirs(cx).filter(is_willing));
     heirs.first()?;
     let waiting = host.stopped().filter_map(|(actor, stopped)| {
         let Halt::WaitsForBuild(_, build) = stopped.why else { return None };

@@ -384,10 +384,8 @@ fn actors_whose_replay_fails_keep_no_others_from_that_node() {
     });
 }
 
-/// Only a loaded image shows that its actor needs the old build.
-#[test]
-#[should_panic(expected = "it waits for a build whose last node was called safe")]
-fn known_issue_that_node_waits_for_an_owner_that_is_slow_to_load_such_an_actor() {
+/// In the `trouble`, n1 dies while n2 drains, and its actor goes to another build. The store is slow throughout.
+fn expect_that_node_to_wait(trouble: impl Fn(&mut World) -> Verdict) {
     tell_with(
         |plan| {
             (plan.nodes, plan.config.checkpoint_interval) = (6, Duration::from_secs(1));
@@ -400,10 +398,13 @@ fn known_issue_that_node_waits_for_an_owner_that_is_slow_to_load_such_an_actor()
             world.run_for(A_ROUND)?;
             world.ask(seat, Deed::Nothing)?;
             world.objects.gets_take = 4 * SECOND;
-            drain_the_last_node_of_a_build_in_a_hiccup(world)?;
+            trouble(world)?;
             world.until("the drain's end", |world| world.machines[2].retired)?;
             world.objects.gets_take = 0;
             world.start(1);
+            // The first player doesn't resume, and its node may have died.
+            let player = world.add_player(false);
+            let seat = world.try_to_sit(player, REPLAYED)?;
             world.send_from(seat, Deed::Nothing)?;
             world.run_for(15 * SECOND)?;
             if !world.is_answered(seat) {
@@ -414,6 +415,50 @@ fn known_issue_that_node_waits_for_an_owner_that_is_slow_to_load_such_an_actor()
             Ok(())
         },
     );
+}
+
+/// Returns the actor's new owner, as soon as it has one. n2 gets the directory back a moment later.
+fn recover_past_that_node(world: &mut World) -> Result<usize, Violation> {
+    world.drain(2);
+    world.power_off(1)?;
+    world.run_for(SECOND / 2)?;
+    while world.owner(REPLAYED)? == 1 {
+        world.cut_directory(2, world.now() + SECOND / 2);
+        world.run_for(100 * MILLISECOND)?;
+    }
+    world.owner(REPLAYED)
+}
+
+/// Only a loaded image shows that its actor needs the old build.
+#[test]
+fn that_node_waits_for_an_owner_that_is_slow_to_load_such_an_actor() {
+    expect_that_node_to_wait(drain_the_last_node_of_a_build_in_a_hiccup);
+    expect_that_node_to_wait(|world| recover_past_that_node(world).map(drop));
+}
+
+/// One that can't read empties itself, so the actor comes to a second owner before it is loaded.
+#[test]
+fn that_node_waits_for_an_owner_that_lacks_the_store_or_the_directory_for_long() {
+    for lacks_store in [false, true] {
+        expect_that_node_to_wait(|world| {
+            let (owner, until) = (recover_past_that_node(world)?, world.now() + 45 * SECOND);
+            match lacks_store {
+                true => world.machines[owner].no_gets_until = until,
+                false => world.cut_directory(owner, until),
+            }
+            world.run_for(45 * SECOND)
+        });
+    }
+}
+
+#[test]
+fn that_node_waits_for_the_next_owner_if_the_first_dies_while_it_loads() {
+    expect_that_node_to_wait(|world| {
+        let owner = recover_past_that_node(world)?;
+        world.run_for(2 * SECOND)?;
+        world.crash(owner, 10 * SECOND)?;
+        world.run_for(20 * SECOND)
+    });
 }
 
 /// The source of a move can't take that shard in a recovery while it keeps its own copy.
