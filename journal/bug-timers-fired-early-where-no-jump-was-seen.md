@@ -23,9 +23,9 @@ No story runs for an hour, but nothing expires any more.
 less a sleeper now keeps its reading (`a_sleepers_new_row_hides_no_small_jump_unless_it_has_run_since`).
 
 The same tester moved idle actors while all clocks were set back. Their time went on from their last turn, so the mending of the clocks looked like a jump by their idle time, and their timers were that late. That is most likely the lateness which the
-last fix had left untraced. A jump now counts only as far as it leads beyond the anchor (`no_timer_is_late_because_it_changed_nodes_while_all_clocks_were_set_back`, which failed before). An actor that runs a turn meanwhile is still late
-(`known_issue_no_timer_is_late_because_its_actor_moved_and_ran_while_all_clocks_were_set_back`). Setting its
-time forward by the uptime was rejected: one machine's faulty monotonic clock could then fire the timers of all.
+last fix had left untraced. A jump now counts only as far as it leads beyond the anchor (`no_timer_is_late_because_it_changed_nodes_while_all_clocks_were_set_back`, which failed before). An actor that ran a turn meanwhile was still late,
+until [a later fix](bug-a-timer-lost-its-actors-idle-time.md). Setting its
+time forward by the uptime alone was rejected: one machine's faulty monotonic clock could then fire the timers of all.
 
 **What stays.** A jump while all nodes are down, for which [no fix is possible](bug-a-dead-node-missed-a-jump.md). Nor is one for a pause of all machines, which every clock shows just as it shows a jump. This fix also left [a lead of under a second](bug-a-timer-was-early-by-under-a-second.md)
 and [a pause in a cluster of two](bug-a-pause-of-one-of-two-machines-put-timers-off.md), which were mended later.

@@ -21,6 +21,8 @@ pub(crate) struct Uptime {
     pub(crate) error: Duration,
     /// When it began, by the wall clocks as they were first compared. Older timers are taken to agree with those.
     pub(crate) began: Option<WallTime>,
+    /// The node's time if that had never been set back, but had run on as an actor's does.
+    pub(crate) latest: WallTime,
 }
 
 /// When an uptime began, by an actor's time.
@@ -33,7 +35,8 @@ pub(crate) struct Anchor {
 impl Uptime {
     /// That of a node which has heard of no other.
     pub(crate) fn new(first_node: NodeId) -> Self {
-        Self { first_node, elapsed: Duration::ZERO, error: Duration::ZERO, began: None }
+        let (elapsed, error, began, latest) = Default::default();
+        Self { first_node, elapsed, error, began, latest }
     }
 
     /// The most that it can be.
@@ -45,6 +48,13 @@ impl Uptime {
     pub(crate) fn anchor(self, time: WallTime) -> Anchor {
         let began = WallTime(time.0.saturating_sub(self.elapsed.as_micros() as u64));
         Anchor { first_node: self.first_node, began }
+    }
+
+    /// The time that timers with this anchor have surely reached. The uptime alone isn't believed, or one
+    /// machine's faulty monotonic clock could fire the timers of all.
+    pub(crate) fn reached_by(self, anchor: Anchor) -> Option<WallTime> {
+        let began = if anchor.first_node == self.first_node { anchor.began } else { self.began? };
+        Some(self.latest.min(began + self.elapsed))
     }
 
     /// How far an actor's `time` is ahead of timers with this anchor, while the node's is `wall`.

@@ -46,6 +46,7 @@ impl Clock {
         let at_the_start = Self { was: sleep.own_time, since: Instant(0), checked: None };
         let slept = Instant(0) + now.wall.since(sleep.wall_time);
         let mut clock = Self { was: at_the_start.own(slept), since: now.instant, checked: None };
+        clock.catch_up(sleep.anchor, now, uptime);
         clock.take_jump(now, uptime);
         let earlier = before.and_then(|it| it.checked).filter(|it| it.time >= sleep.own_time);
         Self { checked: earlier.or(clock.checked), ..clock }
@@ -55,6 +56,15 @@ impl Clock {
     pub(crate) fn reach(&mut self, time: WallTime, now: Instant) {
         if time > self.own(now) {
             (self.was, self.since) = (time, now);
+        }
+    }
+
+    /// While the wall clocks are set back, they don't show for how long an actor was idle before it came here.
+    /// Less than a large jump may be the error of its anchor.
+    fn catch_up(&mut self, anchor: Option<Anchor>, now: Now, uptime: Uptime) {
+        let reached = anchor.and_then(|it| uptime.reached_by(it));
+        if let Some(time) = reached.filter(|it| it.since(self.read(now)) > LARGE_JUMP) {
+            self.reach(time, now.instant);
         }
     }
 
@@ -88,6 +98,7 @@ impl Clock {
         if self.checked.is_some() {
             return;
         }
+        self.catch_up(runtime.anchor.filter(|_| runtime.has_timers()), now, uptime);
         let missed = self.missed_jump(runtime.anchor, now, uptime);
         let by_anchor = WallTime(self.read(now).0.saturating_sub(missed.as_micros() as u64));
         let asleep = asleep.and_then(|it| it.checked).filter(|it| it.time >= runtime.time);

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::api::tuning::actors::SLEW;
 use crate::api::tuning::liveness::{
     CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, LARGE_JUMP, LONGEST_UPTIME, READING_COUNTS_FOR,
     WAIT_AFTER_A_JUMP,
@@ -24,6 +25,16 @@ struct Lead {
     most: i128,
 }
 
+/// What a peer's pongs have said.
+#[derive(Debug, Clone, Copy)]
+struct Peer {
+    lead: Lead,
+    /// See [`Uptime::latest`].
+    latest: WallTime,
+    /// When the last one came.
+    heard: Instant,
+}
+
 #[derive(Debug)]
 pub(crate) struct Clocks {
     /// This node's wall clock as it was last read, right or wrong.
@@ -31,7 +42,7 @@ pub(crate) struct Clocks {
     own_lead: i128,
     /// What that was before a jump, while a pong may yet show that this was a pause.
     lead_before_jump: Option<i128>,
-    peers: BTreeMap<NodeId, (Lead, Instant)>,
+    peers: BTreeMap<NodeId, Peer>,
     /// That of the peer whose clock is furthest ahead, if enough peers are known.
     furthest: Option<Lead>,
     /// The least that any peer's can be, if enough peers are known.
@@ -101,14 +112,17 @@ impl Clocks {
         }
     }
 
-    /// Notes when the uptime began, unless that is known. The time `wall` is as right as this node can have it.
+    /// Notes when the uptime began, unless that is known, and the latest time in it. The time `wall` is as right as this node can have it.
     pub(crate) fn date_the_uptime(&mut self, wall: WallTime) {
         let began = self.uptime.anchor(wall).began;
         self.uptime.began.get_or_insert(began);
+        self.uptime.latest = self.uptime.latest.max(wall);
     }
 
     fn count_until(&mut self, now: Instant) {
-        self.uptime.elapsed += now.since(self.read_at);
+        let passed = now.since(self.read_at);
+        self.uptime.elapsed += passed;
+        self.uptime.latest = self.uptime.latest + (passed - passed / SLEW);
         self.read_at = self.read_at.max(now);
     }
 
@@ -132,7 +146,7 @@ impl Clocks {
             let own = self.uptime;
             let told = Uptime { error: told.error.saturating_add(now.since(asked)), ..told };
             if told.elapsed > own.elapsed + LARGE_JUMP && told.first_node != own.first_node {
-                self.uptime = told;
+                self.uptime = Uptime { latest: own.latest, ..told };
             } else if told.elapsed + LARGE_JUMP >= own.elapsed {
                 // Nodes that start together can't tell which was the first.
                 let first_node = own.first_node.min(told.first_node);
@@ -143,7 +157,7 @@ impl Clocks {
                 let bounds = [own.most(), told.most()].into_iter();
                 let error =
                     bounds.filter_map(|it| it.checked_sub(elapsed)).min().unwrap_or_default();
-                self.uptime = Uptime { first_node, elapsed, error, began };
+                self.uptime = Uptime { first_node, elapsed, error, began, ..own };
             }
         }
     }
@@ -154,16 +168,25 @@ impl Clocks {
     }
 
     /// Notes that the peer's clock read `wall` at some moment between `asked` and `now`.
-    pub(crate) fn note(&mut self, peer: NodeId, wall: WallTime, asked: Instant, now: Instant) {
+    pub(crate) fn note(
+        &mut self,
+        peer: NodeId,
+        (wall, latest): (WallTime, WallTime),
+        asked: Instant,
+        now: Instant,
+    ) {
         let new = Lead { least: lead(wall, now), most: lead(wall, asked) };
         // A slow pong says little, so an earlier one counts too, unless they contradict each other.
-        let both = self
-            .peers
-            .get(&peer)
-            .map(|(old, _)| Lead { least: old.least.max(new.least), most: old.most.min(new.most) });
-        self.peers.insert(peer, (both.filter(|it| it.least <= it.most).unwrap_or(new), now));
-        self.peers.retain(|_, (_, heard)| now.since(*heard) < READING_COUNTS_FOR);
-        let leads = self.peers.values().map(|(lead, _)| *lead);
+        let old = self.peers.get(&peer).map(|it| it.lead);
+        let both =
+            old.map(|old| Lead { least: old.least.max(new.least), most: old.most.min(new.most) });
+        let lead = both.filter(|it| it.least <= it.most).unwrap_or(new);
+        self.peers.insert(peer, Peer { lead, latest, heard: now });
+        self.peers.retain(|_, it| now.since(it.heard) < READING_COUNTS_FOR);
+        // A node that has started since the clocks were set back hasn't seen that. One peer may be wrong.
+        let agreed = self.peers.iter().filter(|(id, _)| **id != peer).map(|(_, it)| it.latest);
+        self.uptime.latest = self.uptime.latest.max(latest.min(agreed.max().unwrap_or_default()));
+        let leads = self.peers.values().map(|it| it.lead);
         let are_enough = self.peers.len() >= CLOCKS_TO_OVERRULE;
         self.lowest = leads.clone().map(|it| it.least).min().filter(|_| are_enough);
         let furthest =
@@ -196,7 +219,7 @@ mod tests {
     fn time(own: u64, peers: &[u64], took: u64) -> u64 {
         let mut clocks = Clocks::new(NodeId(9), Now { instant: Instant(0), wall: WallTime(own) });
         for (peer, wall) in (0..).zip(peers) {
-            clocks.note(NodeId(peer), WallTime(*wall), Instant(0), Instant(took));
+            clocks.note(NodeId(peer), (WallTime(*wall), WallTime(0)), Instant(0), Instant(took));
         }
         clocks.correct(Now { instant: Instant(took), wall: WallTime(own + took) }).wall.0 - took
     }
@@ -254,6 +277,20 @@ mod tests {
         clocks.correct(Now { wall: at(3800).wall, ..at(3000) });
         assert_eq!(pong(clocks, 2999, 2), 1000);
         assert_eq!(pong(clocks, 4000, 2), 2);
+    }
+
+    #[test]
+    fn a_later_time_than_its_own_is_believed_of_two_peers_and_not_of_one() {
+        let latest = |told: [u64; 3]| {
+            let now = Now { instant: Instant(0), wall: WallTime(NOON) };
+            let mut clocks = Clocks::new(NodeId(9), now);
+            for (peer, latest) in (0..3).cycle().zip(told.repeat(2)) {
+                clocks.note(NodeId(peer), (now.wall, WallTime(latest)), now.instant, now.instant);
+            }
+            clocks.uptime().latest.0
+        };
+        assert_eq!(latest([NOON + HOUR, NOON, NOON]), NOON);
+        assert_eq!(latest([NOON + HOUR, NOON, NOON + 2 * HOUR]), NOON + HOUR);
     }
 
     #[test]

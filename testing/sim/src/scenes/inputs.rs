@@ -582,25 +582,76 @@ fn no_timer_is_late_because_one_of_two_machines_was_paused() {
     );
 }
 
-/// Its time goes on from its last turn, and the next one anchors its timers to that.
+fn set_all_clocks(world: &mut World, seconds: i64) {
+    world.machines.iter_mut().for_each(|it| it.wall_offset = seconds * SECOND as i64);
+}
+
+fn run_a_turn(world: &mut World) -> Verdict {
+    let seat = world.sit_at(0, SAVED)?;
+    world.ask(seat, Deed::Nothing)
+}
+
+/// That turn anchors its timers anew. The clocks go back by more than its idle time, or by less.
 #[test]
-#[should_panic(expected = "it fired late")]
-fn known_issue_no_timer_is_late_because_its_actor_moved_and_ran_while_all_clocks_were_set_back() {
+fn no_timer_is_late_because_its_actor_moved_and_ran_while_all_clocks_were_set_back() {
+    for (back, way) in [700, 5].into_iter().flat_map(|back| (0..8).map(move |way| (back, way))) {
+        let (sleeps, dies, are_mended) = (way & 1 != 0, way & 2 != 0, way & 4 != 0);
+        tell_with(
+            |plan| plan.config.sleep_after *= if sleeps { 1 } else { 300 },
+            |world| {
+                // The nodes have yet to agree on one uptime.
+                world.run_for(2 * SECOND)?;
+                expect_timer_on_time(world, |world| {
+                    world.run_for(8 * SECOND)?;
+                    set_all_clocks(world, -back);
+                    world.run_for(SECOND)?;
+                    if dies { world.crash(1, 60 * SECOND) } else { world.place(SAVED, 2) }?;
+                    world.run_for(4 * SECOND)?;
+                    run_a_turn(world)?;
+                    set_all_clocks(world, if are_mended { 0 } else { -back });
+                    Ok(())
+                })
+            },
+        );
+    }
+}
+
+/// It knows only from its neighbours what the time has been.
+#[test]
+fn nor_is_one_if_its_new_node_has_started_since() {
     tell(|world| {
-        // The nodes have yet to agree on one uptime.
         world.run_for(2 * SECOND)?;
         expect_timer_on_time(world, |world| {
             world.run_for(8 * SECOND)?;
-            world.machines.iter_mut().for_each(|it| it.wall_offset = -700 * SECOND as i64);
-            world.run_for(SECOND)?;
-            world.crash(1, 60 * SECOND)?;
-            world.run_for(4 * SECOND)?;
-            let seat = world.sit_at(0, SAVED)?;
-            world.ask(seat, Deed::Nothing)?;
-            world.machines.iter_mut().for_each(|it| it.wall_offset = 0);
+            let new = world.add_machine();
+            set_all_clocks(world, -700);
+            world.start(new);
+            world.run_for(2 * SECOND)?;
+            world.place(SAVED, new)?;
+            run_a_turn(world)?;
+            set_all_clocks(world, 0);
             Ok(())
         })
     });
+}
+
+/// All nodes take that machine's uptime, so their wall clocks seem to have been set back.
+#[test]
+fn no_timer_fires_early_because_another_machines_monotonic_clock_has_leapt() {
+    for sleeps in [false, true] {
+        tell_with(
+            |plan| plan.config.sleep_after *= if sleeps { 1 } else { 300 },
+            |world| {
+                world.run_for(2 * SECOND)?;
+                expect_timer_on_time(world, |world| {
+                    world.leap(3, 600 * SECOND);
+                    world.run_for(4 * SECOND)?;
+                    world.place(SAVED, 2)?;
+                    run_a_turn(world)
+                })
+            },
+        );
+    }
 }
 
 /// Their wall clocks are right, but the new node's reading of the uptime may lag.

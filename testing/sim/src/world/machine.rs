@@ -230,6 +230,12 @@ impl World {
         self.machines[host].process.as_mut().expect("it is running").uptime -= span as i64;
     }
 
+    /// Sets a machine's monotonic clock ahead, as a faulty one may be.
+    #[cfg(test)]
+    pub(crate) fn leap(&mut self, host: Host, span: Micros) {
+        self.machines[host].process.as_mut().expect("it is running").uptime += span as i64;
+    }
+
     pub(crate) fn is_paused(&self, host: Host) -> bool {
         self.machines[host].paused_until > self.now()
     }

@@ -1,0 +1,20 @@
+# A timer was late if its actor changed nodes and ran while all clocks were set back
+
+**How it showed.** It was a known issue, which [the uptime](bug-timers-fired-early-where-no-jump-was-seen.md) had left. An actor is idle for 8 s, all clocks go back, and its node dies. It runs a turn on the next, and its timer of 20 s fires after 30.
+
+**The cause.** A node that gets an actor goes on from the time of its last turn, or from the wall clock if that is later. With the clocks set back, neither has the time for which it was idle. The next turn anchored its timers to that.
+They were as late if the clocks were never set right, with or without a turn.
+
+**The fix.** An actor that arrives has its time set forward to what its anchor and the uptime say. That alone had been turned down, since all nodes take the highest uptime, and one faulty monotonic clock could so fire the timers of all. So it needs a second
+witness. Each node keeps its *latest* time, which follows the wall clock up, and runs on at 15/16 speed when that goes back, as an actor's time does. The actor gets the earlier of the two. With right wall clocks the latest time is the wall clock, and nothing changes.
+A node that has started since takes it from its neighbours' pongs, as far as two of them agree.
+
+**What was turned down.** Each timer could remember what it is owed, and be postponed by less when the clocks are set right. That trusts no single clock either, but changes the log, and leaves timers late while the clocks stay back.
+
+**The tests.** In `sim/src/scenes/inputs.rs`, `no_timer_is_late_because_its_actor_moved_and_ran_while_all_clocks_were_set_back` was the expected failure, and now has sixteen cases. `nor_is_one_if_its_new_node_has_started_since` failed before too.
+`no_timer_fires_early_because_another_machines_monotonic_clock_has_leapt` guards against what was feared.
+
+**What stays.** Up to a second is not made up, since an anchor can be wrong by that much. If all nodes have stopped since the clocks went back, no clock is left that knows the time between. In a cluster of two, a node that has started since
+believes its one neighbour no more than it lets that overrule its clock.
+
+**The cost.** A pong has eight bytes more. Two faults together can now fire the timers of arriving actors early: a monotonic clock that leaps, after wall clocks that were ahead by as much. Either alone can't.
