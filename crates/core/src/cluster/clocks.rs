@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use crate::api::tuning::actors::SLEW;
 use crate::api::tuning::liveness::{
-    CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, LARGE_JUMP, LONGEST_UPTIME, READING_COUNTS_FOR,
-    WAIT_AFTER_A_JUMP,
+    CLOCK_TOLERANCE, CLOCKS_TO_OVERRULE, LARGE_JUMP, LONGEST_UPTIME, PING_COUNTS_FOR,
+    READING_COUNTS_FOR, WAIT_AFTER_A_JUMP,
 };
 use crate::ids::NodeId;
 use crate::time::{Instant, Now, WallTime};
@@ -31,7 +31,8 @@ struct Peer {
     lead: Lead,
     /// See [`Uptime::latest`].
     latest: WallTime,
-    /// When the last one came.
+    /// When it was asked for the last one, and when that came.
+    asked: Instant,
     heard: Instant,
 }
 
@@ -40,8 +41,10 @@ pub(crate) struct Clocks {
     /// This node's wall clock as it was last read, right or wrong.
     pub(crate) own: WallTime,
     own_lead: i128,
-    /// What that was before a jump, while a pong may yet show that this was a pause.
-    lead_before_jump: Option<i128>,
+    /// When the uptime began by the time to go by, as that was last read.
+    anchor: WallTime,
+    /// What that was before a jump of its own clock, while a pong may yet show that this was a pause.
+    anchor_before_jump: Option<WallTime>,
     peers: BTreeMap<NodeId, Peer>,
     /// That of the peer whose clock is furthest ahead, if enough peers are known.
     furthest: Option<Lead>,
@@ -55,7 +58,7 @@ pub(crate) struct Clocks {
     read_at: Instant,
     /// What peers have said of it in this pass, and when each was asked.
     told: Vec<(Uptime, Instant)>,
-    /// Its start, or the last jump of its own wall clock, unless a peer has told the uptime since. Such a jump
+    /// Its start, or the last jump of its own wall clock, unless its peers have told the uptime since. Such a jump
     /// may be a pause that the monotonic clock has left out.
     in_doubt_since: Option<Instant>,
 }
@@ -65,7 +68,8 @@ impl Clocks {
         Self {
             own: now.wall,
             own_lead: lead(now.wall, now.instant),
-            lead_before_jump: None,
+            anchor: now.wall,
+            anchor_before_jump: None,
             peers: BTreeMap::new(),
             furthest: None,
             lowest: None,
@@ -86,16 +90,19 @@ impl Clocks {
         let followed = match (self.furthest, self.lowest) {
             (Some(furthest), _) if own > furthest.most + tolerance => furthest.least,
             (_, Some(lowest)) if own < lowest - tolerance => lowest,
-            // One peer overrules no clock, but its next pong tells a pause from a jump.
-            (None, _) if !self.peers.is_empty() => self.lead_before_jump.unwrap_or(own).min(own),
             _ => own,
         };
+        self.count_until(now.instant);
+        // After a pause the uptime goes ahead as well, once a peer that wasn't paused has told it.
+        let anchor = self.anchor_before_jump.filter(|_| !self.peers.is_empty());
+        let most = anchor.map(|it| lead(it + self.uptime.elapsed, now.instant));
+        let followed = most.map_or(followed, |most| most.min(followed));
         let least = self.followed.map_or(followed, |least| least.min(followed));
         let has_jumped = followed - least > LARGE_JUMP.as_micros() as i128;
         self.followed = Some(if has_jumped { followed } else { least });
         self.has_jumped |= has_jumped;
         let wall = WallTime((i128::from(now.instant.0) + followed).max(0) as u64);
-        self.count_until(now.instant);
+        self.anchor = self.uptime.anchor(wall).began;
         if self.are_known() {
             self.date_the_uptime(wall);
         }
@@ -104,11 +111,11 @@ impl Clocks {
 
     fn note_own(&mut self, lead: i128, now: Instant) {
         let is_awaited = self.in_doubt_since.is_some_and(|it| now.since(it) < WAIT_AFTER_A_JUMP);
-        self.lead_before_jump.take_if(|_| !is_awaited);
+        self.anchor_before_jump.take_if(|_| !is_awaited);
         let before = std::mem::replace(&mut self.own_lead, lead);
         if lead > before + CLOCK_TOLERANCE.as_micros() as i128 {
             self.in_doubt_since = Some(now);
-            self.lead_before_jump.get_or_insert(before);
+            self.anchor_before_jump.get_or_insert(self.anchor);
         }
     }
 
@@ -141,8 +148,10 @@ impl Clocks {
     /// was sent, and would add to the uptime of all nodes. So this must be given a later one.
     pub(crate) fn follow_peers(&mut self, now: Instant) {
         self.count_until(now);
-        for (told, asked) in self.told.drain(..) {
-            self.in_doubt_since.take_if(|since| *since <= asked);
+        for (told, asked) in std::mem::take(&mut self.told) {
+            if self.in_doubt_since.is_some_and(|it| it <= asked && !self.awaits_a_pong(it, now)) {
+                self.in_doubt_since = None;
+            }
             let own = self.uptime;
             let told = Uptime { error: told.error.saturating_add(now.since(asked)), ..told };
             if told.elapsed > own.elapsed + LARGE_JUMP && told.first_node != own.first_node {
@@ -160,6 +169,12 @@ impl Clocks {
                 self.uptime = Uptime { first_node, elapsed, error, began, ..own };
             }
         }
+    }
+
+    /// Whether a peer has yet to answer since a `jump`. Those that have may have been paused too.
+    fn awaits_a_pong(&self, jump: Instant, now: Instant) -> bool {
+        let is_awaited = |it: &Peer| it.asked < jump && jump.since(it.heard) < PING_COUNTS_FOR;
+        now.since(jump) < WAIT_AFTER_A_JUMP && self.peers.values().any(is_awaited)
     }
 
     /// Whether the time to go by has jumped far ahead since this was last asked.
@@ -181,7 +196,7 @@ impl Clocks {
         let both =
             old.map(|old| Lead { least: old.least.max(new.least), most: old.most.min(new.most) });
         let lead = both.filter(|it| it.least <= it.most).unwrap_or(new);
-        self.peers.insert(peer, Peer { lead, latest, heard: now });
+        self.peers.insert(peer, Peer { lead, latest, asked, heard: now });
         self.peers.retain(|_, it| now.since(it.heard) < READING_COUNTS_FOR);
         // A node that has started since the clocks were set back hasn't seen that. One peer may be wrong.
         let agreed = self.peers.iter().filter(|(id, _)| **id != peer).map(|(_, it)| it.latest);

@@ -582,6 +582,61 @@ fn no_timer_is_late_because_one_of_two_machines_was_paused() {
     );
 }
 
+/// Pauses n1, which has the actor, together with so many of the nodes that it pings. Then the actor may move on.
+fn pause_with_neighbours(nodes: usize, neighbours: usize) {
+    for (ms, way) in [800, 1200].into_iter().flat_map(|ms| (0..3).map(move |way| (ms, way))) {
+        tell_with(
+            |plan| {
+                plan.nodes = nodes;
+                plan.config.sleep_after *= 300;
+            },
+            |world| {
+                world.run_for(2 * SECOND)?;
+                expect_timer_on_time(world, |world| {
+                    let ring = world.ring_after(1);
+                    let (running, paused) = ring.split_at(ring.len() - neighbours);
+                    let seat = world.sit_at(running[0], SAVED)?;
+                    for _ in 0..3 {
+                        world.place(SAVED, if way == 1 { running[0] } else { 1 })?;
+                        world.run_for(2 * SECOND)?;
+                        world.ask(seat, Deed::Nothing)?;
+                        paused
+                            .iter()
+                            .chain(&[1])
+                            .for_each(|it| world.suspend(*it, ms * MILLISECOND));
+                        world.run_for(ms * MILLISECOND)?;
+                        world.order_move(SAVED, if way == 2 { running[0] } else { 1 })?;
+                        let until = world.now() + SECOND / 2;
+                        while world.now() < until {
+                            world.ask(seat, Deed::Nothing)?;
+                        }
+                    }
+                    Ok(())
+                })
+            },
+        );
+    }
+}
+
+/// The first pong after that may be from the other one, whose uptime lacks the pause too.
+#[test]
+fn no_timer_is_late_because_two_of_three_or_four_machines_were_paused_together() {
+    pause_with_neighbours(3, 1);
+    pause_with_neighbours(4, 1);
+}
+
+#[test]
+fn nor_is_one_after_a_pause_of_three_in_four() {
+    pause_with_neighbours(4, 2);
+}
+
+/// All that it hears is what it would hear after a jump of all clocks.
+#[test]
+#[should_panic(expected = "it fired late")]
+fn known_issue_no_timer_is_late_because_a_machine_was_paused_with_all_its_neighbours() {
+    pause_with_neighbours(5, 3);
+}
+
 fn set_all_clocks(world: &mut World, seconds: i64) {
     world.machines.iter_mut().for_each(|it| it.wall_offset = seconds * SECOND as i64);
 }

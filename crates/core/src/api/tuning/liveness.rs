@@ -42,7 +42,7 @@ pub(crate) const LARGE_JUMP: Duration = ms(1000);
 pub(crate) const LONGEST_UPTIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 /// How many peers it takes to overrule a clock, since one alone may as well be the one that is wrong.
 pub(crate) const CLOCKS_TO_OVERRULE: usize = 2;
-/// How long a node with one peer ignores a jump of its own clock, unless a pong comes sooner.
+/// How long a node ignores a jump of its own clock, unless each neighbour's pong comes sooner.
 pub(crate) const WAIT_AFTER_A_JUMP: Duration = ms(1000);
 /// How long a peer's reading of its wall clock counts.
 pub(crate) const READING_COUNTS_FOR: Duration = ms(10_000);
