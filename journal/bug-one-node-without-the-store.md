@@ -29,7 +29,7 @@ sick too: see `a_node_that_can_write_to_the_store_and_not_read_it_gives_up_its_s
 and is still chosen as a replica where no other will do. So one that lacks the store now needs only one well peer. The story is
 `one_of_three_nodes_gives_up_its_sleepers_if_it_cannot_reach_the_store`, which failed before. The two others then carry all actors and clients.
 Such a node also stayed if the others were 70% full. They may now be filled to their limits for it, and may be slower for that. Beyond those limits it keeps its
-sleepers: `known_issue_a_node_without_the_store_keeps_its_sleepers_if_the_others_are_full`.
+sleepers, which [a later fix](bug-sleepers-stayed-on-a-node-without-the-store.md) lets wake where they are.
 
 **Tried for that.** Without the check of the others' capacity, that story's sleeper answers. But the node would then shed its awake actors and its clients too, and a drain gives a shard to the least
 busy node however little CPU time that has left. So one node's trouble could overload all, and the change was not kept. Moving only shards without awake actors would be safe, but a busy node has few. What would help is to split off

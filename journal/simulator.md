@@ -171,7 +171,7 @@ A third person read these, and wrote none of them.
 
 | change | was the test wrong? | is it as strict now? |
 | --- | --- | --- |
-| The lasting cuts from the store and from the directory never strike one node. | No. It showed a fault of the system, which is open: `known_issue_a_node_without_the_store_or_the_directory_keeps_its_actors`, and a line in the README. | Only that pair is left out, and only where both last. Draw it again once that story passes. |
+| The lasting cuts from the store and from the directory never strike one node. | No. It showed a fault of the system, which is open: `known_issue_the_actors_of_a_node_without_the_store_or_the_directory_go_on`, and a line in the README. | Only that pair is left out, and only where both last. Draw it again once that story passes. |
 | The operator cancels no drain of a node without the store. | Yes. The runbook has `uncordon` forbid a node to empty itself, so the run gave an order and then demanded its opposite. | No check changed. Another drain is cancelled in its place, and `an_operator_can_keep_a_sick_node_or_drain_it_for_good` has the order itself. |
 | An `uncordon` voids an earlier "safe". | Yes. A node that was told to stay may take shards again. | Nearly: a refused one voided it too. Now only one that was carried out does. |
 | An alarm that names a backup isn't false. | Yes. The drain does wait, and rightly. The simulated operator takes 14 s to give up a backup that a node has left, where `decant backup` tries again at once. | It wasn't. A node that held its log for a backup long over would have passed, and since only a run's first alarm is kept, so would any later one. Now that alarm is excused only during a backup and for a second after, and hides no other. |

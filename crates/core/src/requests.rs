@@ -4,14 +4,19 @@
 //! it. For all others the store is away, which every part must allow for anyway.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
+
+use bytes::Bytes;
 
 use crate::api::objects::{ObjectError, ObjectReply, ObjectRequest, RequestId};
 use crate::api::tuning::handoff::STORE_LAG;
 use crate::api::tuning::objects::{STORE_AWAY_AFTER, STORE_RETRY};
+use crate::stored::ObjectId;
 use crate::time::Instant;
 
 const UNPROVEN: &str = "this node has not proved that it shares the store of the others";
+const NOT_BORROWED: &str = "this node lacks the object store, and no neighbour has read it";
 
 #[derive(Debug)]
 struct Open {
@@ -47,6 +52,11 @@ pub(crate) struct Requests {
     unreadable_since: Option<Instant>,
     /// The last read that only asked whether the store answers.
     pub(crate) probe: Option<RequestId>,
+    /// Whether the store serves the node's neighbours and not itself, so that it borrows their reads.
+    pub(crate) is_lacking: bool,
+    /// Such reads, which say nothing of its own way to the store, and whether each has failed.
+    borrowed: BTreeMap<RequestId, bool>,
+    new_borrowed: Vec<(RequestId, ObjectId, Range<u64>)>,
 }
 
 impl Requests {
@@ -64,6 +74,31 @@ impl Requests {
         let open = Open { request, needs_proof, since, failure: None, retry_at };
         self.open.insert(RequestId(self.made), open);
         (RequestId(self.made), may_go)
+    }
+
+    pub(crate) fn add_borrowed(&mut self, object: ObjectId, range: Range<u64>) -> RequestId {
+        self.made += 1;
+        let id = RequestId(self.made);
+        self.borrowed.insert(id, false);
+        self.new_borrowed.push((id, object, range));
+        id
+    }
+
+    pub(crate) fn take_new_borrowed(&mut self) -> Vec<(RequestId, ObjectId, Range<u64>)> {
+        std::mem::take(&mut self.new_borrowed)
+    }
+
+    pub(crate) fn awaits_borrowed(&self, id: RequestId) -> bool {
+        self.borrowed.get(&id) == Some(&false)
+    }
+
+    /// Takes in the bytes of a borrowed read, or its failure.
+    pub(crate) fn end_borrowed(&mut self, id: RequestId, bytes: Option<Bytes>) {
+        match (self.borrowed.remove(&id), bytes) {
+            (None, _) => {}
+            (_, Some(bytes)) => _ = self.replies.insert(id, Some(ObjectReply::Data(bytes))),
+            (_, None) => _ = self.borrowed.insert(id, true),
+        }
     }
 
     pub(crate) fn handle(
@@ -140,7 +175,10 @@ impl Requests {
 
     /// Why the last try of this request failed.
     pub(crate) fn failure(&self, id: RequestId) -> Option<&str> {
-        self.open.get(&id)?.failure.as_deref()
+        match self.borrowed.get(&id) {
+            Some(has_failed) => has_failed.then_some(NOT_BORROWED),
+            None => self.open.get(&id)?.failure.as_deref(),
+        }
     }
 
     /// Whether requests fail or can't be sent, and none has been answered for a while.
@@ -195,6 +233,7 @@ impl Requests {
 
     pub(crate) fn abandon(&mut self, id: RequestId) {
         self.open.remove(&id);
+        self.borrowed.remove(&id);
         self.replies.remove(&id);
     }
 

@@ -6,7 +6,7 @@
 use super::{Node, Unordered};
 use crate::api::operator::{Health, HealthStatus, Notice, Refusal};
 use crate::api::tuning::liveness::TICK;
-use crate::api::tuning::objects::PROVE_AGAIN_AFTER;
+use crate::api::tuning::objects::{PROVE_AGAIN_AFTER, STORE_AWAY_AFTER};
 use crate::api::tuning::placement::CROWDED;
 use crate::api::tuning::usage::MOVES_ALONE;
 use crate::api::warning::Warning;
@@ -66,6 +66,9 @@ impl Node {
         let is_hot = is_crowded || host.census.loads.heavy().any(|(_, it)| it.cpu >= MOVES_ALONE);
         let was_sick = checkup.is_sick();
         checkup.judge(&mine, &peers, is_hot);
+        cx.store.is_lacking = checkup.is_sick()
+            && checkup.lacks_the_store()
+            && mine.store_refuses_for > STORE_AWAY_AFTER;
         match checkup.warning() {
             Some(warning) if !was_sick => cx.warn(warning),
             None if was_sick => cx.notice(Notice::Info("the node is well again".into())),

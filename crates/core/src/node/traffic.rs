@@ -129,6 +129,7 @@ impl Node {
                     self.handle_traffic(sender, traffic);
                 }
             }
+            Traffic::Borrow(message) => self.borrowing.handle(cx, from, message),
             Traffic::Proof(message) => self.proof.handle(cx, from, message),
             Traffic::Liveness(message) => {
                 if let LivenessMessage::Pong(_, bulletin) = &message {

@@ -1,5 +1,6 @@
-//! What nodes tell each other about the object store: which objects are garbage, and whether they share it.
+//! What nodes tell each other about the object store: which objects are garbage, whether they share it, and what one reads for another.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::stored::ObjectId;
@@ -25,6 +26,14 @@ pub(crate) enum ProofMessage {
     LastWrites(u32, Vec<String>),
     /// The store refuses the sender's uploads. It wants to know whether it takes the receiver's.
     Doubt,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum BorrowMessage {
+    /// The sender lacks the store, and wants these bytes for its read with this number.
+    Read { number: u64, object: ObjectId, start: u64, len: u64 },
+    /// Those bytes, if they could be read.
+    Piece(u64, Option<Bytes>),
 }
 
 /// What a witness says.

@@ -14,7 +14,7 @@ use bytes::Bytes;
 
 use super::unreadable::Unreadable;
 use crate::api::errors::DataError;
-use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
+use crate::api::objects::{ObjectReply, RequestId};
 use crate::api::tuning::objects::{GAP_BYTES, GETS_AHEAD, GETS_AT_ONCE, JOINED_BYTES};
 use crate::api::work::Lane;
 use crate::context::Context;
@@ -193,8 +193,7 @@ impl Fetcher {
             if self.getting.len() >= most {
                 wanted.extend(get);
             } else {
-                let (key, range) = (get[0].0.object.key(), Some(span(&get)));
-                self.getting.insert(cx.request(ObjectRequest::Get { key, range }), get);
+                self.getting.insert(cx.read(get[0].0.object, span(&get)), get);
             }
         }
         wanted
@@ -259,6 +258,7 @@ fn check(wanted: Wanted, reply: Option<ObjectReply>, peeks: bool) -> Fetched {
 mod tests {
     use super::*;
     use crate::api::config::{Config, Identity};
+    use crate::api::objects::ObjectRequest;
     use crate::api::tuning::Tuning;
     use crate::driver::Action;
     use crate::ids::NodeId;

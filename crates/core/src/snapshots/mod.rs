@@ -5,6 +5,7 @@
 //! memory. Objects never change, and count only once a log points to them. So the store needs no
 //! conditional write, and what a deposed node uploads is only garbage for the `collector`.
 
+mod borrowing;
 mod catalog;
 mod collector;
 mod fetch;
@@ -13,6 +14,7 @@ mod references;
 mod unreadable;
 mod upload;
 
+pub(crate) use borrowing::Borrowing;
 pub(crate) use catalog::Catalog;
 pub(crate) use collector::Collector;
 pub(crate) use fetch::Fetcher;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::api::errors::DataError;
-use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
+use crate::api::objects::{ObjectReply, RequestId};
 use crate::api::tuning::objects::{OUTAGE_RULED_OUT, STORE_RETRY};
 use crate::context::Context;
 use crate::ids::ActorId;
@@ -134,8 +134,7 @@ impl Object {
 
     fn try_again(&mut self, cx: &mut Context) {
         let tried @ (extent, _) = self.wanted[0];
-        let (key, range) = (extent.object.key(), Some(extent.offset.into()..extent.end()));
-        let get = cx.request(ObjectRequest::Get { key, range });
+        let get = cx.read(extent.object, extent.offset.into()..extent.end());
         self.trying = Some(Try { get, tried, answered_at: cx.store.answered_at() });
     }
 

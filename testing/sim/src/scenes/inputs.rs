@@ -18,7 +18,7 @@ use crate::world::World;
 
 impl World {
     /// Has a player ask for the deed and leave, and waits until the actor sleeps.
-    fn ask_and_let_sleep(&mut self, actor: u32, deed: Deed) -> Verdict {
+    pub(super) fn ask_and_let_sleep(&mut self, actor: u32, deed: Deed) -> Verdict {
         let seat = self.sit(actor)?;
         self.ask(seat, deed)?;
         self.stand_up(seat)?;

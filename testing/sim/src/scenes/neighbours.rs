@@ -5,12 +5,15 @@ use std::time::Duration;
 use decant_core::api::operator::{Command, Health};
 
 use super::stage::{A_ROUND, REPLAYED, SAVED, Seat, tell, tell_with};
+use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::Deed;
 use crate::world::{Death, Machine, World};
 
 const HOUR: Micros = 3600 * SECOND;
+/// A replayed actor, whose messages are logged whole.
+const BULKY: u32 = 4;
 
 /// n1 dies just as the trouble begins, so that nobody has called its coordinator sick.
 #[test]
@@ -67,12 +70,12 @@ fn a_dead_node_is_recovered_though_its_coordinator_does_not_hear_of_the_death() 
 /// n2 has noticed its trouble, and has yet to be called sick for it.
 #[test]
 fn a_recovery_gives_no_actor_to_a_node_that_has_just_lost_the_store() {
-    lose_the_store_before_a_death(true, |n2| n2.no_store_until = u64::MAX);
+    lose_the_store_before_a_death(true, lose_the_store);
 }
 
 #[test]
 fn nor_to_one_that_has_not_noticed_its_loss_of_the_store() {
-    lose_the_store_before_a_death(false, |n2| n2.no_store_until = u64::MAX);
+    lose_the_store_before_a_death(false, lose_the_store);
 }
 
 #[test]
@@ -201,6 +204,7 @@ fn a_drain_leaves_no_sleeper_on_a_node_that_cannot_reach_the_store() {
                 world.order_drain(1, Command::Drain);
                 world.until_safe(1, 90 * SECOND)?;
                 world.run_for(after)?;
+                (0..12).try_for_each(|actor| require_away_from_n2(world, actor))?;
 
                 let player = world.add_player(false);
                 let seats: Result<Vec<_>, _> =
@@ -237,10 +241,7 @@ fn a_drain_gives_no_running_actor_to_a_node_that_cannot_reach_the_store() {
 /// Its sleepers can wake on either of the others, and it stays their third replica.
 #[test]
 fn one_of_three_nodes_gives_up_its_sleepers_if_it_cannot_reach_the_store() {
-    tell_with(
-        |plan| plan.nodes = 3,
-        |world| leave_a_sleeper_on_n2(world, |n2| n2.no_store_until = u64::MAX),
-    );
+    tell_with(|plan| plan.nodes = 3, |world| leave_a_sleeper_on_n2(world, lose_the_store));
 }
 
 #[test]
@@ -462,48 +463,109 @@ fn require_proofs(world: &mut World) -> Verdict {
 
 #[test]
 fn a_node_without_the_store_gives_up_its_sleepers_though_the_others_are_crowded() {
-    leave_a_sleeper_beside_actors_of(80_000);
+    beside_actors_of(80_000, |world| leave_a_sleeper_on_n2(world, lose_the_store));
 }
 
 /// A node empties itself wholly or not at all.
 #[test]
-#[should_panic(expected = "1 of 1 actors don't answer")]
-fn known_issue_a_node_without_the_store_keeps_its_sleepers_if_the_others_are_full() {
-    leave_a_sleeper_beside_actors_of(110_000);
+fn its_sleepers_wake_though_the_others_are_full() {
+    beside_actors_of(110_000, |world| wake_a_sleeper_of_n2(world, lose_the_store));
 }
 
 /// It can't move an actor without the directory, and nobody gives up a node that answers.
 #[test]
+fn so_they_do_though_it_lacks_the_directory_too() {
+    tell(|world| wake_a_sleeper_of_n2(world, lose_the_store_and_the_directory));
+}
+
+/// Its image takes many pieces, and one of the three that are asked for them lacks the store as well.
+#[test]
+fn so_does_a_large_one_though_a_neighbour_is_no_better_off() {
+    tell(|world| {
+        world.place(SAVED, 2)?;
+        world.ask_and_let_sleep(SAVED, Deed::Resize(400_000))?;
+        let neighbour = world.ring_after(2)[0];
+        lose_the_store(&mut world.machines[neighbour]);
+        lose_the_store_and_the_directory(&mut world.machines[2]);
+        world.run_for(90 * SECOND)?;
+        let player = world.add_player(false);
+        let seat = world.try_to_sit(player, SAVED)?;
+        world.run_for(20 * SECOND)?;
+        require_answers(world, &[seat])
+    });
+}
+
+/// Nobody uploads its checkpoints for it.
+#[test]
 #[should_panic(expected = "1 of 1 actors don't answer")]
-fn known_issue_a_node_without_the_store_or_the_directory_keeps_its_actors() {
-    tell(|world| leave_a_sleeper_on_n2(world, lose_the_store_and_the_directory));
+fn known_issue_the_actors_of_a_node_without_the_store_go_on_though_the_others_are_full() {
+    beside_actors_of(110_000, |world| fill_the_log_of_n2(world, lose_the_store));
+}
+
+#[test]
+#[should_panic(expected = "1 of 1 actors don't answer")]
+fn known_issue_the_actors_of_a_node_without_the_store_or_the_directory_go_on() {
+    tell_with(limit_the_log, |world| fill_the_log_of_n2(world, lose_the_store_and_the_directory));
 }
 
 #[test]
 fn they_go_on_once_that_node_is_killed() {
     tell(|world| {
-        _ = leave_a_sleeper_on_n2(world, lose_the_store_and_the_directory);
+        world.place(SAVED, 2)?;
+        world.put_to_bed(SAVED)?;
+        lose_the_store_and_the_directory(&mut world.machines[2]);
+        world.run_for(90 * SECOND)?;
         world.power_off(2)?;
         world.run_for(15 * SECOND)?;
         let seat = world.sit(SAVED)?;
         world.ask(seat, Deed::Nothing)
     });
+    tell_with(limit_the_log, |world| {
+        _ = fill_the_log_of_n2(world, lose_the_store_and_the_directory);
+        world.power_off(2)?;
+        world.run_for(15 * SECOND)?;
+        let seat = world.sit(BULKY)?;
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+fn lose_the_store(machine: &mut Machine) {
+    machine.no_store_until = u64::MAX;
 }
 
 fn lose_the_store_and_the_directory(machine: &mut Machine) {
     (machine.no_store_until, machine.no_directory_until) = (u64::MAX, u64::MAX);
 }
 
-fn leave_a_sleeper_beside_actors_of(bytes: u32) {
+fn limit_the_log(plan: &mut Plan) {
+    (plan.actors, plan.config.log_limit_bytes) = (BULKY + 1, 1 << 20);
+}
+
+fn fill_the_log_of_n2(world: &mut World, trouble: fn(&mut Machine)) -> Verdict {
+    world.place(BULKY, 2)?;
+    let seat = world.sit_at(0, BULKY)?;
+    trouble(&mut world.machines[2]);
+    world.run_for(60 * SECOND)?;
+    for _ in 0..40 {
+        world.send_from(seat, Deed::bulk())?;
+        world.run_for(SECOND / 10)?;
+    }
+    require_answers(world, &[seat])
+}
+
+fn beside_actors_of(bytes: u32, story: fn(&mut World) -> Verdict) {
     tell_with(
-        |plan| (plan.nodes, plan.config.max_state_bytes) = (3, 100_000),
+        |plan| {
+            (plan.nodes, plan.config.max_state_bytes) = (3, 100_000);
+            limit_the_log(plan);
+        },
         |world| {
             for (actor, host) in [(0, 0), (2, 1)] {
                 world.place(actor, host)?;
                 let seat = world.sit_at(host, actor)?;
                 world.ask(seat, Deed::Resize(bytes))?;
             }
-            leave_a_sleeper_on_n2(world, |n2| n2.no_store_until = u64::MAX)
+            story(world)
         },
     );
 }
@@ -522,7 +584,7 @@ fn a_node_without_the_store_gives_up_its_sleepers_though_a_slow_one_has_emptied_
             world.machines[0].handicap.disk = 100 * MILLISECOND;
             world.run_for(20 * SECOND)?;
             assert_eq!(world.status(0)?.health.state, Health::Emptying);
-            leave_a_sleeper_on_n2(world, |n2| n2.no_store_until = u64::MAX)?;
+            leave_a_sleeper_on_n2(world, lose_the_store)?;
             world.machines[0].handicap.disk = 0;
             Ok(())
         },
@@ -530,6 +592,16 @@ fn a_node_without_the_store_gives_up_its_sleepers_though_a_slow_one_has_emptied_
 }
 
 fn leave_a_sleeper_on_n2(world: &mut World, trouble: fn(&mut Machine)) -> Verdict {
+    wake_a_sleeper_of_n2(world, trouble)?;
+    require_away_from_n2(world, SAVED)
+}
+
+fn require_away_from_n2(world: &mut World, actor: u32) -> Verdict {
+    ensure!(world.owner(actor)? != 2, Progress, "n2 has kept actor {actor}");
+    Ok(())
+}
+
+fn wake_a_sleeper_of_n2(world: &mut World, trouble: fn(&mut Machine)) -> Verdict {
     world.place(SAVED, 2)?;
     world.put_to_bed(SAVED)?;
     trouble(&mut world.machines[2]);

@@ -46,6 +46,11 @@ pub(crate) const GETS_AHEAD: (usize, usize) = (8, 48);
 pub(crate) const GAP_BYTES: u64 = 256 << 10;
 /// A request that joins neighbouring extents reads at most this many bytes.
 pub(crate) const JOINED_BYTES: u64 = 4 << 20;
+/// A node without the store asks a neighbour for this many bytes in one message, and for this many at once.
+pub(crate) const BORROWED_PIECE_BYTES: u64 = 128 << 10;
+pub(crate) const BORROWED_BYTES: u64 = 1 << 20;
+/// Such a piece is given up after this time, since a link may have lost it.
+pub(crate) const BORROWED_WITHIN: Duration = secs(5);
 /// If the store answers others this long after an object's first failure, and that object still
 /// fails, then the fault is the object's.
 pub(crate) const OUTAGE_RULED_OUT: Duration = STORE_AWAY_AFTER.saturating_mul(2);
