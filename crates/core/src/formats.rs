@@ -28,7 +28,7 @@ const WALKS: u64 = 20_000;
 fn the_log_changes_only_with_its_format() {
     let layout = [layout::<Record>(), layout::<Entry>(), layout::<RuntimeState>()];
     let advice = "raise LOG_FORMAT and PEER_VERSIONS, and go on reading the old records";
-    let pinned = (7, [0xd2dbf03d571a29e7, 0x8e31f4e353f87ac1, 0x89f1167f3e8826cd]);
+    let pinned = (8, [0xd2dbf03d571a29e7, 0x8e31f4e353f87ac1, 0x9754d1c5e7a7b537]);
     assert_eq!((LOG_FORMAT, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 
@@ -62,7 +62,7 @@ fn objects_change_only_with_the_format() {
     let advice = "raise LOG_FORMAT, and go on reading the old objects";
     assert_eq!(
         (LOG_FORMAT, Vec::from_iter(objects)),
-        (7, pinned.map(String::from).into()),
+        (8, pinned.map(String::from).into()),
         "{advice}"
     );
 }

@@ -40,6 +40,8 @@ struct Due {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Timer {
     due: Due,
+    /// By how many nanoseconds that was rounded up. The next period makes them up, or they would add up.
+    rounding: u16,
     every: Option<Duration>,
     pub(super) message: Message,
     pub(super) instigator: Instigator,
@@ -320,7 +322,9 @@ impl RuntimeState {
                 {
                     // The next time counts from when the timer was due, so that a pause skips no
                     // firing.
-                    timer.due.time = timer.due.time + every.max(SHORTEST_PERIOD);
+                    let spent = Duration::from_nanos(timer.rounding.into());
+                    let (left, rounding) = round_up(every.max(SHORTEST_PERIOD) - spent);
+                    (timer.due.time, timer.rounding) = (timer.due.time + left, rounding);
                     self.set_timer(id, timer);
                 }
             }
@@ -362,8 +366,9 @@ impl RuntimeState {
                 it.close(feed, Failure::new(Code::Ended, reason), sink.out);
             }),
             Output::SetTimer { id, after, every, message } => {
+                let (after, rounding) = round_up(after);
                 let (due, instigator) = (self.due_after(after), sink.instigator.clone());
-                self.set_timer(id, Box::new(Timer { due, every, message, instigator }));
+                self.set_timer(id, Box::new(Timer { due, rounding, every, message, instigator }));
             }
             Output::CancelTimer(id) => {
                 self.take_timer(id);
@@ -533,6 +538,12 @@ impl RuntimeState {
     }
 }
 
+/// The span in whole microseconds, as an actor's time has them, and the nanoseconds that this has added.
+fn round_up(span: Duration) -> (Duration, u16) {
+    let added = span.subsec_nanos().next_multiple_of(1000) - span.subsec_nanos();
+    (span.saturating_add(Duration::from_nanos(added.into())), added as u16)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -548,6 +559,20 @@ mod tests {
         let result = result.map(|outputs| TurnResult { handled: true, answer: None, outputs });
         let turn = TurnRecord { time: WallTime(0), seed: 0, input, result, replay: None };
         runtime.apply(turn, &mut Sink::new(AddressKey(1), &mut Vec::new(), true));
+    }
+
+    #[test]
+    fn a_timer_whose_period_is_no_whole_microseconds_is_never_early_and_does_not_drift() {
+        let (runtime, id) = (&mut RuntimeState::new("room/1".parse().unwrap()), TimerId(1));
+        let after = Duration::from_secs(1) / 60;
+        let timer = Output::SetTimer { id, after, every: Some(after), message: message() };
+        run(runtime, Input::Timer(TimerId(0)), Ok(vec![timer]));
+        for firing in 1..=3600 {
+            let due = runtime.next_due().unwrap().0.since(WallTime(0));
+            let late = due.checked_sub(after * firing);
+            assert!(late.is_some_and(|it| it.as_micros() == 0), "firing {firing} is at {due:?}");
+            run(runtime, Input::Timer(id), Ok(Vec::new()));
+        }
     }
 
     #[test]

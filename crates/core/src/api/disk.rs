@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{Index, NodeId, SegmentId};
 
 /// The version of all that is stored: the records in a batch, and the files around them.
-pub const LOG_FORMAT: u32 = 7;
+pub const LOG_FORMAT: u32 = 8;
 
 /// What the disk held when the node started.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
