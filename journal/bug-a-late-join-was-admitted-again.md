@@ -15,11 +15,11 @@ To close a connection whose join follows a long silence would close suspended ga
 **The tests.** `a_join_that_a_proxy_holds_until_its_session_is_forgotten_is_not_admitted_again` was an expected failure. The gateway's are in `late_joins.rs`, and the libraries' are three cases in `resuming.script`.
 No test puts a device to sleep, and the simulator draws no proxy that holds a join.
 
-**What is left.** The guarantees state what a repeat's age assumes. A door that has taken a join repeats it until it is answered, so from there on the bound is that on mail between nodes.
+**What is left.** The guarantees state what a repeat's age assumes.
 
 **The cost.** Two new frames from the door, and a number in `repeat`: a resuming client that was written for the old protocol has to change. A join on a connection that is over 30 s old, or has moved, takes one more round trip,
 unless another has just paid for that. It waits for as long as every round trip takes over 30 s. A join that has had no word for over `session_timeout` is `expired`, though no copy may have arrived.
 The libraries read the date once for each batch of frames.
 
-**The second reader** got `on_join` to run again with no proxy: a suspended client read a `joining` that had lain in its socket, after its door had died. A library dates that frame by when it reads it. That is a known
-issue (`known_issue_a_joining_that_was_read_late_does_not_make_a_join_young`). A fix is left to try: `joining` could say for how long the door has had the join.
+**The second reader** got `on_join` to run again with no proxy: a suspended client read a `joining` that had lain in its socket, after its door had died. A library dates that frame by when it reads it. That was
+[mended later](bug-a-waiting-join-stayed-young.md), together with the door's own late copies.

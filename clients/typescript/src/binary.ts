@@ -125,7 +125,7 @@ function readFrame(input: Reader): DoorFrame {
     case 0x98:
       return { type: "again", channel: input.channel() };
     case 0x99:
-      return { type: "joining", channel: input.channel() };
+      return { type: "joining", channel: input.channel(), waited: input.number() };
     case 0x97:
       return { type: "piece", last: input.number(1) === 1, bytes: input.bytes() };
     default:

@@ -70,7 +70,7 @@ export type DoorFrame =
   | { type: "ack"; channel: number; ack: number }
   | { type: "resumed"; channel: number }
   | { type: "again"; channel: number }
-  | { type: "joining"; channel: number }
+  | { type: "joining"; channel: number; waited: number }
   | { type: "window"; channel: number; messages: number }
   | { type: "skip"; channel: number; seq: number }
   | Delivery

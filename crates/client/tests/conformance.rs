@@ -192,20 +192,6 @@ fn a_driver_that_is_not_reading_or_offline_gives_nothing_up_and_dials_nothing() 
     player.play("< dial link=2", "online again");
 }
 
-/// The door wrote `joining` just as the device fell asleep, and has died since.
-#[test]
-#[should_panic(expected = "the join passes for a new one")]
-fn known_issue_a_joining_that_was_read_late_does_not_make_a_join_young() {
-    let mut player = Player::new();
-    let script = include_str!("../../../clients/conformance/resuming.script");
-    player.play(script.split("\ncase ").next().unwrap(), "start");
-    player.play("> join actor=room/8\n< join\n> sleep ms=200000\n> joining channel=2", "asleep");
-    player.play("> broken\n< disconnected\n< dial\n> opened link=2\n< hello", "awake");
-    player.play("> welcome link=2 node=n2 doors=[] window=8\n< connected\n< resume", "back");
-    let age = player.outputs[0]["repeat"].as_u64().unwrap();
-    assert!(age >= 200_000, "the join passes for a new one");
-}
-
 /// The other libraries refuse such a body as they write it.
 #[test]
 fn a_body_that_the_door_would_end_the_session_over_is_refused() {

@@ -157,9 +157,7 @@ pub(crate) fn warnings(cx: &Context) -> impl Iterator<Item = String> {
 
 /// Names the nodes to which mail has long found no way.
 pub(crate) fn problem(cx: &Context) -> Option<String> {
-    let lost = cx.paths.doubts.iter().filter(|(_, it)| {
-        cx.is_past(it.detour.map_or(it.since, |(_, worked_at)| worked_at) + NO_WAY_FOR)
-    });
+    let lost = cx.paths.doubts.iter().filter(|(_, it)| cx.is_past(it.silent_since() + NO_WAY_FOR));
     let names: Vec<_> = lost.map(|(node, _)| cx.view.name(*node)).take(5).collect();
     let advice = match cx.view.reachable {
         true => "look at the network, and whether the directory is there to declare a death",

@@ -40,8 +40,8 @@ pub enum ClientFrame {
     /// Opens a channel; with `subscribe` it also gets the actor's broadcasts. A client that means
     /// to resume sends nothing else on the channel until it has seen `Joined`, and repeats this
     /// frame on a new connection if it hasn't. It then sets `repeat` to the milliseconds since it sent
-    /// the first or last heard `Joining`. So a door which can't pass the frame on doesn't say that the
-    /// first was refused, and none passes it on when the actor may have forgotten the first.
+    /// the first, less the `waited` of each `Joining`. So a door which can't pass the frame on doesn't say
+    /// that the first was refused, and none passes it on when the actor may have forgotten the first.
     Join { channel: Channel, actor: Address, subscribe: bool, repeat: Option<u64> },
     /// Continues a joined channel on a new connection. The messages after `ack` follow, resent. The
     /// first `Resume` or `Join` of a connection supersedes the session's older ones.
@@ -116,8 +116,9 @@ pub enum DoorFrame {
     /// The door has dropped this channel's `Join`, since it can't tell how long that was on its way.
     /// The client sends it again on the same connection.
     Again { channel: Channel },
-    /// The door has this channel's `Join`, and still waits for the actor.
-    Joining { channel: Channel },
+    /// This channel's `Join` has `waited` so many more milliseconds for an actor that didn't run. They are no
+    /// part of its age.
+    Joining { channel: Channel, waited: u64 },
     /// Until the next such frame or connection, at most so many of the channel's messages may be
     /// unacknowledged. One always may.
     Window { channel: Channel, messages: u32 },

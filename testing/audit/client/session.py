@@ -187,7 +187,7 @@ class Client:
         elif kind == "again":
             self.socket.send(channel.dated_join())
         elif kind == "joining":
-            channel.join_sent_at = time.time()
+            channel.join_sent_at += frame["waited"] / 1000
         elif kind == "joined":
             channel.binding = frame["binding"]
         elif kind == "closed":

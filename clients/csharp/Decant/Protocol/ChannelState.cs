@@ -53,6 +53,8 @@ namespace Decant.Protocol
         /// <summary>The later asks that had their answers by then.</summary>
         long[] takenBack = { };
         long reported, unreportedBytes;
+        /// <summary>When its join was first sent.</summary>
+        double? joinSentAt;
 
         public ChannelState(long channel, string actor, bool subscribe)
         {
@@ -63,8 +65,8 @@ namespace Decant.Protocol
 
         /// <summary>Null until the actor has admitted the channel.</summary>
         public long? Binding { get; set; }
-        /// <summary>When its join was first sent, or a door last said that it waits.</summary>
-        public double? JoinSentAt { get; set; }
+        /// <summary>For how long doors say that its join has waited.</summary>
+        public long JoinWaitedMs { get; set; }
         public long Ack { get; private set; }
         public long Received { get; private set; }
         /// <summary>The first of the unacknowledged messages, which went out on the present connection.</summary>
@@ -106,8 +108,8 @@ namespace Decant.Protocol
         /// <summary>Notes that its join goes out now, and returns that frame's Repeat.</summary>
         public long? DateJoin(double now)
         {
-            if (!isRepeat || JoinSentAt == null) JoinSentAt = now;
-            return isRepeat ? (long)(now - JoinSentAt.Value) : (long?)null;
+            if (!isRepeat || joinSentAt == null) joinSentAt = now;
+            return isRepeat ? Math.Max(0, (long)(now - joinSentAt.Value) - JoinWaitedMs) : (long?)null;
         }
 
         /// <summary>Numbers a message and keeps it, unless the channel is being left.</summary>

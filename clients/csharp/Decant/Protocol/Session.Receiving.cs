@@ -65,7 +65,7 @@ namespace Decant.Protocol
             else if (frame is DoorFrame.Window window) channels.Change(state, () => state.Window = window.Messages);
             else if (frame is DoorFrame.Resumed) channels.Change(state, () => state.Overlap = null);
             else if (frame is DoorFrame.Again && state.Binding == null) Write(state.Join());
-            else if (frame is DoorFrame.Joining) state.JoinSentAt = now + slept;
+            else if (frame is DoorFrame.Joining joining) state.JoinWaitedMs += joining.Waited;
             else if (frame is DoorFrame.Joined joined && state.Binding == null)
             {
                 channels.Change(state, () => state.Binding = joined.Binding);

@@ -25,8 +25,11 @@ namespace Decant.Wire
         /// <summary>The door has dropped the channel's join, and wants it again.</summary>
         public sealed class Again : OfChannel { }
 
-        /// <summary>The door has the channel's join, and still waits for the actor.</summary>
-        public sealed class Joining : OfChannel { }
+        /// <summary>The channel's join has waited so many more milliseconds for an actor that didn't run.</summary>
+        public sealed class Joining : OfChannel
+        {
+            public long Waited;
+        }
 
         public sealed class Window : OfChannel
         {

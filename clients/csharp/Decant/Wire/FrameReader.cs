@@ -84,7 +84,7 @@ namespace Decant.Wire
                 case 0x98:
                     return new DoorFrame.Again { Channel = Small() };
                 case 0x99:
-                    return new DoorFrame.Joining { Channel = Small() };
+                    return new DoorFrame.Joining { Channel = Small(), Waited = Number() };
                 case 0x97:
                     return new DoorFrame.Piece { Last = Flag(), Bytes = input.Bytes(Number()) };
                 default:

@@ -231,7 +231,7 @@ export class Session {
         return;
       case "again":
       case "joining":
-        return this.#handleUnansweredJoin(now, frame);
+        return this.#handleUnansweredJoin(frame);
       // A late answer, from when this connection was the spare.
       case "gone":
       case "alive":
@@ -397,11 +397,11 @@ export class Session {
     return [[this.#overlap.link, { ...frame, received: 0 }]];
   }
 
-  #handleUnansweredJoin(now: number, frame: { type: "again" | "joining"; channel: number }): void {
+  #handleUnansweredJoin(frame: Extract<DoorFrame, { type: "again" | "joining" }>): void {
     const state = this.#channels.get(frame.channel);
     if (!state || state.binding !== undefined) return;
     if (frame.type === "again") this.#write([state.join()]);
-    else state.joinSentAt = now + this.#sleptMs;
+    else state.joinWaitedMs += frame.waited;
   }
 
   /** Messages after `most` are not taken for acknowledged. */

@@ -60,8 +60,9 @@ pub(super) struct ChannelState {
     subscribe: bool,
     /// Whether its join has been sent, so that the actor may have admitted it.
     is_opened: bool,
-    /// When its join was first sent, or a door last said that it waits.
-    pub(super) join_sent_at: Option<Instant>,
+    /// When its join was first sent, and for how many milliseconds since then doors say that it has waited.
+    join_sent_at: Option<Instant>,
+    join_waited: u64,
     /// Whether a connection before the present one has carried its join.
     is_repeat: bool,
     binding: Option<Binding>,
@@ -95,6 +96,7 @@ impl ChannelState {
             subscribe,
             is_opened: false,
             join_sent_at: None,
+            join_waited: 0,
             is_repeat: false,
             binding: None,
             leave: Leave::No,
@@ -179,7 +181,12 @@ impl ChannelState {
     pub(super) fn date_join(&mut self, now: Instant) -> Option<u64> {
         let sent_at = self.join_sent_at.filter(|_| self.is_repeat).unwrap_or(now);
         self.join_sent_at = Some(sent_at);
-        self.is_repeat.then(|| (now - sent_at).as_millis() as u64)
+        self.is_repeat
+            .then(|| ((now - sent_at).as_millis() as u64).saturating_sub(self.join_waited))
+    }
+
+    pub(super) fn note_wait_of_join(&mut self, waited: u64) {
+        self.join_waited = self.join_waited.saturating_add(waited);
     }
 
     /// Returns whether this is news.

@@ -52,8 +52,8 @@ impl Session {
                 let join = self.channels.get(channel).and_then(ChannelState::join_again);
                 self.frames.extend(join.map(|frame| (link, frame)));
             }
-            DoorFrame::Joining { channel } => {
-                self.channels.update(channel, |state| state.join_sent_at = Some(now + self.slept));
+            DoorFrame::Joining { channel, waited } => {
+                self.channels.update(channel, |state| state.note_wait_of_join(waited));
             }
             DoorFrame::Resumed { channel } => {
                 _ = self.channels.update(channel, ChannelState::end_overlap)

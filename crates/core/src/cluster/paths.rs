@@ -45,6 +45,11 @@ impl Paths {
         self.doubts.get(&to).is_some_and(|it| it.working_detour(now).is_some())
     }
 
+    /// Whether the peer answers no knock by any way. A new doubt says nothing, since each resend raises one.
+    pub(crate) fn has_lost(&self, to: NodeId, now: Instant) -> bool {
+        self.doubts.get(&to).is_some_and(|it| now.since(it.silent_since()) >= DETOUR_LASTS)
+    }
+
     /// Whether any mail of this node's goes through a third node.
     pub(crate) fn has_detours(&self) -> bool {
         self.doubts.values().any(|it| it.detour.is_some())
@@ -68,6 +73,11 @@ impl Paths {
 }
 
 impl Doubt {
+    /// Since when no way has worked.
+    pub(crate) fn silent_since(&self) -> Instant {
+        self.detour.map_or(self.since, |(_, worked_at)| worked_at)
+    }
+
     /// The node of the detour, if that has lately worked.
     pub(crate) fn working_detour(&self, now: Instant) -> Option<NodeId> {
         self.detour.filter(|(_, at)| now.since(*at) < DETOUR_LASTS).map(|(via, _)| via)

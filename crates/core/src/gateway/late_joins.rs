@@ -5,10 +5,15 @@
 //! answers: the welcome, or a request to send it again. So it drops a join, and asks for it, unless such a
 //! frame is recent. A client that has gone on over another connection doesn't answer, and any other loses
 //! one round trip.
+//!
+//! The gateway's own copies are late if it was stopped, or cut off from the actor, for long. So a join goes on
+//! ageing here, but only for that time. While its copies get through, an actor that runs would answer, and one
+//! that doesn't run forgets nothing.
 
 use std::time::Duration;
 
 use decant_wire::{Channel, Code, DoorFrame, Failure};
+use serde::{Deserialize, Serialize};
 
 use super::Connection;
 use super::admission::in_doubt;
@@ -16,6 +21,36 @@ use super::channel::{ChannelState, Stage};
 use crate::api::tuning::gateway::{JOIN_DELAYS_PER_TIMEOUT, JOIN_REPORTS_PER_TIMEOUT};
 use crate::context::Context;
 use crate::time::Instant;
+
+/// For how long an actor may have been forgetting an earlier copy of a join.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Age {
+    counted: Duration,
+    #[serde(skip)]
+    pub(super) counted_at: Instant,
+    /// The time that didn't count, since its client was last told.
+    untold_wait: Duration,
+}
+
+impl Age {
+    pub(super) fn new(cx: &Context, repeat: Option<u64>) -> Self {
+        let counted = Duration::from_millis(repeat.unwrap_or(0));
+        Self { counted, counted_at: cx.now.instant, untold_wait: Duration::ZERO }
+    }
+
+    /// Counts the time up to now, unless it `has_waited` for an actor that didn't run.
+    pub(super) fn count(&mut self, cx: &Context, has_waited: bool) {
+        let span = cx.now.instant.since(std::mem::replace(&mut self.counted_at, cx.now.instant));
+        *(if has_waited { &mut self.untold_wait } else { &mut self.counted }) += span;
+    }
+
+    /// It includes the time since the last tick, since a node that was stopped may send before its next.
+    pub(super) fn is_too_great(&self, cx: &Context) -> bool {
+        let age = self.counted + cx.now.instant.since(self.counted_at);
+        // The first is the cheaper to know.
+        age > cx.config.session_timeout && age > cx.longest_session_timeout()
+    }
+}
 
 impl Connection {
     /// The answer to a join that must not go on. A plain client sends no second copy.
@@ -28,9 +63,8 @@ impl Connection {
         if self.plain {
             return None;
         }
-        if repeat.is_some_and(|age| Duration::from_millis(age) > cx.longest_session_timeout()) {
-            let why = Failure::new(Code::Expired, "the join was repeated too late, so join again");
-            return Some(DoorFrame::Closed { channel, ack: 0, why: in_doubt(&why) });
+        if Age::new(cx, repeat).is_too_great(cx) {
+            return Some(too_late(channel, "the join was repeated too late, so join again"));
         }
         if let Some((_, asked_at)) = self.awaited_join.take_if(|(it, _)| *it == channel) {
             self.joins_sent_after = Some(asked_at);
@@ -46,20 +80,39 @@ impl Connection {
         }
         Some(DoorFrame::Again { channel })
     }
+
+    pub(super) fn ages_of_joins(&mut self) -> impl Iterator<Item = &mut Age> {
+        self.channels.values_mut().filter_map(|state| match &mut state.stage {
+            Stage::Joining(join) => Some(&mut join.age),
+            Stage::Claimed(_) | Stage::Bound(_) => None,
+        })
+    }
 }
 
 impl ChannelState {
-    /// Whether to tell its client now that its join still waits. The wait for an actor would otherwise count
-    /// as the age of a repeat, and a change of connection would then close the channel.
-    pub(super) fn is_due_word_of_its_join(&mut self, cx: &Context) -> bool {
-        let Stage::Joining(join) = &mut self.stage else { return false };
+    /// Counts a tick for a join that has no answer. Returns its close if it is too old, and otherwise now and
+    /// then a `Joining`. Without that, a change of connection would close a channel that waits for its actor.
+    pub(super) fn age_its_join(&mut self, cx: &Context) -> Option<DoorFrame> {
+        let Stage::Joining(join) = &mut self.stage else { return None };
+        let (age, channel) = (&mut join.age, self.session.channel());
         let gap = cx.config.session_timeout / JOIN_REPORTS_PER_TIMEOUT;
-        let is_due = join.told_at.is_none_or(|time| cx.is_past(time + gap));
-        if is_due {
-            join.told_at = Some(cx.now.instant);
+        let was_stopped = cx.now.instant.since(age.counted_at) > gap;
+        age.count(cx, self.is_opened && !was_stopped && cx.is_in_touch_with(self.actor));
+        if age.is_too_great(cx) {
+            return Some(too_late(
+                channel,
+                "the actor was out of reach for too long, so join again",
+            ));
         }
-        is_due
+        (age.untold_wait >= gap).then(|| {
+            let waited = std::mem::take(&mut age.untold_wait).as_millis() as u64;
+            DoorFrame::Joining { channel, waited }
+        })
     }
+}
+
+fn too_late(channel: Channel, reason: &str) -> DoorFrame {
+    DoorFrame::Closed { channel, ack: 0, why: in_doubt(&Failure::new(Code::Expired, reason)) }
 }
 
 #[cfg(test)]
@@ -69,12 +122,14 @@ mod tests {
     use super::*;
     use crate::api::client::{ClientAction, ClientEvent, Grant};
     use crate::api::config::{Config, Identity};
+    use crate::cluster::routes::Route;
     use crate::driver::Action;
     use crate::gateway::Gateway;
-    use crate::ids::{ConnectionId, NodeId};
+    use crate::ids::{ConnectionId, Generation, NodeId, Range};
     use crate::time::{Now, WallTime};
 
     const ID: ConnectionId = ConnectionId(1);
+    const OWNER: NodeId = NodeId(2);
 
     /// A gateway with one connection, which was welcomed at second 0.
     struct Door(Gateway, Context);
@@ -86,6 +141,7 @@ mod tests {
     impl Door {
         fn new(session: Option<&str>) -> Self {
             let mut cx = Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, at(0));
+            cx.routes.learn(Route { range: Range::ALL, owner: OWNER, generation: Generation(1) });
             let (mut gateway, grant) = (Gateway::default(), Grant::unrestricted("ann".into()));
             let connection = Connection::new(&mut cx, grant, session.map(Into::into), 1);
             gateway.insert(&mut cx, ID, connection);
@@ -98,6 +154,15 @@ mod tests {
                 _ => None,
             });
             frames.collect()
+        }
+
+        /// Ticks at each of these seconds, and returns the first at which it closes a channel.
+        fn closes_at(&mut self, mut seconds: std::ops::Range<u64>) -> Option<u64> {
+            seconds.find(|second| {
+                self.1.begin_pass(at(*second));
+                self.0.tick(&mut self.1);
+                self.sent().iter().any(|it| matches!(it, DoorFrame::Closed { .. }))
+            })
         }
 
         /// What becomes of a join that comes at this second.
@@ -152,10 +217,32 @@ mod tests {
             door.join(0, 1, None);
             let told = (1..50).filter(|second| {
                 door.1.begin_pass(at(*second));
+                door.1.paths.doubts.clear();
                 door.0.tick(&mut door.1);
-                door.sent().contains(&DoorFrame::Joining { channel: Channel(1) })
+                door.sent().contains(&DoorFrame::Joining { channel: Channel(1), waited: 15_000 })
             });
             assert_eq!(Vec::from_iter(told), expected);
         }
+    }
+
+    #[test]
+    fn a_join_ages_on_from_its_repeat_and_through_a_move_while_its_owner_is_out_of_reach() {
+        let mut door = Door::new(Some("phone"));
+        door.1.paths.doubt(OWNER, Instant(0));
+        door.join(0, 1, Some(20_000));
+        assert_eq!(door.closes_at(1..50), None);
+        let exported = door.0.export(&door.1, ID).unwrap();
+        door.0.import(&mut door.1, ID, &exported);
+        assert_eq!(door.closes_at(50..200), Some(101));
+    }
+
+    #[test]
+    fn a_gateway_that_was_stopped_sends_no_copy_before_its_next_tick() {
+        let mut door = Door::new(Some("phone"));
+        door.join(0, 1, None);
+        door.1.begin_pass(at(121));
+        door.0.reroute(&mut door.1, Range::ALL);
+        assert!(door.1.poll_action().is_none());
+        assert_eq!(door.closes_at(121..122), Some(121));
     }
 }

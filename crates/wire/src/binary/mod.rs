@@ -173,7 +173,9 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
         DoorFrame::Behind { seconds } => out.byte(BEHIND).number(*seconds),
         DoorFrame::Resumed { channel } => out.byte(RESUMED).number(channel.0),
         DoorFrame::Again { channel } => out.byte(AGAIN).number(channel.0),
-        DoorFrame::Joining { channel } => out.byte(JOINING).number(channel.0),
+        DoorFrame::Joining { channel, waited } => {
+            out.byte(JOINING).number(channel.0).number(*waited)
+        }
         DoorFrame::Window { channel, messages } => {
             out.byte(WINDOW).number(channel.0).number(*messages)
         }
@@ -225,7 +227,9 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
         BEHIND => DoorFrame::Behind { seconds: input.small_number("seconds")? },
         RESUMED => DoorFrame::Resumed { channel: input.channel()? },
         AGAIN => DoorFrame::Again { channel: input.channel()? },
-        JOINING => DoorFrame::Joining { channel: input.channel()? },
+        JOINING => {
+            DoorFrame::Joining { channel: input.channel()?, waited: input.number("waited")? }
+        }
         WINDOW => DoorFrame::Window {
             channel: input.channel()?,
             messages: input.small_number("messages")?,

@@ -96,6 +96,7 @@ pub(super) enum Object {
     },
     Joining {
         channel: Channel,
+        waited: u64,
     },
     Resumed {
         channel: Channel,
@@ -143,7 +144,7 @@ impl From<DoorFrame> for Object {
             DoorFrame::Piece { last, bytes } => Self::Piece { last, bytes: bytes.into() },
             DoorFrame::Behind { seconds } => Self::Behind { seconds },
             DoorFrame::Again { channel } => Self::Again { channel },
-            DoorFrame::Joining { channel } => Self::Joining { channel },
+            DoorFrame::Joining { channel, waited } => Self::Joining { channel, waited },
             DoorFrame::Resumed { channel } => Self::Resumed { channel },
             DoorFrame::Window { channel, messages } => Self::Window { channel, messages },
         }
@@ -194,7 +195,7 @@ impl TryFrom<Object> for DoorFrame {
             Object::Piece { last, bytes } => Self::Piece { last, bytes: bytes.into() },
             Object::Behind { seconds } => Self::Behind { seconds },
             Object::Again { channel } => Self::Again { channel },
-            Object::Joining { channel } => Self::Joining { channel },
+            Object::Joining { channel, waited } => Self::Joining { channel, waited },
             Object::Resumed { channel } => Self::Resumed { channel },
             Object::Window { channel, messages } => Self::Window { channel, messages },
         })

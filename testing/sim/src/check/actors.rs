@@ -18,6 +18,8 @@ struct Pending {
     effects: BTreeMap<EffectId, Stamp>,
     sessions: BTreeSet<SessionId>,
     away: BTreeSet<SessionId>,
+    /// All that have joined, though they may have left.
+    admitted: BTreeSet<SessionId>,
 }
 
 /// Checks the turns that were seen. With `at_rest`, nothing may still be on its way, and with
@@ -79,8 +81,8 @@ impl Pending {
             }
             Input::Effect(effect) => self.effects.remove(effect).is_some(),
             Input::Join { session, .. } => {
-                self.away.remove(session);
-                self.sessions.insert(*session)
+                self.sessions.insert(*session);
+                self.admitted.insert(*session)
             }
             Input::Away(session) => self.sessions.contains(session) && self.away.insert(*session),
             Input::Back(session) => self.sessions.contains(session) && self.away.remove(session),

@@ -1,0 +1,76 @@
+//! A join that has no answer for longer than an actor remembers a session.
+
+use std::time::Duration;
+
+use decant_wire::Code;
+
+use super::stage::{SAVED, tell_with};
+use crate::Plan;
+use crate::agenda::{Micros, SECOND};
+use crate::check::{Input, ensure};
+use crate::game::Deed;
+use crate::world::World;
+
+const TIMEOUT: Micros = 16 * SECOND;
+
+fn short_timeout(plan: &mut Plan) {
+    plan.config.session_timeout = Duration::from_micros(TIMEOUT);
+}
+
+fn joins(world: &World) -> usize {
+    world.history().count_turns(|turn| matches!(turn.input, Input::Join { .. }))
+}
+
+/// Nobody is declared dead without the directory. A bystander keeps the actor awake, and so forgetting.
+#[test]
+fn a_gateway_that_was_long_out_of_touch_does_not_have_its_join_admitted_again() {
+    for is_paused in [false, true] {
+        tell_with(short_timeout, |world| {
+            world.place(SAVED, 1)?;
+            world.sit_at(1, SAVED)?;
+            let player = world.add_plain_player_at(0);
+            (0..5).for_each(|host| world.cut_directory(host, Micros::MAX));
+            world.run_for(SECOND)?;
+            let (before, until) = (joins(world), world.now() + 4 * TIMEOUT);
+            (1..5).for_each(|host| world.cut(host, 0, 4 * TIMEOUT));
+            let seat = world.try_to_sit(player, SAVED)?;
+            world.until("the admission", |world| joins(world) > before)?;
+            let nodes = Vec::from_iter((0..5).filter_map(|host| world.node_on(host)));
+            nodes[1..].iter().for_each(|node| world.break_link(nodes[0], *node));
+            if is_paused {
+                world.machines[0].paused_until = until;
+            }
+            world.run_for(until + 6 * SECOND - world.now())?;
+            let (count, code) = (joins(world) - before, world.closing_code(seat));
+            ensure!(count == 1, OnceInOrder, "the join was admitted {count} times");
+            ensure!(code == Some(Code::Expired), Progress, "its channel's end is {code:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_join_waits_for_an_actor_that_cannot_wake_through_changes_of_connection() {
+    tell_with(short_timeout, |world| {
+        world.put_to_bed(SAVED)?;
+        world.objects.down_until = world.now() + 4 * TIMEOUT + 4 * SECOND;
+        let [plain, library] = [true, false].map(|is_plain| world.add_player(is_plain));
+        let mut seats = vec![world.try_to_sit(library, SAVED)?];
+        // Between them they send again at every tick, and each time their gateway doubts its link.
+        for _ in 0..40 {
+            seats.push(world.try_to_sit(plain, SAVED)?);
+            world.run_for(SECOND / 10)?;
+        }
+        let before = joins(world);
+        for _ in 0..2 {
+            world.run_for(TIMEOUT * 3 / 2)?;
+            world.player_hangs_up(library)?;
+        }
+        world.run_for(TIMEOUT / 2)?;
+        ensure!(joins(world) == before, Progress, "the actor has woken without the store");
+        world.run_for(TIMEOUT)?;
+        let code = seats.iter().find_map(|seat| world.closing_code(*seat));
+        ensure!(code.is_none(), Undisturbed, "a join was closed as {code:?}");
+        seats.into_iter().try_for_each(|seat| world.ask(seat, Deed::Nothing))
+    });
+}
