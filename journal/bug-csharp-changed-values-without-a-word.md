@@ -23,7 +23,7 @@ has rounded. Writing the small ones as integers would give one field two types, 
 
 **What stays.** The node reads a body of nil as `{}` if its type has no nil, on purpose, so `null` still gives a plain struct its defaults. The first test of `null` expected a refusal there, and failed.
 A fraction loses its last digits in a `float`. Half of a surrogate pair becomes U+FFFD, as in TypeScript, since a chat line that was cut shouldn't throw. In TypeScript `-0` goes as 0, since an integer field
-would refuse the float, and keys that differ only in type, such as `None` and `Some("null")`, are one key of an object. That last was only read.
+would refuse the float. Its keys that differ only in type were [mended later](bug-libraries-merged-elements-and-keys.md).
 
 **The tests** are those from `AValueTupleIsRefused` to `AnIntegerOf128BitsIsOnlyReadAsItsBytes` in `BodyTests.cs`, `ABodyOfNullIsNotAnEmptyMap` in `Calls.cs`, and `an_integer_of_128_bits_is_exact_or_refused`.
 

@@ -206,6 +206,15 @@ namespace Decant.Tests
             Check.Throws<FormatException>(() => Body.From(floors).As<Dictionary<Point, int>>());
         }
 
+        public static void ElementsAreNotMergedInASet()
+        {
+            var floors = Body.From(new[] { 0, 1 }.Select(z => new { x = 1, y = 2, z }).ToArray());
+            Check.Throws<FormatException>(() => floors.As<HashSet<Point>>());
+            Check.Throws<FormatException>(() => Body.From(new[] { 0.1, 0.1 + 1e-12 }).As<SortedSet<float>>());
+            Check.Same(floors.As<Queue<Point>>().Count, 2);
+            Check.Same(Body.From(new[] { 2, 1 }).As<SortedSet<int>>(), new[] { 1, 2 });
+        }
+
         public static void AByteDoesNotBecomeNegative()
         {
             Check.Throws<FormatException>(() => Body.From(new byte[] { 200 }).As<sbyte[]>());

@@ -103,17 +103,26 @@ class Reader {
 
   #map(count: number): object {
     const entries = [];
-    while (entries.length < count) entries.push([this.#key(), this.value()]);
+    let hasOnlyTexts = true;
+    while (entries.length < count) {
+      const key = this.#key();
+      hasOnlyTexts &&= typeof key === "string";
+      entries.push([typeof key === "string" ? key : toJson(key), this.value()]);
+    }
     // Unlike an assignment, this makes `__proto__` a key like any other.
-    return Object.fromEntries(entries);
+    const map = Object.fromEntries(entries);
+    if (hasOnlyTexts || Object.keys(map).length === count) return map;
+    throw new RangeError(
+      "keys of a map are the same as texts; have the actor send a list of pairs",
+    );
   }
 
-  #key(): string {
+  #key(): unknown {
     const wasInKey = this.#isInKey;
     this.#isInKey = true;
     const key = this.value();
     this.#isInKey = wasInKey;
-    return typeof key === "string" ? key : toJson(key);
+    return key;
   }
 }
 

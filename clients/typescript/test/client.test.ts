@@ -78,3 +78,11 @@ test("a login service that gives no token costs only that renewal", async () => 
   await nextTask();
   assert.match(door.client.status.renewalFailure?.reason ?? "", /a token must be a string/);
 });
+
+test("keys that differ are not merged", async () => {
+  using door = await start({});
+  const asked = door.room.ask("m", {});
+  // The keys are nil and "null".
+  door.say(answer(1, 1, bytes("82 c0 01 a4 6e756c6c 02")));
+  await assert.rejects(asked, RangeError);
+});

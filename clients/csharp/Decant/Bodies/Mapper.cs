@@ -97,7 +97,10 @@ namespace Decant.Bodies
             if (IsStack(type)) Array.Reverse(array);
             // Lists, sets and queues can all be made from an array.
             var constructor = type.GetConstructor(new[] { array.GetType() }) ?? throw Misfit(items, type);
-            return constructor.Invoke(new object[] { array });
+            var result = (IEnumerable)constructor.Invoke(new object[] { array });
+            var count = (result as ICollection)?.Count ?? result.Cast<object>().Count();
+            if (count >= items.Length) return result;
+            throw new FormatException($"a {type} keeps only {count} of {items.Length} elements; read them as a list, or as a type that has all their parts");
         }
 
         static object FromMap(Dictionary<object, object> map, Type type)
