@@ -36,6 +36,8 @@ namespace Decant
         bool isJoined;
         /// <summary>Whether a task has said that the channel ended too early.</summary>
         bool toldOfLoss;
+        /// <summary>Why it takes no more messages, though it hasn't ended yet.</summary>
+        DecantException closing;
 
         internal Channel(Driver driver, long number, string actor)
         {
@@ -168,7 +170,15 @@ namespace Decant
                 throw new DecantException(Scope.Message, Code.TooLarge, "too much is unacknowledged; heed IsBacklogged");
             message.Name = name ?? throw new ArgumentNullException(nameof(name));
             message.Body = Body.From(body);
-            var seq = driver.Session.Send(number, message);
+            long seq;
+            try
+            {
+                seq = driver.Session.Send(number, message);
+            }
+            catch (DecantException error) when (error.Code == Code.Left)
+            {
+                throw closing = closing ?? driver.ComingEndOf(number) ?? error;
+            }
             var cost = Math.Max(message.Body.Bytes.Length, LeastCost);
             costs.Enqueue(cost);
             held += cost;

@@ -1,6 +1,7 @@
 using System;
 using System.Collections.Generic;
 using System.Diagnostics;
+using System.Linq;
 using System.Threading;
 using Decant.Protocol;
 using Decant.Wire;
@@ -30,6 +31,7 @@ namespace Decant
         readonly FrameWriter writer = new FrameWriter();
         /// <summary>The date at which the clock seems to have started. It may stand still while the device sleeps.</summary>
         DateTime start = DateTime.UtcNow;
+        SessionEvent.Failed failure;
 
         public Driver(Config config, Func<string, ISocket> openSocket)
         {
@@ -57,6 +59,14 @@ namespace Decant
                 throw new InvalidOperationException("a Decant client may only be used on the thread that made it");
         }
 
+        /// <summary>Why a channel is over whose end the game has yet to hear of, or null if it isn't.</summary>
+        public DecantException ComingEndOf(long channel)
+        {
+            var closed = News.OfType<SessionEvent.Closed>().FirstOrDefault(it => it.Channel == channel);
+            if (closed != null) return new DecantException(Scope.Channel, closed.Code, closed.Reason);
+            return failure == null ? null : new DecantException(Scope.Session, failure.Code, failure.Reason);
+        }
+
         /// <summary>Sockets come before deadlines, so that a long frame of the game's isn't taken for silence.</summary>
         public void Poll()
         {
@@ -76,6 +86,7 @@ namespace Decant
                     links.Add(new Link { Number = dial.Link, Url = dial.Url, Socket = openSocket(dial.Url) });
                 else if (next is SessionEvent.Hangup hangup) Drop(Find(hangup.Link));
                 else News.Enqueue(next);
+                failure = failure ?? next as SessionEvent.Failed;
             }
             NoticeSleep();
             session.TakeFrames(Now, frames);

@@ -73,6 +73,8 @@ export class Channel<P extends Protocol> implements Actor<P> {
   readonly closed: Promise<DecantError>;
   #resolveClosed: (error: DecantError) => void = () => {};
   #error: DecantError | undefined;
+  /** Why it takes no more messages, though it hasn't ended yet. */
+  #closing: DecantError | undefined;
   #joined = false;
   #ack = 0;
   #lastTell = 0;
@@ -167,9 +169,7 @@ export class Channel<P extends Protocol> implements Actor<P> {
     const body = encodeBody(value);
     const seq = this.driver.drive((session) => session.send(this.channel, type, { name, body }));
     if (seq === "too_large") throw tooLarge(`a message may have ${MAX_SEND_BYTES} bytes`);
-    if (seq === "closed") {
-      throw new DecantError("message", { code: "left", reason: "the channel is being closed" });
-    }
+    if (seq === "closed") throw (this.#closing ??= this.driver.comingEndOf(this.channel) ?? left());
     const cost = Math.max(body.length, LEAST_COST);
     this.#costs.push(cost);
     this.#held += cost;
@@ -218,6 +218,10 @@ function unanswered(end: DecantError): DecantError {
   if (end.scope === "session" || end.code === "expired" || end.code === "halted") return end;
   const reason = `it has run, but its channel closed before its answer: ${end.message}`;
   return new DecantError("message", { code: "ended", reason });
+}
+
+function left(): DecantError {
+  return new DecantError("message", { code: "left", reason: "the channel is being closed" });
 }
 
 function tooLarge(reason: string): DecantError {

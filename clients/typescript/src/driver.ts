@@ -1,6 +1,7 @@
 // Joins a session to its WebSockets and its timer.
 
 import { concat, decodeFrames, encodeFrame } from "./binary.js";
+import { DecantError } from "./error.js";
 import { MAX_FRAMES_PER_MESSAGE, MAX_MESSAGE_BYTES } from "./frames.js";
 import { Queue } from "./queue.js";
 import type { SessionEvent } from "./session/api.js";
@@ -54,6 +55,15 @@ export class Driver {
     if (!this.#flushing) queueMicrotask(() => this.#flush());
     this.#flushing = true;
     return call(this.session, performance.now());
+  }
+
+  /** Why a channel is over whose end the game has yet to hear of, if it is. */
+  comingEndOf(channel: number): DecantError | undefined {
+    const isEnd = (it: SessionEvent) =>
+      it.type === "failed" || (it.type === "closed" && it.channel === channel);
+    const end = this.#news.find(isEnd) ?? this.session.events.find(isEnd);
+    if (end?.type === "closed") return new DecantError("channel", end);
+    return end?.type === "failed" ? new DecantError("session", end) : undefined;
   }
 
   #flush(): void {

@@ -11,6 +11,10 @@ export class Queue<T> {
     return this.#items[this.#head + index];
   }
 
+  find(isWanted: (item: T) => boolean): T | undefined {
+    return this.#items.find((item, at) => at >= this.#head && isWanted(item as T));
+  }
+
   push(item: T): void {
     this.#items.push(item);
   }

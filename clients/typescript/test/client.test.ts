@@ -86,3 +86,18 @@ test("keys that differ are not merged", async () => {
   door.say(answer(1, 1, bytes("82 c0 01 a4 6e756c6c 02")));
   await assert.rejects(asked, RangeError);
 });
+
+test("a send just before the game hears of a close gets the reason of that", async () => {
+  const ends = [
+    { frame: [0x87, 1, 1, 7, 0], error: { scope: "channel", code: "ended" } },
+    { frame: [0x8b, 3, 0], error: { scope: "session", code: "denied" } },
+  ];
+  for (const { frame, error } of ends) {
+    using door = await start({});
+    const asked = door.room.ask("m", {});
+    door.say(answer(1, 1, encode(1)), frame);
+    assert.throws(() => door.room.tell("m", {}), error);
+    await asked;
+    await assert.rejects(door.room.ask("m", {}), error);
+  }
+});

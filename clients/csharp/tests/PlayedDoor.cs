@@ -1,0 +1,77 @@
+using System;
+using System.Collections.Generic;
+using System.Threading;
+using System.Threading.Tasks;
+
+namespace Decant.Tests
+{
+    /// <summary>The client against a door that the test plays.</summary>
+    sealed class PlayedDoor : ISocket
+    {
+        /// <summary>The first delivery of channel 1: a push called m, and the answer to its first ask.</summary>
+        static readonly byte[] Push = { 0x86, 1, 1, 0, 1, 0x6d, 1, 0 }, Answer = { 0x84, 1, 1, 1, 1, 1, 0 };
+
+        readonly Queue<byte[]> messages = new Queue<byte[]>();
+        readonly Client client;
+        readonly Channel room, hall;
+
+        PlayedDoor()
+        {
+            client = new Client(new Config { Doors = new[] { "ws://door" }, Token = "t", OpenSocket = url => this });
+            room = client.Subscribe("room/1");
+            hall = client.Join("hall/1");
+            Say(new byte[] { 0x81, 1, 0x6e, 0, 8 }, new byte[] { 0x82, 1, 77 }, new byte[] { 0x82, 2, 78 });
+        }
+
+        public bool HasOpened => true;
+        public string Problem => null;
+        public void Send(byte[] message) { }
+        public byte[] Receive() => messages.Count > 0 ? messages.Dequeue() : null;
+        public void Dispose() { }
+
+        void Say(params byte[][] frames)
+        {
+            foreach (var frame in frames) messages.Enqueue(frame);
+            client.Poll();
+        }
+
+        static string RefusalOf(Channel channel)
+        {
+            var error = Check.Throws<DecantException>(() => channel.Tell("m"));
+            return $"{error.Scope} {error.Code}";
+        }
+
+        public static void ASendJustBeforeTheGameHearsOfACloseGetsTheReasonOfThat()
+        {
+            var door = new PlayedDoor();
+            var refusals = new List<string>();
+            door.room.Pushed += (name, body) => refusals.Add(RefusalOf(door.room));
+            door.Say(Push, new byte[] { 0x87, 1, 0, (byte)Code.Ended, 0 });
+
+            var banned = new PlayedDoor();
+            banned.room.Pushed += (name, body) => refusals.Add(RefusalOf(banned.room));
+            banned.room.Closed += why => refusals.Add(RefusalOf(banned.hall));
+            banned.Say(Push, new byte[] { 0x8b, (byte)Code.Denied, 0 });
+            Check.Same(refusals, new[] { "Channel Ended", "Session Denied", "Session Denied" });
+        }
+
+        /// <summary>It fails only on Microsoft's runtime, and there it is expected to.</summary>
+        public static void KnownIssueBothWhoAwaitOneTaskGoOnInsidePoll()
+        {
+            var door = new PlayedDoor();
+            var answer = door.room.Ask("m");
+            var threads = Task.WhenAll(ThreadAfter(answer), ThreadAfter(answer));
+            door.Say(Answer);
+            var own = Thread.CurrentThread.ManagedThreadId;
+            Check.Same(threads.Result[0], own);
+            var outcome = threads.Result[1] == own ? "passes on this runtime" : "fails: the second ran on another thread";
+            Console.WriteLine($"known issue: the test of two who await one task {outcome}");
+        }
+
+        static async Task<int> ThreadAfter(Task task)
+        {
+            await task;
+            return Thread.CurrentThread.ManagedThreadId;
+        }
+    }
+}
