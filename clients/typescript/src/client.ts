@@ -56,6 +56,7 @@ export class Client {
   /** The closed channels that `close` reports on, unless another call has. */
   #untold: Channel<any>[] = [];
   #settle = () => {};
+  #isClosing = false;
 
   /** Connects, and waits until a door has accepted the token. */
   static async connect(config: Config): Promise<Client> {
@@ -123,9 +124,11 @@ export class Client {
    * Leaves every channel, waits until all that was sent has run, and disconnects. If the cluster
    * can't be reached, it gives up after two minutes, and what is open ends as `expired`.
    * It rejects as `leave` does, and also for a channel that has ended earlier with a tell that
-   * failed or never ran, unless a listener or a call has said so.
+   * failed or never ran, unless a listener or a call has said so. No channel can be opened
+   * once it has begun.
    */
   async close(): Promise<void> {
+    this.#isClosing = true;
     const unconfirmed: Failure = { code: "expired", reason: "no door confirmed the close" };
     const timer = setTimeout(() => this.#fail(unconfirmed), LINGER_MS);
     const channels = [...this.#channels.values(), ...this.#untold.filter((it) => it.owesReport)];
@@ -152,6 +155,10 @@ export class Client {
       );
     }
     if (this.#status.ended) throw this.#status.ended;
+    // `close` wouldn't wait for its messages.
+    if (this.#isClosing) {
+      throw new DecantError("session", { code: "left", reason: "the client is closing" });
+    }
     const number = this.#driver.drive((session) => session.join(actor, subscribe));
     const channel = new Channel(this.#driver, number, listeners);
     this.#channels.set(number, channel);

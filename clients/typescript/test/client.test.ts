@@ -101,3 +101,13 @@ test("a send just before the game hears of a close gets the reason of that", asy
     await assert.rejects(door.room.ask("m", {}), error);
   }
 });
+
+test("no channel is opened that a close under way would not wait for", async () => {
+  using door = await start({});
+  const closing = door.client.close();
+  const joining = door.client.join("room/2");
+  door.say([0x82, 2, 78]);
+  await assert.rejects(joining, { scope: "session", code: "left" });
+  door.say([0x87, 1, 0, 6, 0]);
+  await closing;
+});
