@@ -116,6 +116,8 @@ namespace Decant.Protocol
                 return;
             }
             tokens.Replace(token);
+            // Its door would pass the next messages on with the claims of the token before.
+            EndOverlap();
             SendToken();
         }
 

@@ -129,6 +129,8 @@ export class Session {
       return this.events.push({ type: "renew_failed", code: "too_large", reason });
     }
     this.#tokens.replace(token);
+    // Its door would pass the next messages on with the claims of the token before.
+    this.#endOverlap();
     this.#sendToken();
   }
 

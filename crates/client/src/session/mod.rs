@@ -148,7 +148,11 @@ impl Session {
     /// [`Event::RenewFailed`] follows if a connection is open and lasts.
     pub fn set_token(&mut self, token: String) {
         match self.tokens.replace(token) {
-            Ok(()) => self.send_token(),
+            Ok(()) => {
+                // Its door would pass the next messages on with the claims of the token before.
+                self.end_overlap();
+                self.send_token();
+            }
             Err(why) => self.events.push_back(Event::RenewFailed(why)),
         }
     }
