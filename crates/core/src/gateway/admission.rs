@@ -68,8 +68,10 @@ impl Gateway {
             return false;
         }
         let is_repeat = matches!(frame, ClientFrame::Join { repeat: Some(_), .. });
+        // The token may have been good when its client first sent it.
+        let is_second = is_repeat || connection.put_off_upto >= Some(channel);
         let awaits_renewal = connection.standing != Standing::Admitted
-            || (is_repeat && connection.grant.has_expired(cx.now.wall));
+            || (is_second && connection.grant.has_expired(cx.now.wall));
         // An expired token opens nothing, but its resumes hold though a narrower one has overtaken them.
         let grant = if binding.is_some() { connection.grant_for(actor) } else { &connection.grant };
         let verdict = if grant.covers(actor) {

@@ -78,6 +78,9 @@ impl Connection {
         if !self.awaited_join.is_some_and(|(_, asked_at)| is_recent(asked_at)) {
             self.awaited_join = Some((channel, cx.now.instant));
         }
+        if !self.grant.has_expired(cx.now.wall) {
+            self.put_off_upto = self.put_off_upto.max(Some(channel));
+        }
         Some(DoorFrame::Again { channel })
     }
 
@@ -135,7 +138,7 @@ mod tests {
     struct Door(Gateway, Context);
 
     fn at(second: u64) -> Now {
-        Now { instant: Instant(0) + Duration::from_secs(second), wall: WallTime(0) }
+        Now { instant: Instant(0) + Duration::from_secs(second), wall: WallTime(60_000_000) }
     }
 
     impl Door {
@@ -177,6 +180,9 @@ mod tests {
                 (false, Some(DoorFrame::Closed { why, .. })) if why.code == Code::Expired => {
                     "expired"
                 }
+                (false, Some(DoorFrame::Closed { why, .. })) if why.code == Code::Denied => {
+                    "denied"
+                }
                 (false, other) => panic!("the join got {other:?}"),
             }
         }
@@ -192,6 +198,20 @@ mod tests {
         assert_eq!(door.join(340, 5, None), "again", "the second copy was held too");
         assert_eq!(door.join(341, 5, None), "taken");
         assert_eq!(Door::new(None).join(140, 1, None), "taken");
+    }
+
+    #[test]
+    fn a_join_that_was_asked_for_again_waits_for_a_renewal_if_its_token_has_expired_since() {
+        let mut door = Door::new(Some("phone"));
+        assert_eq!(door.join(40, 1, None), "again");
+        let grant = &mut door.0.connections.get_mut(&ID).unwrap().grant;
+        let good = grant.clone();
+        grant.expires = WallTime(0);
+        assert_eq!([1, 2].map(|it| door.join(60, it, None)), ["taken", "denied"]);
+        let is_opened = |door: &Door| door.0.connections[&ID].channels[&Channel(1)].is_opened;
+        assert!(!is_opened(&door));
+        door.0.handle(&mut door.1, ID, ClientEvent::Renewal(Ok(good)));
+        assert!(is_opened(&door));
     }
 
     #[test]
