@@ -23,13 +23,14 @@ async function start(listeners: Listeners<Protocol>, config: Partial<Config> = {
   const events = new Map<string, (event: any) => void>();
   const say = (...frames: number[][]) =>
     frames.forEach((frame) => events.get("message")?.({ data: Uint8Array.from(frame).buffer }));
+  const sent: Uint8Array[] = [];
   const connecting = Client.connect({
     ...config,
     doors: ["ws://door"],
     token: "t",
     openSocket: () => ({
       binaryType: "",
-      send() {},
+      send: (message) => void sent.push(message),
       close() {},
       addEventListener: (type: string, listener: any) => void events.set(type, listener),
     }),
@@ -41,7 +42,7 @@ async function start(listeners: Listeners<Protocol>, config: Partial<Config> = {
   const joining = client.subscribe("room/1", listeners);
   say([0x82, 1, 77]);
   // An `error` with `denied` ends the session, and so its timers.
-  return { client, room: await joining, say, [Symbol.dispose]: () => say([0x8b, 3, 0]) };
+  return { client, room: await joining, say, sent, [Symbol.dispose]: () => say([0x8b, 3, 0]) };
 }
 
 test("an answer reaches its caller before the pushes and the rewinds that follow it", async () => {
@@ -110,4 +111,16 @@ test("no channel is opened that a close under way would not wait for", async () 
   await assert.rejects(joining, { scope: "session", code: "left" });
   door.say([0x87, 1, 0, 6, 0]);
   await closing;
+});
+
+test("a new token does not overtake the messages before it", async () => {
+  using door = await start({});
+  door.sent.length = 0;
+  door.room.tell("m", 7);
+  door.client.setToken("u");
+  door.room.tell("m", 8);
+  await nextTask();
+  assert.deepEqual(door.sent, [
+    bytes("04 01 01 00 01 6d 01 07  09 01 75  04 01 02 00 01 6d 01 08"),
+  ]);
 });

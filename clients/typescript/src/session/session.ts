@@ -129,6 +129,8 @@ export class Session {
       return this.events.push({ type: "renew_failed", code: "too_large", reason });
     }
     this.#tokens.replace(token);
+    // The new token may not cover what was sent before it.
+    for (let next; this.#current && (next = this.#channels.nextFrame());) this.#write([next]);
     // Its door would pass the next messages on with the claims of the token before.
     this.#endOverlap();
     this.#sendToken();

@@ -80,7 +80,8 @@ impl Client {
     }
 
     /// Replaces the token, on the open connection and for later ones. An expired token keeps its
-    /// channels, but opens no new one. [`Config::renew_with`] does this at the right time.
+    /// channels, but opens no new one. [`Config::renew_with`] does this at the right time. Flush a channel
+    /// before you set a token that doesn't cover it, or messages that still wait here fail with that channel.
     pub fn set_token(&self, token: impl Into<String>) {
         self.driver().drive(|state| state.session.set_token(token.into()));
     }
