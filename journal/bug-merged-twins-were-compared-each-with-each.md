@@ -13,3 +13,5 @@ So the twins are offered the new elements that are left over, before any loss is
 **The tests** are `thousands_of_twins_may_merge_as_they_gain_a_field_but_not_as_they_lose_one`, which spends the budget without the fix, and `twins_may_both_stay_and_come_to_differ_while_another_element_goes`.
 
 **What it costs.** A hash of each element of a retired collection that has shrunk. No format changed.
+
+**Superseded.** [Twins are no longer set aside](bug-merging-elements-still-hung-a-turn.md), since members are now found by their rarest value.

@@ -19,5 +19,4 @@ The same tester found that [merging twins had become slow](bug-merged-twins-were
 **A later reader** found two more on real nodes. Elements that merge because they lose a retired field are no twins by their bytes, so 8,000 of them still hung a turn. Members that may merge are now also paired by the
 scalars that both sides have at all (`thousands_of_elements_may_merge_as_they_lose_a_retired_field`).
 
-The other is a known issue (`known_issue_an_element_that_has_merged_hides_no_loss_in_another_variant`). A spare element fits any other, since a change of the element itself is retired, and so takes the partner that
-would have shown a loss. A fix is left to try: such a change could make no fit, if the pairing stays linear where all elements change.
+The other was that [a spare element hid another's loss](bug-a-spare-element-hid-a-loss.md).

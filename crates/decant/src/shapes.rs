@@ -74,7 +74,7 @@ pub(crate) fn read_whole<T: Serialize + DeserializeOwned>(
 ) -> Result<T, String> {
     let value = typed::decode(body).map_err(|error| error.to_string())?;
     let advise = |why| format!("{why}; run a build that has it, or name it in `Game::retired`");
-    reader.require_whole(body, &value).map(|()| value).map_err(advise)
+    reader.require_whole_in_a_turn(body, &value).map(|()| value).map_err(advise)
 }
 
 impl Role {

@@ -8,6 +8,7 @@
 mod compare;
 mod history;
 mod kept;
+mod leaves;
 mod order;
 mod pairing;
 mod piece;

@@ -9,20 +9,27 @@ use std::hash::{BuildHasherDefault, Hasher};
 use decant_wire::item::Item;
 use decant_wire::typed::hash_in_any_order;
 
+use crate::leaves::{Leaf, hash_of_scalar};
 use crate::piece::{Piece, hash};
 
 /// So few elements are simply compared each with each.
-const FEW: usize = 4;
+pub(crate) const FEW: usize = 4;
+
+/// A leaf that more members have than these proposes none of them.
+const RARE: usize = 1024;
+
+/// If so many proposals fail before any holds, the release probably loses a part of each member.
+const HOPELESS: usize = 4096;
 
 /// No clues are taken from further inside a member, since each level of a tree would take them again.
-const CLUE_LEVELS: usize = 16;
+pub(crate) const CLUE_LEVELS: usize = 16;
 
 /// An element, or a key and its value.
 pub(crate) type Member<'a, const N: usize> = [Piece<'a>; N];
 
 /// What the members are grouped by in one round. Those that find no partner in their group go on to the next.
 #[derive(Clone, Copy, PartialEq)]
-enum Clue {
+pub(crate) enum Clue {
     /// All their bytes.
     Bytes,
     /// Their parts at any depth, as far as the release has left those alone.
@@ -34,57 +41,121 @@ enum Clue {
     Nothing,
 }
 
-/// Gives each old member a new one of its own that it `fits`, and fails at the first that has none and may not be `alone`.
+/// The old members and the new ones.
+pub(crate) type Sides<'a, const N: usize> = [Vec<Member<'a, N>>; 2];
+
+/// Gives each old member a new one of its own that it `fits`, among those with the same clues. It returns the rest.
 ///
-/// That is told of the new members that are still free. It returns the old and the new members that have no partner.
-pub(crate) fn pair<'a, C, E, const N: usize>(
+/// If the clue is nothing, it fails at the first that has none and may not be `alone`. That is told of the new members
+/// that are still free.
+pub(crate) fn pair_by<'a, C, E, const N: usize>(
+    clue: Clue,
     judge: &mut C,
-    mut old: Vec<Member<'a, N>>,
-    mut new: Vec<Member<'a, N>>,
-    may_merge: bool,
+    sides: Sides<'a, N>,
     fits: impl Fn(&mut C, Member<'a, N>, Member<'a, N>) -> Result<bool, E>,
     alone: impl Fn(&mut C, Member<'a, N>, &[Member<'a, N>]) -> Result<(), E>,
-) -> Result<[Vec<Member<'a, N>>; 2], E> {
-    for clue in [Clue::Bytes, Clue::Parts, Clue::Scalars, Clue::Shared, Clue::Nothing] {
-        let is_last = clue == Clue::Nothing;
-        let is_needless = new.len() <= FEW && clue != Clue::Bytes && !is_last;
-        if old.is_empty() || is_needless || (clue == Clue::Shared && !may_merge) {
+) -> Result<Sides<'a, N>, E> {
+    let is_last = clue == Clue::Nothing;
+    let [mut olds, mut news] = marked(clue, sides);
+    // Those that have more go first, on both sides, since one that has less may fit their partners too.
+    olds.sort_unstable_by_key(|(mark, it)| (*mark, Reverse(bytes_of(it)), it.map(|it| it.0)));
+    news.sort_unstable_by_key(|(mark, it)| (*mark, bytes_of(it), it.map(|it| it.0)));
+    let (mut old, mut new) = (Vec::new(), Vec::new());
+    let mut news = news.into_iter().peekable();
+    for group in olds.chunk_by(|a, b| a.0 == b.0) {
+        let (mark, mut free) = (group[0].0, Vec::new());
+        while let Some((own, member)) = news.next_if(|it| it.0 <= mark) {
+            if own == mark { &mut free } else { &mut new }.push(member);
+        }
+        for twins in group.chunk_by(|a, b| a.1 == b.1) {
+            // What doesn't fit one of them fits none.
+            let mut misfits = Vec::new();
+            'twins: for (_, member) in twins {
+                // Too many may have no clue at all.
+                while let Some(next) = free.pop_if(|_| mark != 0 || is_last) {
+                    if fits(judge, *member, next)? {
+                        continue 'twins;
+                    }
+                    misfits.push(next);
+                }
+                if is_last {
+                    alone(judge, *member, &misfits)?;
+                }
+                old.push(*member);
+            }
+            free.extend(misfits.into_iter().rev());
+        }
+        new.append(&mut free);
+    }
+    new.extend(news.map(|it| it.1));
+    Ok([old, new])
+}
+
+/// The same among those that have an old member's rarest leaf, and its others as far as any new one has them.
+///
+/// This needs no part to be as frequent as it was, and so finds members that merge, or that gain fields with any values.
+pub(crate) fn pair_by_rarest<'a, C, E, const N: usize>(
+    judge: &mut C,
+    [mut old, mut new]: Sides<'a, N>,
+    leaves: impl Fn(&mut C, Member<'a, N>) -> Vec<Leaf>,
+    fits: impl Fn(&mut C, Member<'a, N>, Member<'a, N>) -> Result<bool, E>,
+) -> Result<Sides<'a, N>, E> {
+    let scalars =
+        |judge: &mut C, member| leaves(judge, member).into_iter().filter(|it| it.is_scalar);
+    // All of a member's clues in two words, which rule out most of those that lack one.
+    let bits = |clue: u64| 1_u128 << (clue % 128) | 1 << (clue / 128 % 128);
+    // Those that have more go first. Of the new ones that have all of that, the smallest is most likely their own.
+    let mut size = |it: &Member<'a, N>| (leaves(judge, *it).len(), bytes_of(it), it.map(|it| it.0));
+    old.sort_by_cached_key(|it| Reverse(size(it)));
+    new.sort_by_cached_key(size);
+    let (mut all_bits, mut holders) = (vec![0; new.len()], Vec::new());
+    for (at, member) in new.iter().enumerate() {
+        for clue in scalars(judge, *member).flat_map(|it| [it.value, it.hash()]) {
+            holders.push((clue, at));
+            all_bits[at] |= bits(clue);
+        }
+    }
+    holders.sort_unstable();
+    holders.dedup();
+    let by_clue: HashMap<_, _, BuildHasherDefault<Hashed>> =
+        holders.chunk_by(|a, b| a.0 == b.0).map(|it| (it[0].0, it)).collect();
+    let (mut is_taken, mut unpaired) = (vec![false; new.len()], Vec::new());
+    let (mut found, mut missed) = (0, 0);
+    for twins in old.chunk_by(|a, b| a == b) {
+        if found == 0 && missed > HOPELESS {
+            unpaired.extend(twins);
             continue;
         }
-        let [mut olds, mut news] = marked(clue, [old, new]);
-        // Those that have more go first, on both sides, since one that has less may fit their partners too.
-        olds.sort_unstable_by_key(|(mark, it)| (*mark, Reverse(bytes_of(it)), it.map(|it| it.0)));
-        news.sort_unstable_by_key(|(mark, it)| (*mark, bytes_of(it)));
-        (old, new) = Default::default();
-        let mut news = news.into_iter().peekable();
-        for group in olds.chunk_by(|a, b| a.0 == b.0) {
-            let (mark, mut free) = (group[0].0, Vec::new());
-            while let Some((own, member)) = news.next_if(|it| it.0 <= mark) {
-                if own == mark { &mut free } else { &mut new }.push(member);
-            }
-            for twins in group.chunk_by(|a, b| a.1 == b.1) {
-                // What doesn't fit one of them fits none.
-                let mut misfits = Vec::new();
-                'twins: for (_, member) in twins {
-                    // Too many may have no clue at all.
-                    while let Some(next) = free.pop_if(|_| mark != 0 || is_last) {
-                        if fits(judge, *member, next)? {
-                            continue 'twins;
-                        }
-                        misfits.push(next);
-                    }
-                    if is_last {
-                        alone(judge, *member, &misfits)?;
-                    }
-                    old.push(*member);
+        let (own, mut left, mut taken) = (Vec::from_iter(scalars(judge, twins[0])), twins, None);
+        // Places mislead if a field is renamed, and another variant keeps that name.
+        for with_places in [true, false] {
+            let places = own.iter().filter(|_| with_places).map(|it| it.hash());
+            let clues = own.iter().map(|it| it.value).chain(places);
+            let known = Vec::from_iter(clues.filter_map(|it| by_clue.get(&it).copied()));
+            let wanted = known.iter().fold(0, |all, it| all | bits(it[0].0));
+            let rarest = known.into_iter().min_by_key(|it| it.len()).filter(|it| it.len() <= RARE);
+            for &(_, at) in rarest.unwrap_or_default() {
+                let [member, rest @ ..] = left else { break };
+                // Twins seldom come to differ, and a spare one must not take another's partner.
+                if taken.is_some_and(|it| it != new[at]) {
+                    break;
                 }
-                free.extend(misfits.into_iter().rev());
+                if all_bits[at] & wanted != wanted || is_taken[at] {
+                    continue;
+                } else if fits(judge, *member, new[at])? {
+                    (is_taken[at], left, taken) = (true, rest, Some(new[at]));
+                } else {
+                    missed += 1;
+                }
             }
-            new.append(&mut free);
+            if taken.is_some() {
+                break;
+            }
         }
-        new.extend(news.map(|it| it.1));
+        unpaired.extend(left);
+        found += usize::from(taken.is_some());
     }
-    Ok([old, new])
+    Ok([unpaired, new.into_iter().zip(is_taken).filter(|it| !it.1).map(|it| it.0).collect()])
 }
 
 pub(crate) fn bytes_of(member: &[Piece]) -> usize {
@@ -133,13 +204,7 @@ fn note_clues(clue: Clue, piece: Piece, key: u64, levels: usize, note: &mut dyn 
     let value = match item {
         _ if clue == Clue::Parts => hash(piece.0),
         Item::List(_) | Item::Map(_) => return,
-        Item::Text(bytes) | Item::Bytes(bytes) => hash(hash_in_any_order(bytes)),
-        // A number may have been widened.
-        Item::Unsigned(number) => hash((number as f64).to_bits()),
-        Item::Signed(number) => hash((number as f64).to_bits()),
-        Item::F32(number) => hash(f64::from(number).to_bits()),
-        Item::F64(number) => hash(number.to_bits()),
-        _ => hash(piece.0),
+        _ => hash_of_scalar(piece),
     };
     if clue != Clue::Shared {
         note(value);

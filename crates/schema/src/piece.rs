@@ -130,6 +130,11 @@ impl<'a> Piece<'a> {
         self.1.take(&mut self.1.bytes.get(start..)?)
     }
 
+    /// The bytes of the value that it is a part of.
+    pub(crate) fn whole(self) -> &'a [u8] {
+        self.1.bytes
+    }
+
     /// Where it begins in its value.
     pub(crate) fn start(self) -> usize {
         self.1.start_of(self.0)

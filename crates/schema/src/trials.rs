@@ -19,9 +19,19 @@ pub(crate) type Rewrite<'a> = &'a dyn Fn(&[u8]) -> Result<Vec<u8>, String>;
 /// An extension that no type reads. It can only be skipped.
 const UNREADABLE: &[u8] = &[0xd4, 126, 0];
 
-/// The trials of one value may handle this much, and [`BYTES_PER_BYTE`] more for each byte of it.
-const BYTES: usize = 64 << 20;
-const BYTES_PER_BYTE: usize = 256;
+/// The trials of one value may handle so many bytes, so many more for each of its own, and at most so many in a turn.
+const TRIAL_BYTES: [usize; 3] = [64 << 20, 256, 128 << 20];
+
+/// The same for comparing elements that are no pair, which is slower for each byte.
+const MISFIT_BYTES: [usize; 3] = [32 << 20, 128, 48 << 20];
+
+/// How long a check may take.
+#[derive(Clone, Copy)]
+pub(crate) enum Time {
+    /// A turn is taken for hung after seconds, however large its message is.
+    Turn,
+    Load,
+}
 
 /// Two hashed elements come in the same order so often only once in billions.
 const READS_TO_SEE_AN_ORDER: usize = 32;
@@ -33,8 +43,16 @@ pub(crate) struct Budget(usize);
 pub(crate) struct Spent;
 
 impl Budget {
-    pub(crate) fn of(value: Piece) -> Self {
-        Self(BYTES + BYTES_PER_BYTE * value.0.len())
+    pub(crate) fn for_misfits(value: Piece, time: Time) -> Self {
+        Self::of(MISFIT_BYTES, value, time)
+    }
+
+    fn of([bytes, per_byte, in_a_turn]: [usize; 3], value: Piece, time: Time) -> Self {
+        let bytes = bytes + per_byte * value.0.len();
+        Self(match time {
+            Time::Turn => bytes.min(in_a_turn),
+            Time::Load => bytes,
+        })
     }
 
     pub(crate) fn spend(&mut self, bytes: usize) -> Result<(), Spent> {
@@ -58,8 +76,12 @@ enum Question<'a> {
 pub(crate) struct Trials<'a> {
     /// Without it, every answer is no.
     rewrite: Option<Rewrite<'a>>,
+    /// Whether an answer was no only for that.
+    pub(crate) were_wanted: bool,
     old: Piece<'a>,
     new: Piece<'a>,
+    /// Whether the place of a trial may be in an element that goes, and so leaves no trace in the result.
+    may_go: bool,
     budget: Budget,
     answers: HashMap<(Site, Question<'a>), bool>,
     /// What old names are written as, where a trial has told that.
@@ -111,9 +133,15 @@ fn count_entries(piece: Piece, is_wanted: &dyn Fn(Entry) -> bool) -> usize {
 }
 
 impl<'a> Trials<'a> {
-    pub(crate) fn new(rewrite: Option<Rewrite<'a>>, old: Piece<'a>, new: Piece<'a>) -> Self {
+    pub(crate) fn new(
+        rewrite: Option<Rewrite<'a>>,
+        [old, new]: [Piece<'a>; 2],
+        may_go: bool,
+        time: Time,
+    ) -> Self {
         let (answers, own_names) = Default::default();
-        Self { rewrite, old, new, budget: Budget::of(old), answers, own_names }
+        let budget = Budget::of(TRIAL_BYTES, old, time);
+        Self { rewrite, were_wanted: false, old, new, may_go, budget, answers, own_names }
     }
 
     /// Whether this field of the new value is another from one read to the next, in more than its hashed sets and maps.
@@ -123,6 +151,7 @@ impl<'a> Trials<'a> {
         [key, value]: Entry,
         labels: &Labels,
     ) -> Result<bool, Spent> {
+        self.were_wanted = true;
         let Some(rewrite) = self.rewrite else { return Ok(false) };
         if let Some(&known) = self.answers.get(&(site, Question::Varies)) {
             return Ok(known);
@@ -207,6 +236,10 @@ impl<'a> Trials<'a> {
             if it.trial(old, new.0, to)?.as_ref() != Ok(&real) {
                 return Ok(false);
             }
+            // An element of the new value stays, so there another variant's name does make a difference.
+            if it.may_go && it.trial(new, old.0, to)?.as_ref() != Ok(&real) {
+                return Ok(false);
+            }
             // A text that is skipped would also give the same, if `new` is the default.
             let spoilt = it.trial(read, UNREADABLE, to)?.ok();
             Ok(spoilt.is_none_or(|it| it.name < real.name && it.outline != real.outline))
@@ -225,6 +258,7 @@ impl<'a> Trials<'a> {
             return Ok(*answer);
         }
         if self.rewrite.is_none() {
+            self.were_wanted = true;
             return Ok(false);
         }
         self.budget.spend(0)?;
@@ -233,7 +267,7 @@ impl<'a> Trials<'a> {
         Ok(answer)
     }
 
-    /// What the type makes of the old value with `changed` in the place of `part`, or why it refuses that.
+    /// What the type makes of a value with `changed` in the place of its `part`, or why it refuses that.
     fn trial(
         &mut self,
         part: Piece,
@@ -242,7 +276,7 @@ impl<'a> Trials<'a> {
     ) -> Result<Result<Tally, String>, Spent> {
         // A refusal mostly ends the reading at that part.
         self.budget.spend(part.start() + self.old.0.len() / 8)?;
-        let (before, rest) = self.old.0.split_at(part.start());
+        let (before, rest) = part.whole().split_at(part.start());
         let again = self.rewrite.ok_or(Spent)?(&[before, changed, &rest[part.0.len()..]].concat());
         // A result was read to its end and written, and is tallied along with the real one.
         self.budget.spend(again.as_ref().map_or(0, |it| 4 * it.len()))?;

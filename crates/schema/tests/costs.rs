@@ -234,10 +234,9 @@ fn known_issue_a_flattened_type_with_thousands_of_combinations_may_have_a_field_
     check::<Vec<Flat>>(with_options(14)).unwrap();
 }
 
-/// No name or value is then as frequent as it was, so each element is compared with each.
+/// No name or value is then as frequent as it was.
 #[test]
-#[should_panic(expected = "changes too much to be checked")]
-fn known_issue_a_large_set_may_have_its_id_renamed_and_gain_one_with_the_same_numbers() {
+fn a_large_set_may_have_its_id_renamed_and_gain_one_with_the_same_numbers() {
     fn next() -> u32 {
         DEFAULTS.replace(DEFAULTS.get() + 1) as u32
     }

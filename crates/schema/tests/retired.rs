@@ -7,7 +7,8 @@ use std::sync::atomic::{self, AtomicU32};
 use decant_schema::Reader;
 use decant_wire::typed;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
+use serde_json::json;
 
 #[derive(Serialize, Deserialize)]
 struct Bag<T> {
@@ -35,7 +36,7 @@ fn loss_as<T: Serialize + DeserializeOwned>(items: impl Serialize, retired: &[&s
     let (mut reader, bytes) = (Reader::of::<Bag<T>>(), typed::encode(&Bag { items }).unwrap());
     retired.iter().for_each(|it| reader.retire(it));
     let bag: Bag<T> = typed::read(&bytes).unwrap();
-    reader.require_whole(&bytes, &bag).err().unwrap_or_default()
+    reader.require_whole_in_a_turn(&bytes, &bag).err().unwrap_or_default()
 }
 
 const IDS: [&[u8]; 4] = [&[1], &[2, 1], &[1, 1], &[7, 6, 6, 5, 4, 3, 2, 1, 1]];
@@ -143,12 +144,6 @@ fn twins_may_both_stay_and_come_to_differ_while_another_element_goes() {
 
 #[test]
 fn thousands_of_elements_may_merge_as_they_lose_a_retired_field() {
-    #[derive(Serialize, Deserialize)]
-    struct Point {
-        x: u32,
-        y: u32,
-        z: u32,
-    }
     #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
     struct Flat {
         x: u32,
@@ -161,8 +156,7 @@ fn thousands_of_elements_may_merge_as_they_lose_a_retired_field() {
 }
 
 #[test]
-#[should_panic(expected = "the gems are gone without a word")]
-fn known_issue_an_element_that_has_merged_hides_no_loss_in_another_variant() {
+fn an_element_that_has_merged_hides_no_loss_in_another_variant() {
     #[derive(Serialize, Deserialize)]
     enum Rich {
         Potion,
@@ -177,4 +171,101 @@ fn known_issue_an_element_that_has_merged_hides_no_loss_in_another_variant() {
     assert!(loss_as::<BTreeSet<Poor>>(&gear[1..], &["items[]"]).contains("gems"));
     let loss = loss_as::<BTreeSet<Poor>>(&gear, &["items[]"]);
     assert!(loss.contains("gems"), "the gems are gone without a word");
+}
+
+#[test]
+fn an_element_or_a_value_that_stays_may_not_be_rounded() {
+    let (exact, inexact) = (16_777_216_f64, 16_777_217_f64);
+    let slots = |number| BTreeMap::from([(1, 0.5), (2, number)]);
+    assert_eq!(loss_as::<BTreeMap<u8, f32>>(slots(exact), &["items[]"]), "");
+    assert!(loss_as::<BTreeMap<u8, f32>>(slots(inexact), &["items[]"]).contains("round"));
+    assert!(loss_as::<Vec<f32>>([0.5, inexact], &["items[]"]).contains("round"));
+    assert_eq!(loss_as::<Vec<f32>>([0.5, inexact], &["items"]), "");
+}
+
+#[test]
+fn a_spare_element_with_fewer_fields_hides_no_loss_in_one_with_more() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct Tagged {
+        id: u8,
+        #[serde(default)]
+        tags: BTreeSet<u8>,
+    }
+    let loss = |last| {
+        let items = json!([{ "id": 1 }, { "id": 1 }, last]);
+        loss_as::<BTreeSet<Tagged>>(items, &["items[]"])
+    };
+    assert_eq!(loss(json!({ "id": 1, "tags": [2, 3] })), "");
+    assert!(loss(json!({ "id": 1, "tags": [2, 2] })).contains("merge some of `items[].tags[]`"));
+    assert!(loss(json!({ "id": 1, "tags": [2], "gems": 9 })).ends_with("`items[].gems`"));
+    assert!(loss(json!({ "id": 1, "gems": 9 })).ends_with("`items[].gems`"));
+}
+
+#[derive(Serialize)]
+struct Point {
+    x: u32,
+    y: u32,
+    z: u32,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Column {
+    #[serde(alias = "x")]
+    column: u32,
+    y: u32,
+}
+
+#[test]
+fn thousands_of_elements_may_merge_as_a_field_is_renamed() {
+    let line = Vec::from_iter((0..20_000).map(|z| Point { x: z % 10_000, y: z % 10_000 % 3, z }));
+    let grid = Vec::from_iter((0..20_000).map(|z| Point { x: z / 200, y: z / 2 % 100, z }));
+    for points in [line, grid] {
+        assert_eq!(loss_as::<BTreeSet<Column>>(&points, &["items[]", "items[].z"]), "");
+        assert!(loss_as::<BTreeSet<Column>>(&points, &["items[]"]).ends_with("`items[].z`"));
+        let keys = Vec::from_iter(points.iter().map(|it| (it, it.z % 5)));
+        let retired = ["items[]", "items[key].z"];
+        assert_eq!(loss_as::<BTreeMap<Column, u8>>(Entries(keys), &retired), "");
+    }
+}
+
+struct Entries<K, V>(Vec<(K, V)>);
+
+impl<K: Serialize, V: Serialize> Serialize for Entries<K, V> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_map(self.0.iter().map(|(key, value)| (key, value)))
+    }
+}
+
+#[test]
+fn thousands_of_elements_may_merge_as_they_lose_a_namesake_of_a_field_that_stays() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct Id {
+        id: u32,
+    }
+    let items = (0..20_000).map(|n| json!({ "id": n % 10_000, "owner": { "id": n % 7 } }));
+    assert_eq!(loss_as::<BTreeSet<Id>>(Vec::from_iter(items), &["items[]", "items[].owner"]), "");
+}
+
+/// All have the same scalars, under a name that has changed.
+fn loss_of_flags(count: u32) -> String {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    struct Flags {
+        #[serde(alias = "bits")]
+        flags: Vec<bool>,
+    }
+    let bits = |n: u32| Vec::from_iter((0..17).map(|bit| (n / 2) >> bit & 1 == 1));
+    let items = Vec::from_iter((0..count).map(|n| BTreeMap::from([("bits", bits(n))])));
+    loss_as::<BTreeSet<Flags>>(items, &["items[]"])
+}
+
+#[test]
+fn elements_that_nothing_tells_apart_are_refused_after_a_bounded_search() {
+    assert_eq!(loss_of_flags(100), "");
+    assert!(loss_of_flags(40_000).contains("too much to be checked"));
+}
+
+#[test]
+#[should_panic(expected = "too much to be checked")]
+fn known_issue_thousands_of_elements_that_nothing_tells_apart_may_merge_under_a_rename() {
+    assert_eq!(loss_of_flags(8000), "");
 }

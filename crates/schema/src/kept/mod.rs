@@ -6,7 +6,10 @@
 //! - A field or a variant may have another name if its shape or a [trial](crate::trials) shows the alias.
 //! - Order doesn't count in a list, a map or a text, since each may be made of a set. In a tuple it does.
 //! - A field may be missing if it was `None`, or if it was empty, and the type reads it and then leaves it out for that.
-//! - What is retired doesn't count.
+//! - A retired field doesn't count. Retired elements may go, and then the rule holds the other way round: each new element
+//!   needs an old one of its own, and must have all of that.
+
+mod members;
 
 use std::collections::{HashMap, HashSet};
 
@@ -14,10 +17,11 @@ use decant_wire::item::Item;
 use decant_wire::typed::{self, Label, Labels, Sort, hash_in_any_order};
 
 use crate::order::{Free, is_reordered};
-use crate::pairing::{Member, bytes_of, pair};
+use crate::pairing::Member;
 use crate::piece::{Entry, Piece, Value, hash};
+use crate::reader::Retired;
 use crate::shape::Segment;
-use crate::trials::{Budget, Rewrite, Site, Spent, Trials};
+use crate::trials::{Budget, Rewrite, Site, Spent, Time, Trials};
 use crate::{Format, Reader, Shape};
 
 /// Fails unless `new`, which `rewrite` makes of `old`, has all of that.
@@ -26,7 +30,7 @@ pub(crate) fn require_kept(
     rewrite: Rewrite,
     old: &[u8],
     (new, labels): (&[u8], &Labels),
-    free: Free,
+    (free, time): (Free, Time),
 ) -> Result<(), String> {
     let values = [old, new].map(Value::of);
     let ([old, new], shape) = (values.each_ref().map(Value::whole), reader.shape());
@@ -39,10 +43,11 @@ pub(crate) fn require_kept(
         return Ok(());
     }
     let check = |rewrite| {
-        let (trials, budget) = (Trials::new(rewrite, old, new), Budget::of(old));
+        let trials = Trials::new(rewrite, [old, new], reader.has_retired_elements(), time);
+        let budget = Budget::for_misfits(old, time);
         let (sites, renames, path, misfits) = Default::default();
-        let (variants, wasted, is_choosing) = (None, 0, false);
-        Check {
+        let (variants, wasted, unpaid, is_choosing) = (None, 0, 0, false);
+        let mut check = Check {
             reader,
             shape,
             new,
@@ -53,14 +58,19 @@ pub(crate) fn require_kept(
             renames,
             budget,
             wasted,
+            unpaid,
             misfits,
             path,
             is_choosing,
-        }
-        .part(&shape.root, old, new)
+        };
+        (check.part(&shape.root, old, new), check.trials.were_wanted)
     };
     // A value that has only gained fields or changed its order must never depend on trials.
-    check(None).or_else(|_| check(Some(rewrite))).map_err(|Loss { sort, path }| {
+    let verdict = match check(None) {
+        (Err(_), true) => check(Some(rewrite)).0,
+        (verdict, _) => verdict,
+    };
+    verdict.map_err(|Loss { sort, path, .. }| {
         let place = shape.describe(&path);
         match sort {
             Lost::Value => format!("this build would change the value of `{place:.100}`"),
@@ -91,6 +101,8 @@ enum Lost {
 struct Loss<'a> {
     sort: Lost,
     path: Vec<Segment<'a>>,
+    /// Whether the new value shows no trace of the old part: it is empty there, or is another variant.
+    is_traceless: bool,
 }
 
 type Verdict<'a> = Result<(), Loss<'a>>;
@@ -110,6 +122,8 @@ struct Check<'a> {
     /// For comparing elements that turn out to be no pair, and how many those were.
     budget: Budget,
     wasted: usize,
+    /// The bytes that were searched for clues. A misfit pays for those within it.
+    unpaid: usize,
     /// The costly ones, by their addresses. Each level of nested lists would otherwise compare them again.
     misfits: HashMap<[usize; 2], Loss<'a>>,
     path: Vec<Segment<'a>>,
@@ -157,7 +171,7 @@ impl<'a> Check<'a> {
             (Item::Map(_), Item::Map(_)) if old.is_reordered_as(new) => Ok(()),
             (Item::Map(_), Item::Map(_)) => self.map(format, old, new),
             (Item::Bytes(bytes), Item::List(count)) if bytes.len() > count as usize => {
-                self.within(Segment::Element(0), |it| Err(it.loss(Lost::Elements)))
+                self.within(Segment::Element(0), |it| it.gone(Lost::Elements))
             }
             (Item::Text(_), Item::Text(_)) if self.is_alias(old, old, new)? => Ok(()),
             _ if self.label(new).is_some_and(|it| it.sort == Sort::Variant) => {
@@ -214,9 +228,10 @@ impl<'a> Check<'a> {
         let (each, members) =
             (Segment::Element(0), |it: Piece<'a>| it.parts().map(|it| [it]).collect());
         self.pair(
+            format,
             [members(old), members(new)],
             |it, [old], [new]| it.inner(format, each, old, new),
-            |it, _| it.within(each, |it| Err(it.loss(sort))),
+            |it, _| it.within(each, |it| it.gone(sort)),
         )
     }
 
@@ -267,7 +282,7 @@ impl<'a> Check<'a> {
         if unpaired.is_empty() {
             return self.values(format, &pairs);
         }
-        if self.are_elements_retired() {
+        if entries.len() < old.entries().count() && self.are_elements_retired() {
             // Of keys that merge, a map keeps the first one with the last one's value.
             let olds =
                 pairs.iter().map(|[old, _]| old).chain(&unpaired).map(|it| [it[1]]).collect();
@@ -275,7 +290,7 @@ impl<'a> Check<'a> {
             let compare = |it: &mut Self, [old]: Member<'a, 1>, [new]: Member<'a, 1>| {
                 it.inner(format, Segment::Value, old, new)
             };
-            self.pair([olds, news], compare, |_, _| Ok(()))?;
+            self.pair(format, [olds, news], compare, |_, _| Ok(()))?;
         }
         let label = self.label(new).ok_or_else(|| self.loss(Lost::Value))?;
         let variant = self.site(new, label);
@@ -316,8 +331,24 @@ impl<'a> Check<'a> {
         self.afforded(varies)
     }
 
-    fn are_elements_retired(&self) -> bool {
-        self.reader.is_retired(&[&self.path[..], &[Segment::Element(0)]].concat())
+    fn are_elements_retired(&mut self) -> bool {
+        self.retired_at(Segment::Element(0)) != Retired::Nothing
+    }
+
+    fn retired_at(&mut self, segment: Segment<'a>) -> Retired {
+        self.path.push(segment);
+        let retired = self.reader.retired_at(&self.path);
+        self.path.pop();
+        retired
+    }
+
+    /// Whether the element at the path may have gone.
+    fn gone(&self, sort: Lost) -> Verdict<'a> {
+        if self.reader.retired_at(&self.path) == Retired::Nothing {
+            Err(self.loss(sort))
+        } else {
+            Ok(())
+        }
     }
 
     fn values(&mut self, format: &'a Format, pairs: &[[Entry<'a>; 2]]) -> Verdict<'a> {
@@ -349,6 +380,7 @@ impl<'a> Check<'a> {
             renamed.push([entry, named.swap_remove(at)]);
         }
         self.pair(
+            maps.format,
             [unpaired, keyed],
             |it, [key, value], new| {
                 if !it.is_alias(key, value, new[0])? {
@@ -376,7 +408,7 @@ impl<'a> Check<'a> {
             Sort::Variant => self.is_written(maps.label.origin, old[0]),
             _ => self.labels.left_out(maps.label).any(|it| Some(it) == old[0].text()),
         };
-        if is_own || self.reader.is_retired(&[&self.path[..], &[segment_of(old[0])]].concat()) {
+        if is_own || self.retired_at(segment_of(old[0])) != Retired::Nothing {
             return Ok(false);
         }
         // A field that was `None` may be missing anyway. Each combination of those would have trials of its own.
@@ -402,7 +434,7 @@ impl<'a> Check<'a> {
 
     /// Whether an old entry may have no new one.
     fn missing(&mut self, maps: Maps<'a>, entry @ [key, value]: Entry<'a>) -> Verdict<'a> {
-        if self.reader.is_retired(&self.path) {
+        if self.gone(Lost::Elements).is_ok() {
             return Ok(());
         }
         let Some(name) = key.text().filter(|_| !matches!(maps.format, Format::Map(..))) else {
@@ -430,8 +462,10 @@ impl<'a> Check<'a> {
         };
         match (self.afforded(may_be)?, place) {
             (true, _) => Ok(()),
-            (false, Some(_)) => Err(self.loss(Lost::Value)),
-            (false, None) => Err(self.loss(Lost::Field)),
+            (false, Some(_)) => Err(Loss { is_traceless: true, ..self.loss(Lost::Value) }),
+            (false, None) => {
+                Err(Loss { is_traceless: is_left_out(name), ..self.loss(Lost::Field) })
+            }
         }
     }
 
@@ -500,76 +534,6 @@ impl<'a> Check<'a> {
         self.variants.insert(variants).contains(&(origin, name.0))
     }
 
-    /// Finds a new member for each old one, unless that may be `missing`.
-    fn pair<const N: usize>(
-        &mut self,
-        [mut old, new]: [Vec<Member<'a, N>>; 2],
-        compare: impl Fn(&mut Self, Member<'a, N>, Member<'a, N>) -> Verdict<'a>,
-        missing: impl Fn(&mut Self, Member<'a, N>) -> Verdict<'a>,
-    ) -> Verdict<'a> {
-        let compare = |it: &mut Self, old, new| it.candidate(old, new, |it| compare(it, old, new));
-        let fits = |it: &mut Self, old, new| match compare(it, old, new) {
-            Err(loss) if loss.sort == Lost::Patience => Err(loss),
-            verdict => Ok(verdict.is_ok()),
-        };
-        let alone = |it: &mut Self, old, free: &[Member<'a, N>]| {
-            missing(it, old).map_err(|loss| {
-                let losses = free.iter().filter_map(|new| compare(it, old, *new).err());
-                let losses = losses.take_while(|it| it.sort != Lost::Patience);
-                losses.fold(loss, |a, b| std::cmp::max_by_key(b, a, |it| (it.sort, it.path.len())))
-            })
-        };
-        // Twins that have merged would spoil the clues, and each member be compared with each.
-        let (mut seen, mut twins) = (HashSet::new(), Vec::new());
-        if old.len() > new.len()
-            && self.are_elements_retired()
-            && new.iter().all(|it| seen.insert(it.map(|it| it.0)))
-        {
-            seen.clear();
-            twins.extend(old.extract_if(.., |it| !seen.insert(it.map(|it| it.0))));
-        }
-        let was_choosing = self.is_choosing;
-        self.is_choosing |= new.len() > 1;
-        let may_merge = old.len() > new.len() && self.are_elements_retired();
-        let verdict = pair(self, old, new, may_merge, fits, alone).and_then(|[old, new]| {
-            if old.is_empty() || new.is_empty() || !self.are_elements_retired() {
-                return Ok(());
-            }
-            // Twins may also have stayed, and have come to differ.
-            let [_, new] = pair(self, twins, new, false, fits, alone)?;
-            let Some(&stayed) = new.first() else { return Ok(()) };
-            let depth = self.path.len() + 1;
-            // A new element is left over, so one of these hasn't gone, but has lost a part.
-            let losses = old.into_iter().filter_map(|old| compare(self, old, stayed).err());
-            let within = losses.filter(|it| it.path.len() > depth || it.sort == Lost::Patience);
-            within.max_by_key(|it| (it.sort, it.path.len())).map_or(Ok(()), Err)
-        });
-        self.is_choosing = was_choosing;
-        verdict
-    }
-
-    /// Compares two members that may be no pair, at a price if they aren't.
-    fn candidate<const N: usize>(
-        &mut self,
-        old: Member<'a, N>,
-        new: Member<'a, N>,
-        compare: impl FnOnce(&mut Self) -> Verdict<'a>,
-    ) -> Verdict<'a> {
-        let (addresses, wasted) = ([old, new].map(|it| it[0].0.as_ptr().addr()), self.wasted);
-        if let Some(loss) = self.misfits.get(&addresses) {
-            return Err(loss.clone());
-        }
-        let Err(loss) = compare(self) else { return Ok(()) };
-        let mut price = bytes_of(&old).min(bytes_of(&new)) + bytes_of(&new);
-        if self.wasted > wasted + MISFITS_TO_REPEAT {
-            self.misfits.insert(addresses, loss.clone());
-            price += size_of_val(&*loss.path);
-        }
-        self.wasted += 1;
-        let paid = self.budget.spend(price);
-        self.afforded(paid).and(Err(loss))
-    }
-
     /// Compares the parts that `segment` leads to.
     fn inner(
         &mut self,
@@ -579,24 +543,24 @@ impl<'a> Check<'a> {
         new: Piece<'a>,
     ) -> Verdict<'a> {
         let format = || self.shape.enter(around, segment).unwrap_or(&Format::Opaque);
-        match (old != new).then(format) {
-            Some(format) => self.within(segment, |it| it.part(format, old, new)),
-            None => Ok(()),
-        }
+        let Some(format) = (old != new).then(format) else { return Ok(()) };
+        self.within(segment, |it| it.part(format, old, new)).map_err(|mut loss| {
+            let is_variant = new.text().is_some() && self.label(new).is_some();
+            loss.is_traceless |=
+                loss.sort <= Lost::Elements && (is_variant || self.is_empty(&Format::Opaque, new));
+            loss
+        })
     }
 
-    /// Goes one step further in, where a loss doesn't count if that place is retired.
+    /// Goes one step further in, unless that is a retired field.
     fn within(
         &mut self,
         segment: Segment<'a>,
         check: impl FnOnce(&mut Self) -> Verdict<'a>,
     ) -> Verdict<'a> {
         self.path.push(segment);
-        let verdict = check(self).or_else(|loss| {
-            let is_retired =
-                self.reader.is_retired(&self.path) && self.reader.is_retired(&loss.path);
-            if is_retired { Ok(()) } else { Err(loss) }
-        });
+        let is_retired = self.reader.retired_at(&self.path) == Retired::Field;
+        let verdict = if is_retired { Ok(()) } else { check(self) };
         self.path.pop();
         verdict
     }
@@ -623,12 +587,9 @@ impl<'a> Check<'a> {
     }
 
     fn loss(&self, sort: Lost) -> Loss<'a> {
-        Loss { sort, path: self.path.clone() }
+        Loss { sort, path: self.path.clone(), is_traceless: false }
     }
 }
-
-/// A misfit is remembered if it had more misfits than these within it.
-const MISFITS_TO_REPEAT: usize = 16;
 
 fn segment_of(key: Piece<'_>) -> Segment<'_> {
     key.text().map_or(Segment::Value, Segment::Name)
