@@ -11,6 +11,9 @@ answers only if it has proved its store, and only bytes are believed, so no acto
 **The tests.** In `sim/src/scenes/neighbours.rs`, `its_sleepers_wake_though_the_others_are_full` and `so_they_do_though_it_lacks_the_directory_too` were the expected failures. `so_does_a_large_one_though_a_neighbour_is_no_better_off` failed before too.
 The older stories took an answer to show that the node had given its sleepers up, so they now also look where those are.
 
+**What a tester of this fix found.** Each piece went to a neighbour that was drawn anew, and one failure threw away all that was gathered. Beside a second node without the store, a sleeper of 6 MB never woke. That was a regression where the store only refused uploads, since the node had stopped
+trying its own reads. A read now stays with a neighbour until that fails, then asks the others for the same piece, and fails only when all have. A node whose store has just answered a read borrows none. The story's sleeper now has 4 MB and not 0.4.
+
 **What is left.** Nobody uploads for that node. So its log grows to its limit, 2 GB by default, and its actors then stop. Nor can those that have woken sleep again, so it wakes no more once `max_state_bytes` wait to be uploaded. The stories of the log are
 `known_issue_the_actors_of_a_node_without_the_store_go_on_though_the_others_are_full` and `known_issue_the_actors_of_a_node_without_the_store_or_the_directory_go_on`. These ways out were thought through, and none was built:
 

@@ -76,6 +76,11 @@ impl Requests {
         (RequestId(self.made), may_go)
     }
 
+    /// Whether the store has lately answered a read, as one that only refuses uploads does.
+    pub(crate) fn still_reads(&self, now: Instant) -> bool {
+        self.unreadable_since.is_none() && now.since(self.read_at) < STORE_AWAY_AFTER
+    }
+
     pub(crate) fn add_borrowed(&mut self, object: ObjectId, range: Range<u64>) -> RequestId {
         self.made += 1;
         let id = RequestId(self.made);

@@ -24,6 +24,10 @@ struct Read {
     left: Range<u64>,
     /// When the next piece is overdue, if it has been asked for.
     awaited_until: Option<Instant>,
+    /// The neighbour that was last asked. It is asked again until it fails.
+    lender: Option<NodeId>,
+    /// The neighbours that have failed to read that piece.
+    failed: Vec<NodeId>,
 }
 
 #[derive(Default)]
@@ -52,21 +56,24 @@ impl Borrowing {
                     answer(cx, (from, number), None);
                 }
             }
-            BorrowMessage::Piece(number, piece) => self.take_piece(cx, RequestId(number), piece),
+            BorrowMessage::Piece(number, piece) => {
+                self.take_piece(cx, from, RequestId(number), piece)
+            }
         }
     }
 
-    fn take_piece(&mut self, cx: &mut Context, id: RequestId, piece: Option<Bytes>) {
-        let Some(mut read) = self.own.remove(&id) else { return };
+    fn take_piece(&mut self, cx: &mut Context, from: NodeId, id: RequestId, piece: Option<Bytes>) {
+        let Some(read) = self.own.get_mut(&id) else { return };
+        read.awaited_until = None;
         let Some(piece) = piece.filter(|it| it.len() as u64 == read.piece_len()) else {
-            return cx.store.end_borrowed(id, None);
+            return read.failed.push(from);
         };
         read.gathered.extend_from_slice(&piece);
-        (read.left.start, read.awaited_until) = (read.left.start + read.piece_len(), None);
+        read.left.start += read.piece_len();
+        read.failed.clear();
         if read.left.is_empty() {
-            cx.store.end_borrowed(id, Some(read.gathered.into()));
-        } else {
-            self.own.insert(id, read);
+            cx.store.end_borrowed(id, Some(std::mem::take(&mut read.gathered).into()));
+            self.own.remove(&id);
         }
     }
 
@@ -82,7 +89,8 @@ impl Borrowing {
             false
         });
         for (id, object, left) in cx.store.take_new_borrowed() {
-            self.own.insert(id, Read { object, gathered: Vec::new(), left, awaited_until: None });
+            let (gathered, awaited_until, failed, lender) = Default::default();
+            self.own.insert(id, Read { object, gathered, left, awaited_until, failed, lender });
         }
         self.own.retain(|&id, read| {
             if read.awaited_until.is_some_and(|it| cx.is_past(it)) {
@@ -100,8 +108,10 @@ impl Borrowing {
             if bytes >= BORROWED_BYTES {
                 return;
             }
-            let neighbours = Vec::from_iter(cx.pinging());
-            let Some(neighbour) = cx.random.choice(neighbours) else {
+            let neighbours = Vec::from_iter(cx.pinging().filter(|it| !read.failed.contains(it)));
+            let last = read.lender.filter(|it| neighbours.contains(it));
+            read.lender = last.or_else(|| cx.random.choice(neighbours));
+            let Some(neighbour) = read.lender else {
                 cx.store.end_borrowed(*id, None);
                 continue;
             };

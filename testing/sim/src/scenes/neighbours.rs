@@ -483,14 +483,13 @@ fn so_they_do_though_it_lacks_the_directory_too() {
 fn so_does_a_large_one_though_a_neighbour_is_no_better_off() {
     tell(|world| {
         world.place(SAVED, 2)?;
-        world.ask_and_let_sleep(SAVED, Deed::Resize(400_000))?;
+        world.ask_and_let_sleep(SAVED, Deed::Resize(4_000_000))?;
         let neighbour = world.ring_after(2)[0];
         lose_the_store(&mut world.machines[neighbour]);
         lose_the_store_and_the_directory(&mut world.machines[2]);
         world.run_for(90 * SECOND)?;
         let player = world.add_player(false);
         let seat = world.try_to_sit(player, SAVED)?;
-        world.run_for(20 * SECOND)?;
         require_answers(world, &[seat])
     });
 }
