@@ -14,7 +14,11 @@ A node that has started since takes it from its neighbours' pongs, as far as two
 **The tests.** In `sim/src/scenes/inputs.rs`, `no_timer_is_late_because_its_actor_moved_and_ran_while_all_clocks_were_set_back` was the expected failure, and now has sixteen cases. `nor_is_one_if_its_new_node_has_started_since` failed before too.
 `no_timer_fires_early_because_another_machines_monotonic_clock_has_leapt` guards against what was feared.
 
-**What stays.** Up to a second is not made up, since an anchor can be wrong by that much. If all nodes have stopped since the clocks went back, no clock is left that knows the time between. In a cluster of two, a node that has started since
+**What failed on the way.** The author found two early timers by reading, after the fix had landed. The faulty machine itself was both witnesses, so a node now counts its latest time only as far as a neighbour's goes. And an anchor of an earlier uptime was taken to agree with the clocks
+at the start of this one, which two nodes that are ahead can date for all. Such an actor is no longer set forward (`only_an_anchor_of_this_uptime_sets_an_actors_time_forward`).
+
+**What stays.** Up to a second is not made up, since an anchor can be wrong by that much. If all nodes have stopped since an actor's last turn, only the wall clocks know the time between
+(`known_issue_no_timer_is_late_because_all_nodes_stopped_and_the_clocks_were_set_back`). In a cluster of two, a node that has started since
 believes its one neighbour no more than it lets that overrule its clock.
 
 **The cost.** A pong has eight bytes more. Two faults together can now fire the timers of arriving actors early: a monotonic clock that leaps, after wall clocks that were ahead by as much. Either alone can't.

@@ -53,8 +53,7 @@ impl Uptime {
     /// The time that timers with this anchor have surely reached. The uptime alone isn't believed, or one
     /// machine's faulty monotonic clock could fire the timers of all.
     pub(crate) fn reached_by(self, anchor: Anchor) -> Option<WallTime> {
-        let began = if anchor.first_node == self.first_node { anchor.began } else { self.began? };
-        Some(self.latest.min(began + self.elapsed))
+        (anchor.first_node == self.first_node).then(|| self.latest.min(anchor.began + self.elapsed))
     }
 
     /// How far an actor's `time` is ahead of timers with this anchor, while the node's is `wall`.

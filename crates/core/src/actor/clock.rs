@@ -190,6 +190,20 @@ mod tests {
         assert_eq!(jump(asleep_at(later)), None);
     }
 
+    /// Two nodes whose clocks are ahead can date an uptime for all, and tell all of their time.
+    #[test]
+    fn only_an_anchor_of_this_uptime_sets_an_actors_time_forward() {
+        let (ahead, elapsed) = (WallTime(NOON + HOUR), Duration::ZERO);
+        let uptime =
+            Uptime { began: Some(ahead), latest: ahead, elapsed, ..Uptime::new(NodeId(1)) };
+        let time = |first_node| {
+            let mut clock = Clock::default();
+            clock.catch_up(Some(Anchor { first_node, began: ahead }), at(0), uptime);
+            clock.read(at(0))
+        };
+        assert_eq!((time(NodeId(1)), time(NodeId(2))), (ahead, at(0).wall));
+    }
+
     #[test]
     fn a_clock_that_was_an_hour_ahead_hardly_delays_a_timer() {
         let mut clock = Clock::default();

@@ -135,7 +135,15 @@ impl Clocks {
 
     pub(crate) fn uptime(&self) -> Uptime {
         let doubt = self.in_doubt_since.map_or(Duration::ZERO, |_| LARGE_JUMP);
-        Uptime { error: self.uptime.error.max(doubt), ..self.uptime }
+        // Its own monotonic clock may be the faulty one. What a peer has said is a little old.
+        let vouched = self.peers.values().map(|it| it.latest + PING_COUNTS_FOR).max();
+        let latest = vouched.map_or(self.uptime.latest, |it| it.min(self.uptime.latest));
+        Uptime { error: self.uptime.error.max(doubt), latest, ..self.uptime }
+    }
+
+    /// A peer is told this node's own latest time, or each would wait for the others to vouch for it.
+    pub(crate) fn for_a_peer(&self, uptime: Uptime) -> Uptime {
+        Uptime { latest: self.uptime.latest, ..uptime }
     }
 
     pub(crate) fn hear_of(&mut self, uptime: Uptime, asked: Instant) {

@@ -693,7 +693,7 @@ fn nor_is_one_if_its_new_node_has_started_since() {
 /// All nodes take that machine's uptime, so their wall clocks seem to have been set back.
 #[test]
 fn no_timer_fires_early_because_another_machines_monotonic_clock_has_leapt() {
-    for sleeps in [false, true] {
+    for (sleeps, to) in [false, true].into_iter().flat_map(|it| [(it, 2), (it, 3)]) {
         tell_with(
             |plan| plan.config.sleep_after *= if sleeps { 1 } else { 300 },
             |world| {
@@ -701,12 +701,26 @@ fn no_timer_fires_early_because_another_machines_monotonic_clock_has_leapt() {
                 expect_timer_on_time(world, |world| {
                     world.leap(3, 600 * SECOND);
                     world.run_for(4 * SECOND)?;
-                    world.place(SAVED, 2)?;
+                    world.place(SAVED, to)?;
                     run_a_turn(world)
                 })
             },
         );
     }
+}
+
+/// No clock is left that knows for how long the actor has been idle.
+#[test]
+#[should_panic(expected = "it fired late")]
+fn known_issue_no_timer_is_late_because_all_nodes_stopped_and_the_clocks_were_set_back() {
+    tell(|world| {
+        expect_timer_on_time(world, |world| {
+            world.run_for(8 * SECOND)?;
+            (0..5).try_for_each(|host| world.crash(host, SECOND))?;
+            set_all_clocks(world, -700);
+            world.run_for(10 * SECOND)
+        })
+    });
 }
 
 /// Their wall clocks are right, but the new node's reading of the uptime may lag.
