@@ -181,6 +181,7 @@ impl Drain {
         let Some(run) = &mut self.run else { return };
         let Holding { share, owned, lent } = cx.view.holding(cx.me.id);
         let replicas = replicas_kept(cx) - if is_emptying { own_segments(cx) } else { 0 };
+        let writers = BTreeSet::from_iter(cx.view.writers_kept_by(&cx.me.name).map(Member::id));
         let reading = Reading {
             is_paced: cx.pace.holds_back(),
             left: [
@@ -190,6 +191,7 @@ impl Drain {
                 remains.doors as f64,
                 remains.connections as f64,
                 replicas as f64,
+                writers.into_iter().map(|it| cx.view.holding(it).share).sum(),
             ],
             copied_bytes: cx.pace.copied_bytes,
             undone: cx.counters.moves_aborted,

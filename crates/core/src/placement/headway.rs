@@ -6,8 +6,9 @@ use crate::time::Instant;
 /// What a drain has come to.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Reading {
-    /// What is left of its share, its own and its lent shards, its doors, its connections and its replicas.
-    pub(super) left: [f64; 6],
+    /// What is left of its share, its own and its lent shards, its doors, its connections and its replicas,
+    /// and of the shares of those replicas' writers. One that drains too keeps its replicas until it is empty.
+    pub(super) left: [f64; 7],
     /// Whether its own pace holds it back.
     pub(super) is_paced: bool,
     /// How many bytes the node has copied in all, and how many of its moves were undone.
@@ -27,7 +28,7 @@ pub(super) struct Headway {
 
 impl Headway {
     pub(super) fn new(now: Instant) -> Self {
-        let best = Reading { left: [f64::MAX; 6], ..Reading::default() };
+        let best = Reading { left: [f64::MAX; 7], ..Reading::default() };
         Self { best, gained_at: now, copied_at: Some(now) }
     }
 
@@ -77,7 +78,7 @@ mod tests {
 
     #[test]
     fn what_goes_and_comes_back_is_no_progress() {
-        let with = |left: u64| Reading { left: [left as f64; 6], ..Reading::default() };
+        let with = |left: u64| Reading { left: [left as f64; 7], ..Reading::default() };
         assert_eq!(first_alarm(|second| with(100 - second / 9)), None);
         assert_eq!(first_alarm(|second| with(second % 2)), Some(10));
     }

@@ -1,13 +1,16 @@
 //! Status names what makes no progress, even where no part of the node knows of anything wrong.
 
+use std::time::Duration;
+
 use decant_core::api::backup::{BackupOrder, CutNumber};
 use decant_core::api::operator::{Command, Phase};
 
 use super::stage::{REPLAYED, SAVED, tell, tell_with};
+use crate::Plan;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::Deed;
-use crate::world::{Machine, World};
+use crate::world::{Machine, Slowness, World};
 
 impl World {
     fn require_alarm(&mut self, words: &str, is_due: bool) -> Verdict {
@@ -57,6 +60,33 @@ fn a_drain_that_gives_a_plain_client_its_time_is_not_named() {
             "{:?}",
             world.operator.standstill
         );
+        Ok(())
+    });
+}
+
+/// A writer that drains keeps its replicas until it is empty, and this one's passes are slow.
+#[test]
+fn a_drain_that_waits_for_the_steady_drain_of_a_writer_is_not_named() {
+    let patient = |plan: &mut Plan| plan.config.failure_timeout = Duration::from_secs(15);
+    tell_with(patient, |world| {
+        let writer = world.owner(SAVED)?;
+        let id = world.node_on(writer);
+        let keeps = |host: &usize| {
+            let segments = world.machines[*host].disk.inventory().segments;
+            *host != writer && segments.iter().any(|(segment, _)| Some(segment.writer) == id)
+        };
+        let keeper = (0..5).find(keeps).expect("a log has three replicas");
+        world.machines[writer].slowness =
+            Slowness { until: u64::MAX, pass: 150 * MILLISECOND, ..Slowness::default() };
+        world.order_drain(writer, Command::Drain);
+        world.run_for(SECOND)?;
+        world.order_drain(keeper, Command::Drain);
+        world.run_for(14 * SECOND)?;
+        let status = world.status(keeper)?;
+        assert!(status.drain.is_some_and(|it| !it.safe), "it should still wait for the writer");
+        let said = [status.problems, status.warnings].concat().concat();
+        ensure!(!said.contains("no progress"), Undisturbed, "it says {said:?}");
+        world.machines[writer].slowness.until = 0;
         Ok(())
     });
 }
