@@ -19,7 +19,7 @@ use crate::time::WallTime;
 pub(super) const VOID: Binding = Binding(0);
 /// A silence so long that the next sweep ends the session, in case its first leave is lost in a
 /// crash.
-const AWAY_FOR_GOOD: u32 = u32::MAX / 2;
+const AWAY_FOR_GOOD: u64 = u64::MAX / 2;
 
 /// The entry that ends the image of an actor that goes on from an earlier state.
 pub(crate) fn interruption() -> Bytes {

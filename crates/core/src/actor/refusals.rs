@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use decant_wire::Failure;
 use serde::{Deserialize, Serialize};
 
+use super::Setup;
 use crate::ids::SessionId;
 use crate::mail::Attempt;
 
@@ -18,7 +19,7 @@ pub(super) struct Refusals(BTreeMap<SessionId, Refusal>);
 struct Refusal {
     attempt: Attempt,
     why: Failure,
-    sweeps: u32,
+    age_ms: u64,
 }
 
 impl Refusals {
@@ -27,7 +28,7 @@ impl Refusals {
     }
 
     pub(super) fn add(&mut self, session: SessionId, attempt: Attempt, why: Failure) {
-        self.0.insert(session, Refusal { attempt, why, sweeps: 0 });
+        self.0.insert(session, Refusal { attempt, why, age_ms: 0 });
     }
 
     /// Why this attempt was refused, if it or a later one was.
@@ -35,11 +36,11 @@ impl Refusals {
         self.0.get(&session).filter(|it| attempt <= it.attempt).map(|it| &it.why)
     }
 
-    /// Forgets them after as many sweeps as a closed session.
-    pub(super) fn sweep(&mut self, patience: u32) {
+    /// Forgets them as late as a closed session.
+    pub(super) fn sweep(&mut self, setup: &Setup) {
         self.0.retain(|_, refusal| {
-            refusal.sweeps += 1;
-            refusal.sweeps <= patience
+            refusal.age_ms += setup.ms_of(1);
+            refusal.age_ms <= setup.ms_of(setup.sweeps_to_expire)
         });
     }
 }

@@ -99,8 +99,8 @@ pub(crate) enum Entry<'a> {
     State(#[serde(with = "serde_bytes")] &'a [u8]),
     /// The session's connection is on another node now.
     Holder(SessionId, Holder),
-    /// The sessions that are away have been so for one more sweep.
-    Aged,
+    /// The sessions that are away have been so for one more sweep, of so many milliseconds.
+    Aged(u16),
     /// Later entries may have been lost, though others have seen their outputs.
     Interrupted,
     /// The actor went on at this time, after it was interrupted.
@@ -133,7 +133,8 @@ pub(crate) enum Entry<'a> {
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.
 pub(crate) fn only_ages(mut entries: &[u8]) -> bool {
-    entries.len() == 1 && matches!(take(&mut entries), Ok(Entry::Aged))
+    // Its tag and its number. Longer entries aren't worth decoding.
+    entries.len() <= 4 && matches!(take(&mut entries), Ok(Entry::Aged(_))) && entries.is_empty()
 }
 
 /// A turn with all its outputs, so that the runtime state can be rebuilt without the game.
