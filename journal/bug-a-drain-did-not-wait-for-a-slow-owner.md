@@ -10,10 +10,13 @@ waited longest for that build. The drain waits for 3 s after each such word, and
 
 **What failed on the way.** An owner that dies says nothing, and its own recovery can take longer than 3 s. So a drain that waits goes on doing so while any dead node has shards. The first story of that killed the draining node by mistake, and the second its own player's node.
 
+**What a tester of this fix found.** In an outage of the store, a canary's drain never ended if somebody had asked for one of its sleepers. That moves as an awake actor does, and its new owner couldn't load it. Only a death leaves an actor waiting for a build, so a node now heeds such
+word only if the last others of its build that had shards were dead, or it lacked the directory then (`the_last_node_of_a_build_drains_in_an_outage_of_the_store_if_none_has_died`, which failed before).
+
 **What was turned down.** The draining node could ask every member instead. Then any node that it can't reach would hold up every roll's last drain.
 
 **The tests.** In `sim/src/scenes/releases.rs`: `that_node_waits_for_an_owner_that_is_slow_to_load_such_an_actor`, which was the expected failure, `…that_lacks_the_store_or_the_directory_for_long` and
 `that_node_waits_for_the_next_owner_if_the_first_dies_while_it_loads`. Each failed before.
 
-**The cost.** Until an actor is loaded, nobody knows which build it needs. So such a drain also waits for actors that turn out not to need it, for as long as their owner can't read the store. While it lasts, every other
+**The cost.** Until an actor is loaded, nobody knows which build it needs. So after such a death a drain also waits for actors that turn out not to need it, for as long as their owner can't read the store. While it lasts, every other
 node looks through its awake actors ten times a second. The peer protocol has a new message, and version 9.

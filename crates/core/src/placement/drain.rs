@@ -88,6 +88,8 @@ pub(crate) struct Drain {
     pub(crate) health: Health,
     pub(crate) lacks_the_store: bool,
     pub(crate) knows_old_checkpoint: bool,
+    /// Whether another node of its build may have been dead, when it last knew of one that had shards.
+    may_have_lost_a_sibling: bool,
     /// This node's standing as the directory records it.
     record: Option<StandingRecord>,
     writing: Option<(Write, StandingRecord)>,
@@ -288,9 +290,19 @@ impl Drain {
         self.awaits_replays(cx)
     }
 
+    /// A live node hands its actors to other builds as states. So only a death can leave some there that wait for this one.
+    pub(crate) fn watch_siblings(&mut self, cx: &Context) {
+        let alike = cx.view.members().filter(|it| it.identity().build == cx.me.build);
+        let owners = alike.filter(|it| it.id() != cx.me.id && cx.view.holding(it.id()).owned > 0);
+        if let Some(any_is_dead) = owners.map(|it| may_be_dead(cx, it)).max() {
+            self.may_have_lost_a_sibling = any_is_dead;
+        }
+    }
+
     /// Notes that `owner` may yet offer this actor. One that has never been offered is awaited without a limit.
     pub(crate) fn expect_replay(&mut self, cx: &Context, owner: NodeId, actor: ActorId) {
-        let Some(run) = &mut self.run else { return };
+        let is_likely = self.may_have_lost_a_sibling || self.awaits_replays(cx);
+        let Some(run) = self.run.as_mut().filter(|_| is_likely) else { return };
         run.replays_until = cx.after(WAIT_FOR_REPLAYS);
         if !run.replays.contains(&actor) {
             (run.replaying, run.awaited_owner) = (TrueSince::default(), Some(owner));

@@ -451,6 +451,45 @@ fn that_node_waits_for_an_owner_that_lacks_the_store_or_the_directory_for_long()
     }
 }
 
+/// The recovery gives n2 up after ten seconds, and its drain is ordered only after that.
+#[test]
+fn that_node_waits_too_if_it_was_active_and_lacked_the_directory_throughout_the_recovery() {
+    expect_that_node_to_wait(|world| {
+        world.cut_directory(2, u64::MAX);
+        world.power_off(1)?;
+        while world.owner(REPLAYED)? == 1 {
+            world.run_for(10 * MILLISECOND)?;
+        }
+        world.cut_directory(2, 0);
+        world.run_for(SECOND)?;
+        world.drain(2);
+        Ok(())
+    });
+}
+
+/// A sleeper that somebody waits for moves as an awake actor does, and its new owner can't load it.
+#[test]
+fn the_last_node_of_a_build_drains_in_an_outage_of_the_store_if_none_has_died() {
+    tell(|world| {
+        [SAVED, UNTOUCHED].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+        world.put_to_bed(SAVED)?;
+        world.operator.upgraded = true;
+        let new = Vec::from_iter((0..3).map(|_| world.add_machine()));
+        new.iter().for_each(|host| world.start(*host));
+        world.run_for(A_ROUND)?;
+        [0, 2, 3, 4].into_iter().for_each(|host| world.order_drain(host, Command::Drain));
+        world.run_for(3 * A_ROUND)?;
+        world.objects.down_until = world.now() + 60 * SECOND;
+        let player = world.add_plain_player_at(new[0]);
+        world.try_to_sit(player, SAVED)?;
+        world.run_for(SECOND)?;
+        world.place(SAVED, new[1])?;
+        world.run_for(2 * SECOND)?;
+        world.order_drain(1, Command::Drain);
+        world.until_safe(1, 15 * SECOND).map(drop)
+    });
+}
+
 #[test]
 fn that_node_waits_for_the_next_owner_if_the_first_dies_while_it_loads() {
     expect_that_node_to_wait(|world| {
