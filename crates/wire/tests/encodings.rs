@@ -236,3 +236,13 @@ fn mutated_input_never_panics_and_what_decodes_encodes_again() {
     println!("fuzzed {inputs} client protocol inputs from seed {seed}; {decoded} still decoded");
     assert!(decoded > inputs / 20, "the mutations are too wild to get past the first field");
 }
+
+#[test]
+fn keys_that_differ_are_not_merged_in_json() {
+    let shown = |key: &str| {
+        let map = std::collections::BTreeMap::from([(None, 1), (Some(key), 2)]);
+        json::from_message_pack(&typed::encode(&[map]).unwrap())
+    };
+    assert_eq!(shown("null"), json!([{"$entries": [[null, 1], ["null", 2]]}]));
+    assert_eq!(shown("other"), json!([{"null": 1, "other": 2}]));
+}

@@ -1,5 +1,7 @@
 //! From MessagePack to JSON, for a client that speaks JSON.
 
+use std::collections::BTreeSet;
+
 use rmpv::Value as Packed;
 use serde_json::Value;
 
@@ -37,8 +39,19 @@ fn to_json(packed: Packed) -> Value {
         Packed::String(text) => String::from_utf8_lossy(text.as_bytes()).into(),
         Packed::Binary(bytes) | Packed::Ext(_, bytes) => bytes.into(),
         Packed::Array(items) => items.into_iter().map(to_json).collect(),
+        Packed::Map(fields) if would_merge(&fields) => {
+            let pairs = fields.into_iter().map(|(k, v)| Value::from_iter([to_json(k), to_json(v)]));
+            Value::from_iter([("$entries", Value::from_iter(pairs))])
+        }
         Packed::Map(fields) => fields.into_iter().map(|(k, v)| (to_key(k), to_json(v))).collect(),
     }
+}
+
+/// Whether keys that differ are the same as texts, as `None` and `Some("null")` are.
+fn would_merge(fields: &[(Packed, Packed)]) -> bool {
+    let keys = || fields.iter().map(|(key, _)| key);
+    let are_alike = keys().all(Packed::is_str) || keys().all(|it| matches!(it, Packed::Integer(_)));
+    !are_alike && BTreeSet::from_iter(keys().cloned().map(to_key)).len() < fields.len()
 }
 
 fn to_key(key: Packed) -> String {
