@@ -246,3 +246,16 @@ fn keys_that_differ_are_not_merged_in_json() {
     assert_eq!(shown("null"), json!([{"$entries": [[null, 1], ["null", 2]]}]));
     assert_eq!(shown("other"), json!([{"null": 1, "other": 2}]));
 }
+
+#[test]
+fn half_of_a_surrogate_pair_in_json_is_replaced() {
+    let read = |text: &str| {
+        let frame =
+            json::decode_client(&format!(r#"{{"type":"tell","name":"m","body":"{text}"}}"#));
+        frame.map(|frame| parse(&json::encode_client(&frame))["body"].clone()).ok()
+    };
+    assert_eq!(read(r"cut \ud83d"), Some(json!("cut \u{fffd}")));
+    let mixed = r"\uDE00\ud83d\ud83d\ude00\\ud83dé\ud83d\n";
+    assert_eq!(read(mixed), Some(json!("\u{fffd}\u{fffd}\u{1f600}\\ud83dé\u{fffd}\n")));
+    assert_eq!([r"\ud83d\é", r"\ud83d\", r"\ud83d\ud8é"].map(read), [None, None, None]);
+}
