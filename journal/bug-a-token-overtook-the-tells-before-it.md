@@ -7,6 +7,6 @@
 **The fix.** `setToken` first queues the messages that the window has room for.
 
 **What stays.** In each library a message that waits for `joined`, for the window or for a connection goes after the token, and fails with its channel. To hold the token back would let one stuck actor delay a renewal
-for all. The libraries' documents say to flush first.
+for all. The libraries' documents say to flush first, and it is a known issue.
 
 **The test** is `a new token does not overtake the messages before it`. The tester's script was run again on real nodes.

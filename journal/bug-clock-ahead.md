@@ -20,6 +20,8 @@ its old timers. Holding the actors' time back instead was rejected: after a righ
 
 **What this left.** A jump while the actor's node is dead was [mended later](bug-a-dead-node-missed-a-jump.md).
 
+The check of the promises saw a node deny good tokens, whose clock was 30 minutes ahead. On five real nodes one such clock denied none of three, and two denied all six. That follows from the rule above, and is a known issue.
+
 **Tests.** The three stories whose names begin with `no_timer_fires_early_because`, and the unit tests in `core/src/cluster/clocks.rs`. The story of a
 sleeper's timer after such a clock now sets all clocks ahead, since one alone would no longer reach its case.
 

@@ -27,6 +27,8 @@ namespace Decant.Protocol
         /// <summary>Whether the next hello shows the accepted one, because a door couldn't check the newest.</summary>
         bool goesBack;
         double retryAt = double.PositiveInfinity;
+        /// <summary>Whether this connection couldn't check a token that another has accepted. Its own may be older.</summary>
+        bool lacksAccepted;
 
         public Tokens(string first) => newest = first;
 
@@ -83,6 +85,7 @@ namespace Decant.Protocol
         public void NoteRenewed()
         {
             fetchUntil = null;
+            lacksAccepted = false;
             if (inRenewals.Count > 0) accepted = inRenewals.Dequeue();
         }
 
@@ -92,6 +95,7 @@ namespace Decant.Protocol
             var token = inRenewals.Dequeue();
             if (isFinal) GiveUp(token);
             else retryAt = now + RetryMs;
+            lacksAccepted |= !isFinal && token == accepted;
         }
 
         /// <summary>Returns whether to renew again, since the next reminder may be an hour away.</summary>
@@ -99,11 +103,15 @@ namespace Decant.Protocol
         {
             if (now < retryAt) return false;
             retryAt = double.PositiveInfinity;
-            return inRenewals.Count == 0 && accepted != newest;
+            return inRenewals.Count == 0 && (lacksAccepted || accepted != newest);
         }
 
         /// <summary>The connection that they were sent on is no longer heard.</summary>
-        public void ForgetRenewals() => inRenewals.Clear();
+        public void ForgetRenewals()
+        {
+            inRenewals.Clear();
+            lacksAccepted = false;
+        }
 
         /// <summary>Returns whether the next token is another.</summary>
         bool GiveUp(string token)

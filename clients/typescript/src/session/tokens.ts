@@ -21,6 +21,8 @@ export class Tokens {
   /** Those of the renewals that have no answer yet. */
   #inRenewals: string[] = [];
   #retryAt = Infinity;
+  /** Whether this connection couldn't check a token that another has accepted. Its own may be older. */
+  #lacksAccepted = false;
 
   constructor(first: string) {
     this.#newest = first;
@@ -82,26 +84,31 @@ export class Tokens {
 
   noteRenewed(): void {
     this.#fetchUntil = undefined;
+    this.#lacksAccepted = false;
     this.#accepted = this.#inRenewals.shift() ?? this.#accepted;
   }
 
   noteRefusedRenewal(now: number, isFinal: boolean): void {
     const token = this.#inRenewals.shift();
     if (token === undefined) return;
-    if (isFinal) this.#giveUp(token);
-    else this.#retryAt = now + RETRY_MS;
+    if (isFinal) return void this.#giveUp(token);
+    this.#retryAt = now + RETRY_MS;
+    this.#lacksAccepted ||= token === this.#accepted;
   }
 
   /** Returns whether to renew again, since the next `expiring` may be an hour away. */
   takeRetry(now: number): boolean {
     if (now < this.#retryAt) return false;
     this.#retryAt = Infinity;
-    return this.#inRenewals.length === 0 && this.#accepted !== this.#newest;
+    return (
+      this.#inRenewals.length === 0 && (this.#lacksAccepted || this.#accepted !== this.#newest)
+    );
   }
 
   /** The connection that they were sent on is no longer heard. */
   forgetRenewals(): void {
     this.#inRenewals = [];
+    this.#lacksAccepted = false;
   }
 
   /** Returns whether the next token is another. */

@@ -36,6 +36,8 @@ pub(super) struct Tokens {
     in_hello: Option<String>,
     in_renewals: VecDeque<String>,
     retry_at: Option<Instant>,
+    /// Whether this connection couldn't check a token that another has accepted. Its own may be older.
+    lacks_accepted: bool,
 }
 
 impl Tokens {
@@ -50,6 +52,7 @@ impl Tokens {
             in_hello: None,
             in_renewals,
             retry_at: None,
+            lacks_accepted: false,
         }
     }
 
@@ -117,14 +120,17 @@ impl Tokens {
     }
 
     pub(super) fn note_renewed(&mut self) {
-        self.fetch = Fetch::Unasked;
+        (self.fetch, self.lacks_accepted) = (Fetch::Unasked, false);
         self.accepted = self.in_renewals.pop_front().or(self.accepted.take());
     }
 
     pub(super) fn note_refused_renewal(&mut self, now: Instant, is_final: bool) {
         match self.in_renewals.pop_front() {
             Some(token) if is_final => _ = self.give_up(&token),
-            Some(_) => self.retry_at = Some(now + RETRY_PAUSE),
+            Some(token) => {
+                self.retry_at = Some(now + RETRY_PAUSE);
+                self.lacks_accepted |= Some(token) == self.accepted;
+            }
             None => {}
         }
     }
@@ -133,12 +139,13 @@ impl Tokens {
     pub(super) fn take_retry(&mut self, now: Instant) -> bool {
         self.retry_at.take_if(|at| *at <= now).is_some()
             && self.in_renewals.is_empty()
-            && self.accepted.as_ref() != Some(&self.newest)
+            && (self.lacks_accepted || self.accepted.as_ref() != Some(&self.newest))
     }
 
     /// The connection that they were sent on is no longer heard.
     pub(super) fn forget_renewals(&mut self) {
         self.in_renewals.clear();
+        self.lacks_accepted = false;
     }
 
     /// Returns whether the next token is another.

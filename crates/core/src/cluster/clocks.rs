@@ -257,6 +257,14 @@ mod tests {
         assert_eq!(time(NOON, &[NOON - HOUR], 0), NOON);
     }
 
+    /// Tokens expire by this time. To follow a majority would let clocks that are behind bring expired ones back.
+    #[test]
+    #[should_panic(expected = "good tokens have expired")]
+    fn known_issue_a_clock_that_is_ahead_is_overruled_though_one_other_is_too() {
+        let time = time(NOON + HOUR, &[NOON, NOON, NOON, NOON + HOUR], 0);
+        assert!(time == NOON, "to this node good tokens have expired");
+    }
+
     /// Nodes on a ring, each with its id and the millisecond of its start. Returns their uptimes after a minute.
     fn uptimes(starts: &[(u64, u64)]) -> Vec<(u64, u128)> {
         let at = |ms: u64| Now { instant: Instant(ms * 1000), wall: WallTime(NOON + ms * 1000) };
