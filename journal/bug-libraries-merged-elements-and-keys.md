@@ -5,10 +5,13 @@ TypeScript makes one key of `None` and `Some("null")`. A tester of the clients t
 
 **The cause.** All left the merging to a constructor, which doesn't say what it drops.
 
-**The fix.** C# refuses a collection that has fewer elements than the body. TypeScript refuses a map that has a key which is no text, if it comes out with fewer entries. A text that the actor writes twice is
-still taken, since it is the same key. A door can skip no delivery, so it writes such a map as a list of pairs.
+**The fix.** C# refuses a collection that has fewer elements than the body. TypeScript and the door keep both entries: the key that was a text gets its place behind it, as in `null#1`.
+A map of texts alone is as it was.
+
+**What the second reader found.** At first TypeScript refused such a map. So one player's word `null`, in a broadcast that also had `None`, ended the process of every subscriber under Node. The door's first fix made a list of
+pairs of it, which would have let one player change the shape that all others read.
 
 **The tests** are `ElementsAreNotMergedInASet`, `keys that differ are not merged` and `keys_that_differ_are_not_merged_in_json`.
 
-**The cost.** A C# game that read a list with repeats as a set must read it as a list. If players choose the keys of a map that also has `None`, one can have it refused, where it used to overwrite that entry.
-A set's elements are counted once more, and so are the keys of a map that aren't texts, or at the door neither all texts nor all integers. Neither was timed.
+**The cost.** A C# game that read a list with repeats as a set must read it as a list.
+A set's elements are counted once more, and the keys of a map are indexed if they aren't all texts, nor at the door all integers. Neither was timed.

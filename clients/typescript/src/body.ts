@@ -102,19 +102,11 @@ class Reader {
   }
 
   #map(count: number): object {
-    const entries = [];
-    let hasOnlyTexts = true;
-    while (entries.length < count) {
-      const key = this.#key();
-      hasOnlyTexts &&= typeof key === "string";
-      entries.push([typeof key === "string" ? key : toJson(key), this.value()]);
-    }
+    const entries: [unknown, unknown][] = [];
+    while (entries.length < count) entries.push([this.#key(), this.value()]);
+    const hasOnlyTexts = entries.every(([key]) => typeof key === "string");
     // Unlike an assignment, this makes `__proto__` a key like any other.
-    const map = Object.fromEntries(entries);
-    if (hasOnlyTexts || Object.keys(map).length === count) return map;
-    throw new RangeError(
-      "keys of a map are the same as texts; have the actor send a list of pairs",
-    );
+    return Object.fromEntries(hasOnlyTexts ? entries : keptApart(entries));
   }
 
   #key(): unknown {
@@ -124,6 +116,24 @@ class Reader {
     this.#isInKey = wasInKey;
     return key;
   }
+}
+
+/**
+ * Keys that differ can be the same as texts, as `None` and `Some("null")` are. Then one that is no
+ * text keeps its name, since a player may have chosen the other. That gets its place behind it.
+ */
+function keptApart(entries: [unknown, unknown][]): [string, unknown][] {
+  const names = entries.map(([key]) => (typeof key === "string" ? key : toJson(key)));
+  const isText = (place: number) => typeof entries[place]?.[0] === "string";
+  const owners = new Map<string, number>();
+  names.forEach((name, place) => {
+    const owner = owners.get(name);
+    if (owner === undefined || (isText(owner) && !isText(place))) owners.set(name, place);
+  });
+  return names.map((name, place) => {
+    while ((owners.get(name) ?? place) !== place) name += `#${place}`;
+    return [name, entries[place]?.[1]];
+  });
 }
 
 /** Unlike `JSON.stringify`, this takes a `bigint`. */

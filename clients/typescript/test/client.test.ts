@@ -83,9 +83,9 @@ test("a login service that gives no token costs only that renewal", async () => 
 test("keys that differ are not merged", async () => {
   using door = await start({});
   const asked = door.room.ask("m", {});
-  // The keys are nil and "null".
-  door.say(answer(1, 1, bytes("82 c0 01 a4 6e756c6c 02")));
-  await assert.rejects(asked, RangeError);
+  // The keys are "null", nil, "null#0" and "red".
+  door.say(answer(1, 1, bytes("84 a4 6e756c6c 00 c0 01 a6 6e756c6c2330 02 a3 726564 03")));
+  assert.deepEqual(await asked, { "null#0#0": 0, null: 1, "null#0": 2, red: 3 });
 });
 
 test("a send just before the game hears of a close gets the reason of that", async () => {

@@ -239,12 +239,12 @@ fn mutated_input_never_panics_and_what_decodes_encodes_again() {
 
 #[test]
 fn keys_that_differ_are_not_merged_in_json() {
-    let shown = |key: &str| {
-        let map = std::collections::BTreeMap::from([(None, 1), (Some(key), 2)]);
-        json::from_message_pack(&typed::encode(&[map]).unwrap())
-    };
-    assert_eq!(shown("null"), json!([{"$entries": [[null, 1], ["null", 2]]}]));
-    assert_eq!(shown("other"), json!([{"null": 1, "other": 2}]));
+    let keys = [Some("null"), None, Some("null#0"), Some("red")];
+    let pairs =
+        (0..).zip(keys).map(|(value, key)| typed::encode(&(key, value)).unwrap()[1..].to_vec());
+    let map = [vec![0x84]].into_iter().chain(pairs).flatten();
+    let expected = json!({"null#0#0": 0, "null": 1, "null#0": 2, "red": 3});
+    assert_eq!(json::from_message_pack(&Vec::from_iter(map)), expected);
 }
 
 #[test]

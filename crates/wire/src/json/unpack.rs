@@ -1,6 +1,6 @@
 //! From MessagePack to JSON, for a client that speaks JSON.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use rmpv::Value as Packed;
 use serde_json::Value;
@@ -39,19 +39,30 @@ fn to_json(packed: Packed) -> Value {
         Packed::String(text) => String::from_utf8_lossy(text.as_bytes()).into(),
         Packed::Binary(bytes) | Packed::Ext(_, bytes) => bytes.into(),
         Packed::Array(items) => items.into_iter().map(to_json).collect(),
-        Packed::Map(fields) if would_merge(&fields) => {
-            let pairs = fields.into_iter().map(|(k, v)| Value::from_iter([to_json(k), to_json(v)]));
-            Value::from_iter([("$entries", Value::from_iter(pairs))])
-        }
-        Packed::Map(fields) => fields.into_iter().map(|(k, v)| (to_key(k), to_json(v))).collect(),
+        Packed::Map(fields) => to_object(fields),
     }
 }
 
-/// Whether keys that differ are the same as texts, as `None` and `Some("null")` are.
-fn would_merge(fields: &[(Packed, Packed)]) -> bool {
+/// Keys that differ can be the same as texts, as `None` and `Some("null")` are. Then one that is no text keeps
+/// its name, since a player may have chosen the other. That gets its place behind it.
+fn to_object(fields: Vec<(Packed, Packed)>) -> Value {
     let keys = || fields.iter().map(|(key, _)| key);
-    let are_alike = keys().all(Packed::is_str) || keys().all(|it| matches!(it, Packed::Integer(_)));
-    !are_alike && BTreeSet::from_iter(keys().cloned().map(to_key)).len() < fields.len()
+    if keys().all(Packed::is_str) || keys().all(|it| matches!(it, Packed::Integer(_))) {
+        return fields.into_iter().map(|(key, value)| (to_key(key), to_json(value))).collect();
+    }
+    let named = Vec::from_iter(fields.into_iter().map(|(k, v)| (k.is_str(), to_key(k), v)));
+    let mut owners = BTreeMap::new();
+    for (place, (is_text, name, _)) in named.iter().enumerate() {
+        let owner = owners.entry(name.clone()).or_insert((*is_text, place));
+        *owner = (*is_text, place).min(*owner);
+    }
+    let entries = named.into_iter().enumerate().map(|(place, (_, mut name, value))| {
+        while owners.get(&name).is_some_and(|(_, owner)| *owner != place) {
+            name = format!("{name}#{place}");
+        }
+        (name, to_json(value))
+    });
+    entries.collect()
 }
 
 fn to_key(key: Packed) -> String {
