@@ -7,7 +7,10 @@ So the session kept the older claims until the door's next reminder.
 
 **The fix.** It also does if this connection couldn't check the accepted one.
 
+**What the second reader found** was another way there, on real nodes, for 18 of 18 clients. A token was set in a stall of 2.7 s, and a spare showed it. The spare was dropped, and the node drained with a pass from before
+the renewal. No `renew` followed, since the token had been in a `hello`. Now only the `hello` of a connection that is then used counts.
+
 **What is left.** Until the new door has the key, messages run with the older claims. To drop the pass at a renewal helps only if the `hello` is yet to be sent. To dial anew would keep a client that renews often from
 ever handing over, and to hold its messages would stop it for as long as the provider is out. None was built. It is a known issue (`known_issue_a_handover_does_not_go_back_to_the_claims_of_an_older_token`).
 
-**The test** is `so is one that only the connection before has accepted, since a pass may be older` in `renewing.script`.
+**The tests** are `so is one that only the connection before has accepted, since a pass may be older` and `so it does if only a spare has shown it, which was dropped` in `renewing.script`.

@@ -147,7 +147,7 @@ namespace Decant.Protocol
             current = new Connection { Link = link, Node = welcome.Node, OpenedAt = now };
             wasConnected = true;
             heartbeat.Restart(now);
-            tokens.ForgetRenewals();
+            tokens.NoteSwitch();
             SendToken();
             channels.OpenAll(welcome.Window, overlapping != null).ForEach(Write);
             if (!channels.HasOverlap) EndOverlap();

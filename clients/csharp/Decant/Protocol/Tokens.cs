@@ -22,7 +22,7 @@ namespace Decant.Protocol
         readonly Queue<string> inRenewals = new Queue<string>();
         /// <summary>The one to show next, the last that was accepted, and that of the last hello unless that had a pass.</summary>
         string newest, accepted, inHello;
-        /// <summary>Whether the last hello that had a token had another than the newest.</summary>
+        /// <summary>Whether the last hello with a token, of a connection that was then used, had another than the newest.</summary>
         bool isNew;
         /// <summary>Whether the next hello shows the accepted one, because a door couldn't check the newest.</summary>
         bool goesBack;
@@ -44,7 +44,6 @@ namespace Decant.Protocol
             inHello = null;
             if (pass != null) return pass;
             inHello = (goesBack ? accepted : null) ?? newest;
-            isNew = inHello != newest;
             goesBack = false;
             return inHello;
         }
@@ -106,9 +105,10 @@ namespace Decant.Protocol
             return inRenewals.Count == 0 && (lacksAccepted || accepted != newest);
         }
 
-        /// <summary>The connection that they were sent on is no longer heard.</summary>
-        public void ForgetRenewals()
+        /// <summary>The connection of the last hello is used from now on. The one before is no longer heard.</summary>
+        public void NoteSwitch()
         {
+            if (inHello != null) isNew = inHello != newest;
             inRenewals.Clear();
             lacksAccepted = false;
         }

@@ -376,7 +376,7 @@ export class Session {
     this.#current = { link, node, openedAt: now, mustHandOver: false };
     this.#wasConnected = true;
     this.#heartbeat.restart(now);
-    this.#tokens.forgetRenewals();
+    this.#tokens.noteSwitch();
     this.#sendToken();
     this.#write(this.#channels.openAll(window, this.#overlap !== undefined));
     if (!this.#channels.hasOverlap) this.#endOverlap();

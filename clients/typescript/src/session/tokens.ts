@@ -11,7 +11,7 @@ export class Tokens {
   #fetchUntil: number | undefined;
   /** The one to show next. */
   #newest: string;
-  /** Whether the last hello that had a token had another. */
+  /** Whether the last hello with a token, of a connection that was then used, had another. */
   #isNew = false;
   #accepted: string | undefined;
   /** Whether the next hello shows that one, because a door couldn't check the newest. */
@@ -38,7 +38,6 @@ export class Tokens {
     this.#inHello = undefined;
     if (pass) return pass;
     this.#inHello = (this.#goesBack ? this.#accepted : undefined) ?? this.#newest;
-    this.#isNew = this.#inHello !== this.#newest;
     this.#goesBack = false;
     return this.#inHello;
   }
@@ -105,8 +104,9 @@ export class Tokens {
     );
   }
 
-  /** The connection that they were sent on is no longer heard. */
-  forgetRenewals(): void {
+  /** The connection of the last hello is used from now on. The one before is no longer heard. */
+  noteSwitch(): void {
+    if (this.#inHello !== undefined) this.#isNew = this.#inHello !== this.#newest;
     this.#inRenewals = [];
     this.#lacksAccepted = false;
   }

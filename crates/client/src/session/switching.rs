@@ -160,7 +160,7 @@ impl Session {
         self.frames.retain(|(to, _)| self.overlap.is_some_and(|(old, _)| *to == old));
         self.was_connected = true;
         self.heartbeat.restart(now);
-        self.tokens.forget_renewals();
+        self.tokens.note_switch();
         self.send_token();
         let overlaps = self.overlap.is_some();
         self.channels.open_all(window, overlaps, |frame| self.frames.push_back((link, frame)));

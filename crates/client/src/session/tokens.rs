@@ -27,7 +27,7 @@ pub(super) struct Tokens {
     fetch: Fetch,
     /// The one to show next.
     newest: String,
-    /// Whether the last hello that had a token had another.
+    /// Whether the last hello with a token, of a connection that was then used, had another.
     is_new: bool,
     accepted: Option<String>,
     /// Whether the next hello shows that one, because a door couldn't check the newest.
@@ -74,7 +74,6 @@ impl Tokens {
         pass.unwrap_or_else(|| {
             let goes_back = std::mem::take(&mut self.goes_back);
             let token = self.accepted.as_ref().filter(|_| goes_back).unwrap_or(&self.newest);
-            self.is_new = *token != self.newest;
             self.in_hello.insert(token.clone()).clone()
         })
     }
@@ -101,7 +100,7 @@ impl Tokens {
     pub(super) fn note_welcome(&mut self) {
         self.fetch = Fetch::Unasked;
         let is_best = |token: &String| *token == self.newest || self.accepted.is_none();
-        self.accepted = self.in_hello.take().filter(is_best).or(self.accepted.take());
+        self.accepted = self.in_hello.clone().filter(is_best).or(self.accepted.take());
     }
 
     /// The door may lack the keys for the newest token, so that takes turns with the accepted one.
@@ -142,8 +141,9 @@ impl Tokens {
             && (self.lacks_accepted || self.accepted.as_ref() != Some(&self.newest))
     }
 
-    /// The connection that they were sent on is no longer heard.
-    pub(super) fn forget_renewals(&mut self) {
+    /// The connection of the last hello is used from now on. The one that had the renewals is no longer heard.
+    pub(super) fn note_switch(&mut self) {
+        self.is_new = self.in_hello.take().map_or(self.is_new, |it| it != self.newest);
         self.in_renewals.clear();
         self.lacks_accepted = false;
     }
