@@ -579,3 +579,41 @@ of its move died in an outage. A timer of 40 s fired within 10 s, when all nodes
 
 At 3f011b9, with clients that keep joining on old connections, seed 3998122338 passed 21 episodes. Seed 128248914, without doors, failed once with a wait of 5.33 s where 5 s are promised, while a build shared its cores.
 It passed when it was run alone, with 3.58 s. That the build was the cause is not proven.
+
+## Against the frozen list, at 2498c29
+
+Somebody who wrote none of the runtime checked [the list](../testing/audit/promises.md) again, on eight cores of a shared machine, with up to five runs at once. The disks were in memory.
+Each seed was fresh, and these are all the runs under load. Except by a salvage, none lost, repeated or reordered an acknowledged message, and none showed two owners.
+
+| commit | seed | what | turns | verdict |
+| --- | --- | --- | --- | --- |
+| 2498c29c | 897894382 | the standard audit, 104 episodes | 7,354,194 | **failed** (52, 53) |
+| 2498c29c | 151697 | the recorder: overlapping faults, releases and a restore | 109,576 | passed |
+| 2498c29c | 955073 | single faults and partial cuts, with doors and TLS | 100,063 | passed |
+| 2498c29c | 497370 | hangs, crashes and a worn store | 58,650 | passed |
+| 2498c29c | 955434 | large states and bursts | 77,269 | passed |
+| 2498c29c | 203198 | behind an HAProxy that is starved or frozen, also during drains | 65,329 | passed |
+| 2498c29c | 653485 | wrong clocks | 60,096 | passed |
+| 2498c29c | 648104 | a salvage, with three disks lost | 17,299 | **failed** (56) |
+| 2498c29c | 288464 | five of twenty nodes starved; two emptied themselves at once | 39,997 | passed |
+| 2498c29c | 204011 | a starved node | 24,274 | passed |
+| 2498c29c | 185381 | a restored and a full etcd, a long outage, partial cuts and quick moves | 97,195 | passed |
+| 2498c29c | 492056 | drains without doors, with tokens that are too old to resume | 14,868 | passed |
+| 8fe953ad | 952831 | overlapping faults, releases, outages of the store and a restore | 74,351 | passed |
+| 8fe953ad | 895625 | wrong clocks | 59,946 | passed |
+
+The recorder's raw clients now speak `again`, `joining` and `repeat`. Its checker knows the three things of finding 51, and also demands that a message which a library refuses never runs. It noticed all 11 errors that were planted in the record of 151697.
+
+Of the 98 scripts that first showed the bugs of d22bcac, 96 held, one of them with the line `# end` in `token.key`, as before. The other two are findings 54 and 55. One run cut the power 14 times, and lost none of 31,445 turns.
+The recorder's short cases held, so 50 is mended. In one, a node with 13,910 awake actors and 5,000 plain connections drained in 4.0 s. The four known issues that were played at d6dc2fb7 all showed again.
+
+The lab ran `fleet-200.toml` three times and `rolling-50.toml` once at 2498c29c, on the whole machine. All four passed, with no reconnect. The first three had waits of 17, 56 and 39 s, and the last of 1.2 s.
+
+52. **A starved node again gave no status for 10 s,** as in 48. It had 0.041 cores, and its log shows that it had just begun to empty itself.
+53. **One of six nodes emptied itself, though all were starved alike.** Each had 0.214 cores. That node's syncs took 52 ms against its neighbours' 2, which on a disk in memory can only be its lack of CPU time.
+    It was well again after 30 s, and kept its id and its connections. This showed once, and was not traced further.
+54. **A starved node was declared dead, and 107 clients resumed.** It had gone from full speed to 0.019 cores 2.6 s before, and nothing was lost. Two more runs with that quota passed. At d6dc2fb7 the same case gave the node 0.042 cores.
+    We infer that it was silent for 1.5 s before any slow pong had earned it patience. The guarantees allow that, and the frozen list doesn't.
+55. **`directory recover` refused an old case, in which all nodes die together with etcd.** That is [the cost of a fix](bug-a-node-that-died-with-etcd-was-believed.md). The case holds if the command names them with `--without`, and also if the nodes outlive etcd by 5 s.
+56. **Four messages seemed to run twice after a salvage. The recorder was wrong.** The salvage had taken back the end of an actor's life, so the game archived that life twice, and both copies begin with the very same turns.
+    The checker allowed that for letters only. It now does for messages too, if the turn has the same hash and is older than the loss, and the record then passes.
