@@ -70,16 +70,17 @@ fn a_drain_that_waits_for_the_steady_drain_of_a_writer_is_not_named() {
     let patient = |plan: &mut Plan| plan.config.failure_timeout = Duration::from_secs(15);
     tell_with(patient, |world| {
         let writer = world.owner(SAVED)?;
-        let id = world.node_on(writer);
-        let keeps = |host: &usize| {
-            let segments = world.machines[*host].disk.inventory().segments;
-            *host != writer && segments.iter().any(|(segment, _)| Some(segment.writer) == id)
-        };
-        let keeper = (0..5).find(keeps).expect("a log has three replicas");
         world.machines[writer].slowness =
             Slowness { until: u64::MAX, pass: 150 * MILLISECOND, ..Slowness::default() };
         world.order_drain(writer, Command::Drain);
         world.run_for(SECOND)?;
+        let id = world.node_on(writer);
+        let newest_segment = |host: &usize| {
+            let segments = world.machines[*host].disk.inventory().segments;
+            segments.iter().filter(|it| Some(it.0.writer) == id).map(|it| it.0.number).max()
+        };
+        let others = (0..5).filter(|host| *host != writer);
+        let keeper = others.max_by_key(newest_segment).expect("five run");
         world.order_drain(keeper, Command::Drain);
         world.run_for(14 * SECOND)?;
         let status = world.status(keeper)?;
