@@ -18,3 +18,6 @@ and so does a member's word that its answer is *coming*. Such a member is waited
 **The cost.** After a death, each busy node exchanges three small messages with every member, and looks through its awake actors twice. While some member's mail is late, a dead node's clients are reported that much later.
 Otherwise they are reported sooner than before, since that no longer waits for a sweep.
 That delay breaks the old bound of guarantee 15, as a second reader showed: `known_issue_a_dead_nodes_client_is_away_in_time_however_late_another_nodes_mail_is`.
+
+**Why that stays.** The client may have resumed at the late node, and its attach is then in that mail. A new owner that stops waiting reports a player as away who is there, which is the bug above. The late node could send its attaches ahead of its
+mail, but each must stay in order with its session's messages. A list of its sessions could overtake, at the cost of one such list from a node that is overloaded already, for each announcement. That was not built.
