@@ -13,7 +13,7 @@ state that can't be read again, and its actor halted later. And a handler that r
 
 A whole read-back in each check would make `REPLAY` as dear as a save. So `crates/wire/src/typed/checker.rs` reads back an *excerpt*: the state without those elements of its large collections that
 came back before. That proves as much only if each element is read without regard to the others. The reader therefore watches who gets a large collection (`bulk.rs`). If that may be the game's own
-code, or if the state has an untagged enum, it is read whole from then on. So it is if an excerpt doesn't come back, and only a whole read-back ever refuses a turn.
+code, it is read whole from then on, as one with an untagged enum [was at first](bug-one-untagged-enum-slowed-every-check.md). So it is if an excerpt doesn't come back, and only a whole read-back ever refuses a turn.
 
 **What was tried, and dropped.**
 

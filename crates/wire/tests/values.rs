@@ -633,18 +633,90 @@ fn a_checker_notices_a_variant_that_has_become_its_look_alike() {
 }
 
 #[test]
-fn a_checker_reads_back_little_more_than_what_has_changed() {
-    thread_local!(static READS: Cell<usize> = const { Cell::new(0) });
-
+fn a_checker_notices_a_look_alike_wherever_and_whenever_its_enum_first_occurs() {
     #[derive(Serialize, Deserialize)]
-    #[serde(from = "u64")]
-    struct Counted(u64);
-    impl From<u64> for Counted {
-        fn from(number: u64) -> Self {
-            READS.set(READS.get() + 1);
-            Self(number)
+    struct Market {
+        best: Lot,
+        stalls: BTreeMap<u32, Vec<Lot>>,
+    }
+    let (offered, sold) = (Lot::Offered { price: 5 }, Lot::Sold { price: 5 });
+    let mut stalls = BTreeMap::from_iter((0..5000).map(|it| (it, Vec::new())));
+    let mut checker = Checker::default();
+    checker.check(&stalls, usize::MAX).unwrap();
+    for (lot, is_sound) in [(&sold, false), (&offered, true), (&sold, false), (&offered, true)] {
+        stalls.insert(2500, vec![lot.clone()]);
+        assert_eq!(checker.check(&stalls, usize::MAX).is_ok(), is_sound);
+    }
+
+    let (mut market, mut checker) = (Market { best: offered.clone(), stalls }, Checker::default());
+    checker.check(&market, usize::MAX).unwrap();
+    market.best = sold.clone();
+    assert!(checker.check(&market, usize::MAX).is_err());
+
+    let mut checker = Checker::default();
+    checker.check(&offered, usize::MAX).unwrap();
+    assert!(checker.check(&sold, usize::MAX).is_err());
+}
+
+#[test]
+fn a_checker_reads_elements_again_that_have_become_another_type() {
+    #[derive(Clone, Serialize, Deserialize)]
+    #[serde(into = "u32", try_from = "u32")]
+    struct Seat(u32);
+    impl From<Seat> for u32 {
+        fn from(seat: Seat) -> Self {
+            seat.0
         }
     }
+    impl TryFrom<u32> for Seat {
+        type Error = &'static str;
+        fn try_from(number: u32) -> Result<Self, Self::Error> {
+            if number == 12_500 { Err("that seat is gone") } else { Ok(Self(number)) }
+        }
+    }
+    #[derive(Serialize, Deserialize)]
+    enum Phase<A, B> {
+        Asked(A),
+        Given(B),
+    }
+    fn change<A: Serialize + DeserializeOwned, B: Serialize + DeserializeOwned>(from: A, to: B) {
+        let mut checker = Checker::default();
+        checker.check(&Phase::<A, B>::Asked(from), usize::MAX).unwrap();
+        assert!(checker.check(&Phase::<A, B>::Given(to), usize::MAX).is_err());
+    }
+    let (all, seats) = (|| 0..25_000, || (0..25_000).map(Seat));
+    change(Vec::<u32>::from_iter(all()), Vec::from_iter(seats()));
+    change(BTreeMap::from_iter(all().zip(all())), BTreeMap::from_iter(all().zip(seats())));
+}
+
+thread_local!(static READS: Cell<usize> = const { Cell::new(0) });
+
+#[derive(Serialize, Deserialize)]
+#[serde(from = "u64")]
+struct Counted(u64);
+
+impl From<u64> for Counted {
+    fn from(number: u64) -> Self {
+        READS.set(READS.get() + 1);
+        Self(number)
+    }
+}
+
+#[test]
+fn a_checker_reads_back_little_of_a_state_that_has_untagged_enums() {
+    let lot = Lot::Offered { price: 5 };
+    let all = Vec::from_iter((0..50_000).map(|it| (Counted(it << 32), lot.clone())));
+    let (mut state, mut checker) = ((lot, all), Checker::default());
+    checker.check(&state, usize::MAX).unwrap();
+    READS.take();
+    state.1[25_000].0 = Counted(1);
+    let summary = checker.check(&state, usize::MAX).unwrap();
+    assert!(READS.get() < 5000, "{}", READS.get());
+    assert_eq!(summary.digest, decant_wire::typed::digest(&state).unwrap());
+}
+
+#[test]
+fn a_checker_reads_back_little_more_than_what_has_changed() {
     #[derive(Serialize, Deserialize)]
     enum Board {
         Open { list: Option<Box<Newtype<Vec<Counted>>>>, map: HashMap<u64, Counted> },

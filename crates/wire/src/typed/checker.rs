@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bulk::LARGE_BYTES;
 use super::reader::Reader;
+use super::variants::Untagged;
 use super::writer::{Fingerprint, Writer};
 use super::{BodyError, keep};
 
@@ -32,6 +33,8 @@ const HEAD_GROWTH: usize = 4;
 pub struct Checker {
     /// The batches that the state had at its last check.
     known: HashSet<u64>,
+    /// The untagged enums that it has had. A batch is known only with their variants.
+    untagged: Untagged,
     /// Whether the type is of a sort that an excerpt says nothing about.
     reads_whole: bool,
 }
@@ -62,20 +65,30 @@ impl Checker {
         T: Serialize + DeserializeOwned,
     {
         let mut bytes = Vec::new();
-        let (frame, excerpt) =
-            Writer::excerpt(Some(&mut bytes), Excerpt::without(&self.known), value)?;
-        let digest = excerpt.digest(frame);
-        let Excerpt { batches, kept, left_out, has_twin_keys, .. } = excerpt;
+        let excerpt = Excerpt::without(&self.known, &self.untagged);
+        let (frame, excerpt) = Writer::excerpt(Some(&mut bytes), excerpt, value)?;
+        let (digest, written) = (excerpt.digest(frame), excerpt.of_what_is_kept(frame));
+        let Excerpt { batches, left_out, has_twin_keys, .. } = excerpt;
         let summary = Summary { digest, bytes: bytes.len() + left_out };
         if summary.bytes > most_bytes {
             return Ok(summary);
         }
         // A type may well index into a list that it takes to be complete.
-        let read = AssertUnwindSafe(|| comes_back::<T>(&bytes, (frame, kept)));
-        if self.reads_whole || has_twin_keys || !catch_unwind(read).unwrap_or(false) {
-            bytes.clear();
-            keep(&mut bytes, value, most_bytes)?;
-            self.reads_whole = true;
+        let read = AssertUnwindSafe(|| comes_back::<T>(&bytes, written, &self.untagged));
+        let may_read = !self.reads_whole && !has_twin_keys;
+        match may_read.then(|| catch_unwind(read).ok()).flatten().flatten() {
+            Some(untagged) => {
+                // The variants of an enum that was unknown weren't compared.
+                if self.untagged.learn(untagged) {
+                    drop(bytes);
+                    return self.check(value, most_bytes);
+                }
+            }
+            None => {
+                bytes.clear();
+                keep(&mut bytes, value, most_bytes)?;
+                (self.reads_whole, self.untagged) = (true, Untagged::default());
+            }
         }
         self.known = batches;
         Ok(summary)
@@ -84,33 +97,41 @@ impl Checker {
 
 /// The digest that a [`Checker`] would give, without its check.
 pub fn digest<T: Serialize>(value: &T) -> Result<Digest, BodyError> {
-    let nothing = HashSet::new();
-    let (frame, excerpt) = Writer::excerpt(None, Excerpt::without(&nothing), value)?;
+    let (nothing, no_enums) = Default::default();
+    let (frame, excerpt) = Writer::excerpt(None, Excerpt::without(&nothing, &no_enums), value)?;
     Ok(excerpt.digest(frame))
 }
 
-/// Whether an excerpt is read as what was `written`. That can't be said of one with an untagged enum, whose
-/// variant may change while its batch stays the same, nor if the game's code sees a large collection.
-fn comes_back<T: Serialize + DeserializeOwned>(bytes: &[u8], written: (Fingerprint, u64)) -> bool {
+/// The untagged enums in an excerpt, if it is read as what was `written`. That can't be said if the game's
+/// code sees a large collection.
+fn comes_back<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+    written: Fingerprint,
+    untagged: &Untagged,
+) -> Option<Untagged> {
     let mut reader = Reader::sparing(bytes);
-    let Ok(copy) = reader.part(PhantomData::<T>) else { return false };
+    let copy = reader.part(PhantomData::<T>).ok()?;
     let nothing = HashSet::new();
-    !reader.bulk.is_handled()
-        && reader.into_untagged().is_empty()
-        && Writer::excerpt(None, Excerpt::without(&nothing), &copy)
-            .is_ok_and(|(frame, again)| (frame, again.kept) == written)
+    let is_same = !reader.bulk.is_handled()
+        && Writer::excerpt(None, Excerpt::without(&nothing, untagged), &copy)
+            .is_ok_and(|(frame, again)| again.of_what_is_kept(frame) == written);
+    is_same.then(|| reader.into_untagged())
 }
 
 /// Takes the elements of the outermost collections from a writer, whose own fingerprint then has only the
 /// *frame* around them.
 pub(super) struct Excerpt<'a> {
     known: &'a HashSet<u64>,
+    pub(super) untagged: &'a Untagged,
     batches: HashSet<u64>,
     /// The sum of the fingerprints of all elements, and of those that are not left out.
     all: u64,
     kept: u64,
     /// The sum of the orders of all collections, at any depth.
     order: u64,
+    /// The sum of the untagged enums that are not left out, each with its variant. Their places don't matter,
+    /// since one comes back as the same variant anywhere. The digest lacks them, as only a read-back finds them.
+    variants: u64,
     /// How many bytes are left out.
     left_out: usize,
     /// Whether a key that is kept is written as one that is left out. A load would merge the two.
@@ -127,8 +148,11 @@ struct Collection {
     /// The batch's elements, and the sum of their fingerprints.
     count: usize,
     sum: u64,
-    /// The excerpt's `order` when the batch began.
+    /// The excerpt's `order` and `variants` when the batch began.
     order_before: u64,
+    variants_before: u64,
+    /// A hash of the elements' types. A converted type may refuse what came back as another.
+    types: u64,
     /// How many elements are left out.
     left_out: usize,
     /// The fingerprints of a map's or a set's keys, with those of the current batch among the kept.
@@ -137,14 +161,16 @@ struct Collection {
 }
 
 impl<'a> Excerpt<'a> {
-    fn without(known: &'a HashSet<u64>) -> Self {
+    fn without(known: &'a HashSet<u64>, untagged: &'a Untagged) -> Self {
         let batches = HashSet::with_capacity(known.len());
         Self {
             known,
+            untagged,
             batches,
             all: 0,
             kept: 0,
             order: 0,
+            variants: 0,
             left_out: 0,
             has_twin_keys: false,
             collections: 0,
@@ -156,6 +182,10 @@ impl<'a> Excerpt<'a> {
         Digest { contents: frame.and(self.all).0, order: self.order }
     }
 
+    fn of_what_is_kept(&self, frame: Fingerprint) -> Fingerprint {
+        frame.and(self.kept).and(self.variants)
+    }
+
     /// Returns whether the collection whose elements begin at `start` is an outermost one.
     pub(super) fn begin(&mut self, start: usize) -> bool {
         let is_outermost = self.open.is_none();
@@ -164,6 +194,7 @@ impl<'a> Excerpt<'a> {
                 start,
                 batch_start: start,
                 order_before: self.order,
+                variants_before: self.variants,
                 ..Collection::default()
             });
             self.collections += 1;
@@ -186,7 +217,8 @@ impl<'a> Excerpt<'a> {
         }
         // An element may come back only while a list in it is sorted.
         let order = self.order.wrapping_sub(std::mem::replace(&mut open.order_before, self.order));
-        let batch = Fingerprint(open.sum).and(order).0;
+        let variants = self.variants.wrapping_sub(open.variants_before);
+        let batch = Fingerprint(open.sum).and(order).and(variants).and(open.types).0;
         let is_repeated_key = !self.batches.insert(batch) && !open.kept_keys.is_empty();
         // What is kept must be large, for the reader to watch who gets it.
         if open.batch_start - open.start >= LARGE_BYTES
@@ -198,15 +230,26 @@ impl<'a> Excerpt<'a> {
             out.truncate(open.batch_start);
             self.left_out += bytes;
             open.left_out += open.count;
+            self.variants = open.variants_before;
         } else {
             self.kept = self.kept.wrapping_add(open.sum);
         }
         (open.batch_start, open.count, open.sum) = (out.len(), 0, 0);
+        open.variants_before = self.variants;
     }
 
     #[inline]
     pub(super) fn add_key(&mut self, key: Fingerprint) {
         self.open.as_mut().expect("its collection has begun").kept_keys.push(key.0);
+    }
+
+    pub(super) fn add_type(&mut self, name: &str) {
+        let open = self.open.as_mut().expect("its collection has begun");
+        open.types = Fingerprint::of_name(name).and(open.types).0;
+    }
+
+    pub(super) fn add_variant(&mut self, with_its_contents: Fingerprint) {
+        self.variants = self.variants.wrapping_add(with_its_contents.0);
     }
 
     pub(super) fn add_order(&mut self, of_a_collection: Fingerprint) {

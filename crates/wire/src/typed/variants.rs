@@ -43,6 +43,13 @@ impl Untagged {
         }
     }
 
+    /// Adds those of `more`, and returns whether any was new.
+    pub(super) fn learn(&mut self, mut more: Self) -> bool {
+        more.0.retain(|(new, _)| self.0.iter().all(|(id, _)| id != new));
+        self.0.extend(&more.0);
+        !more.is_empty()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

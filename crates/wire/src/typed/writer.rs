@@ -125,13 +125,14 @@ impl<'a> Writer<'a> {
         excerpt: Excerpt<'a>,
         value: &T,
     ) -> Result<(Fingerprint, Excerpt<'a>), BodyError> {
-        let mut writer = Self { excerpt: Some(excerpt), ..Self::new(out) };
+        let untagged = excerpt.untagged;
+        let mut writer = Self { out, excerpt: Some(excerpt), ..Self::comparing(untagged) };
         Ok((writer.whole(value)?, writer.excerpt.expect("it was just given")))
     }
 
     /// Writes a value that is to be read back, and fails if the links of its longest chain may be too large.
     pub(super) fn whole<T: Serialize>(&mut self, value: &T) -> Written {
-        let fingerprint = value.serialize(&mut *self)?;
+        let fingerprint = self.part(value)?;
         let chain_bytes: usize = self.widths.iter().sum();
         if chain_bytes > MAX_CHAIN_BYTES { Err(too_much_stack()) } else { Ok(fingerprint) }
     }
@@ -150,7 +151,12 @@ impl<'a> Writer<'a> {
         if let Some((labels, outer)) = self.labels.as_mut().zip(outer) {
             labels.leave(outer);
         }
-        Ok(variant.map_or(fingerprint, |it| fingerprint.and(it)))
+        match (variant.map(|it| fingerprint.and(it)), &mut self.excerpt) {
+            (Some(variant), Some(excerpt)) => excerpt.add_variant(variant),
+            (Some(variant), None) => return Ok(variant),
+            (None, _) => {}
+        }
+        Ok(fingerprint)
     }
 
     /// Labels the next item.
@@ -525,6 +531,16 @@ impl Container<'_, '_> {
         self.push(it)
     }
 
+    /// Tells the writer's excerpt of a type in the first entry, before that is pushed.
+    #[inline]
+    fn note_type<T: ?Sized>(&mut self) {
+        if self.count == 0
+            && let Some(excerpt) = self.writer.excerpt.as_mut().filter(|_| self.is_excerpted)
+        {
+            excerpt.add_type(type_name::<T>());
+        }
+    }
+
     /// Tells the writer's excerpt of the key that was just pushed.
     #[inline]
     fn end_key(&mut self) {
@@ -613,6 +629,7 @@ impl SerializeSeq for Container<'_, '_> {
     type Error = BodyError;
 
     fn serialize_element<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), BodyError> {
+        self.note_type::<T>();
         self.push(value)?;
         if self.is_set {
             self.end_key();
@@ -631,12 +648,14 @@ impl SerializeMap for Container<'_, '_> {
     type Error = BodyError;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), BodyError> {
+        self.note_type::<T>();
         self.fingerprint = self.fingerprint.and(self.writer.part(key)?.0);
         self.end_key();
         Ok(())
     }
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), BodyError> {
+        self.note_type::<T>();
         self.push(value).map(|()| self.end_entry(Term::Map))
     }
 
