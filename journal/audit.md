@@ -601,6 +601,7 @@ Each seed was fresh, and these are all the runs under load. Except by a salvage,
 | 2498c29c | 492056 | drains without doors, with tokens that are too old to resume | 14,868 | passed |
 | 8fe953ad | 952831 | overlapping faults, releases, outages of the store and a restore | 74,351 | passed |
 | 8fe953ad | 895625 | wrong clocks | 59,946 | passed |
+| 8fe953ad | 829811301 | the audit, 24 episodes | 1,188,762 | passed |
 
 The recorder's raw clients now speak `again`, `joining` and `repeat`. Its checker knows the three things of finding 51, and also demands that a message which a library refuses never runs. It noticed all 11 errors that were planted in the record of 151697.
 
@@ -608,6 +609,8 @@ Of the 98 scripts that first showed the bugs of d22bcac, 96 held, one of them wi
 The recorder's short cases held, so 50 is mended. In one, a node with 13,910 awake actors and 5,000 plain connections drained in 4.0 s. The four known issues that were played at d6dc2fb7 all showed again.
 
 The lab ran `fleet-200.toml` three times and `rolling-50.toml` once at 2498c29c, on the whole machine. All four passed, with no reconnect. The first three had waits of 17, 56 and 39 s, and the last of 1.2 s.
+One more run, with seed 13524, had 200 nodes and 1,000,000 actors on the eight cores, and 4,500 streams. Five nodes drained, one was killed and lost its disk, the directory was down for 6 s, and one node was paused for as long.
+It had no error in 80,484 messages, and its longest wait was 2.3 s. Only clients of the two harmed nodes resumed.
 
 52. **A starved node again gave no status for 10 s,** as in 48. It had 0.041 cores, and its log shows that it had just begun to empty itself.
 53. **One of six nodes emptied itself, though all were starved alike.** Each had 0.214 cores. That node's syncs took 52 ms against its neighbours' 2, which on a disk in memory can only be its lack of CPU time.
