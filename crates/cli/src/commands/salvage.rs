@@ -1,9 +1,11 @@
 //! `salvage`.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use clap::Args;
-use decant_admin::ClientError;
 use decant_core::{
     api::operator::{Command, Loss, MemberStatus, Reply, Standing},
     ids::{NodeId, Range},
@@ -44,14 +46,14 @@ impl Salvage {
             let why = format!("no dead node named {name} waits to be recovered");
             return Err(Kind::Usage.because(why));
         }
-        let mut losses = BTreeMap::new();
+        let mut losses = BTreeMap::<_, Reports>::new();
         let ended = interruptible(async {
             let waited = timeout(self.timeout.into(), self.wait(cluster, dead, &mut losses)).await;
             let late = "some actors don't run yet; `decant status` says why";
-            Ok(waited.map_err(|_| Kind::TimedOut.because(late))??)
+            waited.map_err(|_| Kind::TimedOut.because(late))?
         });
         let ended = ended.await;
-        let losses: Vec<_> = losses.into_values().collect();
+        let losses: Vec<_> = losses.into_values().flat_map(|it| it.losses).collect();
         if ended.is_ok() || !losses.is_empty() {
             output.result(&losses, || self.describe(&losses));
         }
@@ -71,29 +73,47 @@ impl Salvage {
     async fn wait(
         &self,
         cluster: &Cluster,
-        mut left: Vec<&MemberStatus>,
-        losses: &mut BTreeMap<NodeId, Loss>,
-    ) -> Result<(), ClientError> {
+        dead: Vec<&MemberStatus>,
+        losses: &mut BTreeMap<NodeId, Reports>,
+    ) -> Result<(), Failure> {
+        let (mut left, mut asked, mut answered) = (dead.clone(), BTreeMap::new(), BTreeSet::new());
         while !left.is_empty() {
             let members = cluster.ready_node().await?.cluster().await?.members;
             let live = members.iter().filter(|it| it.standing != Standing::Dead);
-            let live: Vec<_> =
-                live.map(|it| cluster.entry.at(&it.identity.admin_address)).collect();
+            let live: Vec<_> = live.map(|it| &it.identity).collect();
+            asked.extend(live.iter().map(|it| (it.id, it.name.clone())));
+            let nodes: Vec<_> = live.iter().map(|it| cluster.entry.at(&it.admin_address)).collect();
+            answered = live.iter().map(|it| it.id).collect();
             for dead in left.iter().map(|it| it.identity.id) {
                 let order = Command::Salvage { dead, start_empty: self.start_empty };
-                for reply in join_all(live.iter().map(|node| node.command(order.clone()))).await {
-                    if let Ok(Reply::Loss(loss)) = reply {
-                        losses.insert(dead, loss);
+                let replies = join_all(nodes.iter().map(|node| node.command(order.clone()))).await;
+                let mut reported = Vec::new();
+                for (node, reply) in live.iter().zip(replies) {
+                    match reply {
+                        Ok(Reply::Loss(loss)) => reported.push(loss),
+                        Ok(_) => {}
+                        Err(_) => _ = answered.remove(&node.id),
                     }
                 }
+                losses.entry(dead).or_default().add(reported);
             }
             left.retain(|MemberStatus { identity, .. }| {
                 members.iter().any(|it| it.identity.id == identity.id)
-                    && !losses.get(&identity.id).is_some_and(|loss| self.is_stuck(loss))
+                    && !losses[&identity.id].losses.iter().any(|loss| self.is_stuck(loss))
             });
             sleep(POLL_INTERVAL).await;
         }
-        Ok(())
+        // Only the node that has worked a loss out knows of it.
+        asked.retain(|id, _| !answered.contains(id));
+        match dead.iter().find(|it| !losses[&it.identity.id].name_all_of(it.share)) {
+            Some(dead) if !asked.is_empty() => Err(Kind::Failed.because(format!(
+                "more actors of {} may have lost turns than are listed, since {} stopped answering; look \
+                 for \"an operator has accepted a loss\" in the log there",
+                dead.identity.name,
+                Vec::from_iter(asked.into_values()).join(" and ")
+            ))),
+            _ => Ok(()),
+        }
     }
 
     fn is_stuck(&self, loss: &Loss) -> bool {
@@ -130,5 +150,89 @@ impl Salvage {
             }
         }
         if lines.is_empty() { "No turn had to be given up.".into() } else { lines.join("\n") }
+    }
+}
+
+/// What is said of one dead node. If another node takes its recovery over, that reports only on the actors
+/// which are still stopped, and perhaps from less than the first one had.
+#[derive(Default)]
+struct Reports {
+    heard: Vec<Loss>,
+    /// The same, without what another report has said, or has made untrue.
+    losses: Vec<Loss>,
+}
+
+impl Reports {
+    /// Takes in one round of answers, in which nothing says which is the newest.
+    fn add(&mut self, mut reported: Vec<Loss>) {
+        reported.retain(|it| !self.heard.contains(it));
+        self.heard.extend(reported.clone());
+        for old in &mut self.losses {
+            old.empty.retain(|range| !reported.iter().any(|it| it.ranges.contains(range)));
+        }
+        for mut new in reported {
+            let all_empty = Vec::from_iter(self.losses.iter().flat_map(|it| it.empty.clone()));
+            new.empty.retain(|range| !all_empty.contains(range));
+            let is_said = |range| {
+                self.losses.iter().any(|it| it.since <= new.since && it.ranges.contains(range))
+            };
+            if new.ranges.iter().all(is_said) {
+                (new.ranges, new.actors) = (Vec::new(), 0);
+            }
+            self.losses.push(new);
+        }
+        self.losses.retain(|it| !it.ranges.is_empty() || !it.empty.is_empty());
+    }
+
+    /// Whether they are about that much of all ids.
+    fn name_all_of(&self, share: f64) -> bool {
+        let named = self.losses.iter().flat_map(|it| it.ranges.iter().chain(&it.empty));
+        let shares = BTreeMap::from_iter(named.map(|range| (range.first, range.share())));
+        shares.values().sum::<f64>() >= share - 1e-9
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_core::time::WallTime;
+
+    use super::*;
+
+    /// The ids are cut into quarters, which go by their numbers.
+    fn loss(ranges: &[usize], empty: &[usize], since: u64) -> Loss {
+        let quarters = |all: &[usize]| all.iter().map(|it| Range::ALL.parts(0.25)[*it]).collect();
+        let (actors, since) = (ranges.len() as u64, Some(WallTime(since)));
+        let (ranges, empty) = (quarters(ranges), quarters(empty));
+        Loss { node: "n1".into(), ranges, actors, since, from_store: true, empty }
+    }
+
+    fn after(rounds: &[&Loss]) -> Reports {
+        let mut reports = Reports::default();
+        rounds.iter().for_each(|it| reports.add(vec![Loss::clone(it)]));
+        reports
+    }
+
+    #[test]
+    fn a_later_report_adds_to_the_first_and_does_not_replace_it() {
+        let first = loss(&[0, 1, 2], &[], 5);
+        assert_eq!(
+            after(&[&first, &first, &loss(&[2], &[], 5)]).losses,
+            std::slice::from_ref(&first)
+        );
+        for more in [loss(&[2], &[], 4), loss(&[2, 3], &[], 5), loss(&[], &[2], 5)] {
+            assert_eq!(after(&[&first, &more, &first]).losses, [first.clone(), more]);
+        }
+    }
+
+    #[test]
+    fn a_range_that_is_salvaged_after_all_is_no_longer_called_empty() {
+        let (first, second) = (loss(&[0], &[1], 5), loss(&[1], &[], 5));
+        assert_eq!(after(&[&first, &second, &first]).losses, [loss(&[0], &[], 5), second]);
+    }
+
+    #[test]
+    fn it_shows_if_the_first_report_was_never_heard() {
+        let reports = after(&[&loss(&[1], &[2], 5), &loss(&[1], &[], 4)]);
+        assert_eq!([0.5, 0.75].map(|share| reports.name_all_of(share)), [true, false]);
     }
 }
