@@ -2,7 +2,8 @@
 //! the loss.
 //!
 //! It reads what the surviving replicas have, and then looks in the object store for an index that
-//! is newer still. An index counts only if the store has every object that it names.
+//! is newer still. An index may have been uploaded before the packs of its own checkpoint, so one
+//! that lacks any of those is the last resort. Any other object that is gone stops only its own actors.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +16,7 @@ use crate::stored::{ObjectId, PREFIX};
 enum Step {
     Log(Reading),
     Listing(RequestId),
-    Index(Reading),
+    Index(ObjectId, Reading),
 }
 
 pub(super) struct Salvage {
@@ -25,17 +26,19 @@ pub(super) struct Salvage {
     stored: BTreeSet<ObjectId>,
     /// The dead node's indexes that are newer than `from_log` and yet to be tried, the newest last.
     indexes: Vec<ObjectId>,
+    /// What the newest of them gave that lacks a pack of its own.
+    last_resort: Option<RecoveredState>,
 }
 
 impl Salvage {
     pub(super) fn new(dead: NodeId, log: Reading) -> Self {
         let (from_log, stored, indexes) = Default::default();
-        Self { dead, step: Step::Log(log), from_log, stored, indexes }
+        Self { dead, step: Step::Log(log), from_log, stored, indexes, last_resort: None }
     }
 
     pub(super) fn reading(&mut self) -> Option<&mut Reading> {
         match &mut self.step {
-            Step::Log(reading) | Step::Index(reading) => Some(reading),
+            Step::Log(reading) | Step::Index(_, reading) => Some(reading),
             Step::Listing(_) => None,
         }
     }
@@ -67,24 +70,29 @@ impl Salvage {
                 self.indexes = self.stored.iter().filter(is_newer).copied().collect();
                 self.indexes.sort_by_key(|index| index.checkpoint);
             }
-            Step::Index(reading) => match reading.advance(cx, budget) {
+            Step::Index(index, reading) => match reading.advance(cx, budget) {
                 Ok(None) => return None,
-                Ok(Some(state)) if state.objects().all(|it| self.stored.contains(&it)) => {
-                    return Some(state);
+                Ok(Some(state)) => {
+                    let is_own = |it: &ObjectId| ObjectId { part: 0, ..*it } == *index;
+                    if state.objects().filter(is_own).all(|it| self.stored.contains(&it)) {
+                        return Some(state);
+                    }
+                    self.last_resort.get_or_insert(state);
                 }
-                _ => reading.stop(cx),
+                Err(_) => reading.stop(cx),
             },
         }
         let Some(index) = self.indexes.pop() else {
-            return Some(std::mem::take(&mut self.from_log));
+            let last_resort = self.last_resort.take().filter(|_| self.from_log.holds_nothing());
+            return Some(last_resort.unwrap_or_else(|| std::mem::take(&mut self.from_log)));
         };
-        self.step = Step::Index(Reading::of_index(cx, index));
+        self.step = Step::Index(index, Reading::of_index(cx, index));
         None
     }
 
     pub(super) fn stop(&self, cx: &mut Context) {
         match &self.step {
-            Step::Log(reading) | Step::Index(reading) => reading.stop(cx),
+            Step::Log(reading) | Step::Index(_, reading) => reading.stop(cx),
             Step::Listing(list) => cx.store.abandon(*list),
         }
     }

@@ -13,7 +13,7 @@ use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::{Deed, address};
-use crate::world::{Death, Disk, Host, Slowness, World};
+use crate::world::{Death, Disk, Host, Slowness, World, is_index};
 
 /// n1, with a player's actor on it, and the other two machines that keep its log.
 struct Writer {
@@ -193,6 +193,51 @@ fn a_salvage_prefers_a_reopened_log_to_a_checkpoint_from_before_it_was_closed() 
         let seat = world.sit(SAVED)?;
         world.ask(seat, Deed::Nothing)
     });
+}
+
+/// Loses the pack of a sleeper, and then all disks of its node's log. Another actor there has run since, or before.
+fn salvage_beside_a_lost_pack(is_the_last_checkpoints: bool) {
+    const OTHER: u32 = 3;
+    tell_with(
+        |_| {},
+        |world| {
+            let Writer { id, seat, replicas: [one, other] } = world.writer()?;
+            world.stand_up(seat)?;
+            world.place(OTHER, 1)?;
+            world.put_to_bed(OTHER)?;
+            world.run_for(A_ROUND)?;
+            let before = world.objects_of(id);
+            world.put_to_bed(SAVED)?;
+            world.run_for(A_ROUND)?;
+            let mut lost = &world.objects_of(id) - &before;
+            lost.retain(|key| !is_index(key));
+            if !is_the_last_checkpoints {
+                world.put_to_bed(OTHER)?;
+                world.run_for(A_ROUND)?;
+            }
+            let lost =
+                Vec::from_iter(lost.iter().flat_map(|key| world.objects.stored.remove_entry(key)));
+            ensure!(!lost.is_empty(), Contract, "the sleeper has no pack");
+            let dead = world.lose_disks(&[1, one, other])?;
+
+            world.salvage_all(&[id])?;
+            let loss = world.operator.loss.take();
+            let is_right = loss.as_ref().is_some_and(|it| it.empty.is_empty() && it.actors == 2);
+            ensure!(is_right, NothingLost, "it says {loss:?}");
+            world.objects.stored.extend(lost);
+            world.salvage_all(&dead)
+        },
+    );
+}
+
+#[test]
+fn a_salvage_takes_a_checkpoint_though_an_older_object_that_it_names_is_lost() {
+    salvage_beside_a_lost_pack(false);
+}
+
+#[test]
+fn a_salvage_takes_a_checkpoint_that_lacks_a_pack_of_its_own_rather_than_nothing() {
+    salvage_beside_a_lost_pack(true);
 }
 
 impl World {
