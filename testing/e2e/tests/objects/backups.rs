@@ -87,6 +87,20 @@ fn a_backup_can_be_closed_again_and_not_replaced() {
     }
 }
 
+/// Whoever drops the backup would delete those too.
+#[test]
+fn no_backup_goes_to_a_folder_with_other_things_whatever_their_names() {
+    let root = tempdir().unwrap();
+    let old = Client::founder(options(root.path(), "old"));
+    for (number, name) in ["2027-01-04T10:00:00", "last week", "lost+found"].iter().enumerate() {
+        let place = options(root.path(), &format!("backup-{number}"));
+        fs::create_dir_all(path(&place).join(name)).unwrap();
+        fs::write(path(&place).join(name).join("manifest.json"), "").unwrap();
+        let closed = wait(old.objects.close_backup(place, None));
+        assert_eq!(closed.is_ok(), *name == "lost+found", "{name}: {closed:?}");
+    }
+}
+
 #[test]
 fn no_flipped_bit_in_a_backup_is_restored() {
     let root = tempdir().unwrap();
