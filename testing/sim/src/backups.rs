@@ -48,7 +48,7 @@ struct Division {
 }
 
 pub(crate) struct Finished {
-    manifest: Manifest,
+    pub(crate) manifest: Manifest,
     seen: BTreeMap<Address, TurnId>,
 }
 
@@ -171,6 +171,19 @@ impl World {
         if manifest.parts.iter().any(|part| !part.halted.is_empty()) {
             return Ok(());
         }
+        let mut restored = self.restored_from(&manifest);
+        restored.found()?;
+        restored.hear_from_every_actor()?;
+        self.totals.count("restores", 1);
+        let states = restored.history().restored_from.take().unwrap_or_default();
+        let actors = (0..self.plan.actors).map(address).chain([registrar()]);
+        // An actor that may end can't be told from one that was lost.
+        let mut lasting = actors.filter(|actor| actor.kind() != "match");
+        lasting.try_for_each(|actor| self.history().check_backup(&actor, seen.get(&actor), &states))
+    }
+
+    /// A new cluster that is to be founded from this backup.
+    pub(crate) fn restored_from(&mut self, manifest: &Manifest) -> Self {
         self.note(|| "RESTORE".into());
         let (nodes, faults) = (self.plan.config.replicas, vec![crate::Fault::Crash]);
         let plan = Plan { nodes, faults, early: false, seed: !self.plan.seed, ..self.plan.clone() };
@@ -181,16 +194,9 @@ impl World {
         for key in manifest.parts.iter().flat_map(|part| part.keys()) {
             restored.objects.stored.extend(self.backups.objects.remove_entry(&key));
         }
-        let manifest = serde_json::to_string(&manifest).expect("a manifest is plain data");
+        let manifest = serde_json::to_string(manifest).expect("a manifest is plain data");
         restored.directory.keys.insert(RESTORED.into(), manifest);
         restored.directory.keys.extend(self.directory.quarantines());
-        restored.found()?;
-        restored.hear_from_every_actor()?;
-        self.totals.count("restores", 1);
-        let states = restored.history().restored_from.take().unwrap_or_default();
-        let actors = (0..self.plan.actors).map(address).chain([registrar()]);
-        // An actor that may end can't be told from one that was lost.
-        let mut lasting = actors.filter(|actor| actor.kind() != "match");
-        lasting.try_for_each(|actor| self.history().check_backup(&actor, seen.get(&actor), &states))
+        restored
     }
 }

@@ -1,7 +1,7 @@
 //! `decant parked`: the inputs whose turns couldn't run, and what to do about them.
 
 use clap::{Args, Subcommand};
-use decant_admin::Client;
+use decant_admin::{Client, ClientError};
 use decant_core::api::actors::{ActorName, ListRequest, ParkedAction, ParkedInput, ParkedOrder};
 use decant_core::ids::ParkedId;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -72,14 +72,31 @@ impl Parked {
             Some(Action::Discard(inputs)) => (ParkedAction::Discard, inputs),
         };
         let (node, order) = (&cluster.entry, ParkedOrder { action, only: id.map(ParkedId) });
-        let mut treated = 0;
+        let (is_for_all, mut treated, mut failed, mut first) = (actors.all, 0, 0, None);
         for_each_page(node, actors.actor, async |actors| {
-            treated += actors.len() as u64;
             let orders = stream::iter(&actors).map(|actor| node.treat_parked(actor, order));
-            orders.buffered(AT_ONCE).try_collect::<()>().await?;
+            let mut outcomes = orders.buffered(AT_ONCE);
+            while let Some(outcome) = outcomes.next().await {
+                match outcome {
+                    Ok(()) => treated += 1,
+                    // One actor that is stopped or busy must not keep the order from the rest.
+                    Err(error @ ClientError::Refused(_)) if is_for_all => {
+                        failed += 1;
+                        first.get_or_insert(error);
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
             Ok(true)
         })
         .await?;
+        if let Some(error) = first {
+            return Err(Failure::from(error).and(format!(
+                "Actors at which the order failed: {}. Others that were given it: {}. `decant parked` shows what is left.",
+                count(failed),
+                count(treated)
+            )));
+        }
         output.result(&json!({ "actors": treated }), || {
             format!(
                 "Actors that were given the order: {}. `decant parked` shows what is left.",

@@ -24,6 +24,16 @@ pub(crate) fn address_in(mut runtime: &[u8]) -> Result<Address, DataError> {
     Ok(take(&mut runtime)?)
 }
 
+/// How many inputs are parked in an image. None of the game's code runs for that.
+pub(crate) fn parked_in(
+    setup: &Setup,
+    worker: &mut dyn Worker,
+    (snapshot, entries): &(Snapshot, Rope),
+) -> Result<u32, DataError> {
+    let runner = &mut GameRunner { setup, worker };
+    Ok(Actor::restore(runner, snapshot, &entries.joined(), Replay::Nothing)?.parked())
+}
+
 pub(crate) struct Inspection {
     pub(crate) actor: Address,
     pub(crate) contents: ActorContents,

@@ -15,6 +15,10 @@ use crate::host::Host;
 use crate::log::{Log, Record};
 use crate::recovery::check_index;
 use crate::stored::{Sleep, Wake};
+use crate::time::WallTime;
+
+/// When a backup says that an actor is due which was awake, and has parked inputs.
+pub(super) const WAS_AWAKE: Option<WallTime> = Some(WallTime(0));
 
 #[derive(Debug)]
 pub(crate) struct Restore {
@@ -46,10 +50,15 @@ impl Restore {
                     "an index of the backup has an unknown record",
                 ));
             };
-            if place.wake == Wake::Now {
+            let parked_while_awake = match place.wake {
+                Wake::Now => Some(0),
+                Wake::Later(Sleep { due: WAS_AWAKE, parked, .. }) => Some(parked),
+                Wake::Later(_) | Wake::Never => None,
+            };
+            if let Some(parked) = parked_while_awake {
                 self.wakes_in += cx.config.tuning.backups.wake_gap;
                 let due = Some(cx.now.wall + self.wakes_in);
-                place.wake = Wake::Later(Sleep { due, ..Sleep::default() });
+                place.wake = Wake::Later(Sleep { due, parked, ..Sleep::default() });
             }
             host.log_place(cx, log, actor, place);
         }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::actor::{Setup, address_in, interruption, save_twin};
+use super::restore::WAS_AWAKE;
+use crate::actor::{Setup, address_in, interruption, parked_in, save_twin};
 use crate::api::actors::ActorName;
 use crate::api::backup::{Export, Part, checksum};
 use crate::api::errors::DataError;
@@ -18,7 +19,7 @@ use crate::jobs::{BackupSoFar, Errand, Fetched, JobResult};
 use crate::log::{INDEX_SEAL, Record};
 use crate::recovery::RecoveredState;
 use crate::snapshots::Fetcher;
-use crate::stored::{Image, Item, Object, ObjectId, Packer, Parcel, Wake};
+use crate::stored::{Image, Item, Object, ObjectId, Packer, Parcel, Sleep, Wake};
 
 pub(super) struct Writer {
     url: String,
@@ -161,20 +162,27 @@ impl BackupSoFar {
         is_last: bool,
     ) -> Result<Self, DataError> {
         for Parcel { actor, place, image, entries } in batch.into_values() {
-            let (mut bytes, wake) =
+            let (mut bytes, mut wake) =
                 (image.unwrap_or_default(), place.map_or(Wake::Now, |it| it.wake));
             bytes.append(entries);
             // The image of a sleeping actor needs no replay as it is.
             if wake == Wake::Now {
-                let image = Image::decode(bytes.joined())?.contents().expect("it is in memory");
+                let mut image = Image::decode(bytes.joined())?.contents().expect("it is in memory");
                 match save_twin(setup, worker, &image) {
-                    Ok(snapshot) => bytes = snapshot.encode(Rope::default()),
+                    Ok(snapshot) => {
+                        bytes = snapshot.clone().encode(Rope::default());
+                        image = (snapshot, Rope::default());
+                    }
                     Err(why) if self.part.halted.len() < ACTORS_NAMED => {
                         let name = address_in(&image.0.runtime)
                             .map_or(ActorName::Id(actor), ActorName::Address);
                         self.part.halted.push(format!("{name}: {why}"))
                     }
                     Err(_) => self.part.more_halted += 1,
+                }
+                // Status counts them in the restored cluster, long before the actor's turn to wake.
+                if let Ok(parked @ 1..) = parked_in(setup, worker, &image) {
+                    wake = Wake::Later(Sleep { due: WAS_AWAKE, parked, ..Sleep::default() });
                 }
             }
             bytes.push(interruption());
