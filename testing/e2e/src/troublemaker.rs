@@ -245,6 +245,13 @@ messages! {
         hint::spin_loop();
     };
     Hang "hang" (()) |_, (), _| hang();
+    // Counts, unless this file exists.
+    HangIf "hang_if" (PathBuf) |count, file, _| {
+        if file.exists() {
+            hang();
+        }
+        *count += 1;
+    };
     // Counts, unless its peril happens.
     Risk "risk" (Peril) |count, peril, _| {
         peril.happen();

@@ -148,6 +148,12 @@ impl State {
         self.halt.get_or_insert(Box::new(why));
     }
 
+    pub(super) fn wait_if_broken(&mut self, wait: Halt) {
+        if let Some(halt @ Halt::Broken(_)) = self.halt.as_deref_mut() {
+            *halt = wait;
+        }
+    }
+
     pub(super) fn is_loaded(&self) -> bool {
         self.instance.is_some()
     }

@@ -20,8 +20,16 @@ pub enum Use {
     /// Starts a fast timer, so that there are always turns since the last snapshot.
     KeepBusy,
     Tick,
+    /// The same two, with a timer on which the next version panics.
+    KeepRattling,
+    Rattle,
 }
 message!(Use, "use");
+
+/// Costs the old price, and the next version takes it from no player.
+#[derive(Serialize, Deserialize)]
+pub struct Tip;
+message!(Tip, "tip");
 
 #[derive(Serialize, Deserialize)]
 pub struct Spent;
@@ -34,6 +42,11 @@ impl<const R: bool, const PRICE: u64> Actor for Purse<R, PRICE> {
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Use>().public::<Spent>();
+        if PRICE == OLD_PRICE {
+            inbox.public::<Tip>();
+        } else {
+            inbox.internal::<Tip>();
+        }
     }
 }
 
@@ -43,6 +56,8 @@ impl<const R: bool, const PRICE: u64> Handle<Use> for Purse<R, PRICE> {
             Use::Buy => self.spent += PRICE,
             Use::KeepBusy => _ = cx.every(Duration::from_millis(2), Use::Tick),
             Use::Tick => {}
+            Use::KeepRattling => _ = cx.every(Duration::from_millis(2), Use::Rattle),
+            Use::Rattle => assert_eq!(PRICE, OLD_PRICE, "the purse bursts"),
         }
     }
 }
@@ -50,5 +65,11 @@ impl<const R: bool, const PRICE: u64> Handle<Use> for Purse<R, PRICE> {
 impl<const R: bool, const PRICE: u64> Handle<Spent> for Purse<R, PRICE> {
     fn handle(&mut self, _: Spent, _: &mut Context<Self>) -> u64 {
         self.spent
+    }
+}
+
+impl<const R: bool, const PRICE: u64> Handle<Tip> for Purse<R, PRICE> {
+    fn handle(&mut self, _: Tip, _: &mut Context<Self>) {
+        self.spent += OLD_PRICE;
     }
 }

@@ -5,7 +5,7 @@ use std::{process::Command, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use decant::{Actor, Ref};
 use decant_e2e::hazards::board::{Board, ENTRY_BYTES, Enrol};
-use decant_e2e::hazards::purse::{NEW_PRICE, OLD_PRICE, Purse, Spent, Use};
+use decant_e2e::hazards::purse::{NEW_PRICE, OLD_PRICE, Purse, Spent, Tip, Use};
 use decant_harness::{
     check,
     cluster::{Cluster, Disk, Plan, retry},
@@ -101,12 +101,17 @@ fn a_replayed_actor_goes_on_when_the_last_node_of_its_version_crashes() -> Resul
 /// Crashes the last two nodes of version 1 at once, under a busy replayed purse, and checks that this
 /// purse, and no other actor, waits.
 fn strand_a_replayed_purse(stage: &Stage) -> Result<Ref<Purse<true>>> {
+    strand_after(stage, |line| {
+        [Use::KeepBusy, Use::Tick].into_iter().try_for_each(|it| line.ask(it))
+    })
+}
+
+fn strand_after(stage: &Stage, last_turns: fn(&Line) -> Result<()>) -> Result<Ref<Purse<true>>> {
     let mut purses = actors_on::<Purse<true>>(stage, "n4", 21)?;
     let purse = purses.remove(0);
     let crowd = Crowd::start(stage)?;
     let line = shop(stage, &purse)?;
-    line.ask(Use::KeepBusy)?;
-    line.ask(Use::Tick)?;
+    last_turns(&line)?;
 
     stage.kill_pair(["n1", "n4"])?;
     let read = || line.ask_within(Duration::from_secs(1), Spent).ok();
@@ -150,6 +155,31 @@ fn an_operator_can_accept_that_the_new_version_replays_the_turns_of_the_old() ->
     let mut possible = (0..=PURCHASES).map(|replayed| PAID + replayed * (NEW_PRICE - OLD_PRICE));
     assert!(possible.any(|sum| sum == spent), "{PURCHASES} purchases can't cost {spent}");
     await_no_problems(&stage)
+}
+
+fn waits_on_though_a_replay_is_accepted(
+    last_turns: fn(&Line) -> Result<()>,
+    paid: u64,
+) -> Result<()> {
+    let stage = half_upgraded()?;
+    let purse = strand_after(&stage, last_turns)?;
+
+    has(&decant(&stage, "actor accept-replay --version 1").exits_with(5)?, "waits for version 1")?;
+    stage.restart("n4")?;
+    assert_eq!(eventually(|| stage.backend(&purse)?.ask(Spent))?, paid);
+    Ok(())
+}
+
+#[test]
+fn an_actor_waits_on_for_its_version_if_the_new_one_panics_in_an_accepted_replay() -> Result<()> {
+    let rattle =
+        |line: &Line| [Use::KeepRattling, Use::Rattle].into_iter().try_for_each(|it| line.ask(it));
+    waits_on_though_a_replay_is_accepted(rattle, PAID)
+}
+
+#[test]
+fn so_it_does_if_the_new_one_would_leave_out_a_message_that_is_no_longer_public() -> Result<()> {
+    waits_on_though_a_replay_is_accepted(|line| line.ask(Tip), PAID + OLD_PRICE)
 }
 
 /// The release has the same types and the same version, so only its program tells it apart.

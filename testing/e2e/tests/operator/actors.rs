@@ -8,8 +8,8 @@ use decant_core::api::operator::NodeStatus;
 use decant_e2e::{
     puppet::{Order, Puppet},
     troublemaker::{
-        Add, Counter, CounterOf, Detour, Glance, HangInLoad, Panic, Peril, Read, ReplayedCounter,
-        RiskBy,
+        Add, Counter, CounterOf, Detour, Glance, HangIf, HangInLoad, Panic, Peril, Read,
+        ReplayedCounter, RiskBy,
     },
 };
 use decant_harness::{
@@ -26,6 +26,7 @@ use crate::{
     HASTE,
     command::{Exits, decant, has},
     erasure::files_with,
+    heroes::{parked, touch},
     plan,
 };
 
@@ -231,6 +232,43 @@ fn an_actor_whose_replays_all_differ_is_resumed_in_the_state_that_was_shown() ->
     order(&stage, &accept, &counter, 0)?;
     assert_eq!(first, stage.backend(&counter)?.ask(Read(None))?);
     Ok(())
+}
+
+#[test]
+fn a_replay_that_is_in_quarantine_gives_no_state_that_could_be_accepted() -> Result<()> {
+    let stage = Stage::start(plan(4).with(&["limits.stuck_turn_ms=500"]))?;
+    let (counter, file) = (ReplayedCounter::at("restless"), touch(&stage, "obstacle")?);
+    let line = stage.backend(&counter)?;
+    line.ask(Read(None))?;
+    stage.move_actor(counter.address(), "n2", Duration::ZERO)?;
+    fs::remove_file(&file)?;
+    line.ask(HangIf(file.clone()))?;
+    touch(&stage, "obstacle")?;
+    stage.kill("n2")?;
+    eventually(|| has(&decant(&stage, "quarantine").exits_with(0)?, "(replay)"))?;
+    await_halt(&stage, &counter)?;
+
+    let contents = show(&stage, &counter)?["contents"].take();
+    ensure!(contents["replay"].is_null(), "{contents}");
+    has(&contents["caveat"].to_string(), "without the turns since")?;
+    fs::remove_file(file)?;
+    decant(&stage, &format!("quarantine lift {}", counter.address())).exits_with(0)?;
+    eventually(|| order(&stage, "resume", &counter, 0))?;
+    assert_eq!(stage.backend(&counter)?.ask(Read(None))?, 1);
+    Ok(())
+}
+
+#[test]
+fn an_order_for_all_parked_inputs_reaches_the_actors_behind_a_halted_one() -> Result<()> {
+    let stage = Stage::start(plan(4))?;
+    let halted = ReplayedCounter::at("restless");
+    let fail_later = || RiskBy((Detour::Timer, Peril::Panic));
+    stage.backend(&halted)?.ask(fail_later())?;
+    (0..60).try_for_each(|key| stage.backend(&Counter::at(key))?.ask(fail_later()).map(drop))?;
+    eventually(|| check!(parked(&stage) == 61, "{} are parked", parked(&stage)))?;
+    halt_in_a_replay(&stage, &halted)?;
+
+    eventually(|| has(&decant(&stage, "parked retry --all").exits_with(5)?, "were given it: 60"))
 }
 
 /// Only the memory of its node has the state that was shown, and anybody may look at it since.
