@@ -74,6 +74,10 @@ impl Host {
         self.actors.stopped_in(Range::ALL).filter(|(id, _)| self.shard(*id).is_some())
     }
 
+    pub(crate) fn is_stopped(&self, actor: ActorId) -> bool {
+        self.actors.stopped(actor).is_some()
+    }
+
     /// An actor that was awake on another node, and is slow to be loaded here. Only that shows whether it can run.
     pub(crate) fn first_unloaded(&self, cx: &Context) -> Option<ActorId> {
         let shards = self.shards().filter(|it| cx.is_past(it.changed_at() + USUAL_LOAD));

@@ -8,7 +8,8 @@ use super::heavy::HeavyActors;
 use super::{Choice, canary, relieves};
 use crate::api::config::Identity;
 use crate::api::operator::Standing;
-use crate::api::tuning::placement::{LENIENCE, OVERSIZE, SHARE_TOLERANCE};
+use crate::api::tuning::placement::{LENIENCE, MOST_STRAYS, OVERSIZE, SHARE_TOLERANCE};
+use crate::api::tuning::usage::HOT;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::{self, Shares};
 use crate::cluster::view::View;
@@ -16,7 +17,7 @@ use crate::context::Context;
 use crate::handoff::{Ended, Handoffs};
 use crate::host::{Host, Shard};
 use crate::ids::{ActorId, NodeId, Range};
-use crate::load::Cargo;
+use crate::load::{Cargo, Load};
 use crate::peer::handoff::Purpose;
 use crate::placer;
 use crate::time::Instant;
@@ -88,7 +89,7 @@ impl Balancer {
         }
         self.refusals = 0;
         let heavy = self.heavy.next(cx, host, handoffs);
-        heavy.or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host))
+        heavy.or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host, may_offer))
     }
 
     pub(super) fn note(&mut self, cx: &mut Context, ended: &Ended) {
@@ -168,10 +169,18 @@ fn merge(cx: &Context, host: &Host) -> Option<Choice> {
     })
 }
 
-/// Sends the shard of a lone actor that has ended back to its neighbour, to be merged there.
-fn return_stray(cx: &Context, host: &Host) -> Option<Choice> {
-    let strays = host.shards().filter(|it| {
-        it.record().range.first == it.record().range.last && host.count_in(it.record().range) == 0
+/// Sends the shard of a lone actor back to its neighbour, to be merged there, if the actor has ended. One that lives
+/// may be here on purpose, so it goes only if it is light, and one of many.
+fn return_stray(cx: &Context, host: &Host, may_offer: bool) -> Option<Choice> {
+    let lone = || host.shards().filter(|it| it.record().range.first == it.record().range.last);
+    let are_many = may_offer && lone().nth(MOST_STRAYS).is_some();
+    let has_no_cause = |actor| {
+        let load = host.load_in(Range::only(actor));
+        load.cpu < HOT && !load.is_large(Load::capacity(&cx.config)) && !host.is_stopped(actor)
+    };
+    let strays = lone().filter(|it| {
+        let range = it.record().range;
+        host.count_in(range) == 0 || (are_many && has_no_cause(range.first))
     });
     strays.filter(|shard| is_stale(cx, shard)).find_map(|shard| {
         let range = shard.record().range;

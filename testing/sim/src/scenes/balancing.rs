@@ -104,6 +104,22 @@ fn hot_rooms_spread_with_one_move_each_and_then_stay() {
     assert_eq!(arena.play(A_GOOD_WHILE), 0);
 }
 
+/// Actors that had waited for another build are left so too, by the thousand.
+#[test]
+fn light_actors_that_were_moved_one_by_one_do_not_keep_their_shards_for_good() {
+    let mut arena = Arena::new(plan(4));
+    arena.shares();
+    (0..200).for_each(|_| arena.open_room(0, 0));
+    arena.open_room(0, HOT);
+    arena.play(180 * SECOND);
+
+    arena.shares();
+    let shards: usize = arena.world.operator.statuses.values().map(|it| it.ranges.len()).sum();
+    assert!(shards < 120, "there are {shards} shards");
+    assert_eq!(arena.owners()[200], name(0));
+    assert_eq!(arena.play(A_GOOD_WHILE), 0);
+}
+
 #[test]
 fn a_room_that_would_make_any_node_the_busiest_stays_and_its_neighbour_leaves() {
     let mut arena = Arena::new(plan(4));

@@ -26,6 +26,9 @@ variable! {
 
 /// An average node's share is given away in about this many parts.
 pub(crate) const PARTS: f64 = 16.0;
+/// A node with more shards of single actors than this sends the light ones back, since each makes its drain and its
+/// recovery slower.
+pub(crate) const MOST_STRAYS: usize = 32;
 /// How many move units a node's share may differ from its fair share. This is above 1, so that
 /// moving a unit always improves the balance.
 pub(crate) const SHARE_TOLERANCE: f64 = 1.1;
