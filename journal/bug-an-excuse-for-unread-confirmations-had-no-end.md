@@ -19,3 +19,6 @@ In the testers' cases the players are now closed at 4 to 8.5 MB, and the account
 **What is left,** by reading. A connection that is read very little keeps the excuse for long, as when its subject's other connections use up the rate. An honest one looks the same. It is a known issue:
 `known_issue_a_confirmation_is_not_excused_for_long_on_a_connection_that_is_read_little`.
 A move of the socket, or a new connection, begins the count again.
+
+**A second look** found no safe fix, on paper. Counting what is read of all the subject's connections would close an honest player whose other device uses up the rate. A cap in time that spares such a player is longer than the 16 s in which
+its rate of deliveries fills an actor's 64 MB. And postponing its messages would leave its confirmations unread for longer still.

@@ -15,4 +15,4 @@ Counting the time in sweeps was simpler, but a client that confirms nothing woul
 
 **The cost.** A client that asks and confirms nothing is closed 3 s later. A backend that reads more slowly than it asks can make an actor keep 64 MB, and not 4 MiB.
 
-**What is left.** A player is still closed if over 8 MiB of answers wait at once (`known_issue_a_player_has_time_to_read_more_answers_than_are_kept_for_it`), or beyond 4 MiB if one takes it over 3 s.
+**What is left.** A player was still closed if over 8 MiB of answers waited at once, which is [mended in part](bug-a-player-asked-for-more-than-is-kept.md). It still is beyond 4 MiB if one takes it over 3 s.

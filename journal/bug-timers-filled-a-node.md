@@ -25,3 +25,6 @@ Charging those too would have all that a matchmaker's tick sends refused for who
 
 **Second reading.** One player could take those 256 KiB at any number of actors, [which is mended](bug-timers-spread-over-actors.md). The two tests that were expected to fail check
 all that they did, and one also the refusal's code. The [attacks](attack-on-memory.md) of that reading have the rest.
+
+**A second look at long chains** found no safe fix, on paper. Keeping the payer along letters alone would pass the test, but nine timers and then one letter would still be nobody's. And a tournament that runs on letters would be refused for
+whoever had begun it. Keeping the payer only for large letters is passed by sending smaller ones.

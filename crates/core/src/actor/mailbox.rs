@@ -490,17 +490,25 @@ impl Actor {
     }
 
     /// The next message, if it can run before the turns in `group` are applied to the runtime
-    /// state.
-    pub(super) fn next_in_group(&mut self, group: &[TurnRecord]) -> Option<Input> {
+    /// state. No session knows yet of the bytes that those have `answered`.
+    pub(super) fn next_in_group(
+        &mut self,
+        setup: &Setup,
+        group: &[TurnRecord],
+        answered: usize,
+    ) -> Option<Input> {
         let Mailbox { from_clients, from_within, postponed, .. } = &mut self.mailbox;
         let can_run = |input: &Input| match *input {
-            Input::Send { session: id, seq, .. } => {
+            Input::Send { session: id, seq, ask, .. } => {
                 let last_in_group = group.iter().rev().find_map(|turn| match turn.input {
                     Input::Send { session, seq, .. } if session == id => Some(seq),
                     _ => None,
                 });
                 let session = self.runtime.sessions.get(id).filter(|it| it.is_open());
-                session.is_some_and(|it| last_in_group.unwrap_or(it.ran) + 1 == seq)
+                session.is_some_and(|it| {
+                    last_in_group.unwrap_or(it.ran) + 1 == seq
+                        && !(ask && it.may_have_to_read_first(answered, setup.answer_backlog_bytes))
+                })
             }
             Input::Letter(Letter { ref content, stream, .. }) => {
                 content.can_go_back() && !postponed.contains_key(&Origin::Stream(stream))

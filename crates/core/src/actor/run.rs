@@ -160,7 +160,7 @@ impl Actor {
     fn run_group(&mut self, run: &mut Run, first: Input, replayed_until: Option<Instant>) {
         let was_ahead = self.state.is_ahead;
         let Some(first) = self.run_handler(run, first) else { return };
-        let mut group = vec![first];
+        let (mut answered, mut group) = (first.answer_bytes(), vec![first]);
         let replayed_until = replayed_until.filter(|_| !self.state.is_migrated);
         let (replays, now) = (replayed_until.is_some(), run.runner.worker.now());
         let until = run.deadline.min(match replayed_until {
@@ -173,9 +173,9 @@ impl Actor {
             && run.report.deliveries < DELIVERIES_PER_VISIT
             && run.runner.worker.now() < until
             && (group.len() > 1 || self.may_share_a_save(run, &group[0]))
-            && let Some(input) = self.next_in_group(&group)
+            && let Some(input) = self.next_in_group(run.runner.setup, &group, answered)
         {
-            group.extend(self.run_handler(run, input));
+            group.extend(self.run_handler(run, input).inspect(|it| answered += it.answer_bytes()));
         }
         // Unless the instance is ahead, the saved bytes are the state, and must stay.
         if replays && self.is_ahead() && self.puts_off_its_check(run, &group) {
@@ -299,6 +299,10 @@ impl Actor {
             runtime.parking.try_all_again();
             let why = "it has too many parked inputs; mend or discard them, and then resume it";
             state.stop(Halt::Broken(why.into()));
+            return None;
+        }
+        if runtime.sessions.holds_back(setup, &input, run.now) {
+            mailbox.postpone(input);
             return None;
         }
         let obstacle = runtime

@@ -173,6 +173,10 @@ impl TurnRecord {
         self.result.as_ref().is_ok_and(|result| result.handled)
     }
 
+    pub(super) fn answer_bytes(&self) -> usize {
+        self.result.iter().flat_map(|result| &result.answer).map(Bytes::len).sum()
+    }
+
     /// The turn as the log gets it. One whose handler didn't run has nothing to replay.
     pub(super) fn replayed_if(mut self, replays: bool) -> Self {
         if !(replays && self.ran_handler()) {

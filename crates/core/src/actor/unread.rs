@@ -24,6 +24,9 @@ pub(super) struct Unread {
     own: VecDeque<Own>,
     /// The weight of the lasting deliveries in `own`.
     own_bytes: usize,
+    /// That of the answers among them, once it has been asked for.
+    #[serde(skip)]
+    answer_bytes: Option<usize>,
     /// The pushes that a newer one may replace, by their numbers.
     newest: Newest,
     /// The number of the last failure that the client isn't known to have, or 0.
@@ -79,7 +82,16 @@ impl Unread {
 
     fn at(cursor: u64, until: Option<u64>) -> Self {
         let (read, (own, newest)) = (Place { seq: 0, cursor }, Default::default());
-        Self { read, until, own, own_bytes: 0, newest, last_failure: 0, tidied: 0 }
+        Self {
+            read,
+            until,
+            own,
+            own_bytes: 0,
+            answer_bytes: None,
+            newest,
+            last_failure: 0,
+            tidied: 0,
+        }
     }
 
     pub(super) fn last_failure(&self) -> u64 {
@@ -136,9 +148,9 @@ impl Unread {
     }
 
     /// The weight of the answers to its asks.
-    pub(super) fn answer_bytes(&self) -> usize {
+    pub(super) fn answer_bytes(&mut self) -> usize {
         let lasting = self.own.iter().filter_map(|own| own.lasting.as_ref());
-        lasting.filter(|it| matches!(it, Delivery::Answer { .. })).map(delivery_weight).sum()
+        *self.answer_bytes.get_or_insert_with(|| lasting.map(answer_weight).sum())
     }
 
     /// The weight of all that is unread.
@@ -155,6 +167,7 @@ impl Unread {
 
     pub(super) fn push(&mut self, feed: &Feed, delivery: Delivery) {
         self.own_bytes += delivery_weight(&delivery);
+        self.answer_bytes = self.answer_bytes.map(|it| it + answer_weight(&delivery));
         let is_failure = matches!(delivery, Delivery::Failed { .. });
         let seq = self.add(feed, Some(delivery));
         if is_failure {
@@ -225,6 +238,7 @@ impl Unread {
         }
         for delivery in self.own.drain(..count).filter_map(|own| own.lasting) {
             self.own_bytes -= delivery_weight(&delivery);
+            self.answer_bytes = self.answer_bytes.map(|it| it - answer_weight(&delivery));
         }
         self.newest.forget_before(read.seq + 1);
         self.tidied = self.tidied.min(self.own.len());
@@ -258,6 +272,10 @@ impl Unread {
             }
         })
     }
+}
+
+fn answer_weight(delivery: &Delivery) -> usize {
+    if matches!(delivery, Delivery::Answer { .. }) { delivery_weight(delivery) } else { 0 }
 }
 
 #[cfg(test)]

@@ -24,6 +24,7 @@ mod absent_members;
 #[allow(dead_code, reason = "the operator's tests use the rest")]
 mod command;
 mod effects;
+mod large_answers;
 mod large_states;
 mod ordinary_rust;
 mod slow_turns;

@@ -581,9 +581,42 @@ fn a_client_that_confirms_none_of_those_answers_is_closed_within_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "was closed: TooSlow: one node kept")]
-fn known_issue_a_player_has_time_to_read_more_answers_than_are_kept_for_it() {
+fn a_player_has_time_to_read_more_answers_than_are_kept_for_it() {
     fetch_much_at_once(|plan| plan.config.access.player.kept_bytes = 16 << 10, SECOND, None);
+}
+
+/// Its last asks wait for three seconds, and it may get as long again to confirm their answers.
+#[test]
+fn a_player_that_confirms_none_of_them_is_closed_within_seconds_all_the_same() {
+    let little_room = |plan: &mut Plan| {
+        little_room_for_a_session(plan);
+        plan.config.access.player.kept_bytes = 2 * plan.config.session_backlog_bytes;
+    };
+    fetch_much_at_once(little_room, 6 * SECOND + SECOND / 2, Some(Code::TooSlow));
+}
+
+/// Each actor knows only of its own answers.
+#[test]
+#[should_panic(expected = "was closed: TooSlow: one node kept")]
+fn known_issue_a_player_has_time_to_read_more_answers_of_several_actors_than_are_kept_for_it() {
+    let adjust = |plan: &mut Plan| plan.config.access.player.kept_bytes = 48 << 10;
+    tell_with(adjust, |world| {
+        let (player, mut seats) = (world.add_player(false), Vec::new());
+        for actor in [ROOM, ROOM + 100, ROOM + 200] {
+            world.place(actor, 0)?;
+            seats.push(world.try_to_sit(player, actor)?);
+            world.ask(seats[seats.len() - 1], Deed::Nothing)?;
+        }
+        world.trickle(player);
+        world.stop_reading(player, true);
+        for seat in seats.iter().cycle().take(60) {
+            (0..10).try_for_each(|_| world.send_from(*seat, Deed::Nothing))?;
+            world.run_for(SECOND / 100)?;
+        }
+        world.run_for(SECOND)?;
+        world.stop_reading(player, false);
+        world.until("the answers", |world| seats.iter().all(|seat| world.is_answered(*seat)))
+    });
 }
 
 /// Its confirmations come behind the asks that its rate keeps waiting.

@@ -25,6 +25,9 @@ pub(crate) const QUESTIONS_PER_BACKLOG: usize = 4;
 pub(crate) const SWEEPS_TO_STAY_STUCK: u32 = 3;
 /// A client that only answers have put over its limit is closed once it has confirmed nothing for this long.
 pub(crate) const TIME_TO_CONFIRM: Duration = secs(3);
+/// A player's next ask waits while its session's unconfirmed answers leave less than one part in this many of the
+/// player's `kept_bytes`.
+pub(crate) const PARTS_FOR_AN_ANSWER: usize = 4;
 /// An actor goes this long without a turn, and until its next sweep, for nodes that are slow to deliver.
 pub(crate) const LONGEST_HOLD: Duration = secs(8);
 /// Meanwhile it asks this often who is slow.
