@@ -1,6 +1,7 @@
 //! `salvage`.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -168,13 +169,13 @@ impl Reports {
         reported.retain(|it| !self.heard.contains(it));
         self.heard.extend(reported.clone());
         for old in &mut self.losses {
-            old.empty.retain(|range| !reported.iter().any(|it| it.ranges.contains(range)));
+            old.empty.retain(|range| !reported.iter().any(|it| covers(&it.ranges, range)));
         }
         for mut new in reported {
             let all_empty = Vec::from_iter(self.losses.iter().flat_map(|it| it.empty.clone()));
-            new.empty.retain(|range| !all_empty.contains(range));
+            new.empty.retain(|range| !covers(&all_empty, range));
             let is_said = |range| {
-                self.losses.iter().any(|it| it.since <= new.since && it.ranges.contains(range))
+                self.losses.iter().any(|it| it.since <= new.since && covers(&it.ranges, range))
             };
             if new.ranges.iter().all(is_said) {
                 (new.ranges, new.actors) = (Vec::new(), 0);
@@ -187,9 +188,16 @@ impl Reports {
     /// Whether they are about that much of all ids.
     fn name_all_of(&self, share: f64) -> bool {
         let named = self.losses.iter().flat_map(|it| it.ranges.iter().chain(&it.empty));
-        let shares = BTreeMap::from_iter(named.map(|range| (range.first, range.share())));
-        shares.values().sum::<f64>() >= share - 1e-9
+        let mut named = Vec::from_iter(named.copied());
+        named.sort_by_key(|it| (it.first, Reverse(it.last)));
+        named.dedup_by(|next, last| covers(&[*last], next));
+        named.iter().map(|it| it.share()).sum::<f64>() >= share - 1e-9
     }
+}
+
+/// A recovery splits shards, so a later report may have only a part of a range.
+fn covers(ranges: &[Range], part: &Range) -> bool {
+    ranges.iter().any(|it| it.contains(part.first) && it.contains(part.last))
 }
 
 #[cfg(test)]
@@ -219,6 +227,8 @@ mod tests {
             after(&[&first, &first, &loss(&[2], &[], 5)]).losses,
             std::slice::from_ref(&first)
         );
+        let part = Loss { ranges: first.ranges[1].parts(0.125), ..first.clone() };
+        assert_eq!(after(&[&first, &part]).losses, std::slice::from_ref(&first));
         for more in [loss(&[2], &[], 4), loss(&[2, 3], &[], 5), loss(&[], &[2], 5)] {
             assert_eq!(after(&[&first, &more, &first]).losses, [first.clone(), more]);
         }

@@ -195,6 +195,26 @@ fn a_salvage_prefers_a_reopened_log_to_a_checkpoint_from_before_it_was_closed() 
     });
 }
 
+/// Its coordinator may die at any moment, and the next one would know only of the shards that are left.
+#[test]
+fn a_salvage_hands_no_shard_out_before_the_command_has_heard_of_its_loss() {
+    tell(|world| {
+        let Writer { id, seat, replicas: [one, other] } = world.writer()?;
+        world.stand_up(seat)?;
+        world.run_for(SECOND)?;
+        let dead = world.lose_disks(&[1, one, other])?;
+        world.run_for(10 * SECOND)?;
+
+        let opened = world.count_steps("opened");
+        while world.operator.loss.is_none() {
+            ensure!(world.count_steps("opened") == opened, NothingLost, "nobody has heard of it");
+            world.order_salvage(id);
+            world.run_for(SECOND / 5)?;
+        }
+        world.salvage_all(&dead)
+    });
+}
+
 /// Loses the pack of a sleeper, and then all disks of its node's log. Another actor there has run since, or before.
 fn salvage_beside_a_lost_pack(is_the_last_checkpoints: bool) {
     const OTHER: u32 = 3;

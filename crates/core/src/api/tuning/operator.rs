@@ -45,3 +45,5 @@ pub(crate) const MOVE_REQUEST_TIMEOUT: Duration = secs(20);
 pub(crate) const RETRY_AFTER_BARS: Duration = secs(5);
 /// A sender that is with a worker misses some ticks, and must not drop out of the status for that.
 pub(crate) const TICKS_A_STANDSTILL_LASTS: u32 = 10;
+/// A salvage waits this long for `decant salvage` to ask what it loses, which that does five times a second.
+pub(crate) const TIME_TO_REPORT: Duration = secs(1);
