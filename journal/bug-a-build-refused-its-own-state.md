@@ -23,6 +23,5 @@ That still happened if the same unread field also had a `HashSet`, since its byt
 **What it costs.** A `Vec` that isn't read, and whose default has the same elements in another order, now comes back as that default from a state with an opaque part. It always did from
 other states, and the guarantees say that this order isn't compared. No format changed.
 
-**What is left.** A build parks its own letter if that has such a `Vec` whose default always has one order, and the letter has another. It can't tell that from a later build's.
-And a list that is made of a set still excuses a shuffled one in the same unread field, since the trial doesn't say which of them varies. A letter with thousands of such lists can also spend the budget for pairing.
-Each of these has a `known_issue_` test there, and so has the cost above.
+**What was left.** That cost, and two like it for letters, [were mended later](bug-an-unread-list-lost-its-order.md). A letter with thousands of lists that are made of sets can still spend the budget for pairing,
+and has a `known_issue_` test there.

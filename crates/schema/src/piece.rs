@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::iter;
+use std::ops::Range;
 
 use decant_wire::item::{self, Item};
 
@@ -138,6 +139,10 @@ impl<'a> Piece<'a> {
     /// Where it begins in its value.
     pub(crate) fn start(self) -> usize {
         self.1.start_of(self.0)
+    }
+
+    pub(crate) fn range(self) -> Range<usize> {
+        self.start()..self.start() + self.0.len()
     }
 
     /// The bytes of this map with one more entry.

@@ -8,16 +8,12 @@ use std::collections::HashMap;
 use std::iter;
 
 use decant_wire::item::{self, Item};
-use decant_wire::typed::Labels;
+use decant_wire::typed::UNREADABLE;
 
-use crate::order::{Free, is_reordered};
-use crate::piece::{Entry, Piece, Value, hash};
+use crate::piece::{Entry, Piece, hash};
 
 /// Reads a whole value, and writes it again.
 pub(crate) type Rewrite<'a> = &'a dyn Fn(&[u8]) -> Result<Vec<u8>, String>;
-
-/// An extension that no type reads. It can only be skipped.
-const UNREADABLE: &[u8] = &[0xd4, 126, 0];
 
 /// The trials of one value may handle so many bytes, so many more for each of its own, and at most so many in a turn.
 const TRIAL_BYTES: [usize; 3] = [64 << 20, 256, 128 << 20];
@@ -32,9 +28,6 @@ pub(crate) enum Time {
     Turn,
     Load,
 }
-
-/// Two hashed elements come in the same order so often only once in billions.
-const READS_TO_SEE_AN_ORDER: usize = 32;
 
 /// The work that a value may still cause.
 pub(crate) struct Budget(usize);
@@ -68,7 +61,6 @@ pub(crate) type Site = u64;
 enum Question<'a> {
     Field(&'a str),
     Skipped(&'a str),
-    Varies,
     FieldAlias(&'a str, &'a str),
     VariantAlias(&'a str, &'a str),
 }
@@ -122,16 +114,6 @@ fn outline<'a>(items: &mut impl Iterator<Item = Item<'a>>, is_key: bool) -> u64 
     }
 }
 
-/// Counts them at any depth.
-fn count_entries(piece: Piece, is_wanted: &dyn Fn(Entry) -> bool) -> usize {
-    let own = match piece.item() {
-        Item::Map(_) => piece.entries().filter(|it| is_wanted(*it)).count(),
-        Item::List(_) => 0,
-        _ => return 0,
-    };
-    own + piece.parts().map(|it| count_entries(it, is_wanted)).sum::<usize>()
-}
-
 impl<'a> Trials<'a> {
     pub(crate) fn new(
         rewrite: Option<Rewrite<'a>>,
@@ -142,32 +124,6 @@ impl<'a> Trials<'a> {
         let (answers, own_names) = Default::default();
         let budget = Budget::of(TRIAL_BYTES, old, time);
         Self { rewrite, were_wanted: false, old, new, may_go, budget, answers, own_names }
-    }
-
-    /// Whether this field of the new value is another from one read to the next, in more than its hashed sets and maps.
-    pub(crate) fn varies(
-        &mut self,
-        site: Site,
-        [key, value]: Entry,
-        labels: &Labels,
-    ) -> Result<bool, Spent> {
-        self.were_wanted = true;
-        let Some(rewrite) = self.rewrite else { return Ok(false) };
-        if let Some(&known) = self.answers.get(&(site, Question::Varies)) {
-            return Ok(known);
-        }
-        let is_same = |it: Entry| it[0] == key && is_reordered(it[1], value, labels, Free::Hashed);
-        let count = |bytes: &[u8]| count_entries(Value::of(bytes).whole(), &is_same);
-        let (first, mut varies) = (count(self.new.0), false);
-        for _ in 0..READS_TO_SEE_AN_ORDER {
-            self.budget.spend(self.old.0.len())?;
-            varies = rewrite(self.old.0).is_ok_and(|again| count(&again) != first);
-            if varies {
-                break;
-            }
-        }
-        self.answers.insert((site, Question::Varies), varies);
-        Ok(varies)
     }
 
     /// Whether this entry of an old `map` is read as a field. Serde refuses only such a key if it comes twice.

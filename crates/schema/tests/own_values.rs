@@ -159,17 +159,14 @@ fn a_hashed_set_does_not_excuse_a_shuffled_list_in_the_same_unread_field() {
     assert!(verdict.unwrap_err().ends_with("`table`"));
 }
 
-/// A trial shows that the field's order is by chance, and not which of its lists that holds for.
 #[test]
-#[should_panic(expected = "it runs with the cards in another order")]
-fn known_issue_a_list_made_of_a_set_does_not_excuse_a_shuffled_one_in_the_same_unread_field() {
+fn a_list_made_of_a_set_does_not_excuse_a_shuffled_one_in_the_same_unread_field() {
     let verdict = as_a_letter(unread::<Seats<Vec<u8>>>([3, 1, 2]));
     assert!(verdict.is_err(), "it runs with the cards in another order");
 }
 
 #[test]
-#[should_panic(expected = "the cards come back in another order")]
-fn known_issue_a_state_whose_shuffled_list_is_not_read_is_refused() {
+fn a_state_whose_shuffled_list_is_not_read_is_refused() {
     let mut bytes = Vec::new();
     let Ok(_) = typed::keep(&mut bytes, &(unread::<()>([3, 1, 2]), Phase::Open), usize::MAX) else {
         return;
@@ -182,8 +179,7 @@ fn known_issue_a_state_whose_shuffled_list_is_not_read_is_refused() {
 
 /// The turn that sends it should fail, since no node of its build will run it.
 #[test]
-#[should_panic(expected = "doesn't know its field `table`")]
-fn known_issue_a_letter_whose_shuffled_list_is_not_read_is_refused_before_it_is_parked() {
+fn a_letter_whose_shuffled_list_is_not_read_is_refused_before_it_is_parked() {
     let letter = unread::<()>([3, 1, 2]);
     if typed::keep(&mut Vec::new(), &letter, usize::MAX).is_ok() {
         as_a_letter(letter).unwrap();

@@ -12,6 +12,7 @@
 mod members;
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 
 use decant_wire::item::Item;
 use decant_wire::typed::{self, Label, Labels, Sort, hash_in_any_order};
@@ -24,10 +25,13 @@ use crate::shape::Segment;
 use crate::trials::{Budget, Rewrite, Site, Spent, Time, Trials};
 use crate::{Format, Reader, Shape};
 
+/// Whether an old part and a new one, which differ only in their order, do so by chance.
+type IsByChance<'a> = &'a dyn Fn(Range<usize>, Range<usize>) -> bool;
+
 /// Fails unless `new`, which `rewrite` makes of `old`, has all of that.
 pub(crate) fn require_kept(
     reader: &Reader,
-    rewrite: Rewrite,
+    (rewrite, is_by_chance): (Rewrite, IsByChance),
     old: &[u8],
     (new, labels): (&[u8], &Labels),
     (free, time): (Free, Time),
@@ -53,6 +57,7 @@ pub(crate) fn require_kept(
             new,
             labels,
             trials,
+            is_by_chance,
             variants,
             sites,
             renames,
@@ -115,6 +120,7 @@ struct Check<'a> {
     /// The variants and tags that the new value has, by their origins. These are no aliases, and need no trials.
     variants: Option<HashSet<(u64, &'a [u8])>>,
     trials: Trials<'a>,
+    is_by_chance: IsByChance<'a>,
     /// Those that some map has had.
     sites: HashSet<Site>,
     /// The new keys of old ones, from maps that have turned out to be a pair.
@@ -255,7 +261,7 @@ impl<'a> Check<'a> {
                 _ if matches!(format, Format::Struct(_))
                     && self.shape.enter(format, segment_of(key)).is_none() =>
                 {
-                    if !self.is_reordered_by_chance(format, value, entries[at])? {
+                    if !self.is_reordered_by_chance(value, entries[at][1]) {
                         self.within(segment_of(key), |it| Err(it.loss(Lost::Field)))?
                     }
                 }
@@ -315,20 +321,10 @@ impl<'a> Check<'a> {
     }
 
     /// Whether a field that isn't read differs only in the order of what is hashed, or is made of such a thing.
-    fn is_reordered_by_chance(
-        &mut self,
-        format: &'a Format,
-        old: Piece<'a>,
-        new: Entry<'a>,
-    ) -> Result<bool, Loss<'a>> {
-        if is_reordered(old, new[1], self.labels, Free::Hashed) {
-            return Ok(true);
-        } else if !is_reordered(old, new[1], self.labels, Free::AsWhenSaved) {
-            return Ok(false);
-        }
-        let site = hash((std::ptr::from_ref(format), new[0].0));
-        let varies = self.trials.varies(site, new, self.labels);
-        self.afforded(varies)
+    fn is_reordered_by_chance(&self, old: Piece, new: Piece) -> bool {
+        let is_reordered = |free| is_reordered(old, new, self.labels, free);
+        is_reordered(Free::Hashed)
+            || (is_reordered(Free::AsWhenSaved) && (self.is_by_chance)(old.range(), new.range()))
     }
 
     fn are_elements_retired(&mut self) -> bool {

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::bulk::LARGE_BYTES;
+use super::orders::has_lost_an_order;
 use super::reader::Reader;
 use super::variants::Untagged;
 use super::writer::{Fingerprint, Writer};
@@ -114,7 +115,8 @@ fn comes_back<T: Serialize + DeserializeOwned>(
     let nothing = HashSet::new();
     let is_same = !reader.bulk.is_handled()
         && Writer::excerpt(None, Excerpt::without(&nothing, untagged), &copy)
-            .is_ok_and(|(frame, again)| again.of_what_is_kept(frame) == written);
+            .is_ok_and(|(frame, again)| again.of_what_is_kept(frame) == written)
+        && !(reader.may_have_skipped() && has_lost_an_order(bytes, &copy, false));
     is_same.then(|| reader.into_untagged())
 }
 

@@ -6,6 +6,7 @@
 mod bulk;
 mod checker;
 mod labels;
+mod orders;
 mod reader;
 mod variants;
 mod writer;
@@ -19,6 +20,7 @@ use serde::{Serialize, ser};
 
 pub use self::checker::{Checker, Digest, Summary, digest};
 pub use self::labels::{Label, Labels, Sort};
+pub use self::orders::Orders;
 use self::reader::Reader;
 use self::writer::Writer;
 pub use self::writer::hash_in_any_order;
@@ -37,6 +39,9 @@ const MAX_CHAIN_BYTES: usize = STACK_BYTES / 16;
 
 /// To `serde_json::Value`, a map whose first key begins with this is no map.
 pub(crate) const RESERVED_KEY: &str = "$serde_json::private::";
+
+/// An extension that no type reads. It can only be skipped.
+pub const UNREADABLE: &[u8] = &[0xd4, 126, 0];
 
 /// A type that can be sent to an actor, or by an actor to its clients.
 ///
@@ -129,6 +134,8 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BodyError> {
 /// variants of an untagged enum are compared too, if it is the value, a field or an element. They aren't
 /// always if it is in an `Option` or a `Box`, or within a transparent, converted, tagged, untagged or flattened type.
 ///
+/// A list, a text or bytes may come back in another order if it is read, or if its order changes from one read to the next.
+///
 /// It isn't read back if `out` then has over `most_bytes`, which the caller must refuse.
 pub fn keep<T>(out: &mut Vec<u8>, value: &T, most_bytes: usize) -> Result<(), BodyError>
 where
@@ -147,14 +154,23 @@ where
         copy = reader.part(PhantomData::<T>);
     }
     let copy = copy.map_err(|why| BodyError(format!("it couldn't be read again: {why}").into()))?;
-    let untagged = &reader.into_untagged();
+    let (may_have_skipped, untagged) = (reader.may_have_skipped(), &reader.into_untagged());
     let exactly = |it: &T| Writer::comparing(untagged).part(it);
     let loosely = |it: &T| Writer::loose(untagged).part(it);
     let written = if untagged.is_empty() { written } else { exactly(value)? };
     // A type may make a text or bytes of a hashed collection. That is rare, and slower to compare.
-    if exactly(&copy)? != written && loosely(&copy)? != loosely(value)? {
+    let is_exact = exactly(&copy)? == written;
+    if !is_exact && loosely(&copy)? != loosely(value)? {
         let why = "it would be read again as another value; look for `skip_deserializing`, or for \
                    an earlier variant of an `untagged` enum that fits it too";
+        return Err(BodyError(why.into()));
+    }
+    if may_have_skipped
+        && (!is_exact || digest(value)?.order != digest(&copy)?.order)
+        && orders::has_lost_an_order(&out[start..], &copy, !is_exact)
+    {
+        let why = "a field that is written but not read would come back in another order; \
+                   read it, or give it `#[serde(skip)]` if its order doesn't matter";
         return Err(BodyError(why.into()));
     }
     Ok(())

@@ -27,6 +27,8 @@ pub(super) struct Reader<'de> {
     untagged: Option<Untagged>,
     /// Where serde began the last buffer for such an enum, and that buffer's type.
     buffered: Option<(Position, TypeId)>,
+    /// Whether the type has passed over a part.
+    has_skipped: bool,
     pub(super) bulk: Bulk,
     /// Whether it shows the type in a derived newtype. It fails, and ends that, at one whose field has `skip`.
     pub(super) opens_newtypes: bool,
@@ -45,6 +47,7 @@ impl<'de> Reader<'de> {
             stack_base: None,
             untagged: None,
             buffered: None,
+            has_skipped: false,
             bulk: Bulk::default(),
             opens_newtypes: false,
         }
@@ -55,6 +58,11 @@ impl<'de> Reader<'de> {
     pub(super) fn sparing(bytes: &'de [u8]) -> Self {
         let (stack_base, untagged) = (Some(stack_position()), Some(Untagged::default()));
         Self { stack_base, untagged, opens_newtypes: true, ..Self::new(bytes) }
+    }
+
+    /// Whether some of the bytes may be unread. What serde does with a buffer can't be seen.
+    pub(super) fn may_have_skipped(&self) -> bool {
+        self.has_skipped || self.buffered.is_some()
     }
 
     pub(super) fn into_untagged(self) -> Untagged {
@@ -227,7 +235,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     as_they_come! {
         deserialize_bool deserialize_f32 deserialize_f64 deserialize_char deserialize_str
         deserialize_string deserialize_bytes deserialize_byte_buf deserialize_unit
-        deserialize_identifier deserialize_ignored_any
+        deserialize_identifier
     }
 
     integers! {
@@ -247,6 +255,11 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
             self.buffered = Some((start, typeid::of::<V::Value>()));
         }
         value
+    }
+
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
+        self.has_skipped = true;
+        self.any(to)
     }
 
     fn deserialize_map<V: Visitor<'de>>(self, to: V) -> Result<V::Value, BodyError> {
