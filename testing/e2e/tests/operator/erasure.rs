@@ -23,7 +23,7 @@ use decant_harness::{
 use crate::{
     HASTE,
     actors::{await_sleep, visit},
-    command::{Exits, decant},
+    command::{Exits, decant, has},
     plan,
 };
 
@@ -98,6 +98,34 @@ fn no_file_holds_a_deleted_actors_data_after_the_stated_time() -> Result<()> {
     stage.crash_owner(&neighbours[0])?;
     for neighbour in &neighbours {
         assert_eq!(visit(&stage, neighbour, Prompt::Show)?.motto, motto);
+    }
+    Ok(())
+}
+
+/// It doesn't show if a checkpoint comes between the deletion and the crash.
+#[test]
+fn known_issue_a_deleted_actors_data_is_erased_though_its_next_life_waits_for_a_build() -> Result<()>
+{
+    let setting = format!("protocol.erase_within_ms={}", ERASE_WITHIN.as_millis());
+    let plan = Plan { arguments: vec!["hazards-1".into()], ..plan(4) };
+    let settings =
+        ["protocol.checkpoint_interval_ms=1500", "protocol.garbage_interval_ms=500", &setting];
+    let (stage, member) = (Stage::start(plan.with(&settings))?, Member::at("reborn"));
+    visit(&stage, &member, Prompt::SetMotto(secret(&member)))?;
+    let stored = || files_with(&stage.snapshots_dir(), SECRET);
+    eventually(|| check!(!stored().is_empty(), "the search can't see it in the store"))?;
+
+    decant(&stage, &format!("actor delete {}", member.address())).exits_with(0)?;
+    stage.backend(&member)?.ask(Prompt::Show)?;
+    let (nodes, program) = (stage.running(), &stage.plan().program);
+    stage.kill_together(&nodes)?;
+    nodes.iter().try_for_each(|node| stage.restart_with(node, program, &["hazards-2"]))?;
+    stage.wait_settled()?;
+    match retry(ERASE_WITHIN, || check!(stored().is_empty(), "it is still in the store")) {
+        Ok(()) => println!("KNOWN ISSUE did not show: the deleted data was erased"),
+        Err(_) => {
+            has(&decant(&stage, "actor list --stopped").exits_with(0)?, "waits for version 1")?
+        }
     }
     Ok(())
 }
