@@ -27,8 +27,8 @@ namespace Decant.Protocol
         /// <summary>Whether the next hello shows the accepted one, because a door couldn't check the newest.</summary>
         bool goesBack;
         double retryAt = double.PositiveInfinity;
-        /// <summary>Whether this connection couldn't check a token that another has accepted. Its own may be older.</summary>
-        bool lacksAccepted;
+        /// <summary>The last that this connection couldn't check. That another has accepted it changes nothing here.</summary>
+        string uncheckedToken;
 
         public Tokens(string first) => newest = first;
 
@@ -84,7 +84,7 @@ namespace Decant.Protocol
         public void NoteRenewed()
         {
             fetchUntil = null;
-            lacksAccepted = false;
+            uncheckedToken = null;
             if (inRenewals.Count > 0) accepted = inRenewals.Dequeue();
         }
 
@@ -94,7 +94,7 @@ namespace Decant.Protocol
             var token = inRenewals.Dequeue();
             if (isFinal) GiveUp(token);
             else retryAt = now + RetryMs;
-            lacksAccepted |= !isFinal && token == accepted;
+            if (!isFinal) uncheckedToken = token;
         }
 
         /// <summary>Returns whether to renew again, since the next reminder may be an hour away.</summary>
@@ -102,7 +102,7 @@ namespace Decant.Protocol
         {
             if (now < retryAt) return false;
             retryAt = double.PositiveInfinity;
-            return inRenewals.Count == 0 && (lacksAccepted || accepted != newest);
+            return inRenewals.Count == 0 && uncheckedToken == newest;
         }
 
         /// <summary>The connection of the last hello is used from now on. The one before is no longer heard.</summary>
@@ -110,7 +110,7 @@ namespace Decant.Protocol
         {
             if (inHello != null) isNew = inHello != newest;
             inRenewals.Clear();
-            lacksAccepted = false;
+            uncheckedToken = null;
         }
 
         /// <summary>Returns whether the next token is another.</summary>

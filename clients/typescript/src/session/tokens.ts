@@ -21,8 +21,8 @@ export class Tokens {
   /** Those of the renewals that have no answer yet. */
   #inRenewals: string[] = [];
   #retryAt = Infinity;
-  /** Whether this connection couldn't check a token that another has accepted. Its own may be older. */
-  #lacksAccepted = false;
+  /** The last that this connection couldn't check. That another has accepted it changes nothing here. */
+  #unchecked: string | undefined;
 
   constructor(first: string) {
     this.#newest = first;
@@ -83,7 +83,7 @@ export class Tokens {
 
   noteRenewed(): void {
     this.#fetchUntil = undefined;
-    this.#lacksAccepted = false;
+    this.#unchecked = undefined;
     this.#accepted = this.#inRenewals.shift() ?? this.#accepted;
   }
 
@@ -92,23 +92,21 @@ export class Tokens {
     if (token === undefined) return;
     if (isFinal) return void this.#giveUp(token);
     this.#retryAt = now + RETRY_MS;
-    this.#lacksAccepted ||= token === this.#accepted;
+    this.#unchecked = token;
   }
 
   /** Returns whether to renew again, since the next `expiring` may be an hour away. */
   takeRetry(now: number): boolean {
     if (now < this.#retryAt) return false;
     this.#retryAt = Infinity;
-    return (
-      this.#inRenewals.length === 0 && (this.#lacksAccepted || this.#accepted !== this.#newest)
-    );
+    return this.#inRenewals.length === 0 && this.#unchecked === this.#newest;
   }
 
   /** The connection of the last hello is used from now on. The one before is no longer heard. */
   noteSwitch(): void {
     if (this.#inHello !== undefined) this.#isNew = this.#inHello !== this.#newest;
     this.#inRenewals = [];
-    this.#lacksAccepted = false;
+    this.#unchecked = undefined;
   }
 
   /** Returns whether the next token is another. */

@@ -36,8 +36,8 @@ pub(super) struct Tokens {
     in_hello: Option<String>,
     in_renewals: VecDeque<String>,
     retry_at: Option<Instant>,
-    /// Whether this connection couldn't check a token that another has accepted. Its own may be older.
-    lacks_accepted: bool,
+    /// The last that this connection couldn't check. That another has accepted it changes nothing here.
+    unchecked: Option<String>,
 }
 
 impl Tokens {
@@ -52,7 +52,7 @@ impl Tokens {
             in_hello: None,
             in_renewals,
             retry_at: None,
-            lacks_accepted: false,
+            unchecked: None,
         }
     }
 
@@ -119,17 +119,14 @@ impl Tokens {
     }
 
     pub(super) fn note_renewed(&mut self) {
-        (self.fetch, self.lacks_accepted) = (Fetch::Unasked, false);
+        (self.fetch, self.unchecked) = (Fetch::Unasked, None);
         self.accepted = self.in_renewals.pop_front().or(self.accepted.take());
     }
 
     pub(super) fn note_refused_renewal(&mut self, now: Instant, is_final: bool) {
         match self.in_renewals.pop_front() {
             Some(token) if is_final => _ = self.give_up(&token),
-            Some(token) => {
-                self.retry_at = Some(now + RETRY_PAUSE);
-                self.lacks_accepted |= Some(token) == self.accepted;
-            }
+            Some(token) => (self.retry_at, self.unchecked) = (Some(now + RETRY_PAUSE), Some(token)),
             None => {}
         }
     }
@@ -138,14 +135,14 @@ impl Tokens {
     pub(super) fn take_retry(&mut self, now: Instant) -> bool {
         self.retry_at.take_if(|at| *at <= now).is_some()
             && self.in_renewals.is_empty()
-            && (self.lacks_accepted || self.accepted.as_ref() != Some(&self.newest))
+            && self.unchecked.as_ref() == Some(&self.newest)
     }
 
     /// The connection of the last hello is used from now on. The one that had the renewals is no longer heard.
     pub(super) fn note_switch(&mut self) {
         self.is_new = self.in_hello.take().map_or(self.is_new, |it| it != self.newest);
         self.in_renewals.clear();
-        self.lacks_accepted = false;
+        self.unchecked = None;
     }
 
     /// Returns whether the next token is another.
