@@ -254,7 +254,10 @@ struct Actor {
 
 impl Instance for Actor {
     fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
-        let (input, deed) = read(call);
+        let (input, mut deed) = read(call);
+        if matches!(input, Input::Join { .. }) {
+            deed = self.witness.history().deed_of_joins.clone().unwrap_or(deed);
+        }
         if deed == Deed::Refuse {
             return Err(Failure::new(Code::Denied, "refused as asked"));
         }
@@ -295,6 +298,7 @@ impl Instance for Actor {
         (self.state.last, self.state.version) = (Some(id), if has_changed { *version } else { 1 });
         let session = match input {
             Input::Client { session, .. } => Some(session),
+            Input::Join { session, .. } if deed == Deed::Kick => Some(session),
             _ => None,
         };
         if let Input::Timer(timer) = input {

@@ -197,15 +197,20 @@ impl Mailbox {
         }
     }
 
+    /// The sessions of which a join, or a copy of one, waits here.
+    pub(super) fn joining(&self) -> BTreeSet<SessionId> {
+        let joins = self.from_clients.all.iter().filter_map(|input| match input {
+            Input::Join { session, .. } => Some(*session),
+            _ => None,
+        });
+        joins.collect()
+    }
+
     /// Queues what was found of sessions, in order with their clients' messages. One whose join is
     /// repeated here isn't away, since that may come from its client's new node.
     pub(super) fn take_findings(&mut self, mut inputs: Vec<Input>) {
         if !inputs.is_empty() {
-            let joins = self.from_clients.all.iter().filter_map(|input| match input {
-                Input::Join { session, .. } => Some(*session),
-                _ => None,
-            });
-            let joining = BTreeSet::from_iter(joins);
+            let joining = self.joining();
             inputs.retain(|it| !matches!(it, Input::Away(session) if joining.contains(session)));
         }
         for input in inputs {

@@ -3,7 +3,7 @@
 //! A gateway repeats a join until it hears the answer, and a copy can come after the actor has changed
 //! its mind. Its client has been told no by then. So a refusal is logged, and stands for all copies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use decant_wire::Failure;
 use serde::{Deserialize, Serialize};
@@ -36,11 +36,11 @@ impl Refusals {
         self.0.get(&session).filter(|it| attempt <= it.attempt).map(|it| &it.why)
     }
 
-    /// Forgets them as late as a closed session.
-    pub(super) fn sweep(&mut self, setup: &Setup) {
-        self.0.retain(|_, refusal| {
+    /// Forgets them as late as a closed session, and not while a copy of the join waits in the mailbox.
+    pub(super) fn sweep(&mut self, setup: &Setup, joining: &BTreeSet<SessionId>) {
+        self.0.retain(|session, refusal| {
             refusal.age_ms += setup.ms_of(1);
-            refusal.age_ms <= setup.ms_of(setup.sweeps_to_expire)
+            refusal.age_ms <= setup.ms_of(setup.sweeps_to_expire) || joining.contains(session)
         });
     }
 }

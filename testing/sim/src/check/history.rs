@@ -133,6 +133,8 @@ pub(crate) struct History {
     pub(crate) is_mended: bool,
     /// In a story, whether the bugs have come back after their turns had run, so that their replays fail.
     pub(crate) has_relapsed: bool,
+    /// In a story, what an actor does to a client that joins.
+    pub(crate) deed_of_joins: Option<crate::game::Deed>,
     /// Whether a client's absence or leave gives a state that can't be saved. Only stories set this.
     pub(crate) absences_spoil: bool,
     /// Whether all that could run by itself has had the time to.

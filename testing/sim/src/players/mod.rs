@@ -353,6 +353,7 @@ impl World {
             Code::Ended => true,
             // The judge checks in the end that so much really was unconfirmed.
             Code::TooSlow => has_small_backlogs,
+            Code::Denied if self.history().deed_of_joins == Some(Deed::Refuse) => true,
             Code::Expired if has_lost_failures => {
                 let ChannelLog { sent, failed, .. } = &self.players.logs[index];
                 let failing = sent.iter().filter(|deed| deed.fails()).count();
