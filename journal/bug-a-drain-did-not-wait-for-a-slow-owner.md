@@ -13,6 +13,9 @@ waited longest for that build. The drain waits for 3 s after each such word, and
 **What a tester of this fix found.** In an outage of the store, a canary's drain never ended if somebody had asked for one of its sleepers. That moves as an awake actor does, and its new owner couldn't load it. Only a death leaves an actor waiting for a build, so a node now heeds such
 word only if the last others of its build that had shards were dead, or it lacked the directory then (`the_last_node_of_a_build_drains_in_an_outage_of_the_store_if_none_has_died`, which failed before).
 
+A second tester showed that one crash then marked a node for life, so that any later outage held its drain. A death now counts for 30 s (`so_it_does_long_after_it_has_crashed`). A wait that has begun by then still has no limit.
+A drain that begins later is called safe though such an actor is still unloaded (`known_issue_that_node_waits_though_its_drain_begins_long_after_the_recovery`). To mend both, a pointer would have to say whether its image has turns to replay, which was not built.
+
 **What was turned down.** The draining node could ask every member instead. Then any node that it can't reach would hold up every roll's last drain.
 
 **The tests.** In `sim/src/scenes/releases.rs`: `that_node_waits_for_an_owner_that_is_slow_to_load_such_an_actor`, which was the expected failure, `…that_lacks_the_store_or_the_directory_for_long` and

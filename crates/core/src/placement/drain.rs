@@ -88,8 +88,8 @@ pub(crate) struct Drain {
     pub(crate) health: Health,
     pub(crate) lacks_the_store: bool,
     pub(crate) knows_old_checkpoint: bool,
-    /// Whether another node of its build may have been dead, when it last knew of one that had shards.
-    may_have_lost_a_sibling: bool,
+    /// When it last knew of another node of its build that had shards, if that may have been dead.
+    lost_a_sibling_at: Option<Instant>,
     /// This node's standing as the directory records it.
     record: Option<StandingRecord>,
     writing: Option<(Write, StandingRecord)>,
@@ -295,13 +295,14 @@ impl Drain {
         let alike = cx.view.members().filter(|it| it.identity().build == cx.me.build);
         let owners = alike.filter(|it| it.id() != cx.me.id && cx.view.holding(it.id()).owned > 0);
         if let Some(any_is_dead) = owners.map(|it| may_be_dead(cx, it)).max() {
-            self.may_have_lost_a_sibling = any_is_dead;
+            self.lost_a_sibling_at = any_is_dead.then_some(cx.now.instant);
         }
     }
 
     /// Notes that `owner` may yet offer this actor. One that has never been offered is awaited without a limit.
     pub(crate) fn expect_replay(&mut self, cx: &Context, owner: NodeId, actor: ActorId) {
-        let is_likely = self.may_have_lost_a_sibling || self.awaits_replays(cx);
+        let is_recent = |at: Instant| !cx.is_past(at + TIME_FOR_REPLAYS);
+        let is_likely = self.lost_a_sibling_at.is_some_and(is_recent) || self.awaits_replays(cx);
         let Some(run) = self.run.as_mut().filter(|_| is_likely) else { return };
         run.replays_until = cx.after(WAIT_FOR_REPLAYS);
         if !run.replays.contains(&actor) {

@@ -470,24 +470,64 @@ fn that_node_waits_too_if_it_was_active_and_lacked_the_directory_throughout_the_
 /// A sleeper that somebody waits for moves as an awake actor does, and its new owner can't load it.
 #[test]
 fn the_last_node_of_a_build_drains_in_an_outage_of_the_store_if_none_has_died() {
-    tell(|world| {
-        [SAVED, UNTOUCHED].into_iter().try_for_each(|actor| world.place(actor, 1))?;
-        world.put_to_bed(SAVED)?;
-        world.operator.upgraded = true;
-        let new = Vec::from_iter((0..3).map(|_| world.add_machine()));
-        new.iter().for_each(|host| world.start(*host));
-        world.run_for(A_ROUND)?;
-        [0, 2, 3, 4].into_iter().for_each(|host| world.order_drain(host, Command::Drain));
-        world.run_for(3 * A_ROUND)?;
-        world.objects.down_until = world.now() + 60 * SECOND;
-        let player = world.add_plain_player_at(new[0]);
-        world.try_to_sit(player, SAVED)?;
+    drain_the_last_node_of_a_build_in_an_outage(|_| Ok(()));
+}
+
+/// Its own last run was a node of that build.
+#[test]
+fn so_it_does_long_after_it_has_crashed() {
+    drain_the_last_node_of_a_build_in_an_outage(|world| {
+        world.operator.upgraded = false;
+        world.crash(1, SECOND / 2)?;
         world.run_for(SECOND)?;
-        world.place(SAVED, new[1])?;
-        world.run_for(2 * SECOND)?;
-        world.order_drain(1, Command::Drain);
-        world.until_safe(1, 15 * SECOND).map(drop)
+        world.operator.upgraded = true;
+        world.run_for(40 * SECOND)?;
+        [SAVED, UNTOUCHED].into_iter().try_for_each(|actor| world.place(actor, 1))
     });
+}
+
+/// Nothing tells such an actor from a sleeper that somebody waits for.
+#[test]
+#[should_panic(expected = "it waits for a build whose last node was called safe")]
+fn known_issue_that_node_waits_though_its_drain_begins_long_after_the_recovery() {
+    expect_that_node_to_wait(|world| {
+        world.cut_directory(2, u64::MAX);
+        world.power_off(1)?;
+        world.until_step("offered")?;
+        world.objects.down_until = world.now() + 75 * SECOND;
+        while world.owner(REPLAYED)? == 1 {
+            world.run_for(10 * MILLISECOND)?;
+        }
+        world.cut_directory(2, 0);
+        world.run_for(40 * SECOND)?;
+        world.drain(2);
+        world.run_for(40 * SECOND)
+    });
+}
+
+fn drain_the_last_node_of_a_build_in_an_outage(before: fn(&mut World) -> Verdict) {
+    tell_with(
+        |_| {},
+        |world| {
+            [SAVED, UNTOUCHED].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+            world.put_to_bed(SAVED)?;
+            world.operator.upgraded = true;
+            let new = Vec::from_iter((0..3).map(|_| world.add_machine()));
+            new.iter().for_each(|host| world.start(*host));
+            world.run_for(A_ROUND)?;
+            [0, 2, 3, 4].into_iter().for_each(|host| world.order_drain(host, Command::Drain));
+            world.run_for(3 * A_ROUND)?;
+            before(world)?;
+            world.objects.down_until = world.now() + 60 * SECOND;
+            let player = world.add_plain_player_at(new[0]);
+            world.try_to_sit(player, SAVED)?;
+            world.run_for(SECOND)?;
+            world.place(SAVED, new[1])?;
+            world.run_for(2 * SECOND)?;
+            world.order_drain(1, Command::Drain);
+            world.until_safe(1, 15 * SECOND).map(drop)
+        },
+    );
 }
 
 #[test]

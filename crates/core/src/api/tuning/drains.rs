@@ -55,4 +55,5 @@ pub(crate) const WAIT_FOR_REPLAYS: Duration = secs(3);
 /// An owner sends that word for an actor that it hasn't loaded this long after its shard came. An ordinary move takes less.
 pub(crate) const USUAL_LOAD: Duration = secs(1);
 /// It gives up this long after the last new one, since one whose replay fails would come again and again.
+/// Nor does it begin to wait later than this after the recovery.
 pub(crate) const TIME_FOR_REPLAYS: Duration = secs(30);
