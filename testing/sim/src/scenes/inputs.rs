@@ -630,6 +630,26 @@ fn nor_is_one_after_a_pause_of_three_in_four() {
     pause_with_neighbours(4, 2);
 }
 
+/// Its message has waited through the pause, and is there before any pong.
+#[test]
+#[should_panic(expected = "it fired early")]
+fn known_issue_no_timer_fires_early_because_it_was_set_just_after_a_pause() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.run_for(2 * SECOND)?;
+        world.suspend(1, 800 * MILLISECOND);
+        let began = world.now() + 800 * MILLISECOND;
+        world.ask(seat, Deed::Timer { ms: 5000, repeats: false })?;
+        let waited = world.now() - began;
+        ensure!(waited < 50 * MILLISECOND, Progress, "its turn has waited for {waited} µs");
+        world.until("the timer", |world| world.has_run(is_timer))?;
+        let took = world.now() - began;
+        ensure!(took > 4900 * MILLISECOND, Timers, "it fired early, after {took} µs");
+        world.run_for(SECOND)
+    });
+}
+
 /// All that it hears is what it would hear after a jump of all clocks.
 #[test]
 #[should_panic(expected = "it fired late")]
@@ -669,6 +689,33 @@ fn no_timer_is_late_because_its_actor_moved_and_ran_while_all_clocks_were_set_ba
             },
         );
     }
+}
+
+/// It fell asleep by a wall clock that was behind, so it seems to have slept for that much longer.
+#[test]
+#[should_panic(expected = "it fired late")]
+fn known_issue_no_timer_is_late_because_the_clocks_were_mended_as_its_sleepers_node_died() {
+    tell(|world| {
+        world.run_for(2 * SECOND)?;
+        world.place(SAVED, 1)?;
+        let seat = world.sit(SAVED)?;
+        world.ask(seat, Deed::Timer { ms: 65_000, repeats: false })?;
+        set_all_clocks(world, -700);
+        world.run_for(SECOND)?;
+        world.stand_up(seat)?;
+        world.until_asleep(SAVED)?;
+        world.run_for(SECOND)?;
+        world.crash(1, 5 * SECOND)?;
+        set_all_clocks(world, 0);
+        world.run_for(8 * SECOND)?;
+        expect_timer_on_time(world, |world| {
+            let seat = world.sit(SAVED)?;
+            world.run_for(8 * SECOND)?;
+            world.place(SAVED, 2)?;
+            world.stand_up(seat)?;
+            world.run_for(5 * SECOND)
+        })
+    });
 }
 
 /// It knows only from its neighbours what the time has been.
