@@ -18,5 +18,9 @@ of one that rebuilds an index from a hashed set, and only now and then if that i
 If it also has a hashed collection that is written as a plain list, it is read at least once more, and took three times as long. A turn that is refused reads it up to 64 times. An index that is written, and rebuilt on a load in another order than it had, now fails its turn.
 A value of over a megabyte is read fewer times, at least 8, so its turn can fail by chance if an unread list is made of a hashed set of two or three elements. No format changed.
 
+**What a tester of the fix found.** The checker listed the orders of any excerpt with a tagged enum and a hashed map, so the first check of a large state took four to seven times as long. It now compares the sum of the orders
+first, as a save does. And an unread list was blamed, now and then, for the order of a namesake that is made of a set. Before a turn fails, the value's own order at that place is now looked at
+(`an_unread_list_is_not_blamed_for_a_namesake_whose_order_is_by_chance`). A state of 2 MB with a tagged enum and a set that is written as a list takes 0.17 s to save, where it takes 0.04 s without the enum.
+
 **What is left.** A default that is shuffled anew at each read can't be told from a list that is made of a hashed set, and nothing says which maps keep an order. And the orders are first compared as one sum, so two lists
 of the same elements can swap theirs (`known_issue_two_unread_lists_may_not_have_each_others_default_order`). To tell their places apart, the writer would have to do more for each field of every replayed state.

@@ -165,3 +165,28 @@ fn known_issue_two_unread_lists_may_not_have_each_others_default_order() {
     let kept = typed::keep(&mut Vec::new(), &Piles { left: down(), right: up() }, usize::MAX);
     assert!(kept.is_err(), "each comes back in the other's order");
 }
+
+#[test]
+fn an_unread_list_is_not_blamed_for_a_namesake_whose_order_is_by_chance() {
+    #[derive(Default, Serialize, Deserialize)]
+    struct Rules {
+        #[serde(skip_deserializing)]
+        teams: Deck<2>,
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "HashSet<(u8, u8)>")]
+    struct Teams(Vec<(u8, u8)>);
+    impl From<HashSet<(u8, u8)>> for Teams {
+        fn from(all: HashSet<(u8, u8)>) -> Self {
+            Self(all.into_iter().collect())
+        }
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Match {
+        rules: Rules,
+        teams: Teams,
+    }
+    for _ in 0..50 {
+        assert!(!is_refused(Match { rules: Rules::default(), teams: Teams(vec![(1, 0), (0, 0)]) }));
+    }
+}

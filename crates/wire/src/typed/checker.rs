@@ -68,7 +68,8 @@ impl Checker {
         let mut bytes = Vec::new();
         let excerpt = Excerpt::without(&self.known, &self.untagged);
         let (frame, excerpt) = Writer::excerpt(Some(&mut bytes), excerpt, value)?;
-        let (digest, written) = (excerpt.digest(frame), excerpt.of_what_is_kept(frame));
+        let (digest, written) =
+            (excerpt.digest(frame), (excerpt.of_what_is_kept(frame), excerpt.kept_order));
         let Excerpt { batches, left_out, has_twin_keys, .. } = excerpt;
         let summary = Summary { digest, bytes: bytes.len() + left_out };
         if summary.bytes > most_bytes {
@@ -107,16 +108,21 @@ pub fn digest<T: Serialize>(value: &T) -> Result<Digest, BodyError> {
 /// code sees a large collection.
 fn comes_back<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
-    written: Fingerprint,
+    (written, order): (Fingerprint, u64),
     untagged: &Untagged,
 ) -> Option<Untagged> {
     let mut reader = Reader::sparing(bytes);
     let copy = reader.part(PhantomData::<T>).ok()?;
     let nothing = HashSet::new();
+    let is_in_order = |again: &Excerpt| {
+        again.kept_order == order
+            || !reader.may_have_skipped()
+            || !has_lost_an_order(None, bytes, &copy, false)
+    };
     let is_same = !reader.bulk.is_handled()
-        && Writer::excerpt(None, Excerpt::without(&nothing, untagged), &copy)
-            .is_ok_and(|(frame, again)| again.of_what_is_kept(frame) == written)
-        && !(reader.may_have_skipped() && has_lost_an_order(bytes, &copy, false));
+        && Writer::excerpt(None, Excerpt::without(&nothing, untagged), &copy).is_ok_and(
+            |(frame, again)| again.of_what_is_kept(frame) == written && is_in_order(&again),
+        );
     is_same.then(|| reader.into_untagged())
 }
 
@@ -131,6 +137,8 @@ pub(super) struct Excerpt<'a> {
     kept: u64,
     /// The sum of the orders of all collections, at any depth.
     order: u64,
+    /// The same without the elements that are left out.
+    kept_order: u64,
     /// The sum of the untagged enums that are not left out, each with its variant. Their places don't matter,
     /// since one comes back as the same variant anywhere. The digest lacks them, as only a read-back finds them.
     variants: u64,
@@ -153,6 +161,9 @@ struct Collection {
     /// The excerpt's `order` and `variants` when the batch began.
     order_before: u64,
     variants_before: u64,
+    /// The order of the elements that aren't left out, and what that was when the batch began.
+    sequence: u64,
+    sequence_before: u64,
     /// A hash of the elements' types. A converted type may refuse what came back as another.
     types: u64,
     /// How many elements are left out.
@@ -172,6 +183,7 @@ impl<'a> Excerpt<'a> {
             all: 0,
             kept: 0,
             order: 0,
+            kept_order: 0,
             variants: 0,
             left_out: 0,
             has_twin_keys: false,
@@ -211,6 +223,7 @@ impl<'a> Excerpt<'a> {
         let element = element.and(self.collections);
         self.all = self.all.wrapping_add(element.0);
         (open.count, open.sum) = (open.count + 1, open.sum.wrapping_add(element.0));
+        open.sequence = element.and(open.sequence).0;
         let Some(out) = out else { return };
         let bytes = out.len() - open.batch_start;
         let may_end = bytes >= BATCH_BYTES.0 && (element.0 >> 32).is_multiple_of(BATCH_ELEMENTS);
@@ -233,11 +246,13 @@ impl<'a> Excerpt<'a> {
             self.left_out += bytes;
             open.left_out += open.count;
             self.variants = open.variants_before;
+            (self.kept_order, open.sequence) =
+                (self.kept_order.wrapping_sub(order), open.sequence_before);
         } else {
             self.kept = self.kept.wrapping_add(open.sum);
         }
         (open.batch_start, open.count, open.sum) = (out.len(), 0, 0);
-        open.variants_before = self.variants;
+        (open.variants_before, open.sequence_before) = (self.variants, open.sequence);
     }
 
     #[inline]
@@ -254,7 +269,10 @@ impl<'a> Excerpt<'a> {
         self.variants = self.variants.wrapping_add(with_its_contents.0);
     }
 
-    pub(super) fn add_order(&mut self, of_a_collection: Fingerprint) {
+    pub(super) fn add_order(&mut self, of_a_collection: Fingerprint, is_outermost: bool) {
+        let open = self.open.as_ref().filter(|_| is_outermost);
+        self.kept_order =
+            self.kept_order.wrapping_add(open.map_or(of_a_collection.0, |it| it.sequence));
         self.order = self.order.wrapping_add(of_a_collection.0);
     }
 

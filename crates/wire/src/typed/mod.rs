@@ -167,7 +167,7 @@ where
     }
     if may_have_skipped
         && (!is_exact || digest(value)?.order != digest(&copy)?.order)
-        && orders::has_lost_an_order(&out[start..], &copy, !is_exact)
+        && orders::has_lost_an_order(Some(value), &out[start..], &copy, !is_exact)
     {
         let why = "a field that is written but not read would come back in another order; \
                    read it, or give it `#[serde(skip)]` if its order doesn't matter";

@@ -108,7 +108,13 @@ impl<'a> Orders<'a> {
 /// Whether the `copy` that was read from `bytes` has a default's order in the place of theirs.
 ///
 /// It must be the same value apart from its order, and differ in that of a text or bytes only if it `has_texts`.
-pub(super) fn has_lost_an_order<T>(bytes: &[u8], copy: &T, has_texts: bool) -> bool
+/// Without the `value` that they were written from, it may blame a list for what a namesake has gained.
+pub(super) fn has_lost_an_order<T>(
+    value: Option<&T>,
+    bytes: &[u8],
+    copy: &T,
+    has_texts: bool,
+) -> bool
 where
     T: Serialize + DeserializeOwned,
 {
@@ -127,8 +133,16 @@ where
         let trial = || read::<T>(&spoilt).is_ok_and(|it| contents(&it) == contents(copy));
         catch_unwind(AssertUnwindSafe(trial)).unwrap_or(false)
     };
+    let mut written = None;
     changed.into_iter().any(|(place, range)| {
-        orders.fixed.contains_key(&place) && is_unread(range) && !orders.varies(place)
+        let Some(&sum) = orders.fixed.get(&place).filter(|_| is_unread(range)) else {
+            return false;
+        };
+        let written = written.get_or_insert_with(|| {
+            let (bytes, labels) = write_with_labels(value?).ok()?;
+            Some(sums(&orders.view.sequences(&bytes, &labels)))
+        });
+        written.as_ref().is_none_or(|it| it.get(&place) != Some(&sum)) && !orders.varies(place)
     })
 }
 
@@ -188,7 +202,7 @@ impl Walk<'_> {
                     let element = self.part(place, key.and(if is_tuple { index } else { 0 })).0;
                     (sum, in_order) = (sum.wrapping_add(element), in_order.and(element));
                 }
-                order = (count > 1 && sort != Some(Sort::Set)).then_some(in_order);
+                order = (count > 1 && sort.is_none()).then_some(in_order);
             }
             Some(Item::Map(count)) => {
                 let label = label();

@@ -565,7 +565,7 @@ impl Container<'_, '_> {
     #[inline]
     fn finish(self, levels: usize) -> Written {
         if let (Some(excerpt), Some(order)) = (&mut self.writer.excerpt, self.order) {
-            excerpt.add_order(order);
+            excerpt.add_order(order, self.is_excerpted);
         }
         let excerpt = self.writer.excerpt.as_mut().filter(|_| self.is_excerpted);
         let count = length(self.count - excerpt.map_or(0, Excerpt::end))?;
