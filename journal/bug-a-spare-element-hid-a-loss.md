@@ -23,3 +23,6 @@ They also showed sound releases that were refused, where an element had taken th
 **What it costs.** A release that changes the elements themselves under cover of `items[]`, as by making texts lower case, now has its letters parked. It must retire the whole list, or use a new message.
 A sound release can be refused too, if an optional field gets a default that isn't empty while elements go that are no twins. With 40,000 draws for each release and collection no loss passed, and a sound list was refused only
 where a filter dropped elements whose own lists were retired too. No format changed.
+
+**What a tester of the fix found.** Two sound letters were parked where a map's keys merged. A value that had only moved to another place, by a variant's alias, counted as gained. And a flattened field that was `None` counted as
+unknown. The first is now left out of the gains, and the second is settled by a trial. The test is `a_value_that_goes_with_its_key_is_not_taken_for_one_that_stays`.

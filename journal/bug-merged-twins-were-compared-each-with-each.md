@@ -14,4 +14,4 @@ So the twins are offered the new elements that are left over, before any loss is
 
 **What it costs.** A hash of each element of a retired collection that has shrunk. No format changed.
 
-**Superseded.** [Twins are no longer set aside](bug-merging-elements-still-hung-a-turn.md), since members are now found by their rarest value.
+**Later.** [Members are now found by their rarest value](bug-merging-elements-still-hung-a-turn.md), and twins are set aside only in a large collection.

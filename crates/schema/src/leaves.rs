@@ -19,6 +19,8 @@ pub(crate) struct Leaf {
     pub(crate) is_scalar: bool,
     /// Whether it is a scalar that any default may be.
     is_zero: bool,
+    /// Whether it is in a retired element within the member.
+    may_go: bool,
 }
 
 impl Leaf {
@@ -37,6 +39,8 @@ pub(crate) struct Leaves<'a, 'b> {
     pub(crate) reader: &'a Reader,
     /// It leads to the collection, and does so again afterwards.
     pub(crate) path: &'b mut Vec<Segment<'a>>,
+    /// The length of the path to the member itself.
+    pub(crate) member_level: usize,
     /// No leaves are taken from a path that is longer.
     pub(crate) most_levels: usize,
     pub(crate) all: Vec<Leaf>,
@@ -52,13 +56,15 @@ impl<'a> Leaves<'a, '_> {
         place: u64,
     ) {
         self.path.push(segment);
-        if self.path.len() <= self.most_levels
-            && self.reader.retired_at(self.path) != Retired::Field
-        {
+        let (retired, first) = (self.reader.retired_at(self.path), self.all.len());
+        if self.path.len() <= self.most_levels && retired != Retired::Field {
             let shape = self.reader.shape();
             let format =
                 shape.enter(around, segment).map_or(&Format::Opaque, |it| shape.unwrap(it));
             self.add_contents(format, piece, place);
+        }
+        if retired == Retired::Element && self.path.len() > self.member_level {
+            self.all[first..].iter_mut().for_each(|it| it.may_go = true);
         }
         self.path.pop();
     }
@@ -100,7 +106,7 @@ impl<'a> Leaves<'a, '_> {
                 | Item::Text([])
                 | Item::Bytes([])
         );
-        self.all.push(Leaf { place, value, is_scalar, is_zero });
+        self.all.push(Leaf { place, value, is_scalar, is_zero, may_go: false });
     }
 
     /// Adds those of an entry whose key is no field.
@@ -144,10 +150,19 @@ impl Outlines {
     }
 }
 
-/// The new scalars at those places which an old member lacks.
-pub(crate) fn gained(old: &[Leaf], new: Vec<Leaf>) -> impl Iterator<Item = Leaf> + use<> {
-    let had = places(old);
-    new.into_iter().filter(move |it| it.is_scalar && !had.contains(&it.place))
+/// The new scalars at those places which an old member lacks, unless they have only moved there, as by an alias.
+pub(crate) fn gained(old: &[Leaf], mut new: Vec<Leaf>) -> Vec<Leaf> {
+    let (had, has) = (places(old), places(&new));
+    let mut moved = HashMap::<u64, usize>::new();
+    old.iter()
+        .filter(|it| !it.may_go && !has.contains(&it.place))
+        .for_each(|it| *moved.entry(it.value).or_default() += 1);
+    new.retain(|it| {
+        let mut has_moved =
+            || moved.get_mut(&it.value).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
+        it.is_scalar && !had.contains(&it.place) && !has_moved()
+    });
+    new
 }
 
 fn places(leaves: &[Leaf]) -> BTreeSet<u64> {

@@ -16,7 +16,10 @@ use crate::piece::{Piece, hash};
 pub(crate) const FEW: usize = 4;
 
 /// A leaf that more members have than these proposes none of them.
-const RARE: usize = 1024;
+pub(crate) const RARE: usize = 1024;
+
+/// To pass over so many of those costs as much as a byte of a misfit.
+const HOLDERS_PER_BYTE: usize = 16;
 
 /// If so many proposals fail before any holds, the release probably loses a part of each member.
 const HOPELESS: usize = 4096;
@@ -98,22 +101,22 @@ pub(crate) fn pair_by_rarest<'a, C, E, const N: usize>(
     judge: &mut C,
     [mut old, mut new]: Sides<'a, N>,
     leaves: impl Fn(&mut C, Member<'a, N>) -> Vec<Leaf>,
+    pay: impl Fn(&mut C, usize) -> Result<(), E>,
     fits: impl Fn(&mut C, Member<'a, N>, Member<'a, N>) -> Result<bool, E>,
 ) -> Result<Sides<'a, N>, E> {
-    let scalars =
-        |judge: &mut C, member| leaves(judge, member).into_iter().filter(|it| it.is_scalar);
     // All of a member's clues in two words, which rule out most of those that lack one.
     let bits = |clue: u64| 1_u128 << (clue % 128) | 1 << (clue / 128 % 128);
     // Those that have more go first. Of the new ones that have all of that, the smallest is most likely their own.
-    let mut size = |it: &Member<'a, N>| (leaves(judge, *it).len(), bytes_of(it), it.map(|it| it.0));
-    old.sort_by_cached_key(|it| Reverse(size(it)));
-    new.sort_by_cached_key(size);
-    let (mut all_bits, mut holders) = (vec![0; new.len()], Vec::new());
+    old.sort_unstable_by_key(|it| (Reverse(bytes_of(it)), it.map(|it| it.0)));
+    let mut old = Vec::from_iter(old.chunk_by(|a, b| a == b).map(|it| (leaves(judge, it[0]), it)));
+    old.sort_by_key(|it| Reverse(it.0.len()));
+    new.sort_by_cached_key(|it| (leaves(judge, *it).len(), bytes_of(it), it.map(|it| it.0)));
+    let mut holders = Vec::new();
     for (at, member) in new.iter().enumerate() {
-        for clue in scalars(judge, *member).flat_map(|it| [it.value, it.hash()]) {
-            holders.push((clue, at));
-            all_bits[at] |= bits(clue);
-        }
+        let scalars = leaves(judge, *member).into_iter().filter(|it| it.is_scalar);
+        let clues = Vec::from_iter(scalars.flat_map(|it| [it.value, it.hash()]));
+        let all_bits = clues.iter().fold(0, |all, it| all | bits(*it));
+        holders.extend(clues.into_iter().map(|clue| (clue, at, all_bits)));
     }
     holders.sort_unstable();
     holders.dedup();
@@ -121,12 +124,13 @@ pub(crate) fn pair_by_rarest<'a, C, E, const N: usize>(
         holders.chunk_by(|a, b| a.0 == b.0).map(|it| (it[0].0, it)).collect();
     let (mut is_taken, mut unpaired) = (vec![false; new.len()], Vec::new());
     let (mut found, mut missed) = (0, 0);
-    for twins in old.chunk_by(|a, b| a == b) {
+    for (mut own, twins) in old {
         if found == 0 && missed > HOPELESS {
             unpaired.extend(twins);
             continue;
         }
-        let (own, mut left, mut taken) = (Vec::from_iter(scalars(judge, twins[0])), twins, None);
+        own.retain(|it| it.is_scalar);
+        let (mut left, mut taken) = (twins, None);
         // Places mislead if a field is renamed, and another variant keeps that name.
         for with_places in [true, false] {
             let places = own.iter().filter(|_| with_places).map(|it| it.hash());
@@ -134,13 +138,15 @@ pub(crate) fn pair_by_rarest<'a, C, E, const N: usize>(
             let known = Vec::from_iter(clues.filter_map(|it| by_clue.get(&it).copied()));
             let wanted = known.iter().fold(0, |all, it| all | bits(it[0].0));
             let rarest = known.into_iter().min_by_key(|it| it.len()).filter(|it| it.len() <= RARE);
-            for &(_, at) in rarest.unwrap_or_default() {
+            let rarest = rarest.unwrap_or_default();
+            pay(judge, rarest.len() / HOLDERS_PER_BYTE)?;
+            for &(_, at, _) in rarest.iter().filter(|it| it.2 & wanted == wanted) {
                 let [member, rest @ ..] = left else { break };
                 // Twins seldom come to differ, and a spare one must not take another's partner.
                 if taken.is_some_and(|it| it != new[at]) {
                     break;
                 }
-                if all_bits[at] & wanted != wanted || is_taken[at] {
+                if is_taken[at] {
                     continue;
                 } else if fits(judge, *member, new[at])? {
                     (is_taken[at], left, taken) = (true, rest, Some(new[at]));

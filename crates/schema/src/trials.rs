@@ -15,11 +15,15 @@ use crate::piece::{Entry, Piece, hash};
 /// Reads a whole value, and writes it again.
 pub(crate) type Rewrite<'a> = &'a dyn Fn(&[u8]) -> Result<Vec<u8>, String>;
 
-/// The trials of one value may handle so many bytes, so many more for each of its own, and at most so many in a turn.
-const TRIAL_BYTES: [usize; 3] = [64 << 20, 256, 128 << 20];
+/// The trials of one value may handle this much, and [`BYTES_PER_BYTE`] more for each byte of it. So may its misfits.
+const BYTES: usize = 64 << 20;
+const BYTES_PER_BYTE: usize = 256;
 
-/// The same for comparing elements that are no pair, which is slower for each byte.
-const MISFIT_BYTES: [usize; 3] = [32 << 20, 128, 48 << 20];
+/// Each of the two may handle no more than this in a turn.
+const BYTES_IN_A_TURN: usize = 128 << 20;
+
+/// The searches in large collections have less, since they can grow with the square of those.
+const SEARCH_BYTES_IN_A_TURN: usize = 48 << 20;
 
 /// How long a check may take.
 #[derive(Clone, Copy)]
@@ -36,15 +40,18 @@ pub(crate) struct Budget(usize);
 pub(crate) struct Spent;
 
 impl Budget {
-    pub(crate) fn for_misfits(value: Piece, time: Time) -> Self {
-        Self::of(MISFIT_BYTES, value, time)
+    pub(crate) fn of(value: Piece, time: Time) -> Self {
+        let bytes = BYTES + BYTES_PER_BYTE * value.0.len();
+        Self(match time {
+            Time::Turn => bytes.min(BYTES_IN_A_TURN),
+            Time::Load => bytes,
+        })
     }
 
-    fn of([bytes, per_byte, in_a_turn]: [usize; 3], value: Piece, time: Time) -> Self {
-        let bytes = bytes + per_byte * value.0.len();
+    pub(crate) fn for_searches(time: Time) -> Self {
         Self(match time {
-            Time::Turn => bytes.min(in_a_turn),
-            Time::Load => bytes,
+            Time::Turn => SEARCH_BYTES_IN_A_TURN,
+            Time::Load => usize::MAX,
         })
     }
 
@@ -61,6 +68,7 @@ pub(crate) type Site = u64;
 enum Question<'a> {
     Field(&'a str),
     Skipped(&'a str),
+    Read(&'a str),
     FieldAlias(&'a str, &'a str),
     VariantAlias(&'a str, &'a str),
 }
@@ -122,7 +130,7 @@ impl<'a> Trials<'a> {
         time: Time,
     ) -> Self {
         let (answers, own_names) = Default::default();
-        let budget = Budget::of(TRIAL_BYTES, old, time);
+        let budget = Budget::of(old, time);
         Self { rewrite, were_wanted: false, old, new, may_go, budget, answers, own_names }
     }
 
@@ -154,6 +162,12 @@ impl<'a> Trials<'a> {
         self.ask(site, Question::Skipped(name), |it| {
             Ok(it.trial(value, UNREADABLE, name)? == Ok(Tally::of(it.new.0, name)))
         })
+    }
+
+    /// Whether this old entry is shown to be read, as a field or as a map's.
+    pub(crate) fn is_read(&mut self, site: Site, [key, value]: Entry<'a>) -> Result<bool, Spent> {
+        let Some(name) = key.text() else { return Ok(false) };
+        self.ask(site, Question::Read(name), |it| Ok(it.trial(value, UNREADABLE, name)?.is_err()))
     }
 
     /// Whether an entry that [is a field](Self::is_field) is the one that is written as `new`.

@@ -267,3 +267,23 @@ fn known_issue_a_large_state_may_have_sixty_variants_renamed() {
     }
     check::<(String, Vec<Kind>)>(("x".repeat(4 << 20), OLD)).unwrap();
 }
+
+/// Each level compares a few elements each with each, which is no search.
+#[test]
+fn small_sets_that_are_written_as_lists_may_be_nested_in_a_letter_and_beside_a_new_field() {
+    #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    #[serde(from = "Vec<T>")]
+    struct Turned<T>(Vec<T>);
+    impl<T> From<Vec<T>> for Turned<T> {
+        fn from(all: Vec<T>) -> Self {
+            Self(all.into_iter().rev().collect())
+        }
+    }
+    types! { struct Gains<T> { units: T, #[serde(default)] season: u8 } }
+    type Rounds = Gains<Vec<Turned<Turned<Turned<u8>>>>>;
+    let round = [0_u8, 16, 32, 48].map(|a| [0, 4, 8, 12].map(|b| [0, 1, 2, 3].map(|c| a + b + c)));
+    let bytes = typed::encode(&BTreeMap::from([("units", vec![round; 5000])])).unwrap();
+    let (reader, rounds) = (Reader::of::<Rounds>(), typed::read::<Rounds>(&bytes).unwrap());
+    assert_eq!(reader.require_whole(&bytes, &rounds), Ok(()));
+    assert_eq!(reader.require_whole_in_a_turn(&bytes, &rounds), Ok(()));
+}

@@ -254,8 +254,8 @@ fn loss_of_flags(count: u32) -> String {
         flags: Vec<bool>,
     }
     let bits = |n: u32| Vec::from_iter((0..17).map(|bit| (n / 2) >> bit & 1 == 1));
-    let items = Vec::from_iter((0..count).map(|n| BTreeMap::from([("bits", bits(n))])));
-    loss_as::<BTreeSet<Flags>>(items, &["items[]"])
+    let items = Vec::from_iter((0..count).map(|n| json!({ "bits": bits(n), "z": n })));
+    loss_as::<BTreeSet<Flags>>(items, &["items[]", "items[].z"])
 }
 
 #[test]
@@ -268,4 +268,31 @@ fn elements_that_nothing_tells_apart_are_refused_after_a_bounded_search() {
 #[should_panic(expected = "too much to be checked")]
 fn known_issue_thousands_of_elements_that_nothing_tells_apart_may_merge_under_a_rename() {
     assert_eq!(loss_of_flags(8000), "");
+}
+
+#[test]
+fn a_value_that_goes_with_its_key_is_not_taken_for_one_that_stays() {
+    #[derive(Serialize, Deserialize)]
+    enum Gear {
+        #[serde(alias = "Blade")]
+        Sword { id: u8 },
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Member {
+        #[serde(flatten)]
+        rest: Guild,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Guild {
+        level: u8,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        guild: Option<u8>,
+    }
+    let under_one_key = |values: [serde_json::Value; 2]| Entries(values.map(|it| (1, it)).into());
+    let gear = under_one_key([json!({ "Sword": { "id": 7 } }), json!({ "Blade": { "id": 1 } })]);
+    assert_eq!(loss_as::<BTreeMap<u8, Gear>>(gear, &["items[]"]), "");
+    let members =
+        |name: &str| under_one_key([json!({ "level": 1, name: 5 }), json!({ "level": 1 })]);
+    assert_eq!(loss_as::<BTreeMap<u8, Member>>(members("guild"), &["items[]"]), "");
+    assert!(loss_as::<BTreeMap<u8, Member>>(members("gems"), &["items[]"]).contains("gems"));
 }

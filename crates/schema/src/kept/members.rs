@@ -1,12 +1,14 @@
 //! Finds which member of a collection became which, and pays for each wrong guess from one budget.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::{Check, Loss, Lost, Verdict};
 use crate::Format;
 use crate::leaves::{Leaf, Leaves, Outlines, gained};
-use crate::pairing::{CLUE_LEVELS, Clue, FEW, Member, Sides, bytes_of, pair_by, pair_by_rarest};
+use crate::pairing::{
+    CLUE_LEVELS, Clue, FEW, Member, RARE, Sides, bytes_of, pair_by, pair_by_rarest,
+};
 use crate::piece::Piece;
 use crate::shape::Segment;
 
@@ -16,7 +18,10 @@ const MISFITS_TO_REPEAT: usize = 16;
 /// A loss is named after the clearest of so many.
 const MISFITS_TO_EXPLAIN: usize = 16 << 10;
 
-/// Any misfit takes about as long as these bytes of a large one.
+/// A collection with more members on both sides is large.
+const MANY: usize = 16;
+
+/// Any misfit in such a one takes about as long as these bytes of a large member.
 const MISFIT_BYTES: usize = 32;
 
 impl<'a> Check<'a> {
@@ -28,7 +33,9 @@ impl<'a> Check<'a> {
         compare: impl Fn(&mut Self, Member<'a, N>, Member<'a, N>) -> Verdict<'a>,
         missing: impl Fn(&mut Self, Member<'a, N>) -> Verdict<'a>,
     ) -> Verdict<'a> {
-        let compare = |it: &mut Self, old, new| it.candidate(old, new, |it| compare(it, old, new));
+        let is_search = sides.iter().all(|it| it.len() > MANY);
+        let compare =
+            |it: &mut Self, old, new| it.candidate(old, new, is_search, |it| compare(it, old, new));
         let (may_go, was_choosing) = (self.are_elements_retired(), self.is_choosing);
         self.is_choosing |= sides[1].len() > 1 || (may_go && sides[0].len() > 1);
         let verdict = match may_go {
@@ -59,7 +66,7 @@ impl<'a> Check<'a> {
     fn pair_those_that_stay<const N: usize>(
         &mut self,
         format: &'a Format,
-        sides: Sides<'a, N>,
+        mut sides: Sides<'a, N>,
         compare: impl Fn(&mut Self, Member<'a, N>, Member<'a, N>) -> Verdict<'a>,
         missing: impl Fn(&mut Self, Member<'a, N>) -> Verdict<'a>,
     ) -> Verdict<'a> {
@@ -80,7 +87,19 @@ impl<'a> Check<'a> {
             };
             Err(clearest(loss, free.iter().map(|old| compare(it, *old, new))))
         };
+        // If only twins have merged, the clues hold without them, and are faster than a search by the rarest leaf.
+        let mut twins = Vec::new();
+        if sides[1].len() > RARE {
+            let mut seen = HashSet::new();
+            twins.extend(sides[0].extract_if(.., |it| !seen.insert(it.map(|it| it.0))));
+            if sides[0].len() != sides[1].len() {
+                sides[0].append(&mut twins);
+            }
+        }
         let [mut old, mut new] = self.pair_by_clues(format, sides, fits)?;
+        if !new.is_empty() {
+            old.append(&mut twins);
+        }
         if old.len() > new.len() && new.len() > FEW {
             // If the release loses a part of each, the next round would spend the budget and not name that.
             let both = [vec![new[0]], old.clone()];
@@ -97,8 +116,11 @@ impl<'a> Check<'a> {
             pair_by(Clue::Nothing, self, [new, old], |it, new, old| fits(it, old, new), alone)?;
         gone.sort_unstable_by_key(|it| it.map(|it| it.0));
         gone.dedup();
-        gone.iter().try_for_each(|old| missing(self, *old))?;
-        self.have_gone(format, gone, pairs.into_inner(), compare)
+        gone.iter().chain(&twins).try_for_each(|old| missing(self, *old))?;
+        let sought_traces = std::mem::replace(&mut self.seeks_traces, true);
+        let verdict = self.have_gone(format, gone, pairs.into_inner(), compare);
+        self.seeks_traces = sought_traces;
+        verdict
     }
 
     /// Pairs those members that something proposes, and returns the rest.
@@ -114,7 +136,8 @@ impl<'a> Check<'a> {
         // Where members merge, few parts are as frequent as they were. And one fits many whose lists are shorter.
         let [bytes, parts, scalars] = [(Clue::Bytes, 0), (Clue::Parts, FEW), (Clue::Scalars, FEW)]
             .map(|(clue, few)| (Some(clue), few));
-        let rounds = match self.reader.has_retired_elements() {
+        let is_large_and_even = sides[1].len() > RARE && sides[0].len() == sides[1].len();
+        let rounds = match self.reader.has_retired_elements() && !is_large_and_even {
             true => [bytes, (None, 1), parts, scalars],
             false => [bytes, parts, scalars, (None, FEW)],
         };
@@ -122,7 +145,7 @@ impl<'a> Check<'a> {
             if self.is_worth_a_round(&sides, few) {
                 sides = match clue {
                     Some(clue) => pair_by(clue, self, sides, &fits, |_, _, _| Ok(()))?,
-                    None => pair_by_rarest(self, sides, leaves, &fits)?,
+                    None => pair_by_rarest(self, sides, leaves, Self::spend, &fits)?,
                 };
             }
         }
@@ -154,7 +177,7 @@ impl<'a> Check<'a> {
             it.leaves(format, &member, usize::MAX)
         };
         let gains = |it: &mut Self, [old, new]: [Member<'a, N>; 2]| {
-            Vec::from_iter(gained(&leaves(it, old), leaves(it, new)))
+            gained(&leaves(it, old), leaves(it, new))
         };
         while !gone.is_empty() {
             let stayed = Outlines::of(pairs.iter().map(|[old, _]| leaves(self, *old)));
@@ -205,8 +228,9 @@ impl<'a> Check<'a> {
         Ok(())
     }
 
+    /// Pays for a search that compares nothing.
     fn spend(&mut self, bytes: usize) -> Verdict<'a> {
-        let paid = self.budget.spend(bytes);
+        let paid = self.budget.spend(bytes).and(self.searches.spend(bytes));
         self.afforded(paid)
     }
 
@@ -217,8 +241,9 @@ impl<'a> Check<'a> {
         member: &[Piece<'a>],
         most_levels: usize,
     ) -> Vec<Leaf> {
+        let (reader, member_level) = (self.reader, self.path.len() + 1);
         let mut leaves =
-            Leaves { reader: self.reader, path: &mut self.path, most_levels, all: Vec::new() };
+            Leaves { reader, path: &mut self.path, member_level, most_levels, all: Vec::new() };
         match (member, self.shape.unwrap(format)) {
             (&[key, value], _) => leaves.add_entry(format, [key, value], 0),
             (_, Format::Map(..)) => leaves.add(format, Segment::Value, member[0], 0),
@@ -232,22 +257,28 @@ impl<'a> Check<'a> {
         &mut self,
         old: Member<'a, N>,
         new: Member<'a, N>,
+        is_search: bool,
         compare: impl FnOnce(&mut Self) -> Verdict<'a>,
     ) -> Verdict<'a> {
         let (addresses, wasted) = ([old, new].map(|it| it[0].0.as_ptr().addr()), self.wasted);
-        if let Some(loss) = self.misfits.get(&addresses) {
+        if let Some(loss) = self.misfits.get(&addresses).filter(|_| !self.seeks_traces) {
             return Err(loss.clone());
         }
         let unpaid = self.unpaid;
         let Err(loss) = compare(self) else { return Ok(()) };
-        let mut price = MISFIT_BYTES + bytes_of(&old) + bytes_of(&new);
-        price += std::mem::replace(&mut self.unpaid, unpaid) - unpaid;
+        let mut price = bytes_of(&old).min(bytes_of(&new)) + bytes_of(&new);
+        if is_search {
+            let within = std::mem::replace(&mut self.unpaid, unpaid) - unpaid;
+            let paid = self.searches.spend(MISFIT_BYTES + price + within);
+            self.afforded(paid)?;
+        }
         if self.wasted > wasted + MISFITS_TO_REPEAT {
             self.misfits.insert(addresses, loss.clone());
             price += size_of_val(&*loss.path);
         }
         self.wasted += 1;
-        self.spend(price).and(Err(loss))
+        let paid = self.budget.spend(price);
+        self.afforded(paid).and(Err(loss))
     }
 }
 

@@ -48,7 +48,7 @@ pub(crate) fn require_kept(
     }
     let check = |rewrite| {
         let trials = Trials::new(rewrite, [old, new], reader.has_retired_elements(), time);
-        let budget = Budget::for_misfits(old, time);
+        let (budget, searches) = (Budget::of(old, time), Budget::for_searches(time));
         let (sites, renames, path, misfits) = Default::default();
         let (variants, wasted, unpaid, is_choosing) = (None, 0, 0, false);
         let mut check = Check {
@@ -62,6 +62,8 @@ pub(crate) fn require_kept(
             sites,
             renames,
             budget,
+            searches,
+            seeks_traces: false,
             wasted,
             unpaid,
             misfits,
@@ -128,6 +130,10 @@ struct Check<'a> {
     /// For comparing elements that turn out to be no pair, and how many those were.
     budget: Budget,
     wasted: usize,
+    /// For the same in large collections, at a higher price.
+    searches: Budget,
+    /// Whether the old part seems to have gone, so that it matters which losses are traceless.
+    seeks_traces: bool,
     /// The bytes that were searched for clues. A misfit pays for those within it.
     unpaid: usize,
     /// The costly ones, by their addresses. Each level of nested lists would otherwise compare them again.
@@ -217,7 +223,9 @@ impl<'a> Check<'a> {
         new: impl Iterator<Item = Piece<'a>>,
     ) -> Verdict<'a> {
         (0..).zip(old.parts().zip(new)).try_for_each(|(index, (old, new))| {
-            self.candidate([old], [new], |it| it.inner(format, Segment::Element(index), old, new))
+            self.candidate([old], [new], false, |it| {
+                it.inner(format, Segment::Element(index), old, new)
+            })
         })
     }
 
@@ -460,7 +468,12 @@ impl<'a> Check<'a> {
             (true, _) => Ok(()),
             (false, Some(_)) => Err(Loss { is_traceless: true, ..self.loss(Lost::Value) }),
             (false, None) => {
-                Err(Loss { is_traceless: is_left_out(name), ..self.loss(Lost::Field) })
+                // A flattened type doesn't say what it leaves out.
+                let is_flat = self.seeks_traces && maps.label.sort == Sort::Map;
+                let is_read =
+                    if is_flat { self.trials.is_read(maps.site, entry) } else { Ok(false) };
+                let is_traceless = is_left_out(name) || self.afforded(is_read)?;
+                Err(Loss { is_traceless, ..self.loss(Lost::Field) })
             }
         }
     }
