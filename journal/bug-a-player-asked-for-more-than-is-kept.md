@@ -10,8 +10,8 @@ confirms something every 3 s, since its confirmations may lie unread behind thos
 **On the way.** Five eighths would have left room for an answer of 3 MB. But a client that confirms nothing then stops closer to its session's limit, and was found to be over it later. One timer for this wait and for
 that limit would have closed such a client as early as before, and also an honest one whose first answer takes a little over 3 s.
 
-**The tests.** The story `a_player_has_time_to_read_more_answers_than_are_kept_for_it` was expected to fail, and the one after it has a client that confirms nothing. In `hazards/large_answers.rs` the Rust library asks for 24 MB at once while the
-actor moves.
+**The tests.** The story `a_player_has_time_to_read_more_answers_than_are_kept_for_it` was expected to fail, and the one after it has a client that confirms nothing. In `hazards/large_answers.rs` the Rust library asks for 36 MB within 3 s, and the
+actor moves meanwhile.
 
 **The cost.** On the message path, one more look at the session for each ask, and about 50 bytes for each session. A client that asks for over 6 MiB and confirms nothing is closed up to 3 s later, with less kept for it.
 

@@ -239,6 +239,8 @@ fn a_replay_that_is_in_quarantine_gives_no_state_that_could_be_accepted() -> Res
     let stage = Stage::start(plan(4).with(&["limits.stuck_turn_ms=500"]))?;
     let (counter, file) = (ReplayedCounter::at("restless"), touch(&stage, "obstacle")?);
     let line = stage.backend(&counter)?;
+    // That makes it due a snapshot, on which a replay could go on without its turns.
+    line.ask(Read(Some("x".repeat(64 << 10))))?;
     line.ask(Read(None))?;
     stage.move_actor(counter.address(), "n2", Duration::ZERO)?;
     fs::remove_file(&file)?;

@@ -1041,21 +1041,24 @@ fn lose_one_machine_and_restart_another(death: Death) {
     tell_with(|_| {}, story);
 }
 
-/// The writer can't reach the directory, and so is slow to take the new node in the place of the removed one.
+/// The directory is slow with one writer's changes, so that its log still names the removed node.
 #[test]
 fn a_node_that_never_saw_a_removed_replica_does_not_count_it() {
     tell_with(
         |plan| plan.nodes = 3,
         |world| {
+            let removed = format!("member/{}", world.node_on(2).expect("it runs"));
+            let [coordinator, slow] = world.ring_after(2).try_into().expect("two others run");
+            world.directory.delays_writes_of = Some(slow);
             world.stop(2, Death::Killed)?;
-            world.run_for(15 * SECOND)?;
-            world.cut_directory(0, world.now() + 5 * SECOND);
+            world.until("the removal", |world| !world.directory.keys.contains_key(&removed))?;
             world.start(2);
-            world.run_for(SECOND / 2)?;
+            world.run_for(SECOND / 10)?;
 
             world.ask_for_statuses()?;
-            let writer = world.node_on(0);
-            let short = [1, 2].map(|host| {
+            world.directory.delays_writes_of = None;
+            let writer = world.node_on(slow);
+            let short = [coordinator, 2].map(|host| {
                 let mut members = world.operator.doubts[&host].iter().flat_map(|it| &it.members);
                 members.find(|it| Some(it.identity.id) == writer).map(|it| it.replicas_short)
             });
