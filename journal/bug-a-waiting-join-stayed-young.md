@@ -19,6 +19,9 @@ outlasts the actor, and a comparison of two nodes' clocks.
 refuses a second `on_join` of a session in one life of an actor.
 
 **What is left.** A door that is paused for minutes, with a monotonic clock that leaves that out, can't know. The guarantees say so.
+And a join that its door leaves unread, for want of room, ages with nobody to say that it waits. The simulator's seed 40103266 showed that, with and without this fix: the join lay 7.6 s in a socket, with a timeout of 4 s, and was
+`expired` after a handover. Only the old door could vouch that it has read no copy, and that needs another frame. The judge still refuses such a close, so about one seed in 20,000 fails. It is a known issue
+(`known_issue_a_join_that_lies_unread_outlasts_a_change_of_connection`).
 
 **The cost.** `joining` has a new field, and a socket that moves takes its joins' ages along, so the client protocol and the peer protocol change. If the actor's node and the directory are both gone for two minutes,
 a join is closed as `expired`, where it used to wait. Each change of connection adds up to 15 s to the age of a join that waits, so eight or more of them close it. Messages take the same path as before.

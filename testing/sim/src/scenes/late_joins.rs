@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use decant_wire::Code;
 
-use super::stage::{SAVED, tell_with};
+use super::stage::{REPLAYED, SAVED, tell_with};
 use crate::Plan;
 use crate::agenda::{Micros, SECOND};
 use crate::check::{Input, ensure};
@@ -72,5 +72,35 @@ fn a_join_waits_for_an_actor_that_cannot_wake_through_changes_of_connection() {
         let code = seats.iter().find_map(|seat| world.closing_code(*seat));
         ensure!(code.is_none(), Undisturbed, "a join was closed as {code:?}");
         seats.into_iter().try_for_each(|seat| world.ask(seat, Deed::Nothing))
+    });
+}
+
+/// Its gateway has no room for the messages before it, so nobody can tell its client that it waits.
+#[test]
+#[should_panic(expected = "the unread join was closed as Some(Expired)")]
+fn known_issue_a_join_that_lies_unread_outlasts_a_change_of_connection() {
+    let adjust = |plan: &mut Plan| {
+        short_timeout(plan);
+        let credit = &mut plan.config.tuning.credit;
+        (credit.allowance_bytes, credit.input_pool_bytes) = (0, 1);
+    };
+    tell_with(adjust, |world| {
+        let busy = world.sit(SAVED)?;
+        let gateway = world.gateway_of(busy.player).expect("it is connected");
+        world.place(SAVED, (gateway + 1) % 5)?;
+        world.place(REPLAYED, gateway)?;
+        world.ask(busy, Deed::Nothing)?;
+        (0..5).for_each(|host| world.cut_directory(host, Micros::MAX));
+        world.machines[(gateway + 1) % 5].paused_until = world.now() + 2 * TIMEOUT;
+        (0..100).try_for_each(|_| world.send_from(busy, Deed::Nothing))?;
+        world.run_for(SECOND)?;
+        let (before, seat) = (joins(world), world.try_to_sit(busy.player, REPLAYED)?);
+        world.run_for(TIMEOUT + SECOND)?;
+        ensure!(joins(world) == before, Progress, "the join has been read");
+        world.player_hangs_up(busy.player)?;
+        world.run_for(2 * SECOND)?;
+        let code = world.closing_code(seat);
+        ensure!(code.is_none(), Undisturbed, "the unread join was closed as {code:?}");
+        Ok(())
     });
 }
