@@ -25,4 +25,8 @@ A sound release can be refused too, if an optional field gets a default that isn
 where a filter dropped elements whose own lists were retired too. No format changed.
 
 **What a tester of the fix found.** Two sound letters were parked where a map's keys merged. A value that had only moved to another place, by a variant's alias, counted as gained. And a flattened field that was `None` counted as
-unknown. The first is now left out of the gains, and the second is settled by a trial. The test is `a_value_that_goes_with_its_key_is_not_taken_for_one_that_stays`.
+unknown. The first is now no gain, and the second is settled by a trial. Leaving a moved value out altogether let a spare `Blade` hide a sword's lost field, as the tester showed, so it still makes a suspect, whose
+other values may differ. The test is `a_value_that_goes_with_its_key_is_not_taken_for_one_that_stays`.
+
+**What is left.** An element that is changed into the very likeness of one that has gone can't be told from that one. The tester showed it with a map, where the spare value of a merged key stood for what was left of another key's
+(`known_issue_the_spare_value_of_a_merged_key_hides_no_loss_under_another`). Refusing each changed value would park every map whose keys merge. To learn which keys have merged takes a trial for each, which wasn't built.

@@ -150,19 +150,19 @@ impl Outlines {
     }
 }
 
-/// The new scalars at those places which an old member lacks, unless they have only moved there, as by an alias.
-pub(crate) fn gained(old: &[Leaf], mut new: Vec<Leaf>) -> Vec<Leaf> {
+/// The new scalars at those places which an old member lacks: those that are gained, and those that have only moved there by an alias.
+pub(crate) fn gained(old: &[Leaf], new: Vec<Leaf>) -> [Vec<Leaf>; 2] {
     let (had, has) = (places(old), places(&new));
     let mut moved = HashMap::<u64, usize>::new();
     old.iter()
         .filter(|it| !it.may_go && !has.contains(&it.place))
         .for_each(|it| *moved.entry(it.value).or_default() += 1);
-    new.retain(|it| {
-        let mut has_moved =
-            || moved.get_mut(&it.value).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
-        it.is_scalar && !had.contains(&it.place) && !has_moved()
-    });
-    new
+    let mut has_moved = |it: &Leaf| {
+        moved.get_mut(&it.value).filter(|left| **left > 0).map(|left| *left -= 1).is_some()
+    };
+    let elsewhere = new.into_iter().filter(|it| it.is_scalar && !had.contains(&it.place));
+    let (gained, moved) = elsewhere.partition(|it| !has_moved(it));
+    [gained, moved]
 }
 
 fn places(leaves: &[Leaf]) -> BTreeSet<u64> {

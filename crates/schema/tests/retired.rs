@@ -291,8 +291,25 @@ fn a_value_that_goes_with_its_key_is_not_taken_for_one_that_stays() {
     let under_one_key = |values: [serde_json::Value; 2]| Entries(values.map(|it| (1, it)).into());
     let gear = under_one_key([json!({ "Sword": { "id": 7 } }), json!({ "Blade": { "id": 1 } })]);
     assert_eq!(loss_as::<BTreeMap<u8, Gear>>(gear, &["items[]"]), "");
+    let gear = under_one_key([
+        json!({ "Sword": { "id": 1, "gems": 9 } }),
+        json!({ "Blade": { "id": 1 } }),
+    ]);
+    assert!(loss_as::<BTreeMap<u8, Gear>>(gear, &["items[]"]).contains("gems"));
     let members =
         |name: &str| under_one_key([json!({ "level": 1, name: 5 }), json!({ "level": 1 })]);
     assert_eq!(loss_as::<BTreeMap<u8, Member>>(members("guild"), &["items[]"]), "");
     assert!(loss_as::<BTreeMap<u8, Member>>(members("gems"), &["items[]"]).contains("gems"));
+}
+
+/// Nothing says which keys have merged, so the last one may as well have taken the first one's value.
+#[test]
+#[should_panic(expected = "a key that merges with none has lost an item")]
+fn known_issue_the_spare_value_of_a_merged_key_hides_no_loss_under_another() {
+    let loss = |spare| {
+        let bags = Entries(vec![(1, vec![spare]), (1, vec![1]), (300, vec![7, 7])]);
+        loss_as::<BTreeMap<u16, BTreeSet<u8>>>(bags, &["items[]"])
+    };
+    assert_ne!(loss(6), "");
+    assert_ne!(loss(7), "", "a key that merges with none has lost an item");
 }

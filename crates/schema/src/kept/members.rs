@@ -184,37 +184,45 @@ impl<'a> Check<'a> {
             if gone.iter().all(|old| stayed.has(&leaves(self, *old))) {
                 break;
             }
-            let mut gainers = HashMap::<u64, Vec<usize>>::new();
+            // A leaf that has only moved makes a weak suspect, which may well have other values.
+            let mut gainers = HashMap::<u64, Vec<(usize, bool)>>::new();
             for (at, pair) in pairs.iter().enumerate() {
-                gains(self, *pair)
+                let [gained, moved] = gains(self, *pair);
+                gained
                     .iter()
-                    .for_each(|it| gainers.entry(it.trace()).or_default().push(at));
+                    .for_each(|it| gainers.entry(it.trace()).or_default().push((at, false)));
+                moved.iter().for_each(|it| gainers.entry(it.hash()).or_default().push((at, true)));
             }
             let (mut verdict, mut is_settled) = (Ok(()), true);
             for &old in &gone {
                 let own = leaves(self, old);
                 let mut suspects: Vec<_> = own
                     .iter()
-                    .filter_map(|it| gainers.get(&it.trace()))
+                    .flat_map(|it| [it.trace(), it.hash()])
+                    .filter_map(|it| gainers.get(&it))
                     .flatten()
                     .copied()
                     .collect();
                 let (mut is_whole, mut loss) = (stayed.has(&own), None);
                 if !is_whole {
                     self.spend(stayed.len() * (4 + own.len()))?;
-                    suspects.extend(stayed.within(&own));
+                    suspects.extend(stayed.within(&own).map(|at| (at, false)));
                 }
                 self.spend(suspects.len() * bytes_of(&old))?;
                 suspects.sort_unstable();
-                suspects.dedup();
-                for at in suspects {
+                suspects.dedup_by_key(|it| it.0);
+                for (at, is_weak) in suspects {
                     let new = pairs[at][1];
                     match compare(self, old, new) {
-                        Ok(()) if gains(self, [old, new]).len() < gains(self, pairs[at]).len() => {
+                        Ok(())
+                            if gains(self, [old, new])[0].len()
+                                < gains(self, pairs[at])[0].len() =>
+                        {
                             (pairs[at][0], is_settled) = (old, false);
                         }
                         Ok(()) => is_whole = true,
                         Err(it) if it.sort == Lost::Patience => return Err(it),
+                        Err(it) if is_weak && it.sort == Lost::Value => {}
                         Err(it) => loss = loss.or((!it.is_traceless).then_some(it)),
                     }
                 }
