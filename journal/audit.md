@@ -614,7 +614,7 @@ It had no error in 80,484 messages, and its longest wait was 2.3 s. Only clients
 
 52. **A starved node again gave no status for 10 s,** as in 48. It had 0.041 cores, and its log shows that it had just begun to empty itself.
 53. **One of six nodes emptied itself, though all were starved alike.** Each had 0.214 cores. That node's syncs took 52 ms against its neighbours' 2, which on a disk in memory can only be its lack of CPU time.
-    It was well again after 30 s, and kept its id and its connections. This showed once, and was not traced further.
+    It was well again after 30 s, and kept its id and its connections. This showed once. Its [likely cause](bug-one-of-six-starved-nodes-emptied-itself.md) is mended.
 54. **A starved node was declared dead, and 107 clients resumed.** It had gone from full speed to 0.019 cores 2.6 s before, and nothing was lost. Two more runs with that quota passed. At d6dc2fb7 the same case gave the node 0.042 cores.
     We infer that it was silent for 1.5 s before any slow pong had earned it patience. The guarantees allow that, and the frozen list doesn't.
 55. **`directory recover` refused an old case, in which all nodes die together with etcd.** That is [the cost of a fix](bug-a-node-that-died-with-etcd-was-believed.md). The case holds if the command names them with `--without`, and also if the nodes outlive etcd by 5 s.

@@ -143,17 +143,17 @@ fn usual(peers: &[Vitals]) -> Option<Vitals> {
 }
 
 /// A slow commit is none, since it may be a replica's fault. A late loop makes all times long, so
-/// it is named as their cause.
+/// it is named as their cause. If all loops are late, it may lengthen a time at only one node.
 fn symptom(mine: &Vitals, usual: &Vitals) -> Option<String> {
-    let compare = |what: &str, time: fn(&Vitals) -> Duration| {
+    let compare = |what: &str, time: fn(&Vitals) -> Duration, excused: Duration| {
         let (mine, usual) = (time(mine), time(usual));
-        let stands_out = mine > usual.saturating_mul(STANDS_OUT.0).saturating_add(STANDS_OUT.1);
-        stands_out
+        let most = usual.saturating_mul(STANDS_OUT.0).saturating_add(STANDS_OUT.1);
+        (mine.saturating_sub(excused) > most)
             .then(|| format!("{what} {} ms, against {} ms", mine.as_millis(), usual.as_millis()))
     };
-    compare("it is short of CPU time: its work waits", |it| it.lateness)
-        .or_else(|| compare("its round trips take", |it| it.round_trip))
-        .or_else(|| compare("its disk's syncs take", |it| it.sync))
+    compare("it is short of CPU time: its work waits", |it| it.lateness, Duration::ZERO)
+        .or_else(|| compare("its round trips take", |it| it.round_trip, usual.lateness))
+        .or_else(|| compare("its disk's syncs take", |it| it.sync, usual.lateness))
         .or_else(|| {
             let seconds = mine.store_refuses_for.as_secs();
             lacks_the_store(mine, usual).then(|| {
@@ -206,6 +206,14 @@ mod tests {
         let usual = Vitals { turn_cpu: SLOW, ..Vitals::default() };
         let starved = Vitals { lateness: SLOW, turn_cpu: SLOW / 8, ..usual };
         assert_eq!(after_long(starved, usual, true), Health::Emptying);
+    }
+
+    #[test]
+    fn a_time_that_is_no_longer_than_all_loops_are_late_is_no_symptom() {
+        let starved = Vitals { lateness: SLOW, ..Vitals::default() };
+        let slow = |by| [Vitals { sync: by, ..starved }, Vitals { round_trip: by, ..starved }];
+        assert_eq!(slow(SLOW).map(|it| after_long(it, starved, false)), [Health::Well; 2]);
+        assert_eq!(slow(2 * SLOW).map(|it| after_long(it, starved, false)), [Health::Emptying; 2]);
     }
 
     #[test]
