@@ -28,5 +28,8 @@ where a filter dropped elements whose own lists were retired too. No format chan
 unknown. The first is now no gain, and the second is settled by a trial. Leaving a moved value out altogether let a spare `Blade` hide a sword's lost field, as the tester showed, so it still makes a suspect, whose
 other values may differ. The test is `a_value_that_goes_with_its_key_is_not_taken_for_one_that_stays`.
 
-**What is left.** An element that is changed into the very likeness of one that has gone can't be told from that one. The tester showed it with a map, where the spare value of a merged key stood for what was left of another key's
-(`known_issue_the_spare_value_of_a_merged_key_hides_no_loss_under_another`). Refusing each changed value would park every map whose keys merge. To learn which keys have merged takes a trial for each, which wasn't built.
+The tester also showed that the spare value of a merged key could stand for what was left of another key's. A key's new value is now first compared with its own, and an unknown field, a rounded number or a list that
+has merged into a set is refused whatever else fits (`the_spare_value_of_a_merged_key_hides_no_merge_and_no_rounding_under_another`). That can park a sound map whose merged keys had different untagged variants, or nearly equal large numbers.
+
+**What is left.** An element that is changed in another way into the very likeness of one that has gone can't be told from that one (`known_issue_the_spare_value_of_a_merged_key_hides_no_change_under_another`).
+Refusing each changed value would park every map whose keys merge. To learn which keys have merged takes a trial for each, which wasn't built.

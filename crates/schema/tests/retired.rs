@@ -302,14 +302,35 @@ fn a_value_that_goes_with_its_key_is_not_taken_for_one_that_stays() {
     assert!(loss_as::<BTreeMap<u8, Member>>(members("gems"), &["items[]"]).contains("gems"));
 }
 
+fn beside_merged_keys<T>(spare: T, last: T, other: T) -> Entries<u16, T> {
+    Entries(vec![(1, spare), (1, last), (300, other)])
+}
+
+#[test]
+fn the_spare_value_of_a_merged_key_hides_no_merge_and_no_rounding_under_another() {
+    let bags = |other| beside_merged_keys(vec![7], vec![1], other);
+    assert_eq!(loss_as::<BTreeMap<u16, BTreeSet<u8>>>(bags(vec![8, 7]), &["items[]"]), "");
+    assert!(
+        loss_as::<BTreeMap<u16, BTreeSet<u8>>>(bags(vec![7, 7]), &["items[]"]).contains("merge")
+    );
+    let numbers = beside_merged_keys(16_777_216_f64, 5.0, 16_777_217.0);
+    assert!(loss_as::<BTreeMap<u16, f32>>(numbers, &["items[]"]).contains("round"));
+}
+
 /// Nothing says which keys have merged, so the last one may as well have taken the first one's value.
 #[test]
-#[should_panic(expected = "a key that merges with none has lost an item")]
-fn known_issue_the_spare_value_of_a_merged_key_hides_no_loss_under_another() {
-    let loss = |spare| {
-        let bags = Entries(vec![(1, vec![spare]), (1, vec![1]), (300, vec![7, 7])]);
-        loss_as::<BTreeMap<u16, BTreeSet<u8>>>(bags, &["items[]"])
-    };
-    assert_ne!(loss(6), "");
-    assert_ne!(loss(7), "", "a key that merges with none has lost an item");
+#[should_panic(expected = "a key that merges with none has another text")]
+fn known_issue_the_spare_value_of_a_merged_key_hides_no_change_under_another() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "String")]
+    struct Lower(String);
+    impl From<String> for Lower {
+        fn from(text: String) -> Self {
+            Self(text.to_lowercase())
+        }
+    }
+    let loss =
+        |spare| loss_as::<BTreeMap<u16, Lower>>(beside_merged_keys(spare, "y", "X"), &["items[]"]);
+    assert_ne!(loss("w"), "");
+    assert_ne!(loss("x"), "", "a key that merges with none has another text");
 }

@@ -236,6 +236,36 @@ impl<'a> Check<'a> {
         Ok(())
     }
 
+    /// Fails if a key's new value may be what is left of its own, though another entry's may fit it too.
+    pub(super) fn is_no_remains(
+        &mut self,
+        map: &'a Format,
+        old: Piece<'a>,
+        new: Piece<'a>,
+    ) -> Verdict<'a> {
+        let sought_traces = std::mem::replace(&mut self.seeks_traces, true);
+        let verdict = self.inner(map, Segment::Value, old, new);
+        self.seeks_traces = sought_traces;
+        let Err(loss) = verdict else { return Ok(()) };
+        let is_remains = match loss.sort {
+            Lost::Value => false,
+            // Another entry's set is seldom this one's list without its twins.
+            Lost::Elements => {
+                let way = loss.path.iter().take(loss.path.len().saturating_sub(1));
+                let format =
+                    way.copied().try_fold(&self.shape.root, |it, step| self.shape.enter(it, step));
+                let is_set = matches!(format.map(|it| self.shape.unwrap(it)), Some(Format::Set(_)));
+                let mut scalars = |piece| {
+                    let leaves = self.leaves(map, &[piece], usize::MAX).into_iter();
+                    HashSet::<u64>::from_iter(leaves.filter(|it| it.is_scalar).map(|it| it.value))
+                };
+                is_set && !loss.is_traceless && scalars(old).is_subset(&scalars(new))
+            }
+            Lost::Field | Lost::Digits(_) | Lost::Patience => !loss.is_traceless,
+        };
+        if is_remains { Err(loss) } else { Ok(()) }
+    }
+
     /// Pays for a search that compares nothing.
     fn spend(&mut self, bytes: usize) -> Verdict<'a> {
         let paid = self.budget.spend(bytes).and(self.searches.spend(bytes));

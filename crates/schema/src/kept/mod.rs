@@ -297,6 +297,7 @@ impl<'a> Check<'a> {
             return self.values(format, &pairs);
         }
         if entries.len() < old.entries().count() && self.are_elements_retired() {
+            pairs.iter().try_for_each(|[old, new]| self.is_no_remains(format, old[1], new[1]))?;
             // Of keys that merge, a map keeps the first one with the last one's value.
             let olds =
                 pairs.iter().map(|[old, _]| old).chain(&unpaired).map(|it| [it[1]]).collect();
