@@ -6,7 +6,7 @@
 But a neighbour that was paused as well confirms the wall clock, and lacks the same uptime. An actor that ran between that pong and the next postponed its timers.
 
 **The fix.** [That for a cluster of two](bug-a-pause-of-one-of-two-machines-put-timers-off.md) now holds for all, and waits for each neighbour. Until they have all answered a ping from after its clock's jump, or for a second, a node follows that jump only as far as the uptime has gone ahead too.
-One pong from a machine that ran on thus ends the wait in effect, and time and uptime move in one step. The node's time is only ever held back, so no timer can fire earlier for it.
+One pong from a machine that ran on thus ends the wait in effect, and time and uptime move in one step. The node's time is only ever held back, so no older timer can fire earlier for it. One that was set meanwhile [could](bug-a-timer-was-set-by-the-time-before-a-pause.md).
 
 **The tests.** `no_timer_is_late_because_two_of_three_or_four_machines_were_paused_together` and `nor_is_one_after_a_pause_of_three_in_four`, in `sim/src/scenes/inputs.rs`. Both failed before.
 

@@ -45,6 +45,9 @@ pub(crate) struct Clocks {
     anchor: WallTime,
     /// What that was before a jump of its own clock, while a pong may yet show that this was a pause.
     anchor_before_jump: Option<WallTime>,
+    /// Whether the time to go by is behind its own clock for that reason, and whether its neighbours are yet to be asked.
+    pub(crate) is_held_back: bool,
+    pub(crate) needs_pongs: bool,
     peers: BTreeMap<NodeId, Peer>,
     /// That of the peer whose clock is furthest ahead, if enough peers are known.
     furthest: Option<Lead>,
@@ -70,6 +73,8 @@ impl Clocks {
             own_lead: lead(now.wall, now.instant),
             anchor: now.wall,
             anchor_before_jump: None,
+            is_held_back: false,
+            needs_pongs: false,
             peers: BTreeMap::new(),
             furthest: None,
             lowest: None,
@@ -97,6 +102,7 @@ impl Clocks {
         let anchor = self.anchor_before_jump.filter(|_| !self.peers.is_empty());
         let most = anchor.map(|it| lead(it + self.uptime.elapsed, now.instant));
         let followed = most.map_or(followed, |most| most.min(followed));
+        self.is_held_back = anchor.is_some() && own > followed + tolerance;
         let least = self.followed.map_or(followed, |least| least.min(followed));
         let has_jumped = followed - least > LARGE_JUMP.as_micros() as i128;
         self.followed = Some(if has_jumped { followed } else { least });
@@ -114,7 +120,7 @@ impl Clocks {
         self.anchor_before_jump.take_if(|_| !is_awaited);
         let before = std::mem::replace(&mut self.own_lead, lead);
         if lead > before + CLOCK_TOLERANCE.as_micros() as i128 {
-            self.in_doubt_since = Some(now);
+            (self.in_doubt_since, self.needs_pongs) = (Some(now), true);
             self.anchor_before_jump.get_or_insert(self.anchor);
         }
     }

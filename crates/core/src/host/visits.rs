@@ -21,8 +21,8 @@ use crate::mail::Outgoing;
 impl Host {
     /// Hands out as many visits as the workers have room for.
     pub(super) fn dispatch(&mut self, cx: &mut Context, log: &Log) {
-        let log_is_ready = log.has_lease(cx) && !log.is_over_its_limit(cx);
-        if log_is_ready {
+        let may_run = log.has_lease(cx) && !log.is_over_its_limit(cx) && !cx.is_time_held_back;
+        if may_run {
             self.actors.unblock(Obstacle::Log, Range::ALL);
         }
         if self.outflow.release(log.committed()) {
@@ -35,7 +35,7 @@ impl Host {
             {
                 // An export is no turn, so a move gets it even from an actor that can't run.
                 let exports = || self.actors.get(id).is_some_and(|slot| slot.chores.export);
-                match self.obstacle(cx, id, lane, log_is_ready) {
+                match self.obstacle(cx, id, lane, may_run) {
                     Some(obstacle) if !exports() => {
                         if obstacle == Obstacle::Outflow {
                             self.outflow.note_shortage(cx);
@@ -50,17 +50,11 @@ impl Host {
 
     /// What keeps a ready actor from running turns. One that is arriving only follows its source,
     /// which nothing hinders.
-    fn obstacle(
-        &self,
-        cx: &Context,
-        id: ActorId,
-        lane: Lane,
-        log_is_ready: bool,
-    ) -> Option<Obstacle> {
+    fn obstacle(&self, cx: &Context, id: ActorId, lane: Lane, may_run: bool) -> Option<Obstacle> {
         let (shard, slot) = (self.shards.get(id)?, self.actors.get(id)?);
         if self.moves.stops(shard, (id, slot), lane) {
             Some(Obstacle::Move)
-        } else if !log_is_ready {
+        } else if !may_run {
             Some(Obstacle::Log)
         } else if slot.is_new() && self.storage.is_overcrowded(cx) && self.shards.is_at_home(id) {
             Some(Obstacle::Crowding)

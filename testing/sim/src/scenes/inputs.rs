@@ -632,8 +632,7 @@ fn nor_is_one_after_a_pause_of_three_in_four() {
 
 /// Its message has waited through the pause, and is there before any pong.
 #[test]
-#[should_panic(expected = "it fired early")]
-fn known_issue_no_timer_fires_early_because_it_was_set_just_after_a_pause() {
+fn no_timer_fires_early_because_it_was_set_just_after_a_pause() {
     tell(|world| {
         world.place(SAVED, 1)?;
         let seat = world.sit_at(0, SAVED)?;

@@ -37,7 +37,7 @@ pub(in crate::host) enum Obstacle {
     Halted,
     /// A move has stopped it.
     Move,
-    /// The log has no lease, or is full.
+    /// The log has no lease, or is full. Or the node is about to learn the time.
     Log,
     /// It is new, and the object store has yet to take the idle actors before it.
     Crowding,
