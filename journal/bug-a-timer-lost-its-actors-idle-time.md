@@ -17,6 +17,9 @@ A node that has started since takes it from its neighbours' pongs, as far as two
 **What failed on the way.** The author found two early timers by reading, after the fix had landed. The faulty machine itself was both witnesses, so a node now counts its latest time only as far as a neighbour's goes. And an anchor of an earlier uptime was taken to agree with the clocks
 at the start of this one, which two nodes that are ahead can date for all. A tester showed that too, on real nodes: with three of five ahead at a start, all 200 timers were early, and not 116. Such an actor is no longer set forward (`only_an_anchor_of_this_uptime_sets_an_actors_time_forward`).
 
+**What a tester of this fix found.** Actors fell asleep while the clocks were an hour back, and their node died as those were mended. The next owner took that hour for time slept, on top of an actor's time that had never gone back. So that was 56 minutes ahead of every node's latest, and each move
+lost its idle time again. A sleeper's time now runs on no further than its anchor and the uptime allow (`no_timer_is_late_because_the_clocks_were_mended_as_its_sleepers_node_died`, which failed before).
+
 **What stays.** Up to a second is not made up, since an anchor can be wrong by that much. If all nodes have stopped since an actor's last turn, only the wall clocks know the time between
 (`known_issue_no_timer_is_late_because_all_nodes_stopped_and_the_clocks_were_set_back`). In a cluster of two, a node that has started since
 believes its one neighbour no more than it lets that overrule its clock.

@@ -45,7 +45,11 @@ impl Clock {
     pub(crate) fn of_sleeper(sleep: Sleep, now: Now, uptime: Uptime, before: Option<Self>) -> Self {
         let at_the_start = Self { was: sleep.own_time, since: Instant(0), checked: None };
         let slept = Instant(0) + now.wall.since(sleep.wall_time);
-        let mut clock = Self { was: at_the_start.own(slept), since: now.instant, checked: None };
+        // Wall clocks that have been set forward since make the sleep seem longer than the uptime allows.
+        let anchor = sleep.anchor.filter(|it| it.first_node == uptime.first_node);
+        let most = anchor.map(|it| sleep.own_time.max(it.began + uptime.most()));
+        let was = most.into_iter().fold(at_the_start.own(slept), WallTime::min);
+        let mut clock = Self { was, since: now.instant, checked: None };
         clock.catch_up(sleep.anchor, now, uptime);
         clock.take_jump(now, uptime);
         let earlier = before.and_then(|it| it.checked).filter(|it| it.time >= sleep.own_time);

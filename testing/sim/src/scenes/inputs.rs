@@ -692,8 +692,7 @@ fn no_timer_is_late_because_its_actor_moved_and_ran_while_all_clocks_were_set_ba
 
 /// It fell asleep by a wall clock that was behind, so it seems to have slept for that much longer.
 #[test]
-#[should_panic(expected = "it fired late")]
-fn known_issue_no_timer_is_late_because_the_clocks_were_mended_as_its_sleepers_node_died() {
+fn no_timer_is_late_because_the_clocks_were_mended_as_its_sleepers_node_died() {
     tell(|world| {
         world.run_for(2 * SECOND)?;
         world.place(SAVED, 1)?;
@@ -713,7 +712,9 @@ fn known_issue_no_timer_is_late_because_the_clocks_were_mended_as_its_sleepers_n
             world.place(SAVED, 2)?;
             world.stand_up(seat)?;
             world.run_for(5 * SECOND)
-        })
+        })?;
+        // The first timer must fire too before the story ends.
+        world.run_for(40 * SECOND)
     });
 }
 
