@@ -242,7 +242,10 @@ impl World {
                 if let Some(connection) = self.players.all[number].links.remove(&link) {
                     self.write(connection, None);
                 }
-                let broke = self.storming && self.plan.keeps_sockets();
+                // A library dials beside a connection that its door doesn't read, and drops that spare.
+                let mut older = self.players.all[number].links.range(..link);
+                let was_spare = older.any(|(_, flow)| self.is_unread(*flow));
+                let broke = self.storming && self.plan.keeps_sockets() && !was_spare;
                 ensure!(!broke, Undisturbed, "p{number}'s connection through a door ended");
                 if self.players.all[number].session.is_none() {
                     self.forget_plain_client(number);

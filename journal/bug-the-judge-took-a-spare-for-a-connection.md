@@ -1,0 +1,10 @@
+# The simulator's judge took a dropped spare for a connection that had ended
+
+**How it showed.** Seed 40002137 failed with "p0's connection through a door ended". The system had done nothing wrong.
+
+**The cause.** That seed allows a connection 150 bytes of waiting messages. A player's messages waited during an outage of the directory, so its door stopped reading, and its next ping had no answer. The library dialled a spare, heard there that its node
+was alive, got its pong on the first connection, and hung the spare up. That is how it is meant to go. The judge counted every hang-up.
+
+**The fix.** It accepts the hang-up of a newer link while an older one of that player is open and isn't read. Any other is a failure as before, and so is the end of that older one.
+
+**The test.** That seed, which passes now.
