@@ -16,6 +16,9 @@ word only if the last others of its build that had shards were dead, or it lacke
 A second tester showed that one crash then marked a node for life, so that any later outage held its drain. A death now counts for 30 s (`so_it_does_long_after_it_has_crashed`). A wait that has begun by then still has no limit.
 A drain that begins later is called safe though such an actor is still unloaded (`known_issue_that_node_waits_though_its_drain_begins_long_after_the_recovery`). To mend both, a pointer would have to say whether its image has turns to replay, which was not built.
 
+**What is left.** An owner stops telling of an actor whose object has failed its reads for 10 s, as a tester showed (`known_issue_that_node_waits_for_an_owner_whose_reads_keep_failing`). And the last node may hand on an actor that it can't load, and be done before the next owner speaks.
+A fix for both passes that story, and has not been tried on real nodes.
+
 **What was turned down.** The draining node could ask every member instead. Then any node that it can't reach would hold up every roll's last drain.
 
 **The tests.** In `sim/src/scenes/releases.rs`: `that_node_waits_for_an_owner_that_is_slow_to_load_such_an_actor`, which was the expected failure, `…that_lacks_the_store_or_the_directory_for_long` and

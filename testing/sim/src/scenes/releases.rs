@@ -451,6 +451,29 @@ fn that_node_waits_for_an_owner_that_lacks_the_store_or_the_directory_for_long()
     }
 }
 
+/// The store takes uploads meanwhile, so the fault seems to be the object's.
+#[test]
+#[should_panic(expected = "it waits for a build whose last node was called safe")]
+fn known_issue_that_node_waits_for_an_owner_whose_reads_keep_failing() {
+    expect_that_node_to_wait(|world| {
+        world.drain(2);
+        world.power_off(1)?;
+        world.run_for(SECOND / 2)?;
+        world.cut_directory(2, u64::MAX);
+        world.until_step("offered")?;
+        world.objects.fails_gets = true;
+        // With some draws no target takes it before it can read.
+        let until = world.now() + 15 * SECOND;
+        while world.owner(REPLAYED)? == 1 && world.now() < until {
+            world.run_for(10 * MILLISECOND)?;
+        }
+        world.cut_directory(2, 0);
+        world.run_for(45 * SECOND)?;
+        world.objects.fails_gets = false;
+        Ok(())
+    });
+}
+
 /// The recovery gives n2 up after ten seconds, and its drain is ordered only after that.
 #[test]
 fn that_node_waits_too_if_it_was_active_and_lacked_the_directory_throughout_the_recovery() {
