@@ -30,6 +30,8 @@ other values may differ. The test is `a_value_that_goes_with_its_key_is_not_take
 
 The tester also showed that the spare value of a merged key could stand for what was left of another key's. A key's new value is now first compared with its own, and an unknown field, a rounded number or a list that
 has merged into a set is refused whatever else fits (`the_spare_value_of_a_merged_key_hides_no_merge_and_no_rounding_under_another`). That can park a sound map whose merged keys had different untagged variants, or nearly equal large numbers.
+A second tester showed that on real nodes, and with sets in the values too. The fix stays, since a parked letter can be mended and a silent loss can't
+(`known_issue_keys_may_merge_though_the_last_value_looks_like_the_remains_of_the_first`).
 
 **What is left.** An element that is changed in another way into the very likeness of one that has gone can't be told from that one (`known_issue_the_spare_value_of_a_merged_key_hides_no_change_under_another`).
 Refusing each changed value would park every map whose keys merge. To learn which keys have merged takes a trial for each, which wasn't built.

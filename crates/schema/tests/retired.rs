@@ -334,3 +334,14 @@ fn known_issue_the_spare_value_of_a_merged_key_hides_no_change_under_another() {
     assert_ne!(loss("w"), "");
     assert_ne!(loss("x"), "", "a key that merges with none has another text");
 }
+
+#[test]
+#[should_panic(expected = "two whole values are taken for a loss")]
+fn known_issue_keys_may_merge_though_the_last_value_looks_like_the_remains_of_the_first() {
+    let loss = |first: f64| {
+        let times = Entries(vec![(1, first), (1, 1_800_000_128.0)]);
+        loss_as::<BTreeMap<u16, f64>>(times, &["items[]"])
+    };
+    assert_eq!(loss(5.0), "");
+    assert_eq!(loss(1_800_000_178.0), "", "two whole values are taken for a loss");
+}
