@@ -16,8 +16,9 @@ word only if the last others of its build that had shards were dead, or it lacke
 A second tester showed that one crash then marked a node for life, so that any later outage held its drain. A death now counts for 30 s (`so_it_does_long_after_it_has_crashed`). A wait that has begun by then still has no limit.
 A drain that begins later is called safe though such an actor is still unloaded (`known_issue_that_node_waits_though_its_drain_begins_long_after_the_recovery`). To mend both, a pointer would have to say whether its image has turns to replay, which was not built.
 
-**What is left.** An owner stops telling of an actor whose object has failed its reads for 10 s, as a tester showed (`known_issue_that_node_waits_for_an_owner_whose_reads_keep_failing`). And the last node may hand on an actor that it can't load, and be done before the next owner speaks.
-A fix for both passes that story, and has not been tried on real nodes.
+That tester also had the store refuse reads of images for 45 s, while it served all else. After 10 s an owner blamed the object and stopped telling, and some twenty actors were left waiting. It now goes on
+(`that_node_waits_for_an_owner_whose_reads_keep_failing`, which failed before). So an object that stays unreadable holds such a drain, until it is mended or its actors are reset. That story showed one more way: the last node got the actor itself, couldn't load it, handed it on, and was done before the next owner spoke. It now
+tells itself of its own unloaded actors. In one of the tester's eight runs with a store that was merely slow, three actors were left too. That may be the same, and was not traced.
 
 **What was turned down.** The draining node could ask every member instead. Then any node that it can't reach would hold up every roll's last drain.
 

@@ -85,7 +85,6 @@ impl Host {
         let is_unloaded = |(id, slot): &(ActorId, &Slot)| {
             slot.awaits_first_visit()
                 && (slot.image.entry_bytes() > 0 || self.storage.was_awake_when_stored(*id))
-                && !self.storage.fetches_in_vain(*id)
         };
         slots.find(is_unloaded).map(|(id, _)| id)
     }

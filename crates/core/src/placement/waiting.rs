@@ -19,7 +19,8 @@ pub(super) fn next(cx: &mut Context, host: &Host) -> Option<Choice> {
 
 /// Keeps the last node of a build from ending its drain, while an actor here may yet be offered to it.
 pub(crate) fn hold_heirs(cx: &mut Context, host: &Host) {
-    let heirs = other_heirs(cx).filter(|it| it.build != cx.me.build);
+    // It holds itself too, since it hands on an actor that it can't load, and the next owner is slow to say so.
+    let heirs = heirs(cx).filter(|it| it.build != cx.me.build || it.id == cx.me.id);
     let heirs = Vec::from_iter(heirs.map(|it| (it.id, it.build)));
     if heirs.is_empty() {
         return;
@@ -27,7 +28,7 @@ pub(crate) fn hold_heirs(cx: &mut Context, host: &Host) {
     let unloaded = host.first_unloaded(cx);
     for (heir, build) in heirs {
         let waits = |it: &Stopped| matches!(it.why, Halt::WaitsForBuild(_, of) if of == build);
-        let waiting = host.stopped().filter(|(_, it)| waits(it));
+        let waiting = host.stopped().filter(|(_, it)| heir != cx.me.id && waits(it));
         let next = || waiting.min_by_key(|(_, it)| it.since).map(|(actor, _)| actor);
         if let Some(actor) = unloaded.or_else(next) {
             cx.send(heir, Traffic::MayWait(actor));
@@ -36,17 +37,17 @@ pub(crate) fn hold_heirs(cx: &mut Context, host: &Host) {
 }
 
 /// Those that could hand an actor on.
-fn other_heirs(cx: &Context) -> impl Iterator<Item = &Identity> {
+fn heirs(cx: &Context) -> impl Iterator<Item = &Identity> {
     cx.view.heirs().filter(|heir| {
         let takes = takes_from(heir);
-        heir.id != cx.me.id && cx.view.active().any(|it| takes(it.identity()))
+        cx.view.active().any(|it| takes(it.identity()))
     })
 }
 
 /// A recovery passes over a draining node that is in trouble, which may be well again in a moment.
 fn for_an_heir(cx: &Context, host: &Host) -> Option<Choice> {
     let is_willing = |it: &&Identity| !cx.peers.refuses(it.id, Cargo::Shard, cx.now.instant);
-    let heirs = Vec::from_iter(other_heirs(cx).filter(is_willing));
+    let heirs = Vec::from_iter(heirs(cx).filter(|it| it.id != cx.me.id).filter(is_willing));
     heirs.first()?;
     let waiting = host.stopped().filter_map(|(actor, stopped)| {
         let Halt::WaitsForBuild(_, build) = stopped.why else { return None };

@@ -453,8 +453,7 @@ fn that_node_waits_for_an_owner_that_lacks_the_store_or_the_directory_for_long()
 
 /// The store takes uploads meanwhile, so the fault seems to be the object's.
 #[test]
-#[should_panic(expected = "it waits for a build whose last node was called safe")]
-fn known_issue_that_node_waits_for_an_owner_whose_reads_keep_failing() {
+fn that_node_waits_for_an_owner_whose_reads_keep_failing() {
     expect_that_node_to_wait(|world| {
         world.drain(2);
         world.power_off(1)?;
