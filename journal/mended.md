@@ -8,6 +8,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A backup lacked a ban, and a list of parked inputs ended without a word](bug-a-backup-lacked-bans.md)
 - [A backup named the format of the command that took it](bug-a-backup-named-the-commands-format.md)
 - [A backup warned of only ten halted actors for each node](bug-a-backup-hid-halted-actors.md)
+- [A backup went into a folder that had other things](bug-a-backup-went-among-other-things.md)
 - [A bar held only once the directory had it](bug-bars-waited-for-the-directory.md)
 - [A barred player could stop the clock of each room that it opened](bug-a-barred-player-stopped-new-clocks.md)
 - [A busy log never replaced a replica that it couldn't reach](bug-a-busy-log-kept-a-silent-replica.md)
@@ -15,6 +16,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A catch-all variant hid a lost field](bug-another-variant-answered-a-trial.md)
 - [A chain of large links overflowed the stack](bug-large-links.md)
 - [A changed handler replayed the turns of the old one](bug-a-changed-handler-replayed-old-turns.md)
+- [A check passed elements that had become another type](bug-a-check-passed-elements-of-another-type.md)
 - [A client heard of a move that was taken back](bug-a-socket-that-stayed-was-said-to-move.md)
 - [A client that came back in time lost the last deliveries of a session that had been closed meanwhile](bug-a-closed-session-was-forgotten-early.md)
 - [A client that had gone stayed present for up to a minute](bug-the-end-of-a-connection-went-unheard.md)
@@ -30,6 +32,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A cloned machine evicted the running node](bug-clone-takes-the-name.md)
 - [A closed session could miss the last broadcast of a key](bug-last-keyed-broadcast.md)
 - [A copy of a data folder took the bookmark of its running original, and was later trusted](bug-a-copy-took-its-originals-bookmark.md)
+- [A copy of a join waited in the mailbox until its actor had forgotten the first](bug-a-join-waited-in-the-mailbox-until-it-was-forgotten.md)
 - [A dead node's actors waited for a coordinator whose view was stale](bug-a-coordinator-missed-the-death.md)
 - [A dead node's listeners were closed as too slow](bug-a-dead-nodes-listeners-were-closed.md)
 - [A dead node's shard never opened if its target lost the directory just as it claimed](bug-a-recovered-shard-was-claimed-unheard.md)
@@ -45,6 +48,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A drain said "safe" while a log had two replicas](bug-safe-with-two-replicas.md)
 - [A drain spread its clients unevenly](bug-uneven-handovers.md)
 - [A drain that waited for a backup blamed its moves, or another node's links](bug-a-drain-did-not-name-a-backup.md)
+- [A drain that waited for another node's steady drain was called stuck](bug-a-drain-behind-a-draining-writer-was-called-stuck.md)
 - [A drain waited for ever, though a node that had emptied itself could have taken its replicas](bug-a-drain-waited-beside-an-emptied-node.md)
 - [A drain waited for the hung disk of another node](bug-a-backfill-waited-for-its-own-disk.md)
 - [A drain waited without a word for a target that had lost the directory](bug-unsettled-move.md)
@@ -55,10 +59,13 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A halted actor kept the letter that was to be discarded](bug-a-halted-actor-kept-a-discarded-letter.md)
 - [A halted actor refused a join that it had admitted](bug-a-halt-refused-an-admitted-join.md)
 - [A handover looked like a drop once its drain was cancelled](bug-cancelled-handover-looked-like-a-drop.md)
+- [A handover went back to an older token, and stayed there](bug-a-handover-went-back-to-an-older-token.md)
 - [A hello that waited for a provider's key was lost if its socket moved](bug-hello-lost-in-a-move.md)
 - [A join that had been admitted was reported as denied](bug-an-admitted-join-was-denied.md)
+- [A join that waited stayed young, and ran `on_join` again](bug-a-waiting-join-stayed-young.md)
 - [A join that was refused was admitted all the same](bug-a-refused-join-was-admitted.md)
 - [A join was called refused by those who couldn't know](bug-a-join-in-doubt-was-called-refused.md)
+- [A join was put off until its token had expired, and was denied](bug-a-join-was-put-off-until-its-token-expired.md)
 - [A jump of the clocks fired timers early for some seconds after a move or a recovery](bug-timers-early-after-a-move.md)
 - [A key file that was missing or half written ended every session](bug-half-written-key-file-ended-sessions.md)
 - [A large folder stopped garbage collection for good](bug-large-folder.md)
@@ -70,6 +77,8 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A letter that may have run went back as one that never had](bug-a-letter-that-may-have-run-went-back.md)
 - [A library fetched no new token when its resume was denied](bug-no-new-token-after-a-denied-hello.md)
 - [A library resumed late if it asked a node that lacked the directory](bug-late-resume.md)
+- [A line that was cut inside an emoji closed a plain client's connection](bug-a-cut-emoji-closed-a-connection.md)
+- [A list that wasn't read came back in its default's order](bug-an-unread-list-lost-its-order.md)
 - [A little queued output excused all that a player had left unconfirmed](bug-queued-output-excused-a-hoarder.md)
 - [A load had no more time than its save](bug-a-load-had-no-more-time-than-its-save.md)
 - [A log stayed untrimmed for a restarted replica that its writer couldn't reach](bug-a-restarted-replica-kept-a-log-untrimmed.md)
@@ -90,6 +99,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A node that was "safe to switch off" took actors and replicas again](bug-drained-node-comes-back.md)
 - [A node that was late took in more chat than it counted](bug-a-late-pass-took-in-too-much-chat.md)
 - [A node that was short of CPU time reported a silent player late](bug-a-starved-node-noticed-silence-late.md)
+- [A node that would come back was listed as drained](bug-a-node-that-would-come-back-was-listed-as-drained.md)
 - [A node tried only once to save its memory of the directory](bug-memory-saved-only-once.md)
 - [A node whose own disk hung kept its whole log in memory](bug-hung-disk-fills-the-memory.md)
 - [A node with a failed disk was safe to switch off, and active after a reboot](bug-a-failed-disk-forgot-its-cordon.md)
@@ -97,8 +107,10 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A node without the directory never proved its store](bug-a-node-without-the-directory-stayed-unproven.md)
 - [A node's view stood still if etcd answered reads and refused its watches](bug-a-refused-watch-froze-the-view.md)
 - [A pattern reached another user's rooms](bug-a-pattern-reached-another-users-rooms.md)
+- [A pause of two machines in three or four put timers off](bug-a-pause-of-several-machines-put-timers-off.md)
 - [A peer's uptime could end a node](bug-an-uptime-overflowed.md)
 - [A player could multiply its rate by the number of gateways](bug-rates-were-per-gateway.md)
+- [A player was closed for asking for more at once than is kept for it](bug-a-player-asked-for-more-than-is-kept.md)
 - [A player who sent faster than its rate of bytes was closed as too slow](bug-closed-behind-the-rate-of-bytes.md)
 - [A player whose token had expired lost the last deliveries of a sleeper](bug-a-sleeper-kept-its-last-deliveries.md)
 - [A player's hung turns were counted for each node](bug-hung-turns-counted-for-each-node.md)
@@ -108,13 +120,16 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A recovery never ended if one actor's turns took over 10 s to log](bug-long-tail-is-never-recovered.md)
 - [A recovery waited for ever for the last node of the dead one's build](bug-a-recovery-waited-for-the-last-of-a-build.md)
 - [A release that dropped a kind hung its roll](bug-a-dropped-kind-hung-its-roll.md)
+- [A removed replica counted as alive](bug-a-removed-replica-counted-as-alive.md)
 - [A renewal behind thousands of waiting joins got its node declared dead](bug-waiting-joins-stopped-a-node.md)
 - [A renewal overtook the messages in a connection's overflow](bug-a-renewal-overtook-the-overflow.md)
 - [A renewal that covered other actors dropped the answers of asks that had run](bug-a-renewal-dropped-answers.md)
 - [A renewal that the door couldn't check was not sent again](bug-an-unchecked-renewal-was-not-repeated.md)
+- [A replay in quarantine left out every turn](bug-a-replay-in-quarantine-left-out-every-turn.md)
 - [A replayed actor that ended and started anew in one visit lost its new state](bug-a-new-life-lost-its-state.md)
 - [A reset left a halted actor's effects unfinished](bug-a-reset-left-effects-unfinished.md)
 - [A restore copied into a folder that was unmounted](bug-restore-into-an-unmounted-folder.md)
+- [A restore hid parked inputs, and an order for all stopped early](bug-a-restore-hid-parked-inputs.md)
 - [A restore kept one bad read of a sound backup](bug-bad-read-in-a-restore.md)
 - [A restore that was begun anew restored the first backup](bug-restore-from-another-backup.md)
 - [A resume gave another state than was shown](bug-a-resume-gave-another-state-than-was-shown.md)
@@ -122,11 +137,14 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A resume with false numbers stopped everybody's large messages](bug-false-numbers-in-a-resume.md)
 - [A roll from one replica to three never settled](bug-roll-to-more-replicas.md)
 - [A roll lost its cluster if the nodes came back at new addresses](bug-a-roll-lost-its-cluster.md)
+- [A roll that changed the length of sweeps expired absent clients' sessions early](bug-a-roll-of-settings-expired-sessions.md)
 - [A salvage knew nothing of a shard that a dead target would hand back](bug-a-salvage-missed-a-shard-in-mid-move.md)
+- [A salvage named a tenth of the actors that lost turns](bug-a-salvage-named-a-tenth-of-its-loss.md)
 - [A salvage preferred a checkpoint from before a drain to a whole replica](bug-a-salvage-took-a-checkpoint-from-before-a-drain.md)
 - [A save that hung after two messages was nobody's](bug-a-shared-save-was-nobodys.md)
 - [A second `await` left the game's thread](bug-a-second-await-left-the-games-thread.md)
 - [A second join under the same number was told that messages had run which never did](bug-a-second-join-got-old-acknowledgements.md)
+- [A send was told that the client had left a channel which the actor had ended](bug-a-send-was-told-that-it-had-left.md)
 - [A session kept the rights of a token that no longer held it](bug-rights-outlasted-their-token.md)
 - [A session that a turn had closed got what the turn sent afterwards](bug-a-closed-session-heard-more.md)
 - [A set merged the elements of a list](bug-a-set-merged-the-elements-of-a-list.md)
@@ -141,6 +159,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A slow restore used up the time in which an actor is careful](bug-a-slow-restore-used-up-the-careful-time.md)
 - [A slow target kept a shard fenced without limit](bug-endless-fence.md)
 - [A socket's move began its client's silence anew](bug-silence-begins-anew.md)
+- [A spare element of a retired list hid another's loss](bug-a-spare-element-hid-a-loss.md)
 - [A stalled proxy kept a client, or had its join admitted again](bug-a-stalled-proxy-kept-a-connection.md)
 - [A starved node couldn't make its links again, and was declared dead](bug-a-starved-node-could-not-link-again.md)
 - [A starved node kept its doors, and took idle targets for silent](bug-a-starved-node-kept-its-doors.md)
@@ -149,7 +168,10 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A stop of all nodes saved nothing if etcd stopped too](bug-stop-with-etcd.md)
 - [A test waited in vain for a node to save its memory](bug-test-of-saved-memories.md)
 - [A test's kill didn't wait for the drain that it was to follow](bug-a-kill-did-not-follow-its-drain.md)
+- [A timer of sixty firings a second ran fast](bug-a-repeating-timer-ran-fast.md)
+- [A timer that was set just after a pause fired early by its length](bug-a-timer-was-set-by-the-time-before-a-pause.md)
 - [A timer was early on neighbours whose clocks were under a second ahead](bug-a-timer-was-early-by-under-a-second.md)
+- [A timer was late if its actor changed nodes and ran while all clocks were set back](bug-a-timer-lost-its-actors-idle-time.md)
 - [A token that no node could check kept a library from resuming](bug-an-unchecked-token-blocked-a-resume.md)
 - [A token that the door had refused ended the session in the next drain](bug-refused-token-ended-the-session.md)
 - [A token whose `exp` had a fraction was refused](bug-an-expiry-with-a-fraction.md)
@@ -157,6 +179,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A turn that was killed for its memory ended each node that ran it](bug-killed-for-memory.md)
 - [A writer without the directory was offered replicas only if two other nodes were active](bug-a-writer-without-the-directory-was-offered-too-little.md)
 - [Aborts in saves, loads and replays never came to an end](bug-aborts-in-saves-never-ended.md)
+- [Actors that had waited kept a shard each](bug-actors-that-had-waited-kept-their-shards.md)
 - [After a ban, a close said that messages had never run, and they had](bug-a-ban-said-that-messages-never-ran.md)
 - [After a lift, an actor's effects still waited behind the one that had hung](bug-a-lift-left-effects-waiting.md)
 - [After a salvage, letters of turns that weren't lost ran twice](bug-salvage-repeats-letters.md)
@@ -168,6 +191,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [An actor that went on took channels for open that were closed as halted](bug-a-halt-left-ghosts.md)
 - [An actor took a client for away because its old node was gone](bug-away-for-an-old-node.md)
 - [An actor took a client for away whose new node had asked to join](bug-an-absence-overtook-a-join.md)
+- [An actor's next life kept its deleted data](bug-a-next-life-kept-deleted-data.md)
 - [An answer for a deleted actor ran in the next one at its address](bug-answers-reached-the-next-life.md)
 - [An ask that had run got the error of one that never did](bug-an-ask-that-ran-got-its-channels-error.md)
 - [An earlier build rounded the numbers of a later one](bug-an-earlier-build-rounded-numbers.md)
@@ -190,6 +214,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [Behind HAProxy, two things kept everybody out](bug-balancer-kept-everybody-out.md)
 - [C# changed some values without a word](bug-csharp-changed-values-without-a-word.md)
 - [C# didn't look inside `Ok` for a dictionary](bug-a-dictionary-kept-its-ok.md)
+- [C# merged the elements of a set, and TypeScript the keys of a map](bug-libraries-merged-elements-and-keys.md)
 - [C# refused a collection of the game's own for its `IsReadOnly`](bug-a-read-only-collection-was-refused.md)
 - [Chat in a large room filled its node](bug-chat-filled-a-large-room.md)
 - [Checkpoints restarted large turns' writes for ever, and no shard left](bug-checkpoints-restarted-large-turns.md)
@@ -201,12 +226,15 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [Deleted data stays in an object that has another actor's damaged bytes](bug-deleted-data-stays-in-a-damaged-object.md)
 - [Dropping a failed turn's state ended node after node](bug-dropping-a-state-ended-nodes.md)
 - [Elements that had merged were compared each with each](bug-merged-twins-were-compared-each-with-each.md)
+- [Elements that merged still hung a turn if a field was renamed](bug-merging-elements-still-hung-a-turn.md)
 - [Four accounts got every player barred whose effect was slow](bug-a-siege-barred-slow-effects.md)
 - [Four stories passed only with their ten seeds](bug-stories-that-depended-on-their-draws.md)
 - [From a slow store, large actors never woke](bug-slow-reads.md)
 - [Garbage stayed while some nodes lacked the directory or the store](bug-garbage-stayed-beside-a-node-without-the-directory.md)
 - [In C#, a loading screen ended a new session](bug-loading-screen.md)
+- [In TypeScript, a new token overtook the tells before it](bug-a-token-overtook-the-tells-before-it.md)
 - [In a cluster of two, one machine's pause put its timers off](bug-a-pause-of-one-of-two-machines-put-timers-off.md)
+- [In a handover, a message ran with the claims of the token before](bug-a-handover-kept-the-old-claims.md)
 - [Keys that had become equal were merged under one version](bug-equal-keys-were-merged.md)
 - [Large shapes didn't fit into the directory](bug-large-shapes-did-not-fit-the-directory.md)
 - [Letters that came back filled a node](bug-letters-that-came-back-filled-a-node.md)
@@ -226,8 +254,10 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [One look at a flow blamed a client for its starved node](bug-one-look-at-a-flow-blamed-the-client.md)
 - [One lost link, or one node without the directory, stopped all collection of garbage](bug-one-nodes-trouble-stopped-the-collector.md)
 - [One lost machine and one stall stopped a node's actors until an operator acted](bug-own-restart-is-distrusted.md)
+- [One lost object cost a salvage its whole checkpoint](bug-one-lost-object-cost-a-salvage-its-checkpoint.md)
 - [One message ended node after node](bug-one-message-ended-node-after-node.md)
 - [One node without the object store stopped the actors of others](bug-one-node-without-the-store.md)
+- [One of six starved nodes emptied itself](bug-one-of-six-starved-nodes-emptied-itself.md)
 - [One player restarted every node through a handler that a letter reaches](bug-hang-reached-by-a-letter.md)
 - [One player restarted nodes at will](bug-one-player-restarted-nodes-at-will.md)
 - [One player's closed sessions slowed a whole room](bug-closed-sessions-slowed-a-room.md)
@@ -235,6 +265,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [One player's timers filled a node by way of many actors](bug-timers-spread-over-actors.md)
 - [One player's timers filled a node, and its parked inputs stopped others](bug-timers-filled-a-node.md)
 - [One stall made the libraries slow to leave a node that died in the next 30 s](bug-a-stall-slowed-the-next-failover.md)
+- [One untagged enum made each check read a whole large state](bug-one-untagged-enum-slowed-every-check.md)
 - [One wall clock that was ahead fired timers early](bug-clock-ahead.md)
 - [One wrong bit in a manifest restored every actor empty](bug-unchecked-manifest.md)
 - [Orders that were refused took effect](bug-refused-orders-took-effect.md)
@@ -269,12 +300,15 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [The digest after a replay had the time of a smaller state](bug-a-digest-had-the-time-of-a-smaller-state.md)
 - [The lab took a jump of the wall clock for skipped firings](bug-the-lab-took-a-jump-for-skipped-timers.md)
 - [The last node of a build said "safe" while a dead one needed it](bug-a-drain-left-a-dead-node-without-its-build.md)
+- [The last node of a build was called safe while another node still loaded its actors](bug-a-drain-did-not-wait-for-a-slow-owner.md)
 - [The libraries left a live node whose thread for clients was slow](bug-slow-clients-thread.md)
 - [The loss of a build's only node left its replayed actors waiting](bug-a-lone-build-left-actors-waiting.md)
 - [The reason of a refusal had no limit](bug-a-refusal-had-no-size-limit.md)
 - [The recovery of one busy actor filled the disks](bug-recovery-fills-the-disks.md)
 - [The rest of a backlog took a node's last room from those whose turn it was](bug-a-backlog-took-the-room-of-those-in-line.md)
 - [The runbook turned a damaged disk into a sound older one](bug-a-file-that-was-moved-aside.md)
+- [The simulator's judge took a dropped spare for a connection that had ended](bug-the-judge-took-a-spare-for-a-connection.md)
+- [The sleepers of a node without the object store couldn't wake, though its neighbours could read them](bug-sleepers-stayed-on-a-node-without-the-store.md)
 - [The test of a shooter raced its own drain](bug-shooter-test-races-its-drain.md)
 - [The tests of states beyond their limit were starved](bug-starved-test-of-large-states.md)
 - [The token that only reads got the address key](bug-monitoring-saw-the-address-key.md)
@@ -288,6 +322,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [Two bad pointers at once ended a process for good](bug-two-faults-at-once.md)
 - [Two drains waited for another node, which alone lacked the directory](bug-drains-waited-for-a-node-without-the-directory.md)
 - [Two seconds of trouble at the last node of a build left replayed actors waiting for an operator](bug-a-hiccup-left-actors-without-their-build.md)
+- [TypeScript's `close` succeeded, and tells had not run](bug-a-close-missed-a-new-channel.md)
 - [Values that were acknowledged, and didn't come back](bug-values-that-do-not-come-back.md)
 - [What a player's timers broadcast is held to no rate](bug-timers-outrun-the-log.md)
 - [What closed connections had sent filled a link](bug-closed-connections-filled-a-link.md)
