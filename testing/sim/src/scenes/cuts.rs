@@ -369,3 +369,31 @@ fn the_first_shard_opens_though_its_founder_alone_has_lost_the_directory() {
         },
     );
 }
+
+/// The owner is declared dead, and the directory goes out when only the client's node has heard that.
+/// So nobody seals the owner's log, and it goes on, while that one node refuses its link.
+#[test]
+#[should_panic(expected = "a connected client was taken for away")]
+fn known_issue_an_owner_that_was_declared_dead_takes_no_connected_client_for_away() {
+    let adjust = |plan: &mut Plan| plan.nodes = 6;
+    tell_with(adjust, |world| {
+        let owner = world.owner(SAVED)?;
+        let (node, others) = (world.node_on(owner).expect("it runs"), world.ring_after(owner));
+        let (&gateway, unaware) = others.split_last().expect("there are other nodes");
+        world.sit_at(gateway, SAVED)?;
+        let witness = world.sit_at(unaware[3], SAVED)?;
+        world.cut_directory(owner, world.now() + HOUR);
+        world.mute(owner, HOUR);
+        world.until("the death", |world| world.directory.has_deposed(node))?;
+        unaware.iter().for_each(|host| world.cut_directory(*host, world.now() + HOUR));
+        world.network.heal();
+        world.run_for(SECOND / 20)?;
+        world.cut_directory(gateway, world.now() + HOUR);
+        world.run_for(70 * SECOND)?;
+        // An answer shows that all turns before it are committed.
+        world.ask(witness, Deed::Nothing)?;
+        let drops = world.history().count_turns(|turn| matches!(turn.input, Input::Away(_)));
+        ensure!(drops == 0, Undisturbed, "a connected client was taken for away");
+        Ok(())
+    });
+}
