@@ -302,6 +302,18 @@ impl World {
         }
     }
 
+    /// A node that drains for its disk stays cordoned if it restarts itself, and the runbook has the
+    /// operator end that. If no other node is active, players wait for it. Its status brings the order.
+    pub(crate) fn look_for_a_node_to_uncordon(&mut self) {
+        let mut processes = self.machines.iter().flat_map(|it| &it.process);
+        if processes.all(|it| it.node.has_lasting_cordon()) {
+            let (staying, running) = (self.staying(), self.running());
+            for host in staying.into_iter().filter(|host| running.contains(host)) {
+                self.order(host, Command::Status);
+            }
+        }
+    }
+
     pub(crate) fn ask_for_statuses(&mut self) -> Verdict {
         self.operator.statuses.clear();
         self.operator.doubts.clear();

@@ -179,6 +179,7 @@ impl World {
         let since = self.now();
         while let Some(obstacle) = obstacle(self)? {
             self.replace_destroyed_machine();
+            self.look_for_a_node_to_uncordon();
             self.attend_to_waiting_actors()?;
             let waited = self.now() - since;
             if waited >= PATIENCE {

@@ -33,6 +33,12 @@ fn the_first_seeds_keep_every_promise() {
     assert_every_rare_path_was_reached(&totals);
 }
 
+/// All other nodes are drained when the last one's disk fails, and it restarts itself cordoned.
+#[test]
+fn players_finish_once_the_node_whose_disk_had_failed_is_uncordoned() {
+    keeps_every_promise(1, |_| Plan::of(40_204_832));
+}
+
 #[test]
 fn a_seed_always_gives_the_same_run() {
     for seed in 0..10 {

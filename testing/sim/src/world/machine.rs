@@ -67,7 +67,7 @@ pub(crate) struct Process {
     pub(crate) id: NodeId,
     pub(crate) upgraded: bool,
     pub(super) watch: Watch,
-    node: Node,
+    pub(crate) node: Node,
     /// What its monotonic clock is ahead of the simulation's.
     pub(super) uptime: i64,
     inbox: VecDeque<Event>,
