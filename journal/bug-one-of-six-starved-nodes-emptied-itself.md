@@ -10,4 +10,5 @@ may still fall into the syncs of only one node. The run didn't log how late the 
 
 **What it costs.** While all nodes are late, a disk or a network that adds less than that isn't named.
 
-**The test.** `a_time_that_is_no_longer_than_all_loops_are_late_is_no_symptom`, in `crates/core/src/health.rs`, failed before.
+**The test.** `a_time_that_is_no_longer_than_all_loops_are_late_is_no_symptom`, in `crates/core/src/health.rs`, failed before. A tester had real nodes name a slow disk in 4.6 s, and in 4.2 s while all were
+stopped for half of the time. That starvation alone named nobody. The round trips were not tried.
