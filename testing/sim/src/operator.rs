@@ -30,6 +30,8 @@ pub(crate) struct Operator {
     pub(crate) drains: BTreeMap<Host, Micros>,
     /// Those of them that have said that they are safe to switch off, and when that will be done.
     pub(crate) safe: BTreeMap<Host, Micros>,
+    /// The nodes that have taken an order to drain, and no `uncordon` since.
+    ordered_out: BTreeSet<NodeId>,
     /// The machines whose drains a story sees to.
     pub(crate) drains_of_story: std::collections::BTreeSet<Host>,
     pub(crate) statuses: BTreeMap<Host, NodeStatus>,
@@ -174,9 +176,17 @@ impl World {
     ) -> Verdict {
         let order = self.operator.orders.remove(&ticket);
         ensure!(order.is_some(), Contract, "n{host} replied twice to {ticket:?}");
-        // A stalled node may say "safe" just before it takes up an `uncordon` that has waited.
-        if matches!(order, Some(Command::Uncordon)) && reply.is_ok() {
-            self.operator.safe.remove(&host);
+        match (&order, self.node_on(host)) {
+            _ if reply.is_err() => {}
+            (Some(Command::Drain | Command::DrainWithin { .. }), node) => {
+                self.operator.ordered_out.extend(node);
+            }
+            // A stalled node may say "safe" just before it takes up an `uncordon` that has waited.
+            (Some(Command::Uncordon), node) => {
+                self.operator.safe.remove(&host);
+                self.operator.ordered_out.retain(|it| Some(*it) != node);
+            }
+            _ => {}
         }
         match (order.expect("just checked"), reply) {
             (_, Ok(Reply::Status(status))) => return self.hear_status(host, *status),
@@ -252,6 +262,13 @@ impl World {
             (true, Some(drain)) if drain.safe => return self.hear_that_it_is_safe(host),
             // The order was refused, or the node has restarted since.
             (true, None) => self.order(host, self.drain_order(host)),
+            // The same, but it drains unasked. One that has taken the order must not need another.
+            (true, Some(drain))
+                if drain.blocked.as_ref().is_some_and(|it| it.contains("run `decant drain`"))
+                    && !self.operator.ordered_out.contains(&status.id) =>
+            {
+                self.order(host, self.drain_order(host))
+            }
             (false, Some(_)) if self.operator.drains_of_story.contains(&host) => {}
             (false, Some(_)) => self.order(host, Command::Uncordon),
             _ => {}
