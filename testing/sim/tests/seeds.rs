@@ -46,6 +46,13 @@ fn a_seed_always_gives_the_same_run() {
     }
 }
 
+/// The hold point keeps two sockets frozen, and this plan's sessions time out after four seconds.
+#[test]
+#[should_panic(expected = "for away")]
+fn known_issue_a_client_whose_socket_waits_at_a_hold_point_is_not_taken_for_away() {
+    keeps_every_promise(1, |_| Plan::of(50_006_285));
+}
+
 #[test]
 fn the_first_shard_survives_a_trim_during_the_founding() {
     keeps_every_promise(100, |seed| {
