@@ -8,3 +8,7 @@ was alive, got its pong on the first connection, and hung the spare up. That is 
 **The fix.** It accepts the hang-up of a newer link while an older one of that player is open and isn't read. Any other is a failure as before, and so is the end of that older one.
 
 **The test.** That seed, which passes now.
+
+**What is left** is a known issue. In seed 51009078 the socket was read, but the ping had no answer for 1.5 s, by the code since the gateway kept it behind a message that had found no room. A real node's driver answers pings itself,
+and the simulated one doesn't. The library dialled a spare, kept its connection and hung the spare up, which the judge reports.
+The test is `known_issue_a_simulated_ping_does_not_wait_behind_a_message_that_found_no_room`, which replays that seed.

@@ -53,6 +53,20 @@ fn known_issue_a_client_whose_socket_waits_at_a_hold_point_is_not_taken_for_away
     keeps_every_promise(1, |_| Plan::of(50_006_285));
 }
 
+/// The call goes to the writer's former owner, and the next resend that gets in is eight seconds later.
+#[test]
+#[should_panic(expected = "only when it was woken")]
+fn known_issue_letters_whose_call_back_was_lost_in_a_move_are_soon_sent_again() {
+    keeps_every_promise(1, |_| Plan::of(51_006_511));
+}
+
+/// The player keeps its connection. What it hangs up is the spare that it has dialled.
+#[test]
+#[should_panic(expected = "connection through a door ended")]
+fn known_issue_a_simulated_ping_does_not_wait_behind_a_message_that_found_no_room() {
+    keeps_every_promise(1, |_| Plan::of(51_009_078));
+}
+
 #[test]
 fn the_first_shard_survives_a_trim_during_the_founding() {
     keeps_every_promise(100, |seed| {
