@@ -29,6 +29,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A client was taken for away because its socket moved while it handed over](bug-a-moved-socket-forgot-its-handover.md)
 - [A client was taken for away while its attach waited in late mail](bug-away-behind-late-mail.md)
 - [A client was taken for away while its packets waited at the source of its door](bug-away-while-a-door-moved.md)
+- [A client whose socket waited at a hold point was taken for away](bug-away-at-a-hold-point.md)
 - [A cloned machine evicted the running node](bug-clone-takes-the-name.md)
 - [A closed session could miss the last broadcast of a key](bug-last-keyed-broadcast.md)
 - [A copy of a data folder took the bookmark of its running original, and was later trusted](bug-a-copy-took-its-originals-bookmark.md)
@@ -95,6 +96,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A node said that it had saved all while its log still held a shard](bug-all-saved-was-said-too-early.md)
 - [A node stayed with a member of etcd that lagged](bug-lagging-etcd-member.md)
 - [A node that alone lacked the directory stopped for good once its two replicas had restarted](bug-a-writer-without-the-directory-kept-dead-replicas.md)
+- [A node that had been declared dead took connected clients for away](bug-away-at-a-node-that-was-declared-dead.md)
 - [A node that restarted itself could die of SIGPIPE](bug-sigpipe-in-a-restart.md)
 - [A node that was "safe to switch off" took actors and replicas again](bug-drained-node-comes-back.md)
 - [A node that was late took in more chat than it counted](bug-a-late-pass-took-in-too-much-chat.md)
@@ -238,6 +240,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [Keys that had become equal were merged under one version](bug-equal-keys-were-merged.md)
 - [Large shapes didn't fit into the directory](bug-large-shapes-did-not-fit-the-directory.md)
 - [Letters that came back filled a node](bug-letters-that-came-back-filled-a-node.md)
+- [Letters waited eight seconds, since the call for them was lost](bug-a-lost-call-back-delayed-letters.md)
 - [Mail between two nodes that had lost only each other waited for ever](bug-two-nodes-cut.md)
 - [Mail for a node that had died long ago kept a roll from beginning](bug-mail-for-a-forgotten-node.md)
 - [New actors swelled the batch of a log that could not commit](bug-new-actors-swelled-a-stuck-batch.md)
@@ -307,6 +310,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [The recovery of one busy actor filled the disks](bug-recovery-fills-the-disks.md)
 - [The rest of a backlog took a node's last room from those whose turn it was](bug-a-backlog-took-the-room-of-those-in-line.md)
 - [The runbook turned a damaged disk into a sound older one](bug-a-file-that-was-moved-aside.md)
+- [The simulated operator left the last node cordoned](bug-the-simulated-operator-left-the-last-node-cordoned.md)
 - [The simulator's judge took a dropped spare for a connection that had ended](bug-the-judge-took-a-spare-for-a-connection.md)
 - [The sleepers of a node without the object store couldn't wake, though its neighbours could read them](bug-sleepers-stayed-on-a-node-without-the-store.md)
 - [The test of a shooter raced its own drain](bug-shooter-test-races-its-drain.md)
