@@ -620,3 +620,35 @@ It had no error in 80,484 messages, and its longest wait was 2.3 s. Only clients
 55. **`directory recover` refused an old case, in which all nodes die together with etcd.** That is [the cost of a fix](bug-a-node-that-died-with-etcd-was-believed.md). The case holds if the command names them with `--without`, and also if the nodes outlive etcd by 5 s.
 56. **Four messages seemed to run twice after a salvage. The recorder was wrong.** The salvage had taken back the end of an actor's life, so the game archived that life twice, and both copies begin with the very same turns.
     The checker allowed that for letters only. It now does for messages too, if the turn has the same hash and is older than the loss, and the record then passes.
+
+## Against the frozen list, at 4a73974
+
+After the last fixes, somebody who wrote none of the runtime repeated a part of that check, on eight cores of a shared machine, with up to six runs at once. The cores were nearly full, and the disks were in memory.
+The audit and the recorder had fresh seeds. These are all the runs, and none was repeated. Except by a salvage, none lost, repeated or reordered an acknowledged message, and none showed two owners.
+
+| seed | what | turns | verdict |
+| --- | --- | --- | --- |
+| 88973498 | the audit, 55 episodes | 3,073,853 | passed |
+| 331891888 | the audit, `starved:all` | 291,660 | passed |
+| 439252 | the recorder: overlapping faults, releases and a restore | 106,373 | passed |
+| 117194 | single faults and partial cuts, with doors and TLS | 98,697 | passed |
+| 700704 | hangs, crashes and a worn store | 59,980 | **failed** (57) |
+| 488286 | large states and bursts | 80,488 | passed |
+| 200315 | behind an HAProxy that is starved or paused | 57,833 | passed |
+| 651050 | wrong clocks | 59,764 | passed |
+| 511654 | a salvage | 16,108 | passed |
+
+Of the 98 scripts that first showed the bugs of d22bcac, 97 held, and the other is finding 58. One had the line `# end` in `token.key`, as before, and that of finding 55 named its nodes with `--without`.
+The latter now proves little: a second reader saw that its first `directory recover` succeeds, so that nothing is interrupted. A form that does interrupt it held once, at 2498c29c.
+One run cut the power 18 times, and lost none of 33,325 turns. The recorder's two sets of short cases held, with the seeds 239821 and 941786.
+
+No node emptied itself in `starved:all`. Finding 53 had shown in only one run of four, so that doesn't prove its fix. `starved:calm`, which gave findings 48 and 52, was not played.
+Nor were the runs with 200 nodes or 5,000 streams, or the four known issues that were played before.
+
+**Large replayed states break promise 8.** In [three runs of `heavy-state.toml`](../docs/benchmarks.md#what-the-mended-bugs-cost) at 92e7962b, with 11,500 actors a node and states of up to 48 MB, players waited 6.9 to 8.0 s after a kill.
+That breaks G8a. The drains took 6.6 to 12.5 s, well within B10 and G10a. But players waited 3 to 6 s in them, where they had waited 30 ms at d22bcac. No row bounds the delay of every drain.
+The 2 s of B15 are for a room of 4 MB, those of B13 for stale routes, and those of G12c for the neighbours of a slow actor. These runs measured none of the three, so the rows only mention them.
+
+57. **An actor heard 3 s late that a client was back, because one of its turns hung.** The run had sent it a message that never ends, and it ran nothing for 5.2 s, until that turn was abandoned.
+    `on_back` ran then. The client's five other actors heard of the return at once. An actor runs one turn at a time, so this is no bug of the runtime, but the recorder makes no exception for it, and was not changed.
+58. **A starved node was again declared dead, and 107 clients resumed,** as in 54. It had 0.021 cores, and nothing was lost. That case has now failed in two of its last four runs.
