@@ -9,6 +9,6 @@
 **The test.** `a_copy_of_a_join_is_not_admitted_again_however_long_it_waits_in_the_mailbox`, in `sim/src/scenes/restored.rs`. Without the fix the refused client gets a session that nobody holds. Its first versions passed, since they looked before the burst had ended.
 The judge accepts a refusal only while a story has the game refuse joins.
 
-**What stays.** The same tester saw a session expire whose `joined` was lost, while its repeated join waited behind such a backlog. That client is told so, and joins anew. Sparing it was not tried.
+**What stays.** The same tester saw a session expire whose `joined` was lost, while its repeated join waited behind such a backlog. That client is told so, and joins anew. Sparing it was not tried. Two tries at a story did not show it, so it has no test.
 
 **The cost.** A sweep looks through the mailbox of each actor that has sessions.
