@@ -154,6 +154,8 @@ pub struct Config {
     pub fresh_address_key: AddressKey,
     /// How many cores the node may use for the game's code.
     pub workers: usize,
+    /// The memory that the node may use. Its limits on states and buffers are parts of this.
+    pub memory_bytes: u64,
     /// The size of the awake actors' states, as saved, beyond which a node takes no more from
     /// others.
     pub max_state_bytes: u64,
@@ -257,6 +259,7 @@ impl Default for Config {
             parked_letter_timeout: Duration::from_secs(60 * 60),
             fresh_address_key: AddressKey(0),
             workers: 2,
+            memory_bytes: 8 << 30,
             max_state_bytes: u64::MAX,
             sleep_after: Duration::from_secs(30),
             max_idle_bytes: 32 << 20,

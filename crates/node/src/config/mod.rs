@@ -4,6 +4,7 @@ mod balancer;
 mod check;
 mod doors;
 mod limits;
+mod memory;
 mod oidc;
 mod protocol;
 mod relations;
@@ -63,6 +64,7 @@ pub struct Config {
     pub(crate) data_dir: PathBuf,
     #[serde(default = "default_max_actors")]
     pub(crate) max_actors: u64,
+    pub(crate) memory_bytes: Option<std::num::NonZeroU64>,
     pub(crate) max_state_bytes: Option<std::num::NonZeroU64>,
     /// Gives the node only this part of all actors, so that a bad release harms few. It is off by
     /// default because such a node doesn't carry its share. Set it on the first node of a new
@@ -128,17 +130,6 @@ fn default_stop_within_ms() -> std::num::NonZeroU64 {
 
 fn default_max_actors() -> u64 {
     1_000_000
-}
-
-/// A third of the machine's memory, or of its container's: an awake actor is there both as saved
-/// bytes and as the game's structs. Where the system doesn't say, there is no limit.
-fn default_max_state_bytes() -> u64 {
-    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
-    let container = read("/sys/fs/cgroup/memory.max").trim().parse::<u64>().ok();
-    // It begins with `MemTotal: N kB`.
-    let machine = read("/proc/meminfo").split_whitespace().nth(1).map(str::parse::<u64>);
-    let machine = machine.and_then(Result::ok).map(|kilobytes| kilobytes << 10);
-    container.into_iter().chain(machine).min().map_or(u64::MAX, |bytes| bytes / 3)
 }
 
 fn default_tls() -> bool {
@@ -238,16 +229,24 @@ impl Config {
     pub(crate) fn settings(&self) -> decant_core::api::config::Config {
         let doors =
             self.doors.as_ref().map(|doors| doors.pool(self.clients_use_tls())).unwrap_or_default();
+        let protocol = self.protocol.settings();
+        let memory_bytes = self
+            .memory_bytes
+            .map(u64::from)
+            .or_else(|| memory::available(Path::new("/")))
+            .unwrap_or(protocol.memory_bytes);
         decant_core::api::config::Config {
             doors,
             workers: self
                 .cores
                 .or(std::thread::available_parallelism().ok())
                 .map_or(2, usize::from),
-            max_state_bytes: self.max_state_bytes.map_or_else(default_max_state_bytes, u64::from),
+            memory_bytes,
+            // An awake actor is in memory both as saved bytes and as the game's structs.
+            max_state_bytes: self.max_state_bytes.map_or(memory_bytes / 3, u64::from),
             access: self.limits.access(),
             balancer: self.balancer.as_ref().map(balancer::Balancer::settings),
-            ..self.protocol.settings()
+            ..protocol
         }
     }
 
