@@ -5,11 +5,11 @@ pub mod binary;
 pub mod depth;
 mod error;
 mod frame;
-pub mod item;
 pub mod json;
 pub mod typed;
 
 pub use address::{Address, AddressError};
+pub use decant_data::item;
 pub use error::DecodeError;
 pub use frame::{Binding, Channel, ClientFrame, Code, Delivery, DoorFrame, Failure, Message};
 

@@ -4,7 +4,7 @@ use rmp::Marker;
 
 /// The extension for a nil inside `Some`, which MessagePack can't tell from `None`. Its one byte
 /// says how many `Some` there are.
-pub(crate) const SOME_NIL: i8 = 127;
+pub const SOME_NIL: i8 = 127;
 
 /// A whole scalar, or the head of a container.
 #[derive(Debug, Clone, Copy)]
@@ -83,10 +83,27 @@ pub fn take<'a>(body: &mut &'a [u8]) -> Option<Item<'a>> {
     })
 }
 
+/// Takes the bytes of the next value with all that it contains, unless they are no MessagePack.
+#[inline]
+pub fn take_value<'a>(body: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (whole, mut left) = (*body, 1_u64);
+    while left > 0 {
+        left = (left - 1).checked_add(match take(body)? {
+            Item::List(count) => count.into(),
+            Item::Map(count) => 2 * u64::from(count),
+            Item::Reserved => return None,
+            _ => 0,
+        })?;
+    }
+    Some(&whole[..whole.len() - body.len()])
+}
+
+#[inline]
 fn fixed<const N: usize>(body: &mut &[u8]) -> Option<[u8; N]> {
     body.split_off(..N)?.try_into().ok()
 }
 
+#[inline]
 fn bytes<'a>(body: &mut &'a [u8], length: u32) -> Option<&'a [u8]> {
     body.split_off(..usize::try_from(length).ok()?)
 }

@@ -1,0 +1,79 @@
+//! Values as MessagePack with named fields.
+
+mod reader;
+mod writer;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+pub(crate) use self::reader::{Reader, Unknown};
+pub(crate) use self::writer::Writer;
+use crate::shape::Builder;
+use crate::{Data, Error, Result};
+
+/// How many levels of lists, maps, structs and variants a state or a message may have. Each takes
+/// stack to read. A client's body has far fewer, so a game has room to keep one or pass it on.
+pub const MAX_LEVELS: usize = 2048;
+
+/// The stack that a thread needs to read whatever [`save`] lets through.
+pub const STACK_BYTES: usize = 32 << 20;
+
+/// What the links of a chain may take in memory. Reading them takes several times as much stack.
+const MAX_CHAIN_BYTES: usize = STACK_BYTES / 16;
+
+/// So few levels make no chain, however large they are.
+const SHALLOW_LEVELS: usize = 16;
+
+/// The name of a newtype around bytes that are MessagePack already.
+pub(crate) const RAW: &str = "$decant::raw";
+
+/// The name of a newtype around the value of an added field that is unused.
+pub(crate) const UNUSED: &str = "$decant::unused";
+
+/// Appends what a game will [`load`] again. It fails as soon as `out` has over `most_bytes`.
+///
+/// Added fields are left out while they are unused, so that an older build can read the rest.
+pub fn save<T: Data>(out: &mut Vec<u8>, value: &T, most_bytes: usize) -> Result {
+    let mut writer = Writer::new(out, most_bytes);
+    value.serialize(&mut writer)?;
+    check_limits::<T>(&writer)
+}
+
+/// Reads what some build has saved. It fails on a field that `T` neither has nor has retired.
+pub fn load<T: Data>(bytes: &[u8]) -> Result<T> {
+    T::deserialize(&mut Reader::new(bytes, 0, Unknown::Refuse))
+}
+
+/// Appends any serde value with all of its fields, as a client gets it.
+pub fn write<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) -> Result {
+    value.serialize(&mut Writer::new(out, usize::MAX).with_unused_fields())
+}
+
+/// Reads any serde value, and skips the fields that it lacks.
+pub fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    T::deserialize(&mut Reader::new(bytes, 0, Unknown::Skip))
+}
+
+/// Fails if what was written of a `T` is too long, or might take too much stack to read.
+pub(crate) fn check_limits<T: Data>(writer: &Writer) -> Result {
+    let levels = writer.deepest;
+    if levels > SHALLOW_LEVELS && levels * Builder::largest_link::<T>() > MAX_CHAIN_BYTES {
+        return Err(Error::new("it takes too much stack to read; keep a long chain in a `Vec`"));
+    }
+    writer.check_length()
+}
+
+#[cold]
+pub(crate) fn too_deep() -> Error {
+    Error::new(format!("it nests over {MAX_LEVELS} levels deep; keep a long chain in a `Vec`"))
+}
+
+#[cold]
+pub(crate) fn cut_short() -> Error {
+    Error::new("it is cut short")
+}
+
+#[cold]
+pub(crate) fn unknown_field(owner: &str, name: &[u8]) -> Error {
+    let (owner, name) = (owner.split('/').next().unwrap_or(owner), name.escape_ascii());
+    Error::new(format!("this build's `{owner}` has no field `{name}`"))
+}

@@ -1,0 +1,178 @@
+//! The standard lists, arrays and bytes. A diff compares them whole.
+
+use std::collections::VecDeque;
+use std::ops::Index;
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::patch::{Edit, Element, Value, Writer, span};
+use crate::shape::{Builder, Format};
+use crate::{Data, Empty, Error, Key, Result};
+
+/// How many places a diff tries as the new front of a queue. Each try may compare the whole queue.
+const FRONTS_TRIED: usize = 4;
+
+/// Finds a queue's shift, or edits with one insertion or removal. Other changes make a longer patch.
+fn diff<T: Data, L: Index<usize, Output = T>>(
+    (new, new_len): (&L, usize),
+    (old, old_len): (&L, usize),
+    to: &mut Writer,
+) -> Result {
+    let shorter = new_len.min(old_len);
+    let front = (0..shorter).take_while(|&at| new[at].same(&old[at])).count();
+    let back =
+        (1..=shorter - front).take_while(|by| new[new_len - by].same(&old[old_len - by])).count();
+    // A shift is better only if it keeps more elements.
+    let fronts = (old_len - shorter).max(1)..old_len - front - back;
+    let mut fronts = fronts.filter(|&at| new[0].same(&old[at])).take(FRONTS_TRIED);
+    let shift = fronts.find(|&by| (by..old_len).all(|at| new[at - by].same(&old[at])));
+    to.elements(|to| {
+        if let Some(shift) = shift {
+            to.splice::<T>(0, shift, [].iter())?;
+            return to.splice(old_len - shift, 0, (old_len - shift..new_len).map(|at| &new[at]));
+        }
+        let end = shorter - back;
+        (front..end).try_for_each(|at| to.edit(at, &new[at], &old[at]))?;
+        to.splice(end, old_len - shorter, (end..new_len - back).map(|at| &new[at]))
+    })
+}
+
+macro_rules! lists {
+    ($($type:ident),*) => {$(
+        impl<T: Data> Data for $type<T> {
+            fn format(shape: &mut Builder) -> Format {
+                Format::List(shape.of::<T>().into())
+            }
+
+            fn same(&self, other: &Self) -> bool {
+                self.len() == other.len() && self.iter().zip(other).all(|(a, b)| a.same(b))
+            }
+
+            fn diff(&self, old: &Self, to: &mut Writer) -> Result {
+                diff((self, self.len()), (old, old.len()), to)
+            }
+
+            fn follow(&mut self, new: &Self) {
+                self.truncate(new.len());
+                self.iter_mut().zip(new).for_each(|(old, new)| old.follow(new));
+                self.extend(new.iter().skip(self.len()).cloned());
+            }
+
+            fn edit(&mut self, edit: Edit) -> Result {
+                edit.elements(|element| match element {
+                    Element::Edit { at, patch } => {
+                        patch.apply(self.get_mut(at).ok_or_else(Error::wrong_base)?)
+                    }
+                    Element::Splice { at, removed, new } => {
+                        self.drain(span(at, removed, self.len())?);
+                        if new.len() > 0 {
+                            let mut rest = self.split_off(at);
+                            for element in new.map(Value::read) {
+                                self.extend::<[T; 1]>([element?]);
+                            }
+                            self.append(&mut rest);
+                        }
+                        Ok(())
+                    }
+                })
+            }
+
+            fn std_elements(&self) -> usize {
+                self.iter().map(|it| 1 + it.std_elements()).sum()
+            }
+        }
+
+        impl<T: Key> Key for $type<T> {}
+
+        impl<T: Data> Empty for $type<T> {
+            fn empty() -> Self {
+                Self::new()
+            }
+        }
+    )*};
+}
+
+lists!(Vec, VecDeque);
+
+/// Serde has arrays of up to 32 elements.
+impl<T: Data, const N: usize> Data for [T; N]
+where
+    Self: Serialize + DeserializeOwned,
+{
+    fn format(shape: &mut Builder) -> Format {
+        // Without a definition, an array of arrays would repeat the inner one for each element.
+        shape.define::<Self>("", &[], |shape| Format::Tuple(vec![shape.of::<T>(); N]))
+    }
+
+    #[inline]
+    fn same(&self, other: &Self) -> bool {
+        self.iter().zip(other).all(|(a, b)| a.same(b))
+    }
+
+    fn diff(&self, old: &Self, to: &mut Writer) -> Result {
+        to.elements(|to| (0..N).try_for_each(|at| to.edit(at, &self[at], &old[at])))
+    }
+
+    fn follow(&mut self, new: &Self) {
+        self.iter_mut().zip(new).for_each(|(old, new)| old.follow(new));
+    }
+
+    fn edit(&mut self, edit: Edit) -> Result {
+        edit.elements(|element| match element {
+            Element::Edit { at, patch } if at < N => patch.apply(&mut self[at]),
+            _ => Err(Error::wrong_base()),
+        })
+    }
+
+    fn std_elements(&self) -> usize {
+        self.iter().map(T::std_elements).sum()
+    }
+}
+
+impl<T: Key, const N: usize> Key for [T; N] where Self: Data {}
+
+impl<T: Empty, const N: usize> Empty for [T; N]
+where
+    Self: Data,
+{
+    fn empty() -> Self {
+        std::array::from_fn(|_| T::empty())
+    }
+}
+
+impl Data for Bytes {
+    fn format(_: &mut Builder) -> Format {
+        Format::Bytes
+    }
+
+    #[inline]
+    fn same(&self, other: &Self) -> bool {
+        std::ptr::eq::<[u8]>(&**self, &**other) || self == other
+    }
+
+    fn follow(&mut self, new: &Self) {
+        if !std::ptr::eq::<[u8]>(&**self, &**new) {
+            self.clone_from(new);
+        }
+    }
+
+    /// Another release may have a `Blob` in its place.
+    fn edit(&mut self, edit: Edit) -> Result {
+        let mut bytes = Vec::from(std::mem::take(self));
+        edit.bytes(|at, removed, new| {
+            bytes.splice(span(at, removed, bytes.len())?, new.iter().copied());
+            Ok(())
+        })?;
+        *self = bytes.into();
+        Ok(())
+    }
+}
+
+impl Key for Bytes {}
+
+impl Empty for Bytes {
+    fn empty() -> Self {
+        Self::new()
+    }
+}

@@ -1,0 +1,156 @@
+//! The standard maps and sets. A diff compares them whole.
+//!
+//! The order of a hashed collection is no part of its value, just as `==` ignores it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::hash::{BuildHasher, Hash};
+
+use crate::patch::{Edit, Patch, Writer};
+use crate::shape::{Builder, Format};
+use crate::{Data, Empty, Error, Key, Result};
+
+/// The methods that sorted and hashed maps have alike.
+macro_rules! map_methods {
+    () => {
+        fn format(shape: &mut Builder) -> Format {
+            Format::Map(shape.of::<K>().into(), shape.of::<V>().into())
+        }
+
+        fn edit(&mut self, edit: Edit) -> Result {
+            edit.members(|key, patch| match (key.read::<K>()?, patch) {
+                (key, None) => self.remove(&key).map(drop).ok_or_else(Error::wrong_base),
+                (key, Some(Patch::Set(value))) => value.read().map(|it| _ = self.insert(key, it)),
+                (key, Some(patch)) => {
+                    patch.apply(self.get_mut(&key).ok_or_else(Error::wrong_base)?)
+                }
+            })
+        }
+
+        fn follow(&mut self, new: &Self) {
+            // While the keys haven't changed, a clone has them in the same order.
+            let pairs = self.iter_mut().zip(new).take_while(|(old, new)| old.0 == new.0);
+            let done = pairs.fold(0, |done, (old, new)| {
+                old.1.follow(new.1);
+                done + 1
+            });
+            if done < new.len() {
+                for (key, value) in new.iter().skip(done) {
+                    match self.get_mut(key) {
+                        Some(old) => old.follow(value),
+                        None => _ = self.insert(key.clone(), value.clone()),
+                    }
+                }
+            }
+            if self.len() > new.len() {
+                self.retain(|key, _| new.contains_key(key));
+            }
+        }
+
+        fn std_elements(&self) -> usize {
+            self.values().map(|it| 1 + it.std_elements()).sum()
+        }
+    };
+}
+
+impl<K: Key, V: Data> Data for BTreeMap<K, V> {
+    map_methods!();
+
+    fn same(&self, other: &Self) -> bool {
+        self.len() == other.len()
+            && self.iter().zip(other).all(|(a, b)| a.0 == b.0 && a.1.same(b.1))
+    }
+
+    fn diff(&self, old: &Self, to: &mut Writer) -> Result {
+        to.members(|to| {
+            let mut olds = old.iter().peekable();
+            for (key, new) in self {
+                let old = loop {
+                    match olds.next_if(|old| old.0 <= key) {
+                        Some((gone, old)) if gone != key => to.row(gone, None, Some(old))?,
+                        old => break old.map(|it| it.1),
+                    }
+                };
+                to.row(key, Some(new), old)?;
+            }
+            olds.try_for_each(|(gone, old)| to.row(gone, None, Some(old)))
+        })
+    }
+}
+
+impl<K: Key + Hash, V: Data, S: BuildHasher + Default + Clone + Send + Sync + 'static> Data
+    for HashMap<K, V, S>
+{
+    map_methods!();
+
+    fn same(&self, other: &Self) -> bool {
+        self.len() == other.len()
+            && self.iter().all(|(key, value)| other.get(key).is_some_and(|it| value.same(it)))
+    }
+
+    fn diff(&self, old: &Self, to: &mut Writer) -> Result {
+        to.members(|to| {
+            let mut kept = 0;
+            for (key, new) in self {
+                to.row(key, Some(new), old.get(key).inspect(|_| kept += 1))?;
+            }
+            let mut gone = old.iter().filter(|it| !self.contains_key(it.0)).take(old.len() - kept);
+            gone.try_for_each(|(key, old)| to.row(key, None, Some(old)))
+        })
+    }
+}
+
+macro_rules! set_methods {
+    () => {
+        fn format(shape: &mut Builder) -> Format {
+            Format::Set(shape.of::<K>().into())
+        }
+
+        fn same(&self, other: &Self) -> bool {
+            self == other
+        }
+
+        fn diff(&self, old: &Self, to: &mut Writer) -> Result {
+            if self == old {
+                return Ok(());
+            }
+            to.keys(|to| {
+                old.difference(self).try_for_each(|key| to.remove(key))?;
+                self.difference(old).try_for_each(|key| to.insert(key))
+            })
+        }
+
+        fn edit(&mut self, edit: Edit) -> Result {
+            edit.keys(|key, is_inserted| {
+                let key: K = key.read()?;
+                let has_changed = if is_inserted { self.insert(key) } else { self.remove(&key) };
+                has_changed.then_some(()).ok_or_else(Error::wrong_base)
+            })
+        }
+
+        fn std_elements(&self) -> usize {
+            self.len()
+        }
+    };
+}
+
+impl<K: Key> Data for BTreeSet<K> {
+    set_methods!();
+}
+
+impl<K: Key + Hash, S: BuildHasher + Default + Clone + Send + Sync + 'static> Data
+    for HashSet<K, S>
+{
+    set_methods!();
+}
+
+macro_rules! empty {
+    ($($type:ident<$($parameter:ident),*>),*) => {$(
+        impl<$($parameter),*> Empty for $type<$($parameter),*> where Self: Data + Default {
+            fn empty() -> Self {
+                Self::default()
+            }
+        }
+    )*};
+}
+
+empty!(BTreeMap<K, V>, BTreeSet<K>, HashMap<K, V, S>, HashSet<K, S>);

@@ -1,0 +1,15 @@
+//! The data model of a game's states and messages.
+//!
+//! A type is [`Data`] only if each of its values comes back equal from its bytes. So nothing is read
+//! back or checked after a turn. The log gets a [`patch`] against the state of the last good turn.
+
+pub mod codec;
+mod error;
+mod impls;
+pub mod item;
+mod model;
+pub mod patch;
+pub mod shape;
+
+pub use error::{Error, Result};
+pub use model::{Data, Empty, Key};

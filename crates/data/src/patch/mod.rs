@@ -1,0 +1,56 @@
+//! What has changed between two values of one type.
+//!
+//! ```text
+//! patch = SET value
+//!       | MEMBERS  (key (patch | REMOVE))* END                         structs, variants and maps
+//!       | ELEMENTS (EDIT at patch | SPLICE at removed count value*)* END        lists and tuples
+//!       | KEYS     ((INSERT | REMOVE) key)* END                                             sets
+//!       | BYTES    (at removed bytes)* END
+//! ```
+//!
+//! Keys, numbers and values are MessagePack. Steps apply in order, and each `at` counts in what the
+//! steps before it have left. No bytes at all mean that nothing has changed.
+//!
+//! A patch mirrors the MessagePack of its value, so it can be applied without the value's type. An
+//! option, a box and a newtype add no level. A field's key is its name, so a patch applies to the types
+//! of a compatible release too. An added field is set when it comes into use, and removed when it is
+//! unused again.
+
+mod reader;
+mod writer;
+
+pub use self::reader::{Edit, Element, Patch, Sort, Value, Values, read, span};
+pub use self::writer::{Elements, Keys, Members, Splices, Writer};
+use crate::{Data, Result, codec};
+
+const SET: u8 = 0;
+const MEMBERS: u8 = 1;
+const ELEMENTS: u8 = 2;
+const KEYS: u8 = 3;
+const BYTES: u8 = 4;
+const REMOVE: u8 = 5;
+const INSERT: u8 = 6;
+const EDIT: u8 = 7;
+const SPLICE: u8 = 8;
+/// MessagePack never uses this byte, so no key begins with it.
+const END: u8 = 0xc1;
+
+/// Appends the patch from `old` to `new`, or nothing if they are the same.
+///
+/// It fails as soon as `out` has over `most_bytes`, and if `new` nests too deeply to be loaded.
+pub fn diff<T: Data>(out: &mut Vec<u8>, new: &T, old: &T, most_bytes: usize) -> Result {
+    let mut writer = Writer(codec::Writer::new(out, most_bytes));
+    new.diff(old, &mut writer)?;
+    codec::check_limits::<T>(&writer.0)
+}
+
+/// Appends the patch that turns any value into `new`, with the limits of [`diff`].
+pub fn set<T: Data>(out: &mut Vec<u8>, new: &T, most_bytes: usize) -> Result {
+    out.push(SET);
+    codec::save(out, new, most_bytes)
+}
+
+/// Applies a patch. After an error the value may be partly changed.
+pub fn apply<T: Data>(value: &mut T, patch: &[u8]) -> Result {
+    read(patch, |patch| patch.apply(value))
+}

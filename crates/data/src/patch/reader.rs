@@ -1,0 +1,280 @@
+//! Takes patches apart. Any bytes give a result or an error, and never a panic.
+
+use std::ops::Range;
+
+use super::{BYTES, EDIT, ELEMENTS, END, INSERT, KEYS, MEMBERS, REMOVE, SET, SPLICE};
+use crate::codec::{self, MAX_LEVELS, Unknown, cut_short, too_deep, unknown_field};
+use crate::item::{self, Item};
+use crate::{Data, Error, Result};
+
+/// Gives `take` the patch in these bytes, unless there are none. It must use the patch up.
+pub fn read<'a>(bytes: &'a [u8], take: impl FnOnce(Patch<'_, 'a>) -> Result) -> Result {
+    Reader { rest: bytes, levels: 0, unknown: Unknown::Refuse }.whole(take)
+}
+
+/// The range that a splice removes from something of this length, if that has it.
+pub fn span(at: usize, removed: usize, length: usize) -> Result<Range<usize>> {
+    let end = at.checked_add(removed).filter(|end| *end <= length);
+    end.map(|end| at..end).ok_or_else(Error::wrong_base)
+}
+
+impl Error {
+    /// A patch changes or removes a part that the value lacks, or inserts a key that it has.
+    pub fn wrong_base() -> Self {
+        Self::new("the patch was made for another value")
+    }
+}
+
+fn malformed() -> Error {
+    Error::new("the patch is malformed")
+}
+
+/// The patch of one value.
+pub enum Patch<'r, 'a> {
+    /// It replaces the value.
+    Set(Value<'a>),
+    /// It changes parts of the value.
+    Edit(Edit<'r, 'a>),
+}
+
+/// A key or a value in a patch.
+#[derive(Clone, Copy)]
+pub struct Value<'a> {
+    bytes: &'a [u8],
+    levels: usize,
+}
+
+/// The new elements of a splice.
+pub struct Values<'a> {
+    rest: Value<'a>,
+    count: usize,
+}
+
+/// A patch that changes parts of a value, and whose steps are yet to be read.
+#[must_use]
+pub struct Edit<'r, 'a> {
+    reader: &'r mut Reader<'a>,
+    sort: Sort,
+}
+
+/// Which method of an [`Edit`] reads its steps.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs, reason = "they are named as the methods are")]
+pub enum Sort {
+    Members,
+    Elements,
+    Keys,
+    Bytes,
+}
+
+/// One change to a list.
+#[allow(missing_docs, reason = "the fields are described with their variants")]
+pub enum Element<'r, 'a> {
+    /// The element at this index changes.
+    Edit { at: usize, patch: Patch<'r, 'a> },
+    /// `removed` elements from this index on give way to the `new` ones. See [`span`].
+    Splice { at: usize, removed: usize, new: Values<'a> },
+}
+
+pub(super) struct Reader<'a> {
+    pub(super) rest: &'a [u8],
+    pub(super) levels: usize,
+    pub(super) unknown: Unknown<'a>,
+}
+
+impl<'a> Reader<'a> {
+    pub(super) fn whole(&mut self, take: impl FnOnce(Patch<'_, 'a>) -> Result) -> Result {
+        if !self.rest.is_empty() {
+            take(self.patch()?)?;
+        }
+        if self.rest.is_empty() { Ok(()) } else { Err(malformed()) }
+    }
+
+    fn patch(&mut self) -> Result<Patch<'_, 'a>> {
+        let sort = match self.tag()? {
+            SET => return self.value().map(Patch::Set),
+            MEMBERS => Sort::Members,
+            ELEMENTS => Sort::Elements,
+            KEYS => Sort::Keys,
+            BYTES => Sort::Bytes,
+            _ => return Err(malformed()),
+        };
+        Ok(Patch::Edit(Edit { reader: self, sort }))
+    }
+
+    /// The patch of a member, unless that is removed.
+    fn member(&mut self) -> Result<Option<Patch<'_, 'a>>> {
+        if self.eat(REMOVE) { Ok(None) } else { self.patch().map(Some) }
+    }
+
+    fn tag(&mut self) -> Result<u8> {
+        self.rest.split_off_first().copied().ok_or_else(cut_short)
+    }
+
+    #[inline]
+    fn eat(&mut self, tag: u8) -> bool {
+        self.rest.strip_prefix(&[tag]).map(|rest| self.rest = rest).is_some()
+    }
+
+    fn value(&mut self) -> Result<Value<'a>> {
+        let bytes = item::take_value(&mut self.rest).ok_or_else(cut_short)?;
+        Ok(Value { bytes, levels: self.levels })
+    }
+
+    fn number(&mut self) -> Result<usize> {
+        match item::take(&mut self.rest) {
+            Some(Item::Unsigned(number)) => number.try_into().map_err(|_| malformed()),
+            _ => Err(malformed()),
+        }
+    }
+
+    fn element(&mut self) -> Result<Element<'_, 'a>> {
+        match (self.tag()?, self.number()?) {
+            (EDIT, at) => Ok(Element::Edit { at, patch: self.patch()? }),
+            (SPLICE, at) => {
+                let (removed, count) = (self.number()?, self.number()?);
+                let rest = Value { bytes: self.rest, levels: self.levels };
+                (0..count).try_for_each(|_| self.value().map(drop))?;
+                Ok(Element::Splice { at, removed, new: Values { rest, count } })
+            }
+            _ => Err(malformed()),
+        }
+    }
+}
+
+impl Patch<'_, '_> {
+    /// Applies it. After an error the value may be partly changed.
+    pub fn apply<T: Data>(self, to: &mut T) -> Result {
+        match self {
+            Self::Set(value) => value.read().map(|value| *to = value),
+            Self::Edit(edit) => to.edit(edit),
+        }
+    }
+
+    /// Passes over it.
+    pub fn skip(self) -> Result {
+        let Self::Edit(edit) = self else { return Ok(()) };
+        match edit.sort {
+            Sort::Members => edit.members(|_, patch| patch.map_or(Ok(()), Patch::skip)),
+            Sort::Elements => edit.elements(|element| match element {
+                Element::Edit { patch, .. } => patch.skip(),
+                Element::Splice { .. } => Ok(()),
+            }),
+            Sort::Keys => edit.keys(|_, _| Ok(())),
+            Sort::Bytes => edit.bytes(|_, _, _| Ok(())),
+        }
+    }
+}
+
+impl<'a> Value<'a> {
+    /// Its MessagePack.
+    pub fn bytes(self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// Reads it as [`codec::load`] does, with its levels counted from the root.
+    pub fn read<T: Data>(self) -> Result<T> {
+        T::deserialize(&mut codec::Reader::new(self.bytes, self.levels, Unknown::Refuse))
+    }
+}
+
+impl<'a> Iterator for Values<'a> {
+    type Item = Value<'a>;
+
+    fn next(&mut self) -> Option<Value<'a>> {
+        self.count = self.count.checked_sub(1)?;
+        Some(Value { bytes: item::take_value(&mut self.rest.bytes)?, ..self.rest })
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.count, Some(self.count))
+    }
+}
+
+impl ExactSizeIterator for Values<'_> {}
+
+impl<'a> Edit<'_, 'a> {
+    /// Which method reads its steps. The others fail.
+    pub fn sort(&self) -> Sort {
+        self.sort
+    }
+
+    /// The error of a value that has no such parts.
+    pub fn mismatch(&self) -> Error {
+        Error::new("the patch was made for another type")
+    }
+
+    /// Shows each key, with the patch of its member, or `None` if that is removed.
+    pub fn members(
+        self,
+        mut each: impl FnMut(Value<'a>, Option<Patch<'_, 'a>>) -> Result,
+    ) -> Result {
+        self.steps(Sort::Members, |reader| each(reader.value()?, reader.member()?))
+    }
+
+    /// The same for the struct `owner`: it shows each field's index in `names`.
+    pub fn fields(
+        self,
+        owner: &str,
+        names: &[&str],
+        retired: &[&str],
+        each: &mut dyn FnMut(usize, Option<Patch<'_, 'a>>) -> Result,
+    ) -> Result {
+        self.steps(Sort::Members, |reader| {
+            let start = reader.rest;
+            let Some(Item::Text(name)) = item::take(&mut reader.rest) else {
+                return Err(malformed());
+            };
+            if let Some(index) = names.iter().position(|it| it.as_bytes() == name) {
+                return each(index, reader.member()?);
+            }
+            reader.member()?.map_or(Ok(()), Patch::skip)?;
+            match &mut reader.unknown {
+                _ if retired.iter().any(|it| it.as_bytes() == name) => {}
+                Unknown::Carry(fields) if reader.levels == 1 => {
+                    fields.push(&start[..start.len() - reader.rest.len()]);
+                }
+                _ => return Err(unknown_field(owner, name)),
+            }
+            Ok(())
+        })
+    }
+
+    /// Shows each change to a list.
+    pub fn elements(self, mut each: impl FnMut(Element<'_, 'a>) -> Result) -> Result {
+        self.steps(Sort::Elements, |reader| each(reader.element()?))
+    }
+
+    /// Shows each key of a set that changes, and whether it is inserted rather than removed.
+    pub fn keys(self, mut each: impl FnMut(Value<'a>, bool) -> Result) -> Result {
+        self.steps(Sort::Keys, |reader| match reader.tag()? {
+            tag @ (INSERT | REMOVE) => each(reader.value()?, tag == INSERT),
+            _ => Err(malformed()),
+        })
+    }
+
+    /// Shows each splice of bytes: where it is, how many it removes, and the new ones. See [`span`].
+    pub fn bytes(self, mut each: impl FnMut(usize, usize, &'a [u8]) -> Result) -> Result {
+        self.steps(Sort::Bytes, |reader| {
+            match (reader.number()?, reader.number()?, item::take(&mut reader.rest)) {
+                (at, removed, Some(Item::Bytes(new))) => each(at, removed, new),
+                _ => Err(malformed()),
+            }
+        })
+    }
+
+    fn steps(self, sort: Sort, mut step: impl FnMut(&mut Reader<'a>) -> Result) -> Result {
+        if self.sort != sort {
+            return Err(self.mismatch());
+        }
+        if self.reader.levels >= MAX_LEVELS {
+            return Err(too_deep());
+        }
+        self.reader.levels += 1;
+        while !self.reader.eat(END) {
+            step(self.reader)?;
+        }
+        self.reader.levels -= 1;
+        Ok(())
+    }
+}
