@@ -1,6 +1,7 @@
 //! How the protocol's own types become bytes.
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// Appends a value to `out`.
@@ -51,6 +52,73 @@ pub(crate) fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> postcard::Re
     let (value, rest) = postcard::take_from_bytes(bytes)?;
     *bytes = rest;
     Ok(value)
+}
+
+/// A record, an entry or a runtime state. Each tells its own format, since an image can mix formats, and
+/// is copied without being read. It has no `Deserialize`, so that nothing can read it as one format only.
+pub(crate) trait Stored<'a>: Sized {
+    /// What it begins with. Format 8 had no marks, and nothing of that format begins so.
+    const MARK: &'static [u8];
+
+    /// Reads what follows the mark.
+    fn take_marked(bytes: &mut &'a [u8]) -> postcard::Result<Self>;
+
+    fn take_format_8(bytes: &mut &'a [u8]) -> postcard::Result<Self>;
+}
+
+/// Implements [`Stored`] and `Serialize` for a type that derives serde's traits with `remote = "Self"`.
+macro_rules! stored {
+    ($type:ty, mark: $mark:expr, format_8: $old:ty) => {
+        #[allow(clippy::extra_unused_lifetimes, reason = "some of the types borrow")]
+        impl<'a> serde::Serialize for $type {
+            fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+                struct Fields<'b, T>(&'b T);
+                impl<'a> serde::Serialize for Fields<'_, $type> {
+                    fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+                        <$type>::serialize(self.0, out)
+                    }
+                }
+                ($mark, Fields(self)).serialize(out)
+            }
+        }
+
+        impl<'a> $crate::encoding::Stored<'a> for $type {
+            const MARK: &'static [u8] = &$mark;
+
+            fn take_marked(bytes: &mut &'a [u8]) -> postcard::Result<Self> {
+                let mut decoder = postcard::Deserializer::from_bytes(bytes);
+                let value = <$type>::deserialize(&mut decoder)?;
+                *bytes = decoder.finalize()?;
+                Ok(value)
+            }
+
+            fn take_format_8(bytes: &mut &'a [u8]) -> postcard::Result<Self> {
+                $crate::encoding::take::<$old>(bytes)?.convert()
+            }
+        }
+    };
+}
+pub(crate) use stored;
+
+/// Takes the first value off `bytes`, whichever format it has.
+pub(crate) fn take_stored<'a, T: Stored<'a>>(bytes: &mut &'a [u8]) -> postcard::Result<T> {
+    let Some(rest) = bytes.strip_prefix(T::MARK) else { return T::take_format_8(bytes) };
+    *bytes = rest;
+    T::take_marked(bytes)
+}
+
+/// Converts a value to a type that decodes what it encodes.
+pub(crate) fn recode<T: DeserializeOwned>(old: &impl Serialize) -> postcard::Result<T> {
+    recode_with(old, |bytes| take(bytes))
+}
+
+pub(crate) fn recode_with<T>(
+    old: &impl Serialize,
+    take: impl FnOnce(&mut &[u8]) -> postcard::Result<T>,
+) -> postcard::Result<T> {
+    let rest = &mut &encode(old)[..];
+    let new = take(rest)?;
+    if rest.is_empty() { Ok(new) } else { Err(postcard::Error::DeserializeBadEncoding) }
 }
 
 /// Bytes in several buffers. Cloning and cutting it copies none of them.

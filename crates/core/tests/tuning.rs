@@ -14,7 +14,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("actor/delta.rs", &["BLOCK"]),
     ("actor/inspection.rs", &["ADDRESS_BYTES"]),
     ("actor/interruption.rs", &["AWAY_FOR_GOOD"]),
-    ("api/disk.rs", &["LOG_FORMAT"]),
+    ("api/disk.rs", &["LOG_FORMAT", "READ_FORMATS"]),
     ("peer/mod.rs", &["PEER_VERSIONS"]),
     ("placement/canary.rs", &["NOTHING"]),
     ("snapshots/catalog.rs", &["AWAKE"]),

@@ -11,13 +11,13 @@
 //! The first frame of a file begins with a [`Record::Holding`] for each replica. So the newest file
 //! alone says what should be on the disk, and no file is kept for anything but its batches.
 
+use decant_core::api::disk::{LOG_FORMAT, READ_FORMATS};
 use decant_core::ids::{DiskId, Index, SegmentId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::BLOCK;
 
-pub(crate) const VERSION: u32 = decant_core::api::disk::LOG_FORMAT;
 pub(crate) const HEADER_BYTES: usize = 48;
 /// No record is longer than this, without its batch.
 pub(crate) const RECORD_BYTES: usize = 40;
@@ -103,7 +103,7 @@ impl<'a> Builder<'a> {
         blocks[..8].copy_from_slice(MAGIC);
         let short = u32::try_from(length).expect("a batch is far smaller than 4 GB");
         blocks[16..20].copy_from_slice(&short.to_le_bytes());
-        blocks[20..24].copy_from_slice(&VERSION.to_le_bytes());
+        blocks[20..24].copy_from_slice(&LOG_FORMAT.to_le_bytes());
         blocks[24..32].copy_from_slice(&header.disk.0.to_le_bytes());
         blocks[32..40].copy_from_slice(&header.number.to_le_bytes());
         blocks[40..48].copy_from_slice(&(header.offset as u64).to_le_bytes());
@@ -136,7 +136,7 @@ pub(crate) enum NotAFrame {
 pub(crate) fn parse(file: &[u8], offset: usize) -> Result<Frame<'_>, NotAFrame> {
     let frame = checked(&file[offset..]).ok_or(NotAFrame::Garbage)?;
     match u32::from_le_bytes(field(frame, 20)) {
-        VERSION => decode(frame, offset).ok_or(NotAFrame::Garbage),
+        known if READ_FORMATS.contains(&known) => decode(frame, offset).ok_or(NotAFrame::Garbage),
         other => Err(NotAFrame::OtherVersion(other)),
     }
 }

@@ -63,9 +63,10 @@ pub enum OpenError {
     Locked(PathBuf),
     /// Another release of Decant wrote the file.
     #[error(
-        "{path} is in format {found}, and this release reads only format {}; run the release \
-         that wrote it, or drain the node and empty its data folder",
-        frame::VERSION
+        "{path} is in format {found}, and this release reads only formats {} to {}; run the \
+         release that wrote it, or drain the node and empty its data folder",
+        decant_core::api::disk::READ_FORMATS.start(),
+        decant_core::api::disk::READ_FORMATS.end()
     )]
     Version {
         /// The file.

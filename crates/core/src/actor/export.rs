@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::delta;
 use super::turn::Entry;
 use crate::api::errors::DataError;
-use crate::encoding::{Rope, encode_into, take};
+use crate::encoding::{Rope, encode_into, take_stored};
 use crate::stored::Snapshot;
 
 #[derive(Clone)]
@@ -35,7 +35,7 @@ impl Mirror {
     /// Applies entries as the target does.
     pub(super) fn follow(&mut self, mut entries: &[u8]) -> Result<(), DataError> {
         while !entries.is_empty() {
-            match take(&mut entries)? {
+            match take_stored(&mut entries)? {
                 Entry::Turn(turn) if turn.ends_actor() => *self = Self::of_snapshot(Bytes::new()),
                 Entry::Turn(turn) => self.is_behind |= turn.replay.is_some(),
                 Entry::State(change) => {

@@ -6,22 +6,22 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::parking::{Parked, Unrun};
 use super::state::GameRunner;
-use super::{Actor, Replay, Setup};
+use super::{Actor, Replay, RuntimeState, Setup};
 use crate::api::actors::{ActorContents, ParkedInput, ParkedSort};
 use crate::api::errors::{DataError, Halt};
 use crate::api::tuning::operator::{MAX_SHOWN_BYTES, MAX_SHOWN_INPUTS};
 use crate::api::warning::Warning;
 use crate::api::work::Worker;
-use crate::encoding::{Rope, take};
+use crate::encoding::{Rope, Stored, take};
 use crate::ids::{ParkedId, ReplayId};
 use crate::mail::Content;
 use crate::stored::Snapshot;
 
-/// An encoded runtime state begins with its address, which takes this much at most.
-pub(crate) const ADDRESS_BYTES: usize = 2 + Address::MAX_BYTES;
+/// An encoded runtime state begins with its mark and its address, which take this much at most.
+pub(crate) const ADDRESS_BYTES: usize = RuntimeState::MARK.len() + 2 + Address::MAX_BYTES;
 
-pub(crate) fn address_in(mut runtime: &[u8]) -> Result<Address, DataError> {
-    Ok(take(&mut runtime)?)
+pub(crate) fn address_in(runtime: &[u8]) -> Result<Address, DataError> {
+    Ok(take(&mut runtime.strip_prefix(RuntimeState::MARK).unwrap_or(runtime))?)
 }
 
 /// How many inputs are parked in an image. None of the game's code runs for that.

@@ -12,7 +12,7 @@ use super::Actor;
 use super::run::Run;
 use super::runtime_state::RuntimeState;
 use super::turn::{Entry, Input};
-use crate::encoding::{encode, encode_into, take};
+use crate::encoding::{encode, encode_into, take_stored};
 use crate::time::WallTime;
 
 /// The binding of a session from before an interruption. No client has it, so none gets in.
@@ -33,7 +33,7 @@ pub(crate) fn salvage() -> Bytes {
 
 /// When these entries' first turn ran, if they begin with one.
 pub(crate) fn time_of(mut entries: &[u8]) -> Option<WallTime> {
-    let Ok(Entry::Turn(turn)) = take(&mut entries) else { return None };
+    let Ok(Entry::Turn(turn)) = take_stored(&mut entries) else { return None };
     Some(turn.time)
 }
 

@@ -22,7 +22,7 @@ use super::state::GameRunner;
 use super::turn::Entry;
 use super::{Actor, Replay, Report};
 use crate::api::errors::{DataError, Halt};
-use crate::encoding::{Rope, encode_into, take};
+use crate::encoding::{Rope, encode_into, take_stored};
 use crate::ids::SessionId;
 use crate::mail::{Dispatch, News, Outgoing};
 use crate::stored::Snapshot;
@@ -214,7 +214,7 @@ fn withhold_acknowledgements(outputs: &mut Vec<Outgoing>, owed: &mut BTreeSet<Se
 /// Copies entries into the `log` as those of a saved actor.
 fn log_without_inputs(mut entries: &[u8], log: &mut Vec<u8>) -> Result<(), DataError> {
     while !entries.is_empty() {
-        let mut entry = take(&mut entries)?;
+        let mut entry = take_stored(&mut entries)?;
         if let Entry::Turn(turn) = &mut entry {
             turn.replay = None;
             turn.strip();

@@ -21,6 +21,7 @@ use super::tabs::{Tabs, kept_weight};
 use super::turn::{Input, TurnRecord, TurnResult};
 use crate::api::game::{Output, ended_unanswered, never_answered};
 use crate::api::tuning::limits::SHORTEST_PERIOD;
+use crate::encoding::stored;
 use crate::ids::{AddressKey, AskId, EffectId, Life, SessionId, TimerId};
 use crate::mail::{Content, Instigator, Letter, News, Outgoing};
 use crate::time::WallTime;
@@ -32,7 +33,7 @@ const NIL: Bytes = Bytes::from_static(&[0xc0]);
 /// A place in the schedule. All turns of one visit have the same time, so the number keeps ties in the
 /// order in which they were set.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Due {
+pub(super) struct Due {
     time: WallTime,
     number: u64,
 }
@@ -63,6 +64,7 @@ pub(super) enum Asker {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct RuntimeState {
     /// This comes first, so that a list of sleepers can read it without the rest.
     pub(super) address: Address,
@@ -107,6 +109,9 @@ pub(crate) struct RuntimeState {
     #[serde(skip)]
     pub(super) is_taken_over: bool,
 }
+
+// Format 8 begins with the length of the address, which is never 0.
+stored!(RuntimeState, mark: [0, b'9'], format_8: super::format8::RuntimeState);
 
 /// Where a turn's outputs go.
 pub(super) struct Sink<'a> {

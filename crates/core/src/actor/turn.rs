@@ -14,7 +14,7 @@ use crate::api::actors::ParkedAction;
 use crate::api::game::{Call, Client, Output, Sender};
 use crate::api::trust::KeyName;
 use crate::api::work::Caller;
-use crate::encoding::take;
+use crate::encoding::{stored, take_stored};
 use crate::ids::{ActorId, BuildId, EffectId, Generation, Life, ParkedId, SessionId, TimerId};
 use crate::mail::{Attempt, Bearer, Content, Instigator, Letter, Origin, message_weight};
 use crate::time::WallTime;
@@ -92,6 +92,7 @@ impl Input {
 
 /// One change to an actor, as the log keeps it. An actor is its snapshot and the entries since.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 #[allow(clippy::large_enum_variant, reason = "an entry lives only while it is written or read")]
 pub(crate) enum Entry<'a> {
     Turn(TurnRecord),
@@ -131,10 +132,14 @@ pub(crate) enum Entry<'a> {
     Anchor(Anchor),
 }
 
+stored!(Entry<'a>, mark: *b"9", format_8: super::format8::Entry);
+
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.
 pub(crate) fn only_ages(mut entries: &[u8]) -> bool {
-    // Its tag and its number. Longer entries aren't worth decoding.
-    entries.len() <= 4 && matches!(take(&mut entries), Ok(Entry::Aged(_))) && entries.is_empty()
+    // Its mark, its tag and its number. Longer entries aren't worth decoding.
+    entries.len() <= 5
+        && matches!(take_stored(&mut entries), Ok(Entry::Aged(_)))
+        && entries.is_empty()
 }
 
 /// A turn with all its outputs, so that the runtime state can be rebuilt without the game.

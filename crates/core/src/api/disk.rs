@@ -1,12 +1,16 @@
 //! The disk, as the protocol sees it: a place for replicas of log segments.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Index, NodeId, SegmentId};
 
 /// The version of all that is stored: the records in a batch, and the files around them.
-pub const LOG_FORMAT: u32 = 8;
+pub const LOG_FORMAT: u32 = 9;
+/// The versions that this release reads.
+pub const READ_FORMATS: RangeInclusive<u32> = 8..=LOG_FORMAT;
 
 /// What the disk held when the node started.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

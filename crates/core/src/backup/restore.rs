@@ -10,7 +10,7 @@ use crate::api::backup::Manifest;
 use crate::api::errors::DataError;
 use crate::api::objects::{ObjectRequest, RequestId};
 use crate::context::Context;
-use crate::encoding::take;
+use crate::encoding::take_stored;
 use crate::host::Host;
 use crate::log::{Log, Record};
 use crate::recovery::check_index;
@@ -45,7 +45,7 @@ impl Restore {
     ) -> Result<bool, DataError> {
         let mut rest = &self.records[..];
         while !rest.is_empty() && log.has_room_for_bulk() {
-            let Record::Stored(actor, mut place) = take(&mut rest)? else {
+            let Record::Stored(actor, mut place) = take_stored(&mut rest)? else {
                 return Err(DataError::Inconsistent(
                     "an index of the backup has an unknown record",
                 ));

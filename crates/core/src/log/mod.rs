@@ -12,6 +12,7 @@ mod backfill;
 mod chain;
 mod choice;
 mod copier;
+pub(crate) mod format8;
 
 mod proxy;
 mod reader;

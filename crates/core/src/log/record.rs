@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::api::tuning::log::PIECE_BYTES;
-use crate::encoding::{Rope, encode_into};
+use crate::encoding::{Rope, encode_into, stored};
 use crate::ids::{ActorId, Generation, Range};
 use crate::load::Profile;
 use crate::stored::{ObjectId, Place};
@@ -16,6 +16,7 @@ use crate::stored::{ObjectId, Place};
 pub(crate) const INDEX_SEAL: ActorId = ActorId(0);
 
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) enum Record<'a> {
     Piece(#[serde(borrow)] Piece<'a>),
     /// The store has all of the actor, at this place.
@@ -42,6 +43,8 @@ pub(crate) enum Record<'a> {
         next_checkpoint: u32,
     },
 }
+
+stored!(Record<'a>, mark: *b"9", format_8: super::format8::Record);
 
 /// All or part of a payload. The payload takes effect with its last piece.
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,0 +1,207 @@
+//! The entries and runtime states of format 8, and their conversion to today's.
+//!
+//! Each type here *decodes* as format 8, and *encodes* as its namesake of today, so [`recode`] converts
+//! it. A field that has gone is marked `skip_serializing`. A new one is added with `skip_deserializing`,
+//! and gets its default. For more than that, use `serialize_with` or `into`.
+//!
+//! Types that haven't changed are used as they are. A test in `formats/` fails if one of those changes;
+//! then copy its old form to here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use decant_wire::{Address, Binding, Delivery, Failure, Message};
+use serde::{Deserialize, Serialize};
+
+use super::letters::Letters;
+use super::parking::Parking;
+use super::refusals::Refusals;
+use super::rights::Rights;
+use super::runtime_state::{Asker, Due, Effect, Timer};
+use super::session::Holder;
+use super::tabs::Tabs;
+use super::turn::{self, Input, TurnResult};
+use crate::api::actors::ParkedAction;
+use crate::api::game::Client;
+use crate::encoding::{Stored, recode, recode_with};
+use crate::ids::{AskId, EffectId, Generation, Life, NodeId, ParkedId, SessionId, TimerId};
+use crate::mail::{Attempt, Bearer};
+use crate::time::WallTime;
+
+#[derive(Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "an entry lives only while it is read")]
+pub(crate) enum Entry<'a> {
+    Turn(TurnRecord),
+    State(#[serde(with = "serde_bytes")] &'a [u8]),
+    Holder(SessionId, Holder),
+    Aged(u16),
+    Interrupted,
+    Resumed(WallTime),
+    RunsAhead,
+    CaughtUp,
+    Rewound,
+    Runtime(#[serde(with = "serde_bytes")] &'a [u8]),
+    Bearer(SessionId, Arc<Bearer>),
+    Postponed(WallTime, Duration),
+    Salvaged,
+    Digest(Digest),
+    LinesCleared(ParkedAction),
+    RetryOrdered(Option<ParkedId>),
+    Refused(SessionId, Attempt, Failure),
+    Anchor(Anchor),
+}
+
+impl<'a> Entry<'a> {
+    pub(crate) fn convert(self) -> postcard::Result<turn::Entry<'a>> {
+        use turn::Entry as New;
+        Ok(match self {
+            Self::Turn(turn) => New::Turn(recode(&turn)?),
+            Self::State(delta) => New::State(delta),
+            Self::Holder(session, holder) => New::Holder(session, holder),
+            Self::Aged(ms) => New::Aged(ms),
+            Self::Interrupted => New::Interrupted,
+            Self::Resumed(time) => New::Resumed(time),
+            Self::RunsAhead => New::RunsAhead,
+            Self::CaughtUp => New::CaughtUp,
+            Self::Rewound => New::Rewound,
+            // These bytes tell their own format, and are converted when they are read.
+            Self::Runtime(bytes) => New::Runtime(bytes),
+            Self::Bearer(session, bearer) => New::Bearer(session, bearer),
+            Self::Postponed(time, by) => New::Postponed(time, by),
+            Self::Salvaged => New::Salvaged,
+            Self::Digest(digest) => New::Digest(recode(&digest)?),
+            Self::LinesCleared(action) => New::LinesCleared(action),
+            Self::RetryOrdered(only) => New::RetryOrdered(only),
+            Self::Refused(session, attempt, why) => New::Refused(session, attempt, why),
+            Self::Anchor(anchor) => New::Anchor(recode(&anchor)?),
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TurnRecord {
+    time: WallTime,
+    seed: [u8; 8],
+    input: Input,
+    result: Result<TurnResult, Failure>,
+    replay: Option<Setting>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Setting {
+    game_version: u32,
+    build: [u8; 8],
+    node: String,
+    generation: Generation,
+    backlogged: Vec<Address>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Digest {
+    contents: u64,
+    order: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Anchor {
+    first_node: NodeId,
+    began: WallTime,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RuntimeState {
+    address: Address,
+    started: bool,
+    life: Life,
+    time: WallTime,
+    sessions: Sessions,
+    refusals: Refusals,
+    letters: Letters,
+    timers: BTreeMap<TimerId, Timer>,
+    schedule: BTreeMap<Due, TimerId>,
+    scheduled: u64,
+    anchor: Option<Anchor>,
+    effects: BTreeMap<EffectId, Effect>,
+    tabs: Tabs,
+    is_interrupted: bool,
+    runs_ahead: bool,
+    has_turns_to_replay: bool,
+    deferred: BTreeMap<AskId, (Due, Asker)>,
+    parking: Parking,
+}
+
+impl RuntimeState {
+    pub(crate) fn convert(self) -> postcard::Result<super::RuntimeState> {
+        recode_with(&self, |bytes| Stored::take_marked(bytes))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sessions {
+    feed: Feed,
+    all: BTreeMap<SessionId, Session>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Session {
+    id: SessionId,
+    client: Client,
+    rights: Rights,
+    binding: Binding,
+    holder: Holder,
+    ran: u64,
+    ran_at: WallTime,
+    unread: Unread,
+    deferred: u32,
+    closed: Option<Failure>,
+    away: Option<u64>,
+    silent_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Unread {
+    read: Place,
+    until: Option<u64>,
+    own: Vec<Own>,
+    own_bytes: u64,
+    newest: Newest,
+    last_failure: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Place {
+    seq: u64,
+    cursor: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Own {
+    after: Place,
+    lasting: Option<Delivery>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Feed {
+    end: u64,
+    lasting: Vec<Lasting>,
+    lasting_bytes: u64,
+    newest: Newest,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Lasting {
+    position: u64,
+    bytes_before: u64,
+    message: Message,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Newest(Option<Kept>);
+
+#[derive(Serialize, Deserialize)]
+struct Kept {
+    by_number: BTreeMap<u64, (String, Message)>,
+    numbers: BTreeMap<(String, String), u64>,
+    bytes: u64,
+}
