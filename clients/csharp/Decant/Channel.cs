@@ -1,15 +1,14 @@
 using System;
 using System.Collections.Generic;
 using System.Linq;
-using System.Threading.Tasks;
 using Decant.Protocol;
 using Decant.Wire;
 
 namespace Decant
 {
     /// <summary>
-    /// A line to one actor. Its events fire, and its tasks complete, inside <see cref="Client.Poll"/>, so listeners
-    /// that are added straight after the join miss nothing. A task fails with a <see cref="DecantException"/>.
+    /// A line to one actor. Its events fire, and its calls complete, inside <see cref="Client.Poll"/>, so listeners
+    /// that are added straight after the join miss nothing. A call fails with a <see cref="DecantException"/>.
     /// </summary>
     public sealed class Channel
     {
@@ -23,18 +22,18 @@ namespace Decant
         sealed class Waiter
         {
             public Func<bool> IsDone;
-            public readonly TaskCompletionSource<bool> Result = new TaskCompletionSource<bool>();
+            public readonly Pending Result = new Pending();
         }
 
         readonly Driver driver;
         readonly long number;
-        readonly Dictionary<long, TaskCompletionSource<Body>> asks = new Dictionary<long, TaskCompletionSource<Body>>();
+        readonly Dictionary<long, Pending<Body>> asks = new Dictionary<long, Pending<Body>>();
         readonly List<Waiter> waiters = new List<Waiter>();
         /// <summary>The cost of each unacknowledged message.</summary>
         readonly Queue<int> costs = new Queue<int>();
         long held, ack, lastTell;
         bool isJoined;
-        /// <summary>Whether a task has said that the channel ended too early.</summary>
+        /// <summary>Whether a call has said that the channel ended too early.</summary>
         bool toldOfLoss;
         /// <summary>Why it takes no more messages, though it hasn't ended yet.</summary>
         DecantException closing;
@@ -70,11 +69,11 @@ namespace Decant
         /// <summary>Whether 1 MiB or 1,024 messages are unacknowledged. A fast sender should then hold back.</summary>
         public bool IsBacklogged => held >= Room;
 
-        /// <summary>Whether a tell of this closed channel never ran, and no task has said so.</summary>
+        /// <summary>Whether a tell of this closed channel never ran, and no call has said so.</summary>
         internal bool OwesReport => ack < lastTell && !toldOfLoss;
 
         /// <summary>Waits until the actor has admitted the channel. Messages may be sent before that.</summary>
-        public Task WhenJoined() => Until(() => isJoined);
+        public Pending WhenJoined() => Until(() => isJoined);
 
         /// <summary>Sends a message that needs no answer, and returns its number. A body of null is Rust's None.</summary>
         /// <exception cref="DecantException">The message is too large, or the channel is over.</exception>
@@ -86,38 +85,42 @@ namespace Decant
         /// <summary>Sends a message and waits for its answer, however long a move or a recovery takes.</summary>
         /// <remarks>If a real-time actor answers and is then rewound, the ask runs again, and its second answer is dropped.</remarks>
         /// <exception cref="AnswerException">The handler answered with an <c>Err</c>.</exception>
-        public Task<Body> Ask(string name, object body)
+        public Pending<Body> Ask(string name, object body)
         {
-            var answer = new TaskCompletionSource<Body>();
+            var answer = new Pending<Body>();
             try
             {
                 asks.Add(Send(new ClientFrame.Ask(), name, body), answer);
             }
             catch (DecantException error)
             {
-                answer.SetException(error);
+                answer.Finish(error);
             }
-            return answer.Task;
+            return answer;
         }
 
         /// <summary>The same, with {} as the body.</summary>
-        public Task<Body> Ask(string name) => Ask(name, NoFields);
+        public Pending<Body> Ask(string name) => Ask(name, NoFields);
 
         /// <summary>Asks, and decodes the answer, or what is inside it if it is an <c>Ok</c>.</summary>
-        public Task<T> Ask<T>(string name, object body) => Decode<T>(Ask(name, body));
+        public Pending<T> Ask<T>(string name, object body)
+        {
+            var answer = Ask(name, body);
+            return answer.Then(() => answer.Result.AsAnswer<T>());
+        }
 
         /// <summary>The same, with {} as the body.</summary>
-        public Task<T> Ask<T>(string name) => Ask<T>(name, NoFields);
+        public Pending<T> Ask<T>(string name) => Ask<T>(name, NoFields);
 
         /// <summary>Waits until the turns of all messages sent so far are committed, and their failures heard.</summary>
-        public Task Flush()
+        public Pending Flush()
         {
             var last = ack + costs.Count;
             return Until(() => ack >= last);
         }
 
         /// <summary>Closes the channel, and waits until all that was sent on it has run.</summary>
-        public Task Leave()
+        public Pending Leave()
         {
             driver.CheckThread();
             driver.Session.Leave(number);
@@ -147,7 +150,7 @@ namespace Decant
             Ended = why;
             var unanswered = asks.OrderBy(ask => ask.Key).ToList();
             asks.Clear();
-            foreach (var ask in unanswered) ask.Value.SetException(ask.Key <= ack ? Unanswered(why) : why);
+            foreach (var ask in unanswered) ask.Value.Finish(ask.Key <= ack ? Unanswered(why) : why);
             Wake();
             Closed?.Invoke(why);
         }
@@ -159,8 +162,6 @@ namespace Decant
             var reason = $"it has run, but its channel closed before its answer: {end.Message}";
             return new DecantException(Scope.Message, Code.Ended, reason);
         }
-
-        static async Task<T> Decode<T>(Task<Body> answer) => (await answer).AsAnswer<T>();
 
         long Send(ClientFrame.Message message, string name, object body)
         {
@@ -198,38 +199,40 @@ namespace Decant
             if (delivery is DoorFrame.Answer answer)
             {
                 var refusal = answer.Body.Error;
-                if (refusal == null) ask?.SetResult(answer.Body);
-                else ask?.SetException(new AnswerException(refusal));
+                if (refusal == null) ask?.FinishWith(() => answer.Body);
+                else ask?.Finish(new AnswerException(refusal));
             }
             if (!(delivery is DoorFrame.Failed failed)) return;
             var error = new DecantException(Scope.Message, failed.Code, failed.Reason);
-            if (ask != null) ask.SetException(error);
+            if (ask != null) ask.Finish(error);
             else if (TellFailed != null) TellFailed(to, error);
             else throw error;
         }
 
-        Task Until(Func<bool> isDone)
+        Pending Until(Func<bool> isDone)
         {
             driver.CheckThread();
-            if (isDone()) return Task.CompletedTask;
-            toldOfLoss |= Ended != null;
-            if (Ended != null) return Task.FromException(Ended);
             var waiter = new Waiter { IsDone = isDone };
-            waiters.Add(waiter);
-            return waiter.Result.Task;
+            if (isDone()) waiter.Result.Finish(null);
+            else if (Ended == null) waiters.Add(waiter);
+            else
+            {
+                toldOfLoss = true;
+                waiter.Result.Finish(Ended);
+            }
+            return waiter.Result;
         }
 
         void Wake()
         {
             if (waiters.Count == 0) return;
-            // The game's code runs inside SetResult, and may add waiters or end the channel.
+            // The game's code runs inside Finish, and may add waiters or end the channel.
             foreach (var waiter in waiters.ToArray())
             {
                 var isDone = waiter.IsDone();
                 if ((!isDone && Ended == null) || !waiters.Remove(waiter)) continue;
                 toldOfLoss |= !isDone;
-                if (isDone) waiter.Result.SetResult(true);
-                else waiter.Result.SetException(Ended);
+                waiter.Result.Finish(isDone ? null : Ended);
             }
         }
     }

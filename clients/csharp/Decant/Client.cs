@@ -27,10 +27,10 @@ namespace Decant
         readonly Driver driver;
         readonly Func<Task<string>> renewToken;
         readonly Dictionary<long, Channel> channels = new Dictionary<long, Channel>();
-        /// <summary>The closed channels that Close reports on, unless another task has.</summary>
+        /// <summary>The closed channels that Close reports on, unless another call has.</summary>
         readonly List<Channel> untold = new List<Channel>();
-        readonly TaskCompletionSource<bool> connected = new TaskCompletionSource<bool>();
-        readonly TaskCompletionSource<bool> ended = new TaskCompletionSource<bool>();
+        readonly Pending connected = new Pending();
+        readonly Pending ended = new Pending();
         /// <summary>The game's callbacks that are due. If one throws, the rest wait for the next poll.</summary>
         readonly Queue<Action> callbacks = new Queue<Action>();
         Task<string> renewal;
@@ -71,7 +71,7 @@ namespace Decant
         public DecantException Ended { get; private set; }
 
         /// <summary>Waits until a door has accepted the token.</summary>
-        public Task WhenConnected() => Unshared(connected.Task);
+        public Pending WhenConnected() => connected;
 
         /// <summary>Opens a channel to an actor such as room/7.</summary>
         public Channel Join(string actor) => Open(actor, subscribe: false);
@@ -88,7 +88,7 @@ namespace Decant
         }
 
         /// <summary>
-        /// Handles what has arrived and what is due, without blocking. Every event fires in here, and every task
+        /// Handles what has arrived and what is due, without blocking. Every event fires in here, and every call
         /// completes in here. If a listener throws, so does this call, and the next one goes on behind it.
         /// </summary>
         public void Poll()
@@ -114,15 +114,15 @@ namespace Decant
         /// <summary>
         /// Leaves every channel, and disconnects once all that was sent has run. Go on polling until then. If the
         /// cluster can't be reached it gives up after two minutes, and what is open ends as Expired.
-        /// The task fails unless every message of the open channels has run. It also fails for a channel that has
-        /// ended earlier with a tell that never ran, unless another task has said so.
+        /// The call fails unless every message of the open channels has run. It also fails for a channel that has
+        /// ended earlier with a tell that never ran, unless another call has said so.
         /// </summary>
-        public Task Close()
+        public Pending Close()
         {
             driver.CheckThread();
             closeBy = Math.Min(closeBy, polledAt + LingerMs);
             var all = channels.Values.Concat(untold.Where(channel => channel.OwesReport));
-            return Task.WhenAll(all.Select(channel => channel.Leave()).Concat(new[] { Unshared(ended.Task) }));
+            return Pending.All(all.Select(channel => channel.Leave()).Concat(new[] { ended }).ToList());
         }
 
         /// <summary>Disconnects at once, and fails the tasks that still wait. Unacknowledged messages may be lost.</summary>
@@ -132,12 +132,6 @@ namespace Decant
             Fail(Code.Left, "the client was disposed");
             Poll();
         }
-
-        /// <summary>
-        /// A task for one caller, since Microsoft's runtime goes on inside Poll with only the first who awaits a task.
-        /// WhenAll of just one task may be that very task.
-        /// </summary>
-        static Task Unshared(Task shared) => Task.WhenAll(shared, Task.CompletedTask);
 
         static bool IsWebSocketUrl(string door) =>
             Uri.TryCreate(door, UriKind.Absolute, out var url) && (url.Scheme == "ws" || url.Scheme == "wss");
@@ -218,7 +212,7 @@ namespace Decant
             connectBy = Session.Never;
             if (made.Cause == Cause.Handover) Handovers++;
             if (made.Cause == Cause.Resume) Resumes++;
-            connected.TrySetResult(true);
+            connected.Finish(null);
         }
 
         void HandleNotice(DoorFrame.Notice notice)
@@ -269,8 +263,8 @@ namespace Decant
                 callbacks.Enqueue(() => channel.End(why));
             }
             channels.Clear();
-            callbacks.Enqueue(() => connected.TrySetException(why));
-            callbacks.Enqueue(() => ended.SetResult(true));
+            callbacks.Enqueue(() => connected.Finish(why));
+            callbacks.Enqueue(() => ended.Finish(null));
         }
     }
 }

@@ -259,8 +259,16 @@ namespace Decant.Tests
             Check.Throws<ArgumentException>(() => Body.From(new Listed()));
         }
 
-        public static void ANilInsideRustsSomeIsNull() =>
-            Check.That(new Body(Cases.FromHex("d4 7f 01")).As<int?>() == null, "it is not null");
+        public static void ANilInsideRustsSomeIsNotNoneAndGoesBackAsItCame()
+        {
+            var someNone = new Body(Cases.FromHex("d4 7f 01"));
+            Check.Throws<FormatException>(() => someNone.As<int?>());
+            Check.Same(someNone.As<Some<int?>>(), new Some<int?>(null));
+            Check.Same(Body.From(new Some<int?>(7)).As<Some<int?>>().Value, 7);
+            Check.Same(Body.From(null).As<Some<int?>>(), null);
+            var twice = Cases.FromHex("d4 7f 02");
+            Check.Same(Body.From(new Body(twice).As<object>()).Bytes, twice);
+        }
 
         static Body Variant(string name, object value) => Body.From(new Dictionary<string, object> { [name] = value });
 

@@ -84,22 +84,13 @@ namespace Decant.Tests
             Check.That(sent.ToString().Contains("with_null\u0001\u00c0"), "null is not nil");
         }
 
-        /// <summary>Microsoft's runtime goes on at once with only the first who awaits a task.</summary>
-        public static async Task EachWhoWaitsForTheConnectionHasATaskOfItsOwn()
-        {
-            var client = GameLoop.Connect();
-            Task first = client.WhenConnected(), second = client.WhenConnected();
-            Check.That(first != second, "they share a task");
-            await Task.WhenAll(first, second);
-        }
-
         public static async Task AnAnswerOfErrFailsItsAsk()
         {
             var shop = GameLoop.Connect().Join("shop/csharp");
             Check.Same(await shop.Ask<int>("buy", 3), 3);
-            foreach (var ask in new Task[] { shop.Ask("buy", 1000), shop.Ask<At>("buy", 1000) })
+            foreach (var ask in new Pending[] { shop.Ask("buy", 1000), shop.Ask<At>("buy", 1000) })
             {
-                await Task.WhenAny(ask);
+                await Task.WhenAny(ask.AsTask());
                 var refusal = Check.Throws<AnswerException>(() => ask.GetAwaiter().GetResult());
                 Check.Same(refusal.Error.As<string>(), "too dear");
             }
@@ -108,7 +99,7 @@ namespace Decant.Tests
         public static async Task ACloseTellsAnAskThatHasRunFromOneThatHasNot()
         {
             var shop = GameLoop.Connect().Join("shop/csharp-offended");
-            Task ran = shop.Ask("offend"), late = shop.Ask("buy", 1);
+            Pending ran = shop.Ask("offend"), late = shop.Ask("buy", 1);
             await Check.Fails(ran, Scope.Message, Code.Ended);
             await Check.Fails(late, Scope.Channel, Code.Ended);
         }
@@ -159,7 +150,7 @@ namespace Decant.Tests
         {
             var client = GameLoop.Connect();
             var text = new string('x', 700000);
-            await Task.WhenAll("ab".Select(key => client.Join($"lobby/{key}").Ask("say", Line(text))));
+            await Task.WhenAll("ab".Select(key => client.Join($"lobby/{key}").Ask("say", Line(text)).AsTask()));
             Check.Same(client.Resumes, 0);
         }
 

@@ -29,11 +29,11 @@ namespace Decant.Tests
             throw new Exception($"no {typeof(T).Name} was thrown");
         }
 
-        public static async Task<DecantException> Fails(Task task, Scope scope, Code code)
+        public static async Task<DecantException> Fails(Pending call, Scope scope, Code code)
         {
             try
             {
-                await task;
+                await call;
             }
             catch (DecantException error)
             {

@@ -41,11 +41,11 @@ namespace Decant.Tests
             Thread.Sleep(5);
         }
 
-        /// <summary>Runs frames until what a test returned is done, if that is a task.</summary>
+        /// <summary>Runs frames until what a test returned is done, if that is a task or a call.</summary>
         public static void Finish(object result)
         {
             var clock = Stopwatch.StartNew();
-            var task = result as Task ?? Task.CompletedTask;
+            var task = result as Task ?? (result as Pending)?.AsTask() ?? Task.CompletedTask;
             while (!task.IsCompleted)
             {
                 Check.That(clock.Elapsed.TotalSeconds < 90, "the test is stuck");

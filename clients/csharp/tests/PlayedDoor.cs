@@ -55,23 +55,34 @@ namespace Decant.Tests
             Check.Same(refusals, new[] { "Channel Ended", "Session Denied", "Session Denied" });
         }
 
-        /// <summary>It fails only on Microsoft's runtime, and there it is expected to.</summary>
-        public static void KnownIssueBothWhoAwaitOneTaskGoOnInsidePoll()
+        /// <summary>On Mono a task shows the fault only if it was awaited under another context than that of the poll.</summary>
+        public static void AllWhoAwaitOneCallGoOnInsidePollAndBeforeLaterPushes()
         {
-            var door = new PlayedDoor();
-            var answer = door.room.Ask("m");
-            var threads = Task.WhenAll(ThreadAfter(answer), ThreadAfter(answer));
-            door.Say(Answer);
-            var own = Thread.CurrentThread.ManagedThreadId;
-            Check.Same(threads.Result[0], own);
-            var outcome = threads.Result[1] == own ? "passes on this runtime" : "fails: the second ran on another thread";
-            Console.WriteLine($"known issue: the test of two who await one task {outcome}");
+            foreach (var context in new[] { null, new GameLoop() })
+            {
+                var door = new PlayedDoor();
+                var order = new List<string>();
+                door.room.Pushed += (name, body) => order.Add("push");
+                var answer = door.room.Ask<int>("m");
+                Func<string, Task> wait = async name => order.Add($"{name} got {await answer}");
+                SynchronizationContext.SetSynchronizationContext(context);
+                wait("first");
+                wait("second");
+                SynchronizationContext.SetSynchronizationContext(null);
+                door.Say(Answer, new byte[] { 0x86, 1, 2, 1, 1, 0x6d, 1, 0 });
+                Check.Same(order, new[] { "first got 0", "second got 0", "push" });
+            }
         }
 
-        static async Task<int> ThreadAfter(Task task)
+        public static void ACallFailsAsItsTaskDoesAndNeverBlocks()
         {
-            await task;
-            return Thread.CurrentThread.ManagedThreadId;
+            var door = new PlayedDoor();
+            var answer = door.room.Ask<string>("m");
+            var task = answer.AsTask();
+            Check.Throws<InvalidOperationException>(() => answer.GetResult());
+            door.Say(Answer);
+            Check.Throws<FormatException>(() => answer.GetResult());
+            Check.That(task.Exception.InnerException is FormatException, "the task lacks the failure");
         }
     }
 }

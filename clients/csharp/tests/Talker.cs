@@ -49,7 +49,7 @@ namespace Decant.Tests
                 if (!order.IsCompleted) continue;
                 if (order.Result == null) return;
                 if (order.Result != "Report") isTalking = order.Result == "Talk";
-                if (order.Result == "Hush") GameLoop.Finish(Task.WhenAll(asks.Concat(new[] { lobby.Flush() })));
+                if (order.Result == "Hush") GameLoop.Finish(Task.WhenAll(asks.Concat(new[] { lobby.Flush().AsTask() })));
                 Console.WriteLine(new JsonObject
                 {
                     ["name"] = GameLoop.Settings["name"], ["node"] = client.Node, ["said"] = said, ["heard"] = heard,

@@ -8,7 +8,7 @@ namespace Decant.Tests
     /// <summary>Which doors are believed. For these tests, the system trusts the cluster's authority.</summary>
     static class Trust
     {
-        public static Task ACertificateThatTheSystemTrustsIsAccepted() =>
+        public static Pending ACertificateThatTheSystemTrustsIsAccepted() =>
             GameLoop.Connect(config => Unpinned(config, "127.0.0.1", "localhost")).WhenConnected();
 
         public static Task NotForAnotherNameNorWhenAnotherIsPinned() => Task.WhenAll(

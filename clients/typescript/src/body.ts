@@ -10,6 +10,19 @@ const MAX_DEPTH = 64;
 /** The extension for a nil inside Rust's `Some`. */
 const SOME_NIL = 127;
 
+/**
+ * Rust's `Some` around a value that is `null` itself, as in `Some(None)` and `Some(())`. A bare `null`
+ * would be `None`. Around any other value it isn't needed, and never arrives.
+ */
+export class Some<T = unknown> {
+  constructor(readonly value: T) {}
+
+  /** The form that a JSON connection has for it. */
+  toJSON(): { $some: T } {
+    return { $some: this.value };
+  }
+}
+
 /** Throws a `TypeError` for what wouldn't arrive as it is. */
 export function encodeBody(value: unknown): Uint8Array {
   const writer = new Writer();
@@ -17,7 +30,10 @@ export function encodeBody(value: unknown): Uint8Array {
   return writer.finish();
 }
 
-/** A map becomes an object, and those of its keys that are no strings are written as JSON. */
+/**
+ * A map becomes an object, and those of its keys that are no strings are written as JSON. An integer
+ * that a `number` can't hold exactly becomes a `bigint`.
+ */
 export function decodeBody(body: Uint8Array): unknown {
   const reader = new Reader(body);
   const value = reader.value();
@@ -27,8 +43,6 @@ export function decodeBody(body: Uint8Array): unknown {
 
 class Reader {
   #at = 0;
-  /** In a key no integer is rounded, or two entries could become one. */
-  #isInKey = false;
   readonly #view: DataView;
 
   constructor(private readonly body: Uint8Array) {
@@ -52,8 +66,8 @@ class Reader {
     if (tag < 0xca) return this.#extension(this.#unsigned(1 << (tag - 0xc7)));
     if (tag === 0xca) return this.#view.getFloat32(this.#skip(4));
     if (tag === 0xcb) return this.#view.getFloat64(this.#skip(8));
-    if (tag === 0xcf) return this.#large(this.#view.getBigUint64(this.#skip(8)));
-    if (tag === 0xd3) return this.#large(this.#view.getBigInt64(this.#skip(8)));
+    if (tag === 0xcf) return exactly(this.#view.getBigUint64(this.#skip(8)));
+    if (tag === 0xd3) return exactly(this.#view.getBigInt64(this.#skip(8)));
     if (tag < 0xd0) return this.#unsigned(1 << (tag - 0xcc));
     if (tag < 0xd4) return this.#signed(1 << (tag - 0xd0));
     if (tag < 0xd9) return this.#extension(1 << (tag - 0xd4));
@@ -85,14 +99,14 @@ class Reader {
     return length === 2 ? this.#view.getInt16(at) : this.#view.getInt8(at);
   }
 
-  #large(integer: bigint): number | bigint {
-    return this.#isInKey ? integer : Number(integer);
-  }
-
-  /** Its bytes, without its type. */
-  #extension(length: number): Uint8Array | null {
-    const bytes = this.#bytes(1 + length);
-    return bytes[0] === SOME_NIL ? null : bytes.subarray(1);
+  #extension(length: number): Some {
+    const [type, count = 0] = this.#bytes(1 + length);
+    if (type !== SOME_NIL || length !== 1 || count === 0) {
+      throw new RangeError(`a body has the MessagePack extension ${type}, which is not supported`);
+    }
+    let some = new Some<unknown>(null);
+    for (let level = 1; level < count; level++) some = new Some(some);
+    return some;
   }
 
   #array(count: number): unknown[] {
@@ -103,19 +117,15 @@ class Reader {
 
   #map(count: number): object {
     const entries: [unknown, unknown][] = [];
-    while (entries.length < count) entries.push([this.#key(), this.value()]);
+    while (entries.length < count) entries.push([this.value(), this.value()]);
     const hasOnlyTexts = entries.every(([key]) => typeof key === "string");
     // Unlike an assignment, this makes `__proto__` a key like any other.
     return Object.fromEntries(hasOnlyTexts ? entries : keptApart(entries));
   }
+}
 
-  #key(): unknown {
-    const wasInKey = this.#isInKey;
-    this.#isInKey = true;
-    const key = this.value();
-    this.#isInKey = wasInKey;
-    return key;
-  }
+function exactly(integer: bigint): number | bigint {
+  return Number.isSafeInteger(Number(integer)) ? Number(integer) : integer;
 }
 
 /**
@@ -140,6 +150,7 @@ function keptApart(entries: [unknown, unknown][]): [string, unknown][] {
 function toJson(value: unknown): string {
   if (typeof value === "bigint") return String(value);
   if (typeof value !== "object" || value === null) return JSON.stringify(value);
+  if (value instanceof Some) return toJson(value.toJSON());
   if (Array.isArray(value)) return `[${value.map(toJson).join()}]`;
   return `{${Object.entries(value).map(([key, it]) => `${toJson(key)}:${toJson(it)}`)}}`;
 }
@@ -160,7 +171,15 @@ class Writer {
     else if (typeof value === "number") this.#number(value);
     else if (typeof value === "bigint") this.#large(value);
     else if (typeof value === "string") this.#text(value);
+    else if (value instanceof Some) this.#some(value, depth);
     else this.#object(value, depth + 1);
+  }
+
+  #some(some: Some, depth: number): void {
+    let [value, count] = [some.value, 1];
+    for (; value instanceof Some; value = value.value) checkDepth(++count);
+    if (value === null || value === undefined) this.#tagged(0xd4, (SOME_NIL << 8) | count, 2);
+    else this.value(value, depth);
   }
 
   /** It goes by the name of the class, since `instanceof` fails for an object of another frame. */

@@ -1,4 +1,5 @@
 export type { Actor, Listeners, Protocol, Push } from "./actor.js";
+export { Some } from "./body.js";
 export { Client, type Config, type Status } from "./client.js";
 export type { Socket } from "./driver.js";
 export { AnswerError, DecantError } from "./error.js";

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { encode } from "@msgpack/msgpack";
-import { decodeBody, encodeBody } from "../src/body.js";
+import { decodeBody, encodeBody, Some } from "../src/body.js";
 
 test("values of every size come back as they were written", () => {
   const numbers = [4, 7, 8, 15, 16, 31, 32, 52].flatMap((bits) => [2 ** bits, -1 - 2 ** bits]);
@@ -17,11 +17,19 @@ test("values of every size come back as they were written", () => {
     assert.deepEqual(encodeBody(value), Uint8Array.from(encode(value)));
   }
   assert.equal(decodeBody(encode(1.5, { forceFloat32: true })), 1.5);
-  assert.deepEqual(decodeBody(Uint8Array.of(0xd4, 5, 1)), Uint8Array.of(1));
 });
 
 test("broken bytes are refused", () => {
-  for (const hex of ["", "c1", "a261", "ddffffffff", "df7fffffff", "c6ffffffff", "0000"]) {
+  for (const hex of [
+    "",
+    "c1",
+    "a261",
+    "ddffffffff",
+    "df7fffffff",
+    "c6ffffffff",
+    "0000",
+    "d40501",
+  ]) {
     assert.throws(() => decodeBody(Buffer.from(hex, "hex")), RangeError, hex);
   }
 });
@@ -81,11 +89,26 @@ test("no integer in a key is rounded", () => {
   const keys = [id, id + 1n, -id, [id, "a"], { id }];
   const names = [`${id}`, `${id + 1n}`, `-${id}`, `[${id},"a"]`, `{"id":${id}}`];
   const body = encodeBody(new Map(keys.map((key) => [key, 2n ** 60n])));
-  assert.deepEqual(decodeBody(body), Object.fromEntries(names.map((name) => [name, 2 ** 60])));
+  assert.deepEqual(decodeBody(body), Object.fromEntries(names.map((name) => [name, 2n ** 60n])));
 });
 
-test("a nil inside Rust's Some is null", () => {
-  assert.equal(decodeBody(Uint8Array.of(0xd4, 127, 1)), null);
+test("an integer arrives exactly, and goes back as it came", () => {
+  const limit = 2n ** 53n;
+  for (const id of [76561198000000001n, limit, limit + 1n, -limit, 2n ** 64n - 1n, -(2n ** 63n)]) {
+    assert.deepEqual(decodeBody(encodeBody({ id })), { id });
+  }
+  assert.equal(decodeBody(encodeBody(limit - 1n)), Number.MAX_SAFE_INTEGER);
+  assert.equal(decodeBody(encodeBody(1n - limit)), Number.MIN_SAFE_INTEGER);
+  const floats = [NaN, Infinity, -Infinity, 2 ** 60];
+  assert.deepEqual(decodeBody(encodeBody(floats)), floats);
+});
+
+test("a nil inside Rust's Some is not None, and goes back as it came", () => {
+  assert.notEqual(decodeBody(Uint8Array.of(0xd4, 127, 1)), null);
+  assert.deepEqual(decodeBody(Uint8Array.of(0xd4, 127, 2)), new Some(new Some(null)));
+  assert.equal(hex([new Some(null), new Some(new Some(null)), new Some(7)]), "93d47f01d47f0207");
+  const keys = encodeBody(new Map([null, new Some(null)].map((key, place) => [key, place])));
+  assert.deepEqual(decodeBody(keys), { null: 0, '{"$some":null}': 1 });
 });
 
 test("a body has at most 64 levels, of which the last may be empty", () => {

@@ -177,7 +177,7 @@ fn every_body_reaches_a_json_client_in_some_form() {
     };
     assert_eq!(shown(&[0xc4, 2, 7, 8]), json!([7, 8]));
     assert_eq!(shown(&[0x81, 5, 0xc3]), json!({"5": true}));
-    assert_eq!(shown(&[0xca, 0x7f, 0xc0, 0, 0]), Value::Null);
+    assert_eq!(shown(&[0xca, 0x7f, 0xc0, 0, 0]), json!({"$float": "NaN"}));
     assert_eq!(shown(&[0x92, 1]), json!({"$bytes": [0x92, 1]}));
     assert!(shown(&[0x91; 100_000])["$bytes"].is_array());
 }
@@ -258,4 +258,32 @@ fn half_of_a_surrogate_pair_in_json_is_replaced() {
     let mixed = r"\uDE00\ud83d\ud83d\ude00\\ud83dé\ud83d\n";
     assert_eq!(read(mixed), Some(json!("\u{fffd}\u{fffd}\u{1f600}\\ud83dé\u{fffd}\n")));
     assert_eq!([r"\ud83d\é", r"\ud83d\", r"\ud83d\ud8é"].map(read), [None, None, None]);
+}
+
+#[test]
+fn a_value_that_json_has_no_form_for_arrives_apart_and_goes_back_as_it_came() {
+    use rmpv::Value as Packed;
+    let only = |key: &str, value| Packed::Map(vec![(key.into(), value)]);
+    let cases = [
+        (f64::NAN.into(), json!({"$float": "NaN"})),
+        (f64::INFINITY.into(), json!({"$float": "Infinity"})),
+        (f64::NEG_INFINITY.into(), json!({"$float": "-Infinity"})),
+        (Packed::Ext(127, vec![1]), json!({"$some": null})),
+        (Packed::Ext(127, vec![2]), json!({"$some": {"$some": null}})),
+        (only("$some", Packed::Nil), json!({"$$some": null})),
+        (only("$$float", "NaN".into()), json!({"$$$float": "NaN"})),
+        (only("$other", Packed::Ext(127, vec![1])), json!({"$other": {"$some": null}})),
+    ];
+    for (value, shown) in cases {
+        let mut body = Vec::new();
+        rmpv::encode::write_value(&mut body, &Packed::Array(vec![value, 7.into()])).unwrap();
+        let delivery = Delivery::Answer { to: 1, body: body.clone().into() };
+        let frame = DoorFrame::Deliver { channel: Channel(0), seq: 1, ack: 1, delivery };
+        let answer: Value = serde_json::from_str(&json::encode_door(&frame)).unwrap();
+        assert_eq!(answer["body"], json!([shown, 7]));
+
+        let tell = json!({"type": "tell", "name": "m", "body": answer["body"]}).to_string();
+        let Ok(ClientFrame::Send { message, .. }) = json::decode_client(&tell) else { panic!() };
+        assert_eq!(message.body, body, "{shown}");
+    }
 }

@@ -17,8 +17,10 @@ namespace Decant.Bodies
             var inner = Nullable.GetUnderlyingType(type);
             if (value == null) return inner != null || !type.IsValueType ? (object)null : throw Misfit(null, type);
             type = inner ?? type;
+            if (type.IsGenericType && type.GetGenericTypeDefinition() == typeof(Some<>)) return ToSome(value, type);
             if (value is byte[] bytes) return FromBytes(bytes, type);
             if (type.IsInstanceOfType(value)) return value;
+            if (value is ISome) throw new FormatException($"{value} would be the same as None in a {type}; read it as a Some<T>");
             if (value is string text) return FromText(text, type);
             if (value is object[] items) return FromItems(items, type);
             if (value is Dictionary<object, object> map) return FromMap(map, type);
@@ -42,6 +44,9 @@ namespace Decant.Bodies
 
         static bool IsStack(Type type) =>
             type.IsGenericType && new[] { typeof(Stack<>), typeof(ConcurrentStack<>) }.Contains(type.GetGenericTypeDefinition());
+
+        static object ToSome(object value, Type type) =>
+            type.GetConstructors()[0].Invoke(new[] { Map(value is ISome some ? some.Value : value, ElementOf(type)) });
 
         static object FromBytes(byte[] bytes, Type type)
         {

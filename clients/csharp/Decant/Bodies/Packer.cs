@@ -32,6 +32,7 @@ namespace Decant.Bodies
             else if (value is ulong large) Unsigned(large);
             else if (value.GetType().IsPrimitive) Integer(Convert.ToInt64(value));
             else if (value is Body body) Raw(body.Bytes);
+            else if (value is ISome some) Inside(some, 1, depth);
             // To `is`, an array of sbyte or of a small enum is one of bytes too.
             else if (value.GetType() == typeof(byte[])) Binary((byte[])value);
             else if (value is Array array && array.Rank > 1)
@@ -41,6 +42,14 @@ namespace Decant.Bodies
             else if (value is IDictionary map) Map(map, Deeper(depth));
             else if (value is IEnumerable items) List(items.Cast<object>().ToArray(), Deeper(depth));
             else Record(value, Deeper(depth));
+        }
+
+        /// <summary>Only a null needs to say how many <c>Some</c> are around it.</summary>
+        void Inside(ISome some, int count, int depth)
+        {
+            if (some.Value is ISome inner) Inside(inner, Deeper(count), depth);
+            else if (some.Value == null) Tagged(0xd4, (ulong)(Unpacker.SomeNil << 8 | count), 2);
+            else Value(some.Value, depth);
         }
 
         /// <summary>A list or a map is a level even if it is empty.</summary>

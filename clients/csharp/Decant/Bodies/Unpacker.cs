@@ -11,7 +11,7 @@ namespace Decant.Bodies
         const int MaxDepth = 256;
 
         /// <summary>The extension for a nil inside Rust's <c>Some</c>.</summary>
-        const int SomeNil = 127;
+        public const int SomeNil = 127;
 
         readonly ByteReader input;
 
@@ -45,13 +45,15 @@ namespace Decant.Bodies
                 case 0xd1: return (long)(short)Number(2);
                 case 0xd2: return (long)(int)Number(4);
                 case 0xd3: return Number(8);
-                case 0xd4: return Number(2) >> 8 == SomeNil ? (object)null : throw Unsupported(tag);
+                case 0xd4: return input.Byte() == SomeNil ? NilInside(input.Byte()) : throw Unsupported(tag);
                 case 0xd9: case 0xda: case 0xdb: return input.Text(Number(1 << (tag - 0xd9)));
                 case 0xdc: case 0xdd: return List(Number(2 << (tag - 0xdc)), depth);
                 case 0xde: case 0xdf: return Map(Number(2 << (tag - 0xde)), depth);
                 default: throw Unsupported(tag);
             }
         }
+
+        static object NilInside(int somes) => somes == 0 ? null : new Some<object>(NilInside(somes - 1));
 
         static FormatException Unsupported(int tag) =>
             new FormatException($"a body has the MessagePack tag {tag}, which is not supported");

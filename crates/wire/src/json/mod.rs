@@ -13,6 +13,7 @@ mod client;
 mod door;
 mod pack;
 mod size;
+mod tagged;
 mod unpack;
 
 use serde::{Deserialize, Serialize};

@@ -9,6 +9,8 @@ use bytes::Bytes;
 use rmp::encode;
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 
+use super::tagged::{FLOAT, FLOATS, SOME, looks_like_tag};
+use crate::item::{self, Item, SOME_NIL};
 use crate::{DecodeError, MAX_DEPTH};
 
 const TO_MEMORY: &str = "writing to memory doesn't fail";
@@ -52,6 +54,45 @@ impl Packer {
         self.depth -= 1;
         Ok(())
     }
+
+    /// Replaces the map that was packed from `start` on, if it is a [tagged](super::tagged) value or escapes one.
+    fn untag(&mut self, start: usize) {
+        let mut rest = &self.out[start..];
+        let (Some(Item::Map(1)), Some(Item::Text(key))) =
+            (item::take(&mut rest), item::take(&mut rest))
+        else {
+            return;
+        };
+        if !looks_like_tag(key) {
+            return;
+        }
+        let (head, mut end) = (&mut self.head, self.out.len());
+        match (key.strip_prefix(b"$$"), item::take(&mut { rest })) {
+            (Some(_), _) => {
+                encode::write_map_len(head, 1).expect(TO_MEMORY);
+                encode::write_str_len(head, key.len() as u32 - 1).expect(TO_MEMORY);
+                head.extend_from_slice(&key[1..]);
+                end -= rest.len();
+            }
+            (_, Some(Item::Text(name))) if key == FLOAT.as_bytes() => {
+                let Some((_, float)) = FLOATS.iter().find(|it| it.0.as_bytes() == name) else {
+                    return;
+                };
+                encode::write_f64(head, *float).expect(TO_MEMORY);
+            }
+            (_, Some(Item::Nil)) if key == SOME.as_bytes() => write_some_nil(head, 1),
+            (_, Some(Item::SomeNil(somes))) if key == SOME.as_bytes() => {
+                write_some_nil(head, somes + 1);
+            }
+            _ => return,
+        }
+        self.out.splice(start..end, self.head.drain(..));
+    }
+}
+
+fn write_some_nil(out: &mut Vec<u8>, somes: u8) {
+    encode::write_ext_meta(out, 1, SOME_NIL).expect(TO_MEMORY);
+    out.push(somes);
 }
 
 impl<'de> DeserializeSeed<'de> for &mut Packer {
@@ -101,12 +142,15 @@ impl<'de> Visitor<'de> for &mut Packer {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
+        let start = self.out.len();
         self.container(
             |head, count| _ = encode::write_map_len(head, count).expect(TO_MEMORY),
             |packer| match fields.next_key_seed(&mut *packer)? {
                 Some(()) => fields.next_value_seed(packer).map(|()| true),
                 None => Ok(false),
             },
-        )
+        )?;
+        self.untag(start);
+        Ok(())
     }
 }

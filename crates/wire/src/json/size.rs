@@ -15,7 +15,8 @@ pub fn size_of_body(mut body: &[u8]) -> usize {
 fn size_of_item(item: Item) -> usize {
     let digits = |number: u64| number.checked_ilog10().unwrap_or(0) as usize + 1;
     match item {
-        Item::Nil | Item::SomeNil(_) | Item::Bool(_) | Item::Reserved => "false".len(),
+        Item::Nil | Item::Bool(_) | Item::Reserved => "false".len(),
+        Item::SomeNil(somes) => "null".len() + r#"{"$some":}"#.len() * usize::from(somes),
         Item::Unsigned(number) => digits(number),
         Item::Signed(number) => 1 + digits(number.unsigned_abs()),
         Item::F32(_) | Item::F64(_) => FLOAT_BYTES,

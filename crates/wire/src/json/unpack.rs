@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use rmpv::Value as Packed;
-use serde_json::Value;
+use serde_json::{Value, json};
 
+use super::tagged::{FLOAT, FLOATS, SOME, looks_like_tag};
 use crate::MAX_DEPTH;
 use crate::item::SOME_NIL;
 
@@ -25,21 +26,39 @@ pub(super) fn unpack(body: &[u8]) -> Value {
     let packed = rmpv::decode::read_value_with_max_depth(&mut rest, 2 * MAX_DEPTH + 3);
     match packed.ok().filter(|_| rest.is_empty()).map(to_json) {
         Some(value) if !nests_deeper(&value, MAX_DEPTH) => value,
-        _ => serde_json::json!({ "$bytes": body }),
+        _ => json!({ "$bytes": body }),
     }
 }
 
 fn to_json(packed: Packed) -> Value {
     match packed {
-        Packed::Nil | Packed::Ext(SOME_NIL, _) => Value::Null,
+        Packed::Nil => Value::Null,
+        Packed::Ext(SOME_NIL, somes) if somes.len() == 1 => {
+            (0..somes[0]).fold(Value::Null, |inner, _| json!({ SOME: inner }))
+        }
         Packed::Boolean(flag) => flag.into(),
         Packed::Integer(n) => n.as_u64().map_or_else(|| n.as_i64().into(), Value::from),
-        Packed::F32(number) => number.into(),
-        Packed::F64(number) => number.into(),
+        Packed::F32(number) => to_float(number.into()),
+        Packed::F64(number) => to_float(number),
         Packed::String(text) => String::from_utf8_lossy(text.as_bytes()).into(),
         Packed::Binary(bytes) | Packed::Ext(_, bytes) => bytes.into(),
         Packed::Array(items) => items.into_iter().map(to_json).collect(),
-        Packed::Map(fields) => to_object(fields),
+        Packed::Map(mut fields) => {
+            if let [(key, _)] = &mut fields[..]
+                && let Some(text) = key.as_str().filter(|text| looks_like_tag(text.as_bytes()))
+            {
+                *key = format!("${text}").into();
+            }
+            to_object(fields)
+        }
+    }
+}
+
+fn to_float(number: f64) -> Value {
+    let is_it = |float: f64| float == number || (float.is_nan() && number.is_nan());
+    match FLOATS.iter().find(|(_, float)| is_it(*float)) {
+        Some((name, _)) => json!({ FLOAT: name }),
+        None => number.into(),
     }
 }
 

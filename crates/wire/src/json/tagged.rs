@@ -1,0 +1,19 @@
+//! The values that JSON has no form for. Each is an object whose only key is a *tag*.
+//!
+//! A game's own map can look the same, since players may choose its keys. Its only key then gets one
+//! more `$` in JSON, and loses that on the way back.
+
+/// `{"$float": "NaN"}`, with one of [`FLOATS`].
+pub(super) const FLOAT: &str = "$float";
+/// `{"$some": null}` is Rust's `Some` around a nil. It may hold another.
+pub(super) const SOME: &str = "$some";
+
+/// The floats that are no JSON numbers, by their names in JavaScript.
+pub(super) const FLOATS: [(&str, f64); 3] =
+    [("NaN", f64::NAN), ("Infinity", f64::INFINITY), ("-Infinity", f64::NEG_INFINITY)];
+
+/// Whether a key is a tag, with any number of further `$` in front.
+pub(super) fn looks_like_tag(key: &[u8]) -> bool {
+    let signs = key.iter().take_while(|byte| **byte == b'$').count();
+    signs > 0 && [FLOAT, SOME].iter().any(|tag| tag.as_bytes() == &key[signs - 1..])
+}
