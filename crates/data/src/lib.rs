@@ -4,12 +4,17 @@
 //! back or checked after a turn. The log gets a [`patch`] against the state of the last good turn.
 
 pub mod codec;
+pub mod collections;
 mod error;
+mod fold;
 mod impls;
 pub mod item;
 mod model;
 pub mod patch;
 pub mod shape;
+mod tree;
 
+pub use collections::{Blob, List, Map, Set, Shared};
 pub use error::{Error, Result};
+pub use fold::fold;
 pub use model::{Data, Empty, Key};

@@ -1,12 +1,11 @@
 //! The standard lists, arrays and bytes. A diff compares them whole.
 
 use std::collections::VecDeque;
-use std::ops::Index;
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::patch::{Edit, Element, Value, Writer, span};
+use crate::patch::{Edit, Element, Elements, Value, Writer, span};
 use crate::shape::{Builder, Format};
 use crate::{Data, Empty, Error, Key, Result};
 
@@ -14,28 +13,29 @@ use crate::{Data, Empty, Error, Key, Result};
 const FRONTS_TRIED: usize = 4;
 
 /// Finds a queue's shift, or edits with one insertion or removal. Other changes make a longer patch.
-fn diff<T: Data, L: Index<usize, Output = T>>(
-    (new, new_len): (&L, usize),
-    (old, old_len): (&L, usize),
-    to: &mut Writer,
+///
+/// Each side is its elements by index, and their number. They are the part of a list from `offset` on.
+pub(crate) fn diff_elements<'a, T: Data>(
+    offset: usize,
+    (new, new_len): (impl Fn(usize) -> &'a T, usize),
+    (old, old_len): (impl Fn(usize) -> &'a T, usize),
+    to: &mut Elements,
 ) -> Result {
     let shorter = new_len.min(old_len);
-    let front = (0..shorter).take_while(|&at| new[at].same(&old[at])).count();
+    let front = (0..shorter).take_while(|&at| new(at).same(old(at))).count();
     let back =
-        (1..=shorter - front).take_while(|by| new[new_len - by].same(&old[old_len - by])).count();
+        (1..=shorter - front).take_while(|by| new(new_len - by).same(old(old_len - by))).count();
     // A shift is better only if it keeps more elements.
     let fronts = (old_len - shorter).max(1)..old_len - front - back;
-    let mut fronts = fronts.filter(|&at| new[0].same(&old[at])).take(FRONTS_TRIED);
-    let shift = fronts.find(|&by| (by..old_len).all(|at| new[at - by].same(&old[at])));
-    to.elements(|to| {
-        if let Some(shift) = shift {
-            to.splice::<T>(0, shift, [].iter())?;
-            return to.splice(old_len - shift, 0, (old_len - shift..new_len).map(|at| &new[at]));
-        }
-        let end = shorter - back;
-        (front..end).try_for_each(|at| to.edit(at, &new[at], &old[at]))?;
-        to.splice(end, old_len - shorter, (end..new_len - back).map(|at| &new[at]))
-    })
+    let mut fronts = fronts.filter(|&at| new(0).same(old(at))).take(FRONTS_TRIED);
+    let shift = fronts.find(|&by| (by..old_len).all(|at| new(at - by).same(old(at))));
+    if let Some(shift) = shift {
+        to.splice::<T>(offset, shift, [].iter())?;
+        return to.splice(offset + old_len - shift, 0, (old_len - shift..new_len).map(new));
+    }
+    let end = shorter - back;
+    (front..end).try_for_each(|at| to.edit(offset + at, new(at), old(at)))?;
+    to.splice(offset + end, old_len - shorter, (end..new_len - back).map(new))
 }
 
 macro_rules! lists {
@@ -50,7 +50,9 @@ macro_rules! lists {
             }
 
             fn diff(&self, old: &Self, to: &mut Writer) -> Result {
-                diff((self, self.len()), (old, old.len()), to)
+                to.elements(|to| {
+                    diff_elements(0, (|at| &self[at], self.len()), (|at| &old[at], old.len()), to)
+                })
             }
 
             fn follow(&mut self, new: &Self) {

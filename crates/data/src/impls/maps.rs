@@ -9,13 +9,29 @@ use crate::patch::{Edit, Patch, Writer};
 use crate::shape::{Builder, Format};
 use crate::{Data, Empty, Error, Key, Result};
 
-/// The methods that sorted and hashed maps have alike.
-macro_rules! map_methods {
-    () => {
-        fn format(shape: &mut Builder) -> Format {
-            Format::Map(shape.of::<K>().into(), shape.of::<V>().into())
-        }
+/// Shows each key of two sorted maps once, with its value in each.
+#[inline]
+pub(crate) fn pair_by_key<'a, K: Key, V: 'a>(
+    new: impl Iterator<Item = (&'a K, &'a V)>,
+    old: impl Iterator<Item = (&'a K, &'a V)>,
+    mut see: impl FnMut(&K, Option<&V>, Option<&V>) -> Result,
+) -> Result {
+    let mut olds = old.peekable();
+    for (key, new) in new {
+        let old = loop {
+            match olds.next_if(|old| old.0 <= key) {
+                Some((gone, old)) if gone != key => see(gone, None, Some(old))?,
+                old => break old.map(|it| it.1),
+            }
+        };
+        see(key, Some(new), old)?;
+    }
+    olds.try_for_each(|(gone, old)| see(gone, None, Some(old)))
+}
 
+/// [`Data::edit`] for any map with keys `K`.
+macro_rules! edit_map {
+    () => {
         fn edit(&mut self, edit: Edit) -> Result {
             edit.members(|key, patch| match (key.read::<K>()?, patch) {
                 (key, None) => self.remove(&key).map(drop).ok_or_else(Error::wrong_base),
@@ -25,6 +41,32 @@ macro_rules! map_methods {
                 }
             })
         }
+    };
+}
+pub(crate) use edit_map;
+
+/// [`Data::edit`] for any set of `K`.
+macro_rules! edit_set {
+    () => {
+        fn edit(&mut self, edit: Edit) -> Result {
+            edit.keys(|key, is_inserted| {
+                let key: K = key.read()?;
+                let has_changed = if is_inserted { self.insert(key) } else { self.remove(&key) };
+                has_changed.then_some(()).ok_or_else(Error::wrong_base)
+            })
+        }
+    };
+}
+pub(crate) use edit_set;
+
+/// The methods that sorted and hashed maps have alike.
+macro_rules! map_methods {
+    () => {
+        fn format(shape: &mut Builder) -> Format {
+            Format::Map(shape.of::<K>().into(), shape.of::<V>().into())
+        }
+
+        edit_map!();
 
         fn follow(&mut self, new: &Self) {
             // While the keys haven't changed, a clone has them in the same order.
@@ -61,19 +103,7 @@ impl<K: Key, V: Data> Data for BTreeMap<K, V> {
     }
 
     fn diff(&self, old: &Self, to: &mut Writer) -> Result {
-        to.members(|to| {
-            let mut olds = old.iter().peekable();
-            for (key, new) in self {
-                let old = loop {
-                    match olds.next_if(|old| old.0 <= key) {
-                        Some((gone, old)) if gone != key => to.row(gone, None, Some(old))?,
-                        old => break old.map(|it| it.1),
-                    }
-                };
-                to.row(key, Some(new), old)?;
-            }
-            olds.try_for_each(|(gone, old)| to.row(gone, None, Some(old)))
-        })
+        to.members(|to| pair_by_key(self.iter(), old.iter(), |key, new, old| to.row(key, new, old)))
     }
 }
 
@@ -119,13 +149,7 @@ macro_rules! set_methods {
             })
         }
 
-        fn edit(&mut self, edit: Edit) -> Result {
-            edit.keys(|key, is_inserted| {
-                let key: K = key.read()?;
-                let has_changed = if is_inserted { self.insert(key) } else { self.remove(&key) };
-                has_changed.then_some(()).ok_or_else(Error::wrong_base)
-            })
-        }
+        edit_set!();
 
         fn std_elements(&self) -> usize {
             self.len()

@@ -19,6 +19,7 @@
 mod reader;
 mod writer;
 
+pub(crate) use self::reader::Deferred;
 pub use self::reader::{Edit, Element, Patch, Sort, Value, Values, read, span};
 pub use self::writer::{Elements, Keys, Members, Splices, Writer};
 use crate::{Data, Result, codec};

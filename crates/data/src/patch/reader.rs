@@ -57,6 +57,13 @@ pub struct Edit<'r, 'a> {
     sort: Sort,
 }
 
+/// An [`Edit`] that has been passed over, to be read later.
+pub(crate) struct Deferred<'a> {
+    steps: &'a [u8],
+    levels: usize,
+    sort: Sort,
+}
+
 /// Which method of an [`Edit`] reads its steps.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs, reason = "they are named as the methods are")]
@@ -193,7 +200,24 @@ impl<'a> Iterator for Values<'a> {
 
 impl ExactSizeIterator for Values<'_> {}
 
+impl<'a> Deferred<'a> {
+    pub(crate) fn sort(&self) -> Sort {
+        self.sort
+    }
+
+    pub(crate) fn read(&self, take: impl FnOnce(Edit<'_, 'a>) -> Result) -> Result {
+        let mut reader = Reader { rest: self.steps, levels: self.levels, unknown: Unknown::Refuse };
+        take(Edit { reader: &mut reader, sort: self.sort })
+    }
+}
+
 impl<'a> Edit<'_, 'a> {
+    pub(crate) fn defer(self) -> Result<Deferred<'a>> {
+        let deferred =
+            Deferred { steps: self.reader.rest, levels: self.reader.levels, sort: self.sort };
+        Patch::Edit(self).skip().map(|()| deferred)
+    }
+
     /// Which method reads its steps. The others fail.
     pub fn sort(&self) -> Sort {
         self.sort

@@ -1,0 +1,98 @@
+//! A turn's work is counted in clones, comparisons and the bytes of its patch. None grows with the collection.
+
+use std::cell::Cell;
+
+use decant_data::shape::{Builder, Format};
+use decant_data::{Blob, Data, List, Map, Set, Shared, patch};
+use serde::{Deserialize, Serialize};
+
+const ROWS: u32 = 300_000;
+
+thread_local! {
+    static TOUCHES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Counts how often it is cloned or compared.
+#[derive(Serialize, Deserialize)]
+struct Row(u32);
+
+impl Clone for Row {
+    fn clone(&self) -> Self {
+        TOUCHES.set(TOUCHES.get() + 1);
+        Self(self.0)
+    }
+}
+
+impl Data for Row {
+    fn format(shape: &mut Builder) -> Format {
+        shape.of::<u32>()
+    }
+
+    fn same(&self, other: &Self) -> bool {
+        TOUCHES.set(TOUCHES.get() + 1);
+        self.0 == other.0
+    }
+}
+
+/// Plays turns that each change a row or two near the number that they are given.
+#[track_caller]
+fn assert_cheap<T: Data>(mut live: T, turns: u32, turn: impl Fn(&mut T, u32)) {
+    let (mut shadow, mut follower) = (live.clone(), live.clone());
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..turns {
+        let mut bytes = Vec::new();
+        TOUCHES.set(0);
+        turn(&mut live, random.u32(..ROWS / 2));
+        patch::diff(&mut bytes, &live, &shadow, 64).unwrap();
+        shadow.follow(&live);
+        patch::apply(&mut follower, &bytes).unwrap();
+        assert!(TOUCHES.get() < 1000, "{} rows were touched", TOUCHES.get());
+    }
+    assert!(follower.same(&live));
+}
+
+#[test]
+fn a_turn_on_a_map_costs_what_it_changes() {
+    let map = || Map::from_iter((0..ROWS).map(|it| (it * 2, Row(it))));
+    assert_cheap(map(), 2000, |map, at| map.entry(at).or_insert(Row(0)).0 += 1);
+    assert_cheap(map(), 2000, |map, at| _ = (map.remove(&at), map.pop_first()));
+    assert_cheap(map(), 2000, |map, at| {
+        map.range_mut(at..).take(2).for_each(|(_, row)| row.0 = at)
+    });
+    assert_cheap(map(), 5, |map, at| map.retain(|_, row| row.0 != at));
+    assert_cheap(map(), 5, |map, at| {
+        _ = map.update_where(|_, row| row.0 == at, |_, row| row.0 = 0)
+    });
+}
+
+#[test]
+fn a_turn_on_a_list_costs_what_it_changes() {
+    let list = || List::from_iter((0..ROWS).map(Row));
+    assert_cheap(list(), 2000, |list, at| list.insert(at as usize, Row(0)));
+    assert_cheap(list(), 2000, |list, at| list.swap(at as usize, 200_000));
+    assert_cheap(list(), 2000, |list, at| {
+        list.pop_front();
+        list.push_back(Row(at));
+    });
+    assert_cheap(list(), 5, |list, at| list.retain(|row| row.0 != at));
+}
+
+#[test]
+fn a_turn_on_a_set_or_a_blob_logs_what_it_changes() {
+    assert_cheap(Set::from_iter(0..ROWS), 2000, |set, at| {
+        _ = (set.remove(&at), set.insert(ROWS + at))
+    });
+    assert_cheap(Set::from_iter(0..ROWS), 1, |set, _| set.clear());
+    assert_cheap(Blob::from(vec![0; 1 << 20]), 2000, |blob, at| {
+        blob.write(at as usize, &at.to_le_bytes());
+        blob.extend_from_slice(&at.to_le_bytes());
+    });
+}
+
+#[test]
+fn the_neighbours_of_a_changed_row_cost_nothing_if_they_are_shared() {
+    let part =
+        || (Shared::new(Vec::from_iter((0..2000).map(Row))), List::from_iter((0..2000).map(Row)));
+    let map = Map::from_iter((0..50_u32).map(|it| (it, part())));
+    assert_cheap(map, 200, |map, at| map.get_mut(&(at % 50)).unwrap().1.push(Row(at)));
+}
