@@ -327,7 +327,8 @@ impl Chain {
     /// Opens a new segment if there is a reason to, or closes the log if it is not `needed`.
     pub(crate) fn review(&mut self, cx: &mut Context, log: &mut Log, needed: bool) {
         let Some(standing) = cx.view.member(cx.me.id).map(|me| me.standing) else { return };
-        if standing == Standing::Active {
+        // A node that empties itself keeps its log open, so it must replace draining replicas as others do.
+        if cx.view.member(cx.me.id).is_some_and(choice::stays) {
             self.active_at = cx.now.instant;
         }
         self.find_slow_replicas(cx, log);
