@@ -8,6 +8,7 @@ mod doctor;
 mod erasure;
 mod heroes;
 mod market;
+mod old_data;
 mod parked;
 mod recovery;
 mod roll;

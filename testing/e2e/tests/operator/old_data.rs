@@ -1,0 +1,152 @@
+//! What commit b810d9e1 stored opens whole. `format-8/writer.rs` says what the data holds.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use anyhow::{Context, Result, ensure};
+use decant::Actor;
+use decant_core::api::actors::ActorName;
+use decant_e2e::keepsake::{Keepsake, LARGE, Look, Order, REAL_TIME, Row, SAVED, Seen};
+use decant_harness::cluster::{Cluster, DirectoryKind, NetworkKind, Plan};
+use decant_harness::{check, eventually, raw::RawClient};
+use decant_wire::{Binding, Delivery, DoorFrame, typed};
+
+use crate::command::{Exits, decant, has};
+use crate::heroes::await_parked;
+
+macro_rules! for_each_kind {
+    ($check:ident($($argument:expr),*)) => {
+        $check::<SAVED>($($argument),*).context("the saved kind")?;
+        $check::<LARGE>($($argument),*).context("the large kind")?;
+        $check::<REAL_TIME>($($argument),*).context("the real-time kind")?;
+    };
+}
+
+#[test]
+fn a_cluster_of_format_8_that_stopped_cleanly_goes_on() -> Result<()> {
+    let cluster = wiped_cluster()?;
+    unpack(&cluster, &["n1", "n2", "n3", "directory", "snapshots", "bindings"])?;
+    start(&cluster)?;
+    for_each_kind!(check_session(&cluster));
+    check_all(&cluster, 402)
+}
+
+#[test]
+fn a_backup_of_format_8_is_restored() -> Result<()> {
+    let mut cluster = wiped_cluster()?;
+    unpack(&cluster, &["backup"])?;
+    fs::create_dir(cluster.snapshots_dir())?;
+    let backup = format!("restore_from=file://{}", path(&cluster, "backup").display());
+    cluster.change_settings(&[&backup]);
+    start(&cluster)?;
+    check_all(&cluster, 401)
+}
+
+fn path(cluster: &Cluster, name: &str) -> PathBuf {
+    cluster.credentials_dir().with_file_name(name)
+}
+
+/// Three stopped nodes, without disks, directory or object store.
+fn wiped_cluster() -> Result<Cluster> {
+    let plan = Plan {
+        arguments: vec!["keepsake".into()],
+        directory: DirectoryKind::Embedded,
+        network: NetworkKind::Loopback,
+        ..crate::plan(3)
+    };
+    let cluster = Cluster::start(plan.with(&crate::HASTE))?;
+    cluster.kill_together(&cluster.running())?;
+    cluster.directory().kill_all()?;
+    for name in ["n1", "n2", "n3", "directory", "snapshots"] {
+        fs::remove_dir_all(path(&cluster, name))?;
+    }
+    Ok(cluster)
+}
+
+fn unpack(cluster: &Cluster, names: &[&str]) -> Result<()> {
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/format-8/data.tar.xz");
+    let mut tar = Command::new("tar");
+    tar.args(["-xJf", archive]).args(names).current_dir(path(cluster, "")).exits_with(0).map(drop)
+}
+
+fn start(cluster: &Cluster) -> Result<()> {
+    cluster.directory().start_all()?;
+    ["n1", "n2", "n3"].into_iter().try_for_each(|node| cluster.restart(node))?;
+    cluster.wait_settled()
+}
+
+fn check_all(cluster: &Cluster, rows: u32) -> Result<()> {
+    // Sleepers are listed, and moved to another node, without being loaded.
+    let listed = decant(cluster, "actor list").exits_with(0)?;
+    for kind in ["saved", "large", "real-time"] {
+        has(&listed, &format!("{kind}/asleep"))?;
+    }
+    cluster.add(1)?;
+    cluster.wait_settled()?;
+    cluster.terminate("n3")?;
+
+    await_parked(cluster, 3)?;
+    decant(cluster, "parked retry --all").exits_with(0)?;
+    for_each_kind!(check_actors(cluster, rows));
+
+    // By now, images have new entries after their old snapshots.
+    let nodes = cluster.running();
+    cluster.kill_together(&nodes)?;
+    nodes.iter().try_for_each(|node| cluster.restart(node))?;
+    cluster.wait_settled()?;
+    for_each_kind!(check_actors(cluster, rows));
+    eventually(|| check!(cluster.problems()?.is_empty(), "{:?}", cluster.problems()))
+}
+
+/// It leaves again, which a real-time actor saves before it confirms.
+fn look<const SORT: usize>(cluster: &Cluster, key: &str) -> Result<Seen> {
+    let line = cluster.backend(&Keepsake::<SORT>::at(key))?;
+    let seen = line.ask(Look {})?;
+    cluster.tasks().block_on(line.channel.leave())?;
+    Ok(seen)
+}
+
+fn check_actors<const SORT: usize>(cluster: &Cluster, rows: u32) -> Result<()> {
+    let look = |key| look::<SORT>(cluster, key);
+    for (key, rows) in [("asleep", 401), ("awake", rows), ("left", 400)] {
+        ensure!(look(key)?.rows.into_iter().eq((0..rows).map(Row::new)), "{key} has other rows");
+    }
+    let rung =
+        [("timers", &["timer"][..]), ("parked", &["parked"]), ("awake", &["unread", "effect"])];
+    for (key, words) in rung {
+        // An operator's look wakes nobody, so this shows that a timer wakes its sleeper.
+        let name = ActorName::Address(Keepsake::<SORT>::at(key).address().clone());
+        eventually(|| {
+            let (admin, name) = (cluster.admin("n1"), name.clone());
+            let shown = cluster.wait(async move { admin.show_actor(&name).await })?;
+            let it = shown.contents.context("its image can't be read")?;
+            let is_right = it.state["rung"] == serde_json::json!(words)
+                && (it.timers, it.effects) == (usize::from(key == "timers"), 0);
+            check!(is_right, "{key} has {} and {} timers", it.state["rung"], it.timers)
+        })?;
+        ensure!(look(key)?.rung == words, "{key} isn't as it was shown");
+    }
+    let before = look("left")?.caught;
+    eventually(|| check!(look("right")?.caught > before + 4, "the ball is lost"))?;
+    check!(look("left")?.fumbled + look("right")?.fumbled == 0, "a letter came out of turn")
+}
+
+/// The client had confirmed no delivery, and now sends a message again that has run.
+fn check_session<const SORT: usize>(cluster: &Cluster) -> Result<()> {
+    let bindings = fs::read_to_string(path(cluster, "bindings"))?;
+    let binding = Binding(bindings.lines().nth(SORT).context("no binding")?.parse()?);
+    let mut client = RawClient::resumable(cluster, &format!("player-{SORT}"), 2)?;
+    client.resume(Keepsake::<SORT>::at("awake").address(), binding);
+    client.post(Some(1), "order", Order::AddRows(400));
+    client.post(Some(2), "order", Order::Ring("unread".into()));
+    client.post(Some(3), "order", Order::AddRows(0));
+    let answer = |to, rows: u64| typed::encode(&rows).map(|body| Delivery::Answer { to, body });
+    let push = Delivery::Push(typed::pack(&Order::Ring("unread".into()))?);
+    for expected in [answer(1, 400)?, push, answer(2, 400)?, answer(3, 402)?] {
+        let next = client.wait_for(|frame| match frame {
+            DoorFrame::Deliver { delivery, .. } => Some(delivery),
+            _ => None,
+        })?;
+        ensure!(next == expected, "{next:?} came in place of {expected:?}");
+    }
+    Ok(())
+}
