@@ -5,16 +5,24 @@
 
 pub mod codec;
 pub mod collections;
+#[doc(hidden)]
+pub mod derived;
 mod error;
 mod fold;
 mod impls;
 pub mod item;
+mod local;
 mod model;
+mod opaque;
 pub mod patch;
 pub mod shape;
 mod tree;
 
 pub use collections::{Blob, List, Map, Set, Shared};
+/// Makes a struct or an enum [`Data`]. See `decant::data`.
+pub use decant_data_macros::data;
 pub use error::{Error, Result};
 pub use fold::fold;
+pub use local::Local;
 pub use model::{Data, Empty, Key};
+pub use opaque::Opaque;

@@ -18,6 +18,10 @@ use crate::shape::{Builder, Format};
     note = "instead of a `Cell`, a `Mutex`, an `Rc` or a reference, keep the value itself"
 )]
 pub trait Data: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Whether it is a struct that has named fields, or may gain some.
+    #[doc(hidden)]
+    const HAS_FIELDS: bool = false;
+
     /// Whether it has a `Local` field, and so can only be the root of a state.
     #[doc(hidden)]
     const HAS_LOCAL: bool = false;
@@ -75,7 +79,11 @@ pub trait Data: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     note = "if the type is yours, write `#[data(key)]` above it",
     note = "instead of a float use an integer, and instead of a hashed collection a sorted one"
 )]
-pub trait Key: Data + Ord {}
+pub trait Key: Data + Ord {
+    /// It compiles only if all fields are keys.
+    #[doc(hidden)]
+    fn require_keys() {}
+}
 
 /// Data with an empty value, which a field with `#[data(added)]` has in older data.
 ///

@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Data;
+use crate::{Data, codec};
 
 /// The format of one type, with the named types that it is made of.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,11 +133,16 @@ impl Builder {
         T::format(self)
     }
 
-    /// A field that is always written.
-    pub fn field<T: Data>(&mut self, name: &str) -> Field {
+    /// A field. An added one has a function that gives its `unused` value.
+    pub fn field<T: Data>(&mut self, name: &str, unused: Option<fn() -> T>) -> Field {
+        let added = unused.map(|unused| {
+            let mut bytes = Vec::new();
+            codec::save(&mut bytes, &unused(), usize::MAX).expect("a constant can be saved");
+            bytes
+        });
         let format = self.of::<T>();
-        let required = !matches!(format, Format::Option(_));
-        Field { name: name.into(), required, added: None, format }
+        let required = added.is_none() && !matches!(format, Format::Option(_));
+        Field { name: name.into(), required, added, format }
     }
 
     /// Defines `T`, unless that has begun already, and returns a name for it.

@@ -1,5 +1,6 @@
-//! What `decant-testing` needs. A game has no use for it.
+//! What `decant-testing` and `#[data]` need. A game has no use for it.
 
+pub use decant_data as data;
 pub use decant_node::App;
 use decant_schema::Reader;
 

@@ -3,9 +3,10 @@
 use std::{fmt, marker::PhantomData, time::Duration};
 
 use decant_core::ids::AskId;
+use decant_data::shape::{Builder, Format};
 use serde::{Deserialize, Serialize};
 
-use crate::{Actor, Context, Handle, Message};
+use crate::{Actor, Context, Data, Handle, Message};
 
 /// An actor's handler for a message that it may answer in a later turn: after an ask of its own, an
 /// effect, a timer or another client's message.
@@ -96,5 +97,15 @@ impl<M> Copy for Asker<M> {}
 impl<M> fmt::Debug for Asker<M> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Asker").field(&self.ask).finish()
+    }
+}
+
+impl<M: Message> Data for Asker<M> {
+    fn format(shape: &mut Builder) -> Format {
+        shape.of::<Option<AskId>>().restricted(format!("Asker<{}>", M::NAME))
+    }
+
+    fn same(&self, other: &Self) -> bool {
+        self.ask == other.ask
     }
 }

@@ -57,6 +57,9 @@ pub use actor::{Actor, Handle, HandleAnswer, HandleUndelivered};
 pub use context::{Backlogged, Context};
 pub use decant_core::api::game::{Client, Sender};
 pub use decant_core::ids::{EffectId, SessionId, TimerId};
+pub use decant_data::{Blob, Data, Empty, Key, List, Local, Map, Opaque, Set, Shared, collections};
+#[doc = include_str!("data.md")]
+pub use decant_data_macros::game_data as data;
 pub use decant_node::Error as NodeError;
 pub use decant_schema as schema;
 pub use decant_wire::typed::Message;

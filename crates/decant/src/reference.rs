@@ -1,10 +1,11 @@
 //! Typed names of actors.
 
-use std::{cmp::Ordering, fmt, marker::PhantomData};
+use std::{cmp::Ordering, fmt, hash, marker::PhantomData};
 
+use decant_data::shape::{Builder, Format};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::{Actor, Address};
+use crate::{Actor, Address, Data, Key};
 
 /// The name of an actor of the kind `A`, wherever it runs. [`Actor::at`] makes one.
 ///
@@ -61,6 +62,24 @@ impl<A> Ord for Ref<A> {
         self.address.cmp(&other.address)
     }
 }
+
+impl<A> hash::Hash for Ref<A> {
+    fn hash<H: hash::Hasher>(&self, hasher: &mut H) {
+        self.address.hash(hasher);
+    }
+}
+
+impl<A: Actor> Data for Ref<A> {
+    fn format(_: &mut Builder) -> Format {
+        Format::String.restricted(format!("Ref<{}>", A::KIND))
+    }
+
+    fn same(&self, other: &Self) -> bool {
+        self == other
+    }
+}
+
+impl<A: Actor> Key for Ref<A> {}
 
 impl<A> fmt::Debug for Ref<A> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

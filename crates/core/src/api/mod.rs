@@ -7,6 +7,7 @@ pub mod actors;
 pub mod backup;
 pub mod client;
 pub mod config;
+mod data;
 pub mod directory;
 pub mod disk;
 pub mod door;

@@ -26,6 +26,9 @@ const SHALLOW_LEVELS: usize = 16;
 /// The name of a newtype around bytes that are MessagePack already.
 pub(crate) const RAW: &str = "$decant::raw";
 
+/// The levels that such bytes count as, and so the most that they may have.
+const RAW_LEVELS: usize = 128;
+
 /// The name of a newtype around the value of an added field that is unused.
 pub(crate) const UNUSED: &str = "$decant::unused";
 
@@ -51,6 +54,23 @@ pub fn write<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) -> Result {
 /// Reads any serde value, and skips the fields that it lacks.
 pub fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     T::deserialize(&mut Reader::new(bytes, 0, Unknown::Skip))
+}
+
+/// Writes what will go into a [`RAW`] newtype.
+pub(crate) fn write_raw<T: Serialize>(value: &T) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let mut writer = Writer::new(&mut bytes, usize::MAX).with_unused_fields();
+    value.serialize(&mut writer)?;
+    if writer.deepest > RAW_LEVELS {
+        return Err(Error::new(format!("it nests over {RAW_LEVELS} levels deep")));
+    }
+    Ok(bytes)
+}
+
+/// Whether a serializer or a deserializer with this error is the one of this module.
+#[inline]
+pub(crate) fn is_own<E>() -> bool {
+    typeid::of::<E>() == typeid::of::<Error>()
 }
 
 /// Fails if what was written of a `T` is too long, or might take too much stack to read.

@@ -62,6 +62,42 @@ impl<'de> Reader<'de> {
         self.visit(item, to)
     }
 
+    /// JSON has no other keys than texts, so a key may be an integer's digits.
+    #[inline]
+    fn integer<V: Visitor<'de>>(&mut self, to: V) -> Result<V::Value> {
+        let item = match self.take()? {
+            Item::Unsigned(number) => return to.visit_u64(number),
+            text @ Item::Text(digits) if self.last.len() == self.key.len() => {
+                parse_integer(digits).unwrap_or(text)
+            }
+            other => other,
+        };
+        self.visit(item, to)
+    }
+
+    /// Takes a number for a float that has this many bits of precision. Serde would round any.
+    fn float<V: Visitor<'de>>(&mut self, digits: u32, to: V) -> Result<V::Value> {
+        let fits = |it: u64| it.leading_zeros() + it.trailing_zeros() + digits >= u64::BITS;
+        let item = self.take()?;
+        let is_kept = match item {
+            Item::F32(number) => return to.visit_f32(number),
+            Item::F64(number) if digits == f64::MANTISSA_DIGITS => return to.visit_f64(number),
+            // Most clients have no narrower float, so theirs is rounded.
+            Item::F64(number) if number.is_finite() => match self.unknown {
+                Unknown::Skip => (number as f32).is_finite(),
+                _ => f64::from(number as f32) == number,
+            },
+            Item::Unsigned(number) => fits(number),
+            Item::Signed(number) => fits(number.unsigned_abs()),
+            _ => true,
+        };
+        if is_kept {
+            self.visit(item, to)
+        } else {
+            Err(Error::new("a number doesn't fit its float"))
+        }
+    }
+
     #[inline]
     fn owned_by<T>(&mut self, name: &'static str, read: impl FnOnce(&mut Self) -> T) -> T {
         let outer = std::mem::replace(&mut self.owner, name);
@@ -147,6 +183,13 @@ impl<'de> Reader<'de> {
     }
 }
 
+/// Takes only the one way to write each number, so that no two keys become one.
+fn parse_integer(digits: &[u8]) -> Option<Item<'static>> {
+    let digits = str::from_utf8(digits).ok()?;
+    let number = digits.parse::<i128>().ok().filter(|it| it.to_string() == digits)?;
+    number.try_into().map(Item::Unsigned).or(number.try_into().map(Item::Signed)).ok()
+}
+
 /// This is apart so that its frame isn't on the stack at each level.
 fn visit_scalar<'de, V: Visitor<'de>>(item: Item<'de>, to: V) -> Result<V::Value> {
     match item {
@@ -179,7 +222,7 @@ macro_rules! integers {
                     (self.rest, self.wrappers) = (rest, 0);
                     to.visit_u8(*number)
                 }
-                _ => self.any(to),
+                _ => self.integer(to),
             }
         }
     )*};
@@ -214,7 +257,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     type Error = Error;
 
     as_they_come! {
-        deserialize_bool deserialize_f32 deserialize_f64 deserialize_char deserialize_str
+        deserialize_bool deserialize_char deserialize_str
         deserialize_string deserialize_bytes deserialize_byte_buf deserialize_unit
         deserialize_identifier deserialize_map deserialize_any
     }
@@ -227,6 +270,16 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     wide! {
         deserialize_u128 => visit_u128(u128),
         deserialize_i128 => visit_i128(i128),
+    }
+
+    #[inline]
+    fn deserialize_f32<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        self.float(f32::MANTISSA_DIGITS, to)
+    }
+
+    #[inline]
+    fn deserialize_f64<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        self.float(f64::MANTISSA_DIGITS, to)
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
@@ -301,7 +354,11 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         _: Names,
         to: V,
     ) -> Result<V::Value> {
-        self.owned_by(name, |reader| reader.any(to))
+        self.owned_by(name, |reader| match reader.take()? {
+            // In another release it may have been a unit struct.
+            Item::List(0) => reader.visit(Item::Map(0), to),
+            other => reader.visit(other, to),
+        })
     }
 
     fn deserialize_enum<V: Visitor<'de>>(

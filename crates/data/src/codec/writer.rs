@@ -4,7 +4,7 @@ use rmp::encode::{self, ValueWriteError, write_bool, write_f32, write_f64, write
 use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
 use serde::ser::{self, Serialize, Serializer};
 
-use super::{MAX_LEVELS, RAW, UNUSED, too_deep};
+use super::{MAX_LEVELS, RAW, RAW_LEVELS, UNUSED, too_deep};
 use crate::item::{self, Item, SOME_NIL};
 use crate::{Error, Result};
 
@@ -12,9 +12,6 @@ type Name = &'static str;
 
 /// How many `Some` may be around one item. The reader takes twice as many options and newtypes.
 const MAX_SOMES: u8 = 120;
-
-/// The levels that a raw value counts as, and so the most that it may have.
-pub(crate) const RAW_LEVELS: usize = 128;
 
 pub(crate) struct Writer<'a> {
     pub(crate) out: &'a mut Vec<u8>,

@@ -1,5 +1,6 @@
 //! [`Data`](crate::Data) for the types of std and of common crates.
 
+mod foreign;
 mod lists;
 mod maps;
 mod scalars;

@@ -1,7 +1,9 @@
 //! The types that a patch only ever replaces whole.
 
+use std::marker::PhantomData;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6};
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -27,10 +29,13 @@ macro_rules! scalars {
     )*};
 }
 
+/// The same for types that are keys too.
+#[doc(hidden)]
+#[macro_export]
 macro_rules! keys {
     ($($type:ty => $format:expr,)*) => {$(
-        scalars!($type => $format,);
-        impl Key for $type {}
+        $crate::scalars!($type => $format,);
+        impl $crate::Key for $type {}
     )*};
 }
 
@@ -86,8 +91,8 @@ keys! {
     Ipv4Addr => |shape| shape.of::<IpAddr>().restricted("Ipv4Addr"),
     Ipv6Addr => |shape| shape.of::<IpAddr>().restricted("Ipv6Addr"),
     SocketAddrV4 => |shape| shape.of::<SocketAddr>().restricted("SocketAddrV4"),
-    Duration => |shape| time::<Duration>(shape, "Duration", ["secs", "nanos"]),
-    SystemTime => |shape| time::<SystemTime>(shape, "SystemTime", ["secs_since_epoch", "nanos_since_epoch"]),
+    Duration => |shape| time(shape, "secs", "nanos").restricted("Duration"),
+    SystemTime => |shape| time(shape, "secs_since_epoch", "nanos_since_epoch").restricted("SystemTime"),
 }
 
 // Their text lacks an IPv6 flow label. Two that differ only in it would be one key, so they are no keys.
@@ -96,8 +101,29 @@ scalars! {
     SocketAddrV6 => |shape| shape.of::<SocketAddr>().restricted("SocketAddrV6"),
 }
 
-fn time<T: Data>(shape: &mut Builder, name: &str, [seconds, nanos]: [&str; 2]) -> Format {
-    shape.define::<T>(name, &[], |shape| {
-        Format::Struct(vec![shape.field::<u64>(seconds), shape.field::<u32>(nanos)])
-    })
+fn time(shape: &mut Builder, seconds: &str, nanos: &str) -> Format {
+    Format::Struct(vec![shape.field::<u64>(seconds, None), shape.field::<u32>(nanos, None)])
 }
+
+/// It is no key, since `a/b` and `a//b` are equal. One that is no UTF-8 fails its turn.
+impl Data for PathBuf {
+    fn format(_: &mut Builder) -> Format {
+        Format::String
+    }
+
+    fn same(&self, other: &Self) -> bool {
+        self.as_os_str() == other.as_os_str()
+    }
+}
+
+impl<T: ?Sized + Send + Sync + 'static> Data for PhantomData<T> {
+    fn format(_: &mut Builder) -> Format {
+        Format::Tuple(Vec::new())
+    }
+
+    fn same(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl<T: ?Sized + Send + Sync + 'static> Key for PhantomData<T> {}

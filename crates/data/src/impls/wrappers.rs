@@ -2,12 +2,13 @@
 
 use std::cmp::Reverse;
 use std::num::{Saturating, Wrapping};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 
 use crate::patch::{Edit, Element, Writer};
-use crate::shape::{Builder, Format};
+use crate::shape::{Builder, Format, Variant};
 use crate::{Data, Empty, Error, Key, Result};
 
 impl<T: Data> Data for Option<T> {
@@ -52,6 +53,50 @@ impl<T: Key> Key for Option<T> {}
 impl<T: Data> Empty for Option<T> {
     fn empty() -> Self {
         None
+    }
+}
+
+impl<T: Data, E: Data> Data for Result<T, E> {
+    fn format(shape: &mut Builder) -> Format {
+        shape.define::<Self>("Result", &[], |shape| {
+            let variant = |name: &str, format| Variant { name: name.into(), format: Some(format) };
+            Format::Enum(vec![variant("Ok", shape.of::<T>()), variant("Err", shape.of::<E>())])
+        })
+    }
+
+    fn same(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Ok(one), Ok(other)) => one.same(other),
+            (Err(one), Err(other)) => one.same(other),
+            _ => false,
+        }
+    }
+
+    fn diff(&self, old: &Self, to: &mut Writer) -> Result {
+        match (self, old) {
+            (Ok(new), Ok(old)) => to.members(|to| to.row("Ok", Some(new), Some(old))),
+            (Err(new), Err(old)) => to.members(|to| to.row("Err", Some(new), Some(old))),
+            _ => to.set(self),
+        }
+    }
+
+    fn edit(&mut self, edit: Edit) -> Result {
+        match self {
+            Ok(value) => edit.variant("Ok", &mut |patch| patch.apply(value)),
+            Err(error) => edit.variant("Err", &mut |patch| patch.apply(error)),
+        }
+    }
+}
+
+/// A `RangeInclusive` is no data, since its bytes don't say whether it has been used up.
+impl<T: Data> Data for Range<T> {
+    fn format(shape: &mut Builder) -> Format {
+        let ends = ["start", "end"].map(|name| shape.field::<T>(name, None));
+        Format::Struct(ends.into()).restricted("Range")
+    }
+
+    fn same(&self, other: &Self) -> bool {
+        self.start.same(&other.start) && self.end.same(&other.end)
     }
 }
 

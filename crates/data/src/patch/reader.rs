@@ -149,7 +149,15 @@ impl<'a> Reader<'a> {
     }
 }
 
-impl Patch<'_, '_> {
+impl<'r, 'a> Patch<'r, 'a> {
+    /// Fails if it replaces the value, as none does for the fields of a variant.
+    pub fn into_edit(self) -> Result<Edit<'r, 'a>> {
+        match self {
+            Self::Edit(edit) => Ok(edit),
+            Self::Set(_) => Err(Error::new("the patch was made for another type")),
+        }
+    }
+
     /// Applies it. After an error the value may be partly changed.
     pub fn apply<T: Data>(self, to: &mut T) -> Result {
         match self {
@@ -261,6 +269,14 @@ impl<'a> Edit<'_, 'a> {
                 _ => return Err(unknown_field(owner, name)),
             }
             Ok(())
+        })
+    }
+
+    /// Shows the patch of the contents of the variant that the value is.
+    pub fn variant(self, name: &str, apply: &mut dyn FnMut(Patch<'_, 'a>) -> Result) -> Result {
+        self.members(|key, patch| match (item::take(&mut key.bytes()), patch) {
+            (Some(Item::Text(key)), Some(patch)) if key == name.as_bytes() => apply(patch),
+            _ => Err(Error::wrong_base()),
         })
     }
 

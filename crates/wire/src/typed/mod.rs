@@ -5,6 +5,7 @@
 
 mod bulk;
 mod checker;
+mod data;
 mod labels;
 mod orders;
 mod reader;

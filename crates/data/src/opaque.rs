@@ -1,0 +1,163 @@
+//! Any serde value within a state or a message.
+
+use std::{fmt, marker::PhantomData, ops::Deref, sync::Arc};
+
+use bytes::Bytes;
+use serde::de::{self, DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::shape::{Builder, Format};
+use crate::{Data, Result, codec};
+
+/// A value of any serde type, such as a physics engine's world or a `serde_json::Value`.
+///
+/// It holds the value's bytes, and the value *as it was read back* from them. So whatever the type's serde
+/// code loses, such as a skipped field, is lost at once and in plain sight. No move, sleep or crash changes it
+/// later. Don't change it through a lock or an atomic within it, since that is never saved.
+///
+/// Each change writes and reads the whole value, and the log gets all of it. It may nest 128 levels deep. A
+/// cluster can't check a release that changes the type.
+///
+/// ```
+/// # use decant_data::Opaque;
+/// let mut settings = Opaque::new(serde_json::json!({ "mode": "duel" }));
+/// settings.update(|it| it["rounds"] = 3.into());
+/// assert_eq!(settings["rounds"], 3);
+/// ```
+pub struct Opaque<T>(Arc<ReadBack<T>>);
+
+struct ReadBack<T> {
+    bytes: Bytes,
+    value: T,
+}
+
+impl<T: Serialize + DeserializeOwned> Opaque<T> {
+    /// Writes the value, and keeps what is read back.
+    ///
+    /// # Panics
+    ///
+    /// If it can't be written or read back. In a handler that fails the turn.
+    #[track_caller]
+    pub fn new(value: T) -> Self {
+        match Self::try_new(&value) {
+            Ok(opaque) => opaque,
+            Err(why) => panic!("a `{}` can't be saved: {why}", std::any::type_name::<T>()),
+        }
+    }
+
+    /// The same as [`new`](Self::new), with an error instead of a panic.
+    pub fn try_new(value: &T) -> Result<Self> {
+        Self::from_bytes(codec::write_raw(value)?.into_boxed_slice().into())
+    }
+
+    /// Changes a copy of the value, and then keeps that as [`new`](Self::new) does.
+    #[track_caller]
+    pub fn update<R>(&mut self, change: impl FnOnce(&mut T) -> R) -> R {
+        let mut value = self.to_inner();
+        let outcome = change(&mut value);
+        *self = Self::new(value);
+        outcome
+    }
+
+    /// A copy of the value, read from its bytes.
+    pub fn to_inner(&self) -> T {
+        codec::read(&self.0.bytes).expect("these bytes were read before")
+    }
+
+    fn from_bytes(bytes: Bytes) -> Result<Self> {
+        Ok(Self(Arc::new(ReadBack { value: codec::read(&bytes)?, bytes })))
+    }
+}
+
+impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Data for Opaque<T> {
+    fn format(_: &mut Builder) -> Format {
+        Format::Opaque
+    }
+
+    fn same(&self, other: &Self) -> bool {
+        self.0.bytes.same(&other.0.bytes)
+    }
+
+    fn follow(&mut self, new: &Self) {
+        self.clone_from(new);
+    }
+}
+
+impl<T> Deref for Opaque<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0.value
+    }
+}
+
+impl<T> Clone for Opaque<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<T: Serialize + DeserializeOwned + Default> Default for Opaque<T> {
+    fn default() -> Self {
+        Self::new(T::default())
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> From<T> for Opaque<T> {
+    #[track_caller]
+    fn from(value: T) -> Self {
+        Self::new(value)
+    }
+}
+
+impl<T: PartialEq> PartialEq for Opaque<T> {
+    fn eq(&self, other: &Self) -> bool {
+        **self == **other
+    }
+}
+
+impl<T: Eq> Eq for Opaque<T> {}
+
+impl<T: fmt::Debug> fmt::Debug for Opaque<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (**self).fmt(f)
+    }
+}
+
+/// Its bytes are those of the value. Decant's writer takes them as they are, since to write the value again
+/// might lose more.
+impl<T: Serialize> Serialize for Opaque<T> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if codec::is_own::<S::Error>() {
+            return to.serialize_newtype_struct(codec::RAW, &self.0.bytes);
+        }
+        to.serialize_newtype_struct("Opaque", &self.0.value)
+    }
+}
+
+impl<'de, T: Serialize + DeserializeOwned> Deserialize<'de> for Opaque<T> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let name = if codec::is_own::<D::Error>() { codec::RAW } else { "Opaque" };
+        from.deserialize_newtype_struct(name, Visitor(PhantomData))
+    }
+}
+
+struct Visitor<T>(PhantomData<T>);
+
+impl<'de, T: Serialize + DeserializeOwned> de::Visitor<'de> for Visitor<T> {
+    type Value = Opaque<T>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("any value")
+    }
+
+    /// The bytes that a game has saved.
+    fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Opaque<T>, E> {
+        Opaque::from_bytes(Bytes::copy_from_slice(bytes)).map_err(E::custom)
+    }
+
+    /// A client's value. Its own bytes aren't kept, since they may have more than the game can see.
+    fn visit_newtype_struct<D: Deserializer<'de>>(self, from: D) -> Result<Opaque<T>, D::Error> {
+        Opaque::try_new(&T::deserialize(from)?).map_err(de::Error::custom)
+    }
+}
