@@ -98,6 +98,9 @@ pub struct Plan {
     pub tls: bool,
     /// How many failure zones the nodes are dealt into, in turn. With 0 they name none.
     pub zones: usize,
+    /// Whether a drained node stays out when it is started again, as it does by default. If not, a
+    /// start stands for an operator who also uncordons it.
+    pub keeps_cordons: bool,
     /// Further keys for every node's configuration. See [`set`].
     pub settings: toml::Table,
     /// Whether a run gives its first nodes and its generators cores of their own.
@@ -156,7 +159,8 @@ impl Plan {
             client_round_trip: Duration::ZERO,
             streams: 0,
             tls: true,
-            zones: 0,
+            zones: 1,
+            keeps_cordons: false,
             settings: toml::Table::new(),
             pin: false,
             keep_logs: None,
@@ -188,6 +192,7 @@ pub struct Cluster {
     admin: decant_admin::Client,
     _client_lines: Vec<lag::Line>,
     site: Arc<Site>,
+    born: std::time::Instant,
 }
 
 impl Cluster {
@@ -244,10 +249,16 @@ impl Cluster {
             admin,
             _client_lines: network.delay_clients(round_trip)?,
             site,
+            born: std::time::Instant::now(),
         };
         cluster.add(cluster.plan.nodes)?;
         cluster.enter()?;
         Ok(cluster)
+    }
+
+    /// How long ago its first node was started.
+    pub fn age(&self) -> Duration {
+        self.born.elapsed()
     }
 
     /// Moves the calling thread into the clients' network. Threads and processes that it starts

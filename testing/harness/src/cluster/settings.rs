@@ -68,6 +68,9 @@ impl Cluster {
         if let Some(zone) = number.checked_rem(self.plan.zones) {
             settings.insert("zone".into(), format!("z{zone}").into());
         }
+        if !self.plan.keeps_cordons {
+            settings.insert("supervised".into(), false.into());
+        }
         if self.moves_sockets() {
             let addresses: Vec<_> = self.doors.iter().map(ToString::to_string).collect();
             let doors = toml! {

@@ -45,6 +45,14 @@ impl Incarnations {
         self.living.insert(node, (id, asked));
     }
 
+    /// The node says that it has restarted itself. If the lab has never seen it before, it died
+    /// while the cluster was starting.
+    pub(crate) fn see_restarted(&mut self, node: u32, noticed: Time) {
+        if !self.living.contains_key(&node) && self.deaths.iter().all(|death| death.node != node) {
+            self.deaths.push(Death { node, last_seen: Time(0), noticed });
+        }
+    }
+
     /// The cluster has given this node up, whether or not the node knows it.
     pub(crate) fn give_up(&mut self, node: u32, noticed: Time) {
         let death =

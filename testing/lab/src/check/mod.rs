@@ -3,6 +3,7 @@
 mod breaks;
 mod conversation;
 mod deaths;
+mod frames;
 mod owners;
 mod rewinds;
 mod sequence;
@@ -17,6 +18,7 @@ pub(crate) use self::{
     breaks::{Break, Excuse, FELL_SILENT, Hold, MovingDoor, judge_breaks},
     conversation::Conversation,
     deaths::{Harm, Incarnations},
+    frames::Frames,
     owners::Owners,
     rewinds::{Crashes, Rewind},
     sequence::Sequence,

@@ -1,6 +1,7 @@
 //! The checker has teeth: the lab's real actors play a round, an error is planted on the way in, on
 //! the way out or in an actor, and exactly the right counts must rise.
 
+mod frames;
 mod rewinds;
 
 use std::time::Duration;
@@ -357,4 +358,14 @@ fn a_death_is_false_unless_that_very_node_was_harmed_at_the_time() {
     };
     assert_eq!([count(1, 20, 20), count(1, 10, 19)], [0, 0]);
     assert_eq!([count(2, 20, 20), count(1, 5, 10), count(1, 22, 23)], [1, 1, 1]);
+}
+
+#[test]
+fn a_node_that_has_restarted_itself_before_it_is_first_seen_is_one_false_death() {
+    let mut nodes = Incarnations::default();
+    for second in [5, 6] {
+        nodes.see_restarted(1, at(second));
+        nodes.see(1, decant_core::ids::NodeId(7), at(second), at(second));
+    }
+    assert_eq!(nodes.false_deaths(&[]).len(), 1);
 }

@@ -34,7 +34,7 @@ pub struct Layout {
     pub(super) nodes: Vec<IpAddr>,
     /// How many machines run clients. They need no address, since nothing connects to them.
     pub(super) loads: usize,
-    /// How many failure zones the nodes and the store's members are dealt into, in turn. With 0 they name none.
+    /// How many failure zones the nodes and the store's members are dealt into, in turn. 0 counts as 1.
     #[serde(default)]
     pub(super) zones: usize,
 }

@@ -163,6 +163,9 @@ impl<'a> Service<'a> {
             cores = (population.workload.cluster.cores(1) as i64)
             tls = (options.plan.tls)
             credentials.dir = (layout.credentials.display().to_string())
+            zone = (format!("z{}", number % layout.zones.max(1)))
+            // The lab starts a drained node only to have it back.
+            supervised = false
             peers.listen = (listen(PEER_PORT))
             clients.listen = (listen(CLIENT_PORT))
             admin.listen = (listen(ADMIN_PORT))
@@ -172,9 +175,6 @@ impl<'a> Service<'a> {
             &mut settings,
             cluster::s3_settings(layout.store_of(number), &layout.credentials),
         );
-        if let Some(zone) = number.checked_rem(layout.zones) {
-            settings.insert("zone".into(), format!("z{zone}").into());
-        }
         cluster::merge(&mut settings, options.plan.settings.clone());
         let path = self.folder.join("node.toml");
         fs::write(&path, settings.to_string())?;

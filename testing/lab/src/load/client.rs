@@ -4,7 +4,7 @@
 use std::{net::Ipv4Addr, sync::Arc, time::Instant};
 
 use decant_client::session::{Cause, Event, Link, Session};
-use decant_wire::{Channel, Delivery, DoorFrame, binary};
+use decant_wire::{DoorFrame, binary};
 use mio::{Registry, Token, net::TcpStream};
 use rustls::ClientConfig;
 
@@ -15,7 +15,7 @@ use super::{
     socket::{Arrival, Socket},
 };
 use crate::{
-    check::{Break, Check, FELL_SILENT, Findings, Sequence},
+    check::{Break, Check, FELL_SILENT, Frames},
     clock::{self, Time},
     cluster,
 };
@@ -48,7 +48,7 @@ struct Connection {
     link: Link,
     door: Arc<str>,
     socket: Socket,
-    deliveries: Vec<(Channel, Sequence)>,
+    frames: Frames,
     holders: Vec<(Time, u32)>,
     last_heard: Time,
     /// What the door said before it closed the connection.
@@ -98,7 +98,10 @@ impl Client {
                         break;
                     }
                 };
-                connection.check(&frame, &mut shared.records.findings);
+                connection.frames.check(&frame, &mut shared.records.findings);
+                if let DoorFrame::Error { why } = &frame {
+                    connection.last_words = Some(format!("the door said {why}"));
+                }
                 self.session.handle_frame(now, link, frame);
             }
         }
@@ -214,13 +217,13 @@ impl Client {
         shared.records.streams.dials += u64::from(clock::now() >= shared.timed_from);
         match Socket::dial(&door, io.source, io.tls.as_ref(), &io.registry, token) {
             Ok(socket) => {
-                let (deliveries, holders, last_heard) = (Vec::new(), Vec::new(), clock::now());
+                let (frames, holders, last_heard) = (Frames::default(), Vec::new(), clock::now());
                 self.connections.reserve_exact(1);
                 self.connections.push(Connection {
                     link,
                     door,
                     socket,
-                    deliveries,
+                    frames,
                     holders,
                     last_heard,
                     last_words: None,
@@ -270,33 +273,5 @@ impl Client {
 
     fn place_of(&self, link: Link) -> Option<usize> {
         self.connections.iter().position(|connection| connection.link == link)
-    }
-}
-
-impl Connection {
-    /// On one connection, a channel's deliveries must have neither a gap nor a repeat. Only a
-    /// rewind leaves numbers out.
-    fn check(&mut self, frame: &DoorFrame, findings: &mut Findings) {
-        let what = || "the deliveries on one connection".to_owned();
-        let place_of = |wanted| self.deliveries.iter().position(|(channel, _)| channel == wanted);
-        match frame {
-            DoorFrame::Deliver { channel, seq, delivery, .. } => {
-                let place = place_of(channel).unwrap_or(self.deliveries.len());
-                if place == self.deliveries.len() {
-                    self.deliveries.push((*channel, Sequence::default()));
-                }
-                if let Delivery::Rewound { .. } = delivery {
-                    self.deliveries[place].1.skip_to(*seq);
-                }
-                self.deliveries[place].1.arrive(*seq, findings, what);
-                // The session hangs up over a gap, so this connection will never fill it.
-                self.deliveries[place].1.write_off(findings, what);
-            }
-            DoorFrame::Closed { channel, .. } => {
-                drop(place_of(channel).map(|at| self.deliveries.remove(at)))
-            }
-            DoorFrame::Error { why } => self.last_words = Some(format!("the door said {why}")),
-            _ => {}
-        }
     }
 }

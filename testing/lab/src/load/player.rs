@@ -339,7 +339,7 @@ impl Player {
             .chain([played.stamp])
             .for_each(|stamp| shared.records.owners.see(stamp));
         if let Some(due) = stay.conversation.answer(&played, &mut shared.records.findings) {
-            shared.records.answered += u64::from(shared.is_timed(due));
+            shared.records.answers.count(clock::now());
             if self.seat.timed {
                 shared.time(self.career, due, false);
             }

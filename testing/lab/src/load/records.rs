@@ -27,9 +27,29 @@ pub(crate) struct Records {
     pub(crate) logins_us: Vec<u32>,
     /// The same for returning clients, until their players answered, and when each was due.
     pub(crate) wakes_us: Vec<(Time, u32)>,
-    /// Messages that were due after the warm-up, and were answered.
-    pub(crate) answered: u64,
+    pub(crate) answers: Answers,
     pub(crate) streams: Streams,
+}
+
+/// How many first answers came in each millisecond.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Answers(Vec<(Time, u32)>);
+
+impl Answers {
+    pub(crate) fn count(&mut self, arrival: Time) {
+        let millisecond = Time(arrival.0 - arrival.0 % 1000);
+        match self.0.last_mut() {
+            Some((last, count)) if *last == millisecond => *count += 1,
+            _ => self.0.push((millisecond, 1)),
+        }
+    }
+
+    /// The rate between two times. An overloaded cluster gives many answers after its run's end.
+    pub(crate) fn per_second(&self, from: Time, until: Time) -> f64 {
+        let within = self.0.iter().filter(|(at, _)| (from..until).contains(at));
+        let answers: f64 = within.map(|(_, count)| f64::from(*count)).sum();
+        answers / until.since(from).as_secs_f64().max(1e-3)
+    }
 }
 
 /// What happened to connections.
@@ -106,11 +126,20 @@ impl Records {
         self.lags_us.extend(other.lags_us);
         self.logins_us.extend(other.logins_us);
         self.wakes_us.extend(other.wakes_us);
-        self.answered += other.answered;
+        self.answers.0.extend(other.answers.0);
         self.streams.moved += other.streams.moved;
         self.streams.resumes += other.streams.resumes;
         self.streams.handovers += other.streams.handovers;
         self.streams.dials += other.streams.dials;
         self.streams.failed_dials += other.streams.failed_dials;
     }
+}
+
+#[test]
+fn answers_that_come_after_the_measured_time_add_nothing_to_its_rate() {
+    let mut answers = Answers::default();
+    for micros in [900_000, 1_000_100, 1_000_200, 2_500_000, 3_000_000, 9_000_000] {
+        answers.count(Time(micros));
+    }
+    assert_eq!(answers.per_second(Time(1_000_000), Time(3_000_000)), 1.5);
 }

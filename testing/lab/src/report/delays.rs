@@ -84,6 +84,11 @@ impl<'a> Delays<'a> {
         of(near.filter(|delay| delay.arrival() >= from).max_by_key(|delay| delay.micros), 1.0)
     }
 
+    /// The median delay of the messages that were due in this time.
+    pub(super) fn median_between(&self, from: Time, until: Time) -> f64 {
+        of(self.between(from, until), 0.5)
+    }
+
     /// How long after `from` the first of five good seconds in a row began.
     pub(super) fn recovered_s(&self, from: Time) -> Option<f64> {
         const GOOD_P99_MS: f64 = 100.0;

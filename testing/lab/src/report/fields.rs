@@ -50,6 +50,7 @@ pub struct Report {
 #[derive(Debug, Serialize)]
 pub struct ClusterReport {
     pub nodes: u64,
+    pub start_s: Option<f64>,
     pub actors: u64,
     pub streams: u64,
     pub directory: DirectoryKind,
@@ -158,6 +159,7 @@ pub struct DirectoryReport {
 #[derive(Debug, Serialize)]
 pub struct Faults {
     pub count: u64,
+    pub p50_ms: f64,
     pub worst_delay_max_ms: f64,
     pub false_deaths: usize,
     pub rewinds: usize,

@@ -116,8 +116,11 @@ fn faults(
     let relief = history.squeezes.iter().map(|squeeze| squeeze.until).max();
     // A message that was never answered has no delay, and would make its second look good.
     let relief = relief.filter(|_| records.findings.errors[&Check::Unanswered] == 0);
+    let faults = history.marks.iter().filter(|mark| mark.kind == MarkKind::Fault);
+    let span = history.first_fault.zip(faults.map(|mark| mark.until).max());
     Faults {
         count: history.faults,
+        p50_ms: span.map_or(0.0, |(from, until)| delays.median_between(from, until)),
         worst_delay_max_ms: history.first_fault.map_or(0.0, |at| delays.worst_between(at, NEVER)),
         false_deaths,
         rewinds: records.rewinds.len(),
@@ -131,11 +134,12 @@ fn faults(
 }
 
 fn cluster_report(
-    Outcome { census, population, .. }: &Outcome,
+    Outcome { census, population, history, .. }: &Outcome,
     setting: &Setting,
 ) -> ClusterReport {
     ClusterReport {
         nodes: census.nodes,
+        start_s: history.start.map(|took| took.as_secs_f64()),
         actors: census.actors,
         streams: census.streams,
         directory: setting.plan.directory,
@@ -241,7 +245,7 @@ fn directory(outcome: &Outcome, quiet_until: Time) -> DirectoryReport {
     }
 }
 
-fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
+fn cost(Outcome { records, watch, timed: (zero, _), .. }: &Outcome) -> Cost {
     let first = watch.readings.iter().find(|reading| reading.at >= *zero);
     let last = watch.readings.last();
     let mut cores = first.zip(last).map(|(a, b)| cores_between(a, b)).unwrap_or_default();
@@ -251,7 +255,8 @@ fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
     let written = |reading: &Reading| {
         reading.nodes.iter().chain(&reading.store).map(|usage| usage.written_bytes).sum::<u64>()
     };
-    let messages_per_s = records.answered as f64 / end.since(*zero).as_secs_f64().max(1e-3);
+    let messages_per_s =
+        first.zip(last).map_or(0.0, |(a, b)| records.answers.per_second(a.at, b.at));
     let largest = |bytes: fn(&Usage) -> u64| {
         last.into_iter().flat_map(|reading| &reading.nodes).map(bytes).max().unwrap_or(0) as f64
             / MB
@@ -259,7 +264,7 @@ fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
     let cpu_us = (cores.nodes + cores.directory + cores.store) * 1e6;
     Cost {
         messages_per_s,
-        cpu_us_per_message: if records.answered == 0 { 0.0 } else { cpu_us / messages_per_s },
+        cpu_us_per_message: if messages_per_s > 0.0 { cpu_us / messages_per_s } else { 0.0 },
         rss_mb_per_node: largest(|usage| usage.peak_rss_bytes),
         disk_mb_written: first.zip(last).map_or(0, |(a, b)| written(b).saturating_sub(written(a)))
             as f64

@@ -12,6 +12,8 @@ use crate::{
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct History {
+    /// From the first node's start until the cluster had settled.
+    pub(crate) start: Option<Duration>,
     pub(crate) windows: Vec<Window>,
     pub(crate) marks: Vec<Mark>,
     pub(crate) excuses: Vec<Excuse>,

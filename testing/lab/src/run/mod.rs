@@ -150,6 +150,7 @@ fn plan_for(workload: &Workload, options: &Options) -> Result<Plan> {
     let store_delay = Duration::from_millis(workload.cluster.snapshot_delay_ms);
     let mut plan = Plan { nodes, tls, store_delay, ..options.plan.clone() };
     plan.network = options.network.or(workload.cluster.network).unwrap_or(plan.network);
+    plan.zones = workload.cluster.zones.map_or(plan.zones, usize::from);
     plan.balancer_notice_s = workload.cluster.balancer_notice_s;
     plan.client_round_trip = Duration::from_millis(workload.cluster.client_rtt_ms);
     let hits_store = |event: &Event| matches!(event.action, Action::Snapshots { .. });
@@ -273,6 +274,7 @@ impl Run<'_> {
     fn prepare(&self) -> Result<Arc<Generators>> {
         let Self { cluster, options, backend, population, .. } = self;
         stage(&format!("starting {} nodes", cluster.plan().nodes), || cluster.wait_settled())?;
+        self.history.lock().start = Some(cluster.age());
         let seed = async {
             self.connect_backend().await?;
             backend.seed_all().await?;

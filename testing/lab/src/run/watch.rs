@@ -178,6 +178,9 @@ impl Watch {
 
     fn note_run(&mut self, status: &NodeStatus, asked: Time) {
         if let Ok(node) = cluster::number(&status.name) {
+            if status.restarted_because.is_some() {
+                self.incarnations.see_restarted(node as u32, clock::now());
+            }
             self.incarnations.see(node as u32, status.id, asked, clock::now());
         }
     }

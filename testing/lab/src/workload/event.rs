@@ -129,6 +129,8 @@ pub(crate) enum Action {
 pub(crate) enum Pick {
     #[default]
     Random,
+    /// Nodes of one and the same zone.
+    Zone,
     Busiest,
     Hosting(String),
     MoveSource,
@@ -186,11 +188,12 @@ impl TryFrom<String> for Pick {
     fn try_from(text: String) -> Result<Self, Self::Error> {
         match text.as_str() {
             "random" => Ok(Self::Random),
+            "zone" => Ok(Self::Zone),
             "busiest" => Ok(Self::Busiest),
             "move_source" => Ok(Self::MoveSource),
             "move_target" => Ok(Self::MoveTarget),
             _ => (text.strip_prefix("hosting:").map(|block| Self::Hosting(block.into())))
-                .ok_or("pick is random, busiest, hosting:BLOCK, move_source or move_target"),
+                .ok_or("pick is random, zone, busiest, hosting:BLOCK, move_source or move_target"),
         }
     }
 }

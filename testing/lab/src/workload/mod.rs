@@ -61,6 +61,7 @@ pub(crate) struct ClusterBlock {
     pub(crate) balancer_notice_s: Option<u16>,
     #[serde(default)]
     pub(crate) client_rtt_ms: u64,
+    pub(crate) zones: Option<std::num::NonZeroUsize>,
 }
 
 impl ClusterBlock {

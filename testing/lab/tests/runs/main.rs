@@ -422,3 +422,11 @@ fn a_run_with_a_kill_passes_though_the_labs_clock_is_behind_the_wall() {
     lab.arg("run").arg(file).env("DECANT_LAB_BOOT_US", boot.as_micros().to_string());
     assert!(lab.status().unwrap().success());
 }
+
+#[test]
+fn broadcasts_that_come_in_pieces_pass_the_checks() {
+    let large = "state = 3000\ntimer_ms = 500\ntimer_broadcast = 16000";
+    let workload = Workload::parse(&SMALL.replace("state = 3000", large)).unwrap();
+    let report = run::run(workload, &options(NetworkKind::Best)).unwrap();
+    assert!(report.passed, "{report}");
+}

@@ -36,6 +36,11 @@ impl Director<'_> {
             let picked = match pick {
                 // The control has no moves to pick from.
                 Pick::Random | Pick::MoveSource | Pick::MoveTarget => random.choice(nodes),
+                Pick::Zone => {
+                    let zones = self.population.workload.cluster.zones.map_or(1, usize::from);
+                    let number = |node: &String| crate::cluster::number(node);
+                    nodes.into_iter().find(|node| number(node).is_ok_and(|it| it % zones == 0))
+                }
                 Pick::Busiest => {
                     let watch = self.watch.lock();
                     nodes.into_iter().max_by_key(|node| watch.recent_turns.get(node))
