@@ -131,6 +131,8 @@ pub enum DoorEvent {
     Traced(Tracer),
     /// The connection was accepted, or else why not.
     Probed(Result<(), String>),
+    /// Another program has deleted its route, or a rule that it needs. That is back, or else why not.
+    Repaired(Result<(), String>),
     /// `Open`, `Announce`, `Divert` or `Restore` failed, for this reason.
     Failed(String),
 }

@@ -44,6 +44,13 @@ pub enum Warning {
     #[error("door {door} is not served: {why}")]
     DoorNotServed { door: DoorId, why: String },
     #[error(
+        "another program deleted rules or routes that its doors need, and it has restored them; \
+         players wait each time, so find that program"
+    )]
+    RoutingRestored,
+    #[error("its doors' rules or routes may be gone, and it can't restore them: {why}")]
+    RoutingLost { why: String },
+    #[error(
         "at this pace the drain misses its deadline: {actors} actors and {connections} connections are left"
     )]
     DrainIsLate { actors: u64, connections: u64 },

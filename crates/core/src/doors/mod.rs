@@ -13,6 +13,7 @@ mod confirmation;
 mod departure;
 mod plan;
 mod planner;
+mod repairs;
 mod sizes;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ use self::arrival::Arrival;
 use self::departure::{Departure, Ending};
 use self::planner::Planner;
 pub(crate) use self::planner::{are_settled, status};
+use self::repairs::Repairs;
 use crate::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use crate::api::operator::{MoveStatus, Notice};
 use crate::cluster::door_record::{DoorRecord, is_gone};
@@ -75,6 +77,7 @@ pub(crate) struct Doors {
     lost: BTreeSet<DoorId>,
     planner: Planner,
     pub(crate) holds: HoldPoints,
+    pub(crate) repairs: Repairs,
 }
 
 /// The id of a move in statuses and hold points.
@@ -109,7 +112,8 @@ impl Doors {
 
     pub(crate) fn problems(&self, cx: &Context) -> impl Iterator<Item = String> {
         let unserved = self.here.values().filter_map(|door| door.address.failure.clone());
-        unserved.chain(self.departures().filter_map(|departure| departure.problem(cx)))
+        let unreachable = self.departures().filter_map(|departure| departure.problem(cx));
+        unserved.chain(unreachable).chain(self.repairs.problem(cx))
     }
 
     fn departures(&self) -> impl Iterator<Item = &Departure> {
@@ -205,6 +209,7 @@ impl Doors {
             DoorEvent::Counted(size) => {
                 return self.planner.sizes.note(ownership.door, *size as u64);
             }
+            DoorEvent::Repaired(result) => return self.repairs.note(cx, result.clone()),
             DoorEvent::Announced => address.announced(cx),
             DoorEvent::Failed(reason) if !is_restoring => {
                 address.failed(cx, ownership, reason.clone())

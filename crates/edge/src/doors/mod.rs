@@ -148,6 +148,7 @@ impl Doors {
                     .for_each(|it| it.checked(found_some, Instant::now()));
             }
             (Report::Probed(result), _) => DoorEvent::Probed(result.map_err(|it| it.to_string())),
+            (Report::Repaired(result), _) => DoorEvent::Repaired(result),
             (Report::Announced, _) => DoorEvent::Announced,
             (Report::Failed(error), _) => DoorEvent::Failed(error.to_string()),
             (Report::Delivering | Report::Diverted, _) => return,

@@ -4,9 +4,12 @@ use std::{
     collections::BTreeMap,
     io::{self, Read, Write},
     net::{SocketAddrV4, TcpStream},
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use decant_core::api::door::{DoorId, Ownership};
@@ -26,6 +29,8 @@ use crate::kernel::{
 const REPEATS_AFTER: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(950)];
 /// A probe that is lost is repeated by the protocol, so it need not wait for TCP to repeat it.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(900);
+/// How often the rules and routes are checked, since other programs may delete them.
+pub(crate) const REPAIR_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(super) enum Announcer {
@@ -54,6 +59,8 @@ pub(super) enum Report {
     HalfOpen(bool),
     Announced,
     Probed(io::Result<()>),
+    /// Its route or a rule was missing. It is back, or else why not.
+    Repaired(Result<(), String>),
     Failed(io::Error),
 }
 
@@ -89,14 +96,9 @@ impl Worker {
         registry.register(&mut bell, token, Interest::READABLE)?;
         let ((jobs, inbox), (outbox, reports)) = (mpsc::channel(), mpsc::channel());
         let reporter = Reporter { reports: outbox, bell: Arc::new(ring) };
-        let mut state = State { interface, announcer, reporter, hooks: BTreeMap::new() };
-        let thread = spawn("decant-doors", move || {
-            for (ownership, job) in inbox {
-                if let Err(error) = state.run(ownership, job) {
-                    state.reporter.report(ownership, Err(error));
-                }
-            }
-        })?;
+        let (hooks, routes) = Default::default();
+        let state = State { interface, announcer, reporter, hooks, routes };
+        let thread = spawn("decant-doors", move || state.work(&inbox))?;
         Ok(Self { jobs: Some(jobs), reports, bell, thread: Some(thread) })
     }
 
@@ -141,22 +143,62 @@ struct State {
     reporter: Reporter,
     /// The last run of the hook for each door, and whether it was an announcement.
     hooks: BTreeMap<DoorId, (JoinHandle<()>, bool)>,
+    /// The route that each open door must have.
+    routes: BTreeMap<DoorId, (Ownership, Route)>,
 }
 
 impl State {
+    fn work(mut self, inbox: &mpsc::Receiver<(Ownership, Job)>) {
+        let mut repair_at = Instant::now() + REPAIR_EVERY;
+        loop {
+            match inbox.recv_timeout(repair_at.saturating_duration_since(Instant::now())) {
+                Ok((ownership, job)) => {
+                    if let Err(error) = self.run(ownership, job) {
+                        self.reporter.report(ownership, Err(error));
+                    }
+                }
+                Err(RecvTimeoutError::Timeout) => {
+                    self.repair();
+                    repair_at = Instant::now() + REPAIR_EVERY;
+                }
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
+    }
+
+    fn repair(&self) {
+        if self.routes.is_empty() {
+            return;
+        }
+        let rules = netlink::add_rules(&self.interface);
+        for &(ownership, route) in self.routes.values() {
+            let result = match (&rules, &netlink::restore_route(*ownership.door.0.ip(), route)) {
+                (Ok(false), Ok(false)) => continue,
+                (Ok(_), Ok(_)) => Ok(()),
+                (Err(error), _) | (_, Err(error)) => Err(error.to_string()),
+            };
+            self.reporter.report(ownership, Ok(Report::Repaired(result)));
+        }
+    }
+
+    fn route(&mut self, ownership: Ownership, route: Route) -> io::Result<()> {
+        netlink::set_route(*ownership.door.0.ip(), route).map_err(cannot("set its route"))?;
+        self.routes.insert(ownership.door, (ownership, route));
+        Ok(())
+    }
+
     fn run(&mut self, ownership: Ownership, job: Job) -> io::Result<()> {
         let address = *ownership.door.0.ip();
-        let route = |route| netlink::set_route(address, route).map_err(cannot("set its route"));
         match job {
             Job::Deliver => {
-                route(Route::Deliver)?;
+                self.route(ownership, Route::Deliver)?;
                 self.reporter.report(ownership, Ok(Report::Delivering));
             }
             Job::Divert => {
                 let tap =
                     Tap::open(&self.interface, address).map_err(cannot("read its packets"))?;
                 self.reporter.report(ownership, Ok(Report::Tapped(tap)));
-                route(Route::Discard)?;
+                self.route(ownership, Route::Discard)?;
                 kernel::wait_for_packets_in_flight();
                 self.reporter.report(ownership, Ok(Report::Diverted));
             }
@@ -182,7 +224,9 @@ impl State {
                 Announcer::Hook(hook) => self.run_hook(hook, ownership, true)?,
             },
             Job::Close => {
-                route(Route::Discard)?;
+                let discarded = self.route(ownership, Route::Discard);
+                self.routes.remove(&ownership.door);
+                discarded?;
                 let announced =
                     self.hooks.get(&ownership.door).is_some_and(|(_, announced)| *announced);
                 if let (Announcer::Hook(hook), true) = (self.announcer.clone(), announced) {

@@ -17,11 +17,15 @@ const DOORS_TABLE: u32 = 0xdeca;
 const INJECTED_TABLE: u32 = 0xdecb;
 const RULE_PRIORITY: u32 = 100;
 const LOOPBACK_INDEX: u32 = 1;
+/// Rules and routes name the kernel as their maker, because systemd-networkd deletes all others that
+/// it didn't make itself.
+const MAKER: u8 = libc::RTPROT_KERNEL;
 
 const FRA_IIFNAME: u16 = 3;
 const FRA_PRIORITY: u16 = 6;
 const FRA_FWMARK: u16 = 10;
 const FRA_TABLE: u16 = 15;
+const FRA_PROTOCOL: u16 = 21;
 const FRA_IP_PROTO: u16 = 22;
 const FR_ACT_TO_TBL: u8 = 1;
 const INET: u8 = libc::AF_INET as u8;
@@ -37,45 +41,85 @@ pub(crate) enum Route {
     Discard,
 }
 
-/// Adds the rules that all doors need. They stay, and do nothing while no door is open.
-pub(crate) fn add_rules(interface: &str) -> io::Result<()> {
-    let name = [interface.as_bytes(), &[0]].concat();
+/// Adds those of the doors' rules that are missing, and says whether any were. They stay, and do
+/// nothing while no door is open.
+pub(crate) fn add_rules(interface: &str) -> io::Result<bool> {
+    let (name, mut added) = (c_string(interface), false);
     // ARP has no IP protocol, so it doesn't see these routes. ICMP is for finding the path's MTU.
     for protocol in [libc::IPPROTO_TCP, libc::IPPROTO_ICMP] {
-        add_rule(DOORS_TABLE, &[(FRA_IIFNAME, &name), (FRA_IP_PROTO, &[protocol as u8])])?;
+        let selectors = [(FRA_IIFNAME, &name[..]), (FRA_IP_PROTO, &[protocol as u8])];
+        added |= add_rule((RULE_PRIORITY, DOORS_TABLE), [0, 0], &selectors)?;
     }
-    add_rule(INJECTED_TABLE, &[(FRA_FWMARK, &INJECTED_MARK.to_ne_bytes())])?;
-    replace_route(INJECTED_TABLE, Ipv4Addr::UNSPECIFIED, 0, Route::Deliver)
+    let mark = [(FRA_FWMARK, &INJECTED_MARK.to_ne_bytes()[..])];
+    added |= add_rule((RULE_PRIORITY, INJECTED_TABLE), [0, 0], &mark)?;
+    let everything = (Ipv4Addr::UNSPECIFIED, 0);
+    Ok(added | is_new(write_route(INJECTED_TABLE, everything, Route::Deliver, libc::NLM_F_EXCL))?)
 }
 
-fn add_rule(table: u32, selectors: &[Attribute]) -> io::Result<()> {
-    let header = [INET, 0, 0, 0, 0, 0, 0, FR_ACT_TO_TBL, 0, 0, 0, 0];
-    let (table, priority) = (table.to_ne_bytes(), RULE_PRIORITY.to_ne_bytes());
-    let attributes = [&[(FRA_TABLE, &table[..]), (FRA_PRIORITY, &priority)], selectors].concat();
-    let flags = libc::NLM_F_CREATE | libc::NLM_F_EXCL;
-    match request(libc::NETLINK_ROUTE, libc::RTM_NEWRULE, flags, &header, &attributes) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-        result => result,
-    }
+/// Says whether the rule was missing. `prefixes` are the lengths of its destination and its source.
+pub(super) fn add_rule(
+    (priority, table): (u32, u32),
+    prefixes: [u8; 2],
+    selectors: &[Attribute],
+) -> io::Result<bool> {
+    let header = [INET, prefixes[0], prefixes[1], 0, 0, 0, 0, FR_ACT_TO_TBL, 0, 0, 0, 0];
+    let (table, priority) = (table.to_ne_bytes(), priority.to_ne_bytes());
+    let common = [(FRA_TABLE, &table[..]), (FRA_PRIORITY, &priority), (FRA_PROTOCOL, &[MAKER])];
+    let (attributes, flags) =
+        ([&common, selectors].concat(), libc::NLM_F_CREATE | libc::NLM_F_EXCL);
+    is_new(request(libc::NETLINK_ROUTE, libc::RTM_NEWRULE, flags, &header, &attributes))
 }
 
 pub(crate) fn set_route(door: Ipv4Addr, route: Route) -> io::Result<()> {
-    replace_route(DOORS_TABLE, door, 32, route)
+    write_route(DOORS_TABLE, (door, 32), route, libc::NLM_F_REPLACE)
 }
 
-fn replace_route(table: u32, to: Ipv4Addr, prefix: u8, route: Route) -> io::Result<()> {
-    let (table, to, loopback) = (table.to_ne_bytes(), to.octets(), LOOPBACK_INDEX.to_ne_bytes());
-    let mut attributes = vec![(libc::RTA_TABLE, &table[..]), (libc::RTA_DST, &to)];
+/// Adds the door's route if it has none, and says whether it had none.
+pub(crate) fn restore_route(door: Ipv4Addr, route: Route) -> io::Result<bool> {
+    is_new(write_route(DOORS_TABLE, (door, 32), route, libc::NLM_F_EXCL))
+}
+
+/// `mode` is `NLM_F_REPLACE` or `NLM_F_EXCL`.
+pub(super) fn write_route(
+    table: u32,
+    (to, prefix): (Ipv4Addr, u8),
+    route: Route,
+    mode: i32,
+) -> io::Result<()> {
+    let mut body =
+        encode(&[(libc::RTA_TABLE, &table.to_ne_bytes()), (libc::RTA_DST, &to.octets())]);
     let (scope, kind) = match route {
         Route::Deliver => {
-            attributes.push((libc::RTA_OIF, &loopback));
+            body.extend(encode(&[(libc::RTA_OIF, &LOOPBACK_INDEX.to_ne_bytes())]));
             (libc::RT_SCOPE_HOST, libc::RTN_LOCAL)
         }
         Route::Discard => (libc::RT_SCOPE_UNIVERSE, libc::RTN_BLACKHOLE),
     };
-    let header = [INET, prefix, 0, 0, 0, libc::RTPROT_STATIC, scope, kind, 0, 0, 0, 0];
-    let flags = libc::NLM_F_CREATE | libc::NLM_F_REPLACE;
-    request(libc::NETLINK_ROUTE, libc::RTM_NEWROUTE, flags, &header, &attributes)
+    let body = [&[INET, prefix, 0, 0, 0, MAKER, scope, kind, 0, 0, 0, 0], &body[..]].concat();
+    request(libc::NETLINK_ROUTE, libc::RTM_NEWROUTE, libc::NLM_F_CREATE | mode, &body, &[])
+}
+
+/// Whether a request with `NLM_F_EXCL` has made something that wasn't there.
+pub(super) fn is_new(result: io::Result<()>) -> io::Result<bool> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+pub(super) fn c_string(text: &str) -> Vec<u8> {
+    [text.as_bytes(), &[0]].concat()
+}
+
+/// Attributes as they follow a header, or are nested in another attribute.
+pub(super) fn encode(attributes: &[Attribute]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for (kind, value) in attributes {
+        bytes.extend([(4 + value.len() as u16).to_ne_bytes(), kind.to_ne_bytes()].as_flattened());
+        bytes.extend(*value);
+        bytes.resize(bytes.len().next_multiple_of(4), 0);
+    }
+    bytes
 }
 
 /// Sends one request, and waits until the kernel has carried it out.
@@ -86,12 +130,7 @@ pub(super) fn request(
     header: &[u8],
     attributes: &[Attribute],
 ) -> io::Result<()> {
-    let mut body = header.to_vec();
-    for (kind, value) in attributes {
-        body.extend([(4 + value.len() as u16).to_ne_bytes(), kind.to_ne_bytes()].as_flattened());
-        body.extend(*value);
-        body.resize(body.len().next_multiple_of(4), 0);
-    }
+    let body = [header, &encode(attributes)].concat();
     let mut socket = open(family)?;
     socket.send(&message(kind, flags | libc::NLM_F_ACK, &body))?;
     let mut answer = [0; HEADER_BYTES + 4];

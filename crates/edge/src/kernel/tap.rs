@@ -62,7 +62,9 @@ impl Tap {
             filter::IGNORE,
         ];
         let socket = packet_socket(interface, libc::ETH_P_IP, &program)?;
-        syscalls::set(&socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, &[TAP_BUFFER_BYTES])?;
+        // In a user namespace no capability lifts the limit of `net.core.rmem_max`.
+        syscalls::set(&socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, &[TAP_BUFFER_BYTES])
+            .or_else(|_| socket.set_recv_buffer_size(TAP_BUFFER_BYTES as usize))?;
         socket.set_nonblocking(true)?;
         Ok(Self(socket))
     }

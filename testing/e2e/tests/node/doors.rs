@@ -1,11 +1,11 @@
 //! Doors in real clusters, with plain clients, which would notice any break.
 
-use std::{collections::BTreeSet, thread, time::Duration};
+use std::{collections::BTreeSet, fs, thread, time::Duration};
 
 use decant_core::api::operator::{Command, DoorStatus, Parked, Phase};
 use decant_harness::{
     PATIENCE,
-    cluster::{Cluster, Cut, Disk, Plan},
+    cluster::{Cluster, Cut, Disk, Plan, tethered},
     crowd::Crowd,
     raw::RawClient,
 };
@@ -188,4 +188,44 @@ fn a_node_that_cannot_hold_doors_says_so_and_still_serves() {
     let cluster = Cluster::start(Plan { nodes: 1, ..Plan::new(GAME) }.with(&doors)).unwrap();
     assert!(cluster.log("n1").contains("so it holds no doors"));
     assert_eq!(RawClient::joined(&cluster, "n1", "counter/1").ask("add"), Ok(1));
+}
+
+#[test]
+fn a_node_restores_the_rules_and_routes_that_another_program_deletes_and_says_so() {
+    let Some(cluster) = start() else { return };
+    for (node, damage) in
+        [("n1", "rule del pref 100\n".repeat(3)), ("n2", "route flush table 57034\n".into())]
+    {
+        let mut player = player_at(&cluster, &doors_of(&cluster, node)[0].url, node);
+        assert_eq!(player.ask("add").unwrap(), 1);
+        cluster.network_of(node).unwrap().run("ip", &damage).unwrap();
+        assert_eq!(player.ask("add").unwrap(), 2);
+        eventually("it warns", || {
+            cluster
+                .status(node)
+                .ok()?
+                .warnings
+                .into_iter()
+                .find(|it| it.contains("has restored them"))
+        });
+    }
+}
+
+#[test]
+fn a_node_in_a_user_namespace_can_hold_doors() {
+    let Some(cluster) = start() else { return };
+    let (folder, ip) =
+        (cluster.data_dir("n1").with_file_name(""), cluster.admin_address("n1").ip());
+    cluster.kill("n1").unwrap();
+    let script = format!(
+        "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up; ip link add eth0 up type veth
+         ip address add {ip} dev eth0; exec {GAME} --config n1.toml 2>alone.log"
+    );
+    let mut command = tethered("unshare");
+    command.args(["--map-root-user", "--net", "sh", "-ec", &script]).current_dir(&folder);
+    let _node = cluster.spawn(command).unwrap();
+    let log = eventually("it has tested its doors", || {
+        fs::read_to_string(folder.join("alone.log")).ok().filter(|log| log.contains("doors"))
+    });
+    assert!(log.contains("a drain moves the sockets of doors"), "{log}");
 }

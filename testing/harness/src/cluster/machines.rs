@@ -217,6 +217,11 @@ impl Cluster {
         quota.set(cores)
     }
 
+    /// The network of the node's machine. On loopback that is the host's.
+    pub fn network_of(&self, node: &str) -> Result<Namespace> {
+        self.machine(node)?.lock().network.clone().context("it is switched off")
+    }
+
     /// The node's data folder.
     pub fn data_dir(&self, node: &str) -> PathBuf {
         self.site.scratch.path.join(node)

@@ -61,3 +61,5 @@ pub(crate) const DIVERT_TIMEOUT: Duration = secs(10);
 pub(crate) const SLOW_STEP: Duration = secs(3);
 /// Doors are also counted whenever the node's connections have changed by this fraction.
 pub(crate) const NOTABLE_CHANGE: f64 = 0.05;
+/// For how long a node's status tells that it has restored its routing.
+pub(crate) const REPAIR_SHOWN_FOR: Duration = secs(600);
