@@ -25,6 +25,9 @@ const NODES_ASKED: usize = 8;
 /// The pause before it asks again.
 const ASKING_GAP: Duration = Duration::from_secs(2);
 
+/// Why a node at its limit of connections isn't ready.
+pub(super) const FULL: &str = "full\n";
+
 #[derive(Default)]
 pub(super) struct Readiness {
     /// When the loop was last asked, and why the node wasn't ready then.
@@ -47,6 +50,7 @@ impl Node {
         let why = match self.status().await {
             Ok(NodeStatus { drain: Some(_), .. }) => Some("cordoned\n"),
             Ok(NodeStatus { health, .. }) if health.is_avoided => Some("sick\n"),
+            Ok(NodeStatus { ready: true, is_full: true, .. }) => Some(FULL),
             Ok(NodeStatus { ready: true, .. }) => {
                 self.leaves_logins_to_others().then_some("no keys\n")
             }

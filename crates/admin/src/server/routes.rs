@@ -107,10 +107,12 @@ async fn health(State(node): Here) -> (StatusCode, &'static str) {
 
 async fn readiness(State(node): Here, headers: HeaderMap) -> (StatusCode, &'static str) {
     // The `decant` command asks too, and is known by its token.
-    if !headers.contains_key(header::AUTHORIZATION) {
+    let is_probe = !headers.contains_key(header::AUTHORIZATION);
+    if is_probe {
         node.note_probe();
     }
-    match node.why_not_ready().await {
+    // A full node takes no clients, but it does take commands.
+    match node.why_not_ready().await.filter(|why| is_probe || *why != super::readiness::FULL) {
         Some(why) => (StatusCode::SERVICE_UNAVAILABLE, why),
         None => (StatusCode::OK, "ready\n"),
     }

@@ -159,6 +159,8 @@ pub struct Config {
     /// The size of the awake actors' states, as saved, beyond which a node takes no more from
     /// others.
     pub max_state_bytes: u64,
+    /// How many clients may be logged in at this node.
+    pub max_connections: u64,
     /// How long an actor with no client may be idle before it leaves memory.
     pub sleep_after: Duration,
     /// An idle actor that was used only once sleeps earlier, when others of this total size have
@@ -261,6 +263,7 @@ impl Default for Config {
             workers: 2,
             memory_bytes: 8 << 30,
             max_state_bytes: u64::MAX,
+            max_connections: u64::MAX,
             sleep_after: Duration::from_secs(30),
             max_idle_bytes: 32 << 20,
             checkpoint_interval: Duration::from_secs(4),

@@ -306,6 +306,9 @@ pub struct NodeStatus {
     pub cpu: f64,
     /// How many client connections it holds.
     pub connections: u64,
+    /// Whether it has room for no more of them.
+    #[serde(default)]
+    pub is_full: bool,
     /// Messages that wait for a turn.
     pub backlog: u64,
     /// Timers, results and letters whose turns couldn't run, and that wait with their actors.

@@ -75,9 +75,14 @@ pub(crate) struct Report {
     pub(crate) load: Load,
     pub(crate) capacity: Load,
     pub(crate) connections: u64,
+    pub(crate) max_connections: u64,
 }
 
 impl Report {
+    pub(crate) fn room_for_clients(&self) -> u64 {
+        self.max_connections.saturating_sub(self.connections)
+    }
+
     pub(crate) fn fullness_with(&self, more: Load) -> f64 {
         (self.load + more).fullness(self.capacity)
     }

@@ -10,8 +10,8 @@ use super::Node;
 use crate::api::client::ClientEvent;
 use crate::api::tuning::drains::TICKS_OF_THE_LAST_CALL;
 use crate::api::warning::Warning;
-use crate::gateway;
 use crate::ids::ConnectionId;
+use crate::{gateway, placer};
 
 impl Node {
     pub(super) fn handle_client(&mut self, id: ConnectionId, event: ClientEvent) {
@@ -52,7 +52,21 @@ impl Node {
 
     fn waits_only_for_clients(&self) -> bool {
         let is_replica = self.cx.view.writers_kept_by(&self.cx.me.name).next().is_some();
-        self.cx.view.reachable && !self.has_work() && !is_replica
+        self.cx.view.reachable
+            && !self.has_work()
+            && !is_replica
+            && self.too_little_room().is_none()
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.gateway.connection_count() >= self.cx.config.max_connections
+    }
+
+    /// The other nodes' room for clients, if the drain must wait for more. A node that will be killed
+    /// at its deadline can't wait.
+    pub(super) fn too_little_room(&self) -> Option<u64> {
+        self.cx.drain_deadline.filter(|it| !it.is_firm())?;
+        placer::room_for_clients(&self.cx).filter(|room| *room < self.gateway.connection_count())
     }
 
     /// What is left of the time that the load balancer is given to notice the drain.
@@ -72,7 +86,7 @@ impl Node {
         self.placement.drain.set_refusing(&mut self.cx, leaves);
         if self.is_stranded() && has_way_out {
             self.gateway.ask_all_to_hand_over(&mut self.cx);
-        } else if leaves {
+        } else if leaves && self.too_little_room() != Some(0) {
             self.close_clients();
             self.gateway.list_leavers(&mut self.cx);
         } else {
@@ -99,6 +113,12 @@ impl Node {
 
     /// Why the clients keep the drain from ending.
     pub(super) fn obstacle_of_clients(&self) -> Option<String> {
+        if let Some(room) = self.too_little_room() {
+            let clients = self.gateway.connection_count();
+            return Some(format!(
+                "{clients} clients must leave, and the other nodes have room for {room}; add a node or raise limits.connections"
+            ));
+        }
         self.drains_by_handover().then(|| self.gateway.obstacle(&self.cx)).flatten()
     }
 }

@@ -162,7 +162,9 @@ impl Node {
 
     fn report_load(&mut self, to: NodeId) {
         let (load, capacity) = (self.host.load(), Load::capacity(&self.cx.config));
-        let report = Report { load, capacity, connections: self.gateway.connection_count() };
+        let (connections, max_connections) =
+            (self.gateway.connection_count(), self.cx.config.max_connections);
+        let report = Report { load, capacity, connections, max_connections };
         self.cx.send(to, Traffic::Load(LoadMessage::Report(report)));
     }
 }

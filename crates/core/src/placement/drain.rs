@@ -40,6 +40,8 @@ pub(crate) struct Remains {
     pub(crate) working: bool,
     /// Whether it has doors that are to move.
     pub(crate) moves_sockets: bool,
+    /// Whether the other nodes lack room for its clients.
+    pub(crate) awaits_room: bool,
 }
 
 struct Run {
@@ -158,7 +160,7 @@ impl Drain {
         let stands_still = cx.peers.in_vain_for(Cargo::Shard) >= LONGEST_IN_VAIN;
         let run = self.run.as_mut().filter(|run| run.safe_at.is_none());
         let Some((run, deadline)) = run.zip(cx.drain_deadline.as_mut()) else { return };
-        if is_directory_out {
+        if is_directory_out || remains.awaits_room {
             deadline.pause(TICK);
         }
         let is_slow = |all: u64, left: u64, since: Instant| {

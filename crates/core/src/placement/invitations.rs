@@ -57,16 +57,17 @@ fn invite(cx: &mut Context, own: u64) -> u64 {
         others.filter_map(|node| Some((node, cx.peers.report(node)?.connections))).collect();
     let mean =
         (own + counts.iter().map(|(_, count)| count).sum::<u64>()) / (counts.len() as u64 + 1);
+    let wanted = mean.min(cx.config.max_connections);
     let (percent, slack) = cx.config.tuning.placement.too_few_clients;
-    if own + slack >= mean * percent / 100 {
+    if own + slack >= wanted * percent / 100 {
         return 0;
     }
     let surplus = |count: u64| count.saturating_sub(mean);
     let all: u64 = counts.iter().map(|(_, count)| surplus(*count)).sum();
     for (node, count) in counts.into_iter().filter(|(_, count)| *count > mean) {
         // Other nodes may be short too, and will ask for their parts.
-        let part = surplus(count) * (mean - own) / all;
+        let part = surplus(count) * (wanted - own) / all;
         cx.send(node, Traffic::Load(LoadMessage::Invite(part)));
     }
-    mean - own
+    wanted - own
 }

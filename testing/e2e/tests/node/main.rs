@@ -23,6 +23,7 @@ mod configuration;
 mod development;
 mod doors;
 mod extremes;
+mod full_nodes;
 mod links;
 mod membership;
 mod snapshots;

@@ -1,0 +1,37 @@
+//! Drains among nodes that have little room for clients.
+
+use decant_core::api::operator::Command;
+
+use super::stage::{SAVED, tell_with};
+use crate::agenda::SECOND;
+use crate::check::ensure;
+
+#[test]
+fn a_drain_closes_no_client_until_another_node_has_room_for_it() {
+    tell_with(
+        |plan| plan.config.max_connections = 1,
+        |world| {
+            (0..5).try_for_each(|host| world.sit_at(host, SAVED).map(drop))?;
+            world.order_drain(1, Command::Drain);
+            world.run_for(100 * SECOND)?;
+            let drain = world.drain_status(1)?;
+            let says_why = drain.blocked.as_ref().is_some_and(|it| it.contains("have room for 0"));
+            ensure!(says_why && drain.connections_cut == 0, Undisturbed, "{drain:?}");
+            let new = world.add_machine();
+            world.start(new);
+            world.until_safe(1, 200 * SECOND).map(drop)
+        },
+    );
+}
+
+#[test]
+fn a_node_that_will_be_killed_does_not_wait_for_room() {
+    tell_with(
+        |plan| plan.config.max_connections = 1,
+        |world| {
+            (0..5).try_for_each(|host| world.sit_at(host, SAVED).map(drop))?;
+            world.order_drain(1, Command::DrainWithin { ms: 8000 });
+            world.until_safe(1, 8 * SECOND).map(drop)
+        },
+    );
+}
