@@ -1,4 +1,4 @@
-# Tested: see ../README.md. It fits the API's schemas, and has not been applied to a cluster.
+# ../README.md says what was tested.
 #
 # It needs an etcd of your own (never the one behind Kubernetes), and the credentials:
 #   decant credentials keys --door play.example.com
@@ -24,17 +24,21 @@ metadata:
 data:
   start.sh: |
     set -eu
+    case $POD_IP in *:*) HOST="[$POD_IP]" ;; *) HOST=$POD_IP ;; esac
+    [ -z "$ZONE" ] || ZONE="zone = \"$ZONE\""
     cat > "$RUN/node.toml" <<END
     name = "$POD_NAME"
+    $ZONE
+    cores = $CORES
     data_dir = "$DATA"
     credentials.dir = "$DECANT_CREDENTIALS"
-    peers.listen = "$POD_IP:7400"
-    admin.listen = "$POD_IP:7480"
-    clients.listen = "$POD_IP:7443"
+    peers.listen = "$HOST:7400"
+    admin.listen = "$HOST:7480"
+    clients.listen = "$HOST:7443"
     # Less than the grace period. On spot machines, put the cloud's notice here, such as 15000.
     stop_within_ms = 90000
     balancer.url = "$PUBLIC_URL"
-    # The cloud's load balancer must notice within this time that a machine's pod is leaving.
+    # The readiness probe must fail, and the load balancer must notice that, within this time.
     balancer.notice_ms = 25000
     directory.etcd = [$ETCD]
     directory.ca = "/etc/decant/etcd/ca.crt"
@@ -60,6 +64,13 @@ apiVersion: v1
 kind: Service
 metadata:
   name: decant-clients
+  # These are for the AWS Load Balancer Controller. On another cloud, have the balancer fail a target
+  # within 10 s too, and leave a failed target's connections open.
+  annotations:
+    service.beta.kubernetes.io/aws-load-balancer-healthcheck-interval: "5"
+    service.beta.kubernetes.io/aws-load-balancer-healthcheck-timeout: "4"
+    service.beta.kubernetes.io/aws-load-balancer-healthcheck-unhealthy-threshold: "2"
+    service.beta.kubernetes.io/aws-load-balancer-target-group-attributes: "target_health_state.unhealthy.connection_termination.enabled=false,target_health_state.unhealthy.draining_interval_seconds=300"
 spec:
   type: LoadBalancer
   # Otherwise a connection passes through another machine, and breaks when that one is drained.
@@ -112,7 +123,16 @@ spec:
       terminationGracePeriodSeconds: 120
       automountServiceAccountToken: false
       enableServiceLinks: false
-      securityContext: { runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001 }
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+        seccompProfile: { type: RuntimeDefault }
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: { matchLabels: { app: decant } }
       # This keeps two nodes, and so two replicas of a log, off one machine.
       affinity:
         podAntiAffinity:
@@ -127,6 +147,9 @@ spec:
           env:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            # Where Kubernetes doesn't copy this label from the machine to its pods, the node has no zone.
+            - { name: ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } } }
+            - { name: CORES, valueFrom: { resourceFieldRef: { resource: requests.cpu } } }
             # This name must lead to the Service decant-clients, and door.pem must be valid for it.
             - { name: PUBLIC_URL, value: "wss://play.example.com/" }
             - { name: ETCD, value: '"https://etcd-0.etcd:2379", "https://etcd-1.etcd:2379", "https://etcd-2.etcd:2379"' }
@@ -134,18 +157,19 @@ spec:
             - { name: DATA, value: /var/lib/decant/node }
             - { name: RUN, value: /run/decant }
             # These two make `kubectl exec decant-0 -- decant status` work.
-            - { name: DECANT_ADMIN, value: "$(POD_IP):7480" }
+            - { name: DECANT_ADMIN, value: "$(POD_NAME):7480" }
             - { name: DECANT_CREDENTIALS, value: /etc/decant/credentials }
           ports:
             - { name: peers, containerPort: 7400 }
             - { name: clients, containerPort: 7443 }
             - { name: admin, containerPort: 7480 }
           # The load balancer is told of a terminating pod at once. What it still sends is delivered
-          # only while this probe passes, so the probe must take longer to fail than notice_ms.
+          # only while this probe passes, so the probe takes longer to fail than the balancer's checks: 14 s.
+          # After `decant drain` those checks begin only then, so both together must fit in notice_ms.
           readinessProbe:
             httpGet: { path: /readyz, port: admin, scheme: HTTPS }
             periodSeconds: 2
-            failureThreshold: 15
+            failureThreshold: 7
           # The node's own watchdog acts first, and knows which actor is to blame.
           livenessProbe:
             httpGet: { path: /healthz, port: admin, scheme: HTTPS }
@@ -153,6 +177,8 @@ spec:
           # No CPU limit: throttling stops the event loop for tens of milliseconds at a time.
           resources:
             requests: { cpu: "2", memory: 2Gi }
+            # The node sizes itself by this, or else by the whole machine.
+            limits: { memory: 2Gi }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -25,6 +25,7 @@ mod doors;
 mod extremes;
 mod full_nodes;
 mod links;
+mod manifest;
 mod membership;
 mod snapshots;
 mod stopping;
