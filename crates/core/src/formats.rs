@@ -71,7 +71,7 @@ fn objects_change_only_with_the_format() {
 fn what_peers_say_changes_only_with_their_version() {
     let layout = [layout::<PeerMessage>(), layout::<Connection>()];
     let advice = "raise PEER_VERSIONS, and go on speaking the last release's";
-    let pinned = (9, [0x2e1cc47720b8a60f, 0xa961d530caac5cb7]);
+    let pinned = (10, [0xfb8b61a16787ce0f, 0xa961d530caac5cb7]);
     assert_eq!((PEER_VERSIONS.1, layout), pinned, "{advice}; it is {layout:#x?}");
 }
 
