@@ -3,6 +3,7 @@
 //! A type is [`Data`] only if each of its values comes back equal from its bytes. So nothing is read
 //! back or checked after a turn. The log gets a [`patch`] against the state of the last good turn.
 
+mod carried;
 pub mod codec;
 pub mod collections;
 #[doc(hidden)]
@@ -15,6 +16,7 @@ mod local;
 mod model;
 mod opaque;
 pub mod patch;
+mod shadowed;
 pub mod shape;
 mod tree;
 
@@ -26,3 +28,4 @@ pub use fold::fold;
 pub use local::Local;
 pub use model::{Data, Empty, Key};
 pub use opaque::Opaque;
+pub use shadowed::{Frozen, Shadowed};

@@ -46,6 +46,20 @@ pub fn load<T: Data>(bytes: &[u8]) -> Result<T> {
     T::deserialize(&mut Reader::new(bytes, 0, Unknown::Refuse))
 }
 
+/// Loads what was saved from another type. It also fails if two elements or keys would become one.
+pub fn convert<T: Data>(bytes: &[u8]) -> Result<T> {
+    let count = |bytes: &[u8]| {
+        let mut reader = Reader::new(bytes, 0, Unknown::Refuse);
+        T::deserialize(&mut reader).map(|value| (value, reader.entries))
+    };
+    let ((value, entries), mut again) = (count(bytes)?, Vec::new());
+    save(&mut again, &{ value }, usize::MAX)?;
+    match count(&again)? {
+        (value, kept) if kept >= entries => Ok(value),
+        _ => Err(Error::new("two elements of a set or two keys of a map would become one")),
+    }
+}
+
 /// Appends any serde value with all of its fields, as a client gets it.
 pub fn write<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) -> Result {
     value.serialize(&mut Writer::new(out, usize::MAX).with_unused_fields())

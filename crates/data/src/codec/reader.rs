@@ -19,8 +19,13 @@ pub(crate) enum Unknown<'de> {
     /// It is an error, since to go on without it would lose it.
     Refuse,
     /// The root's are collected, each as the bytes of its name and its value. Others are refused.
-    #[expect(dead_code)]
     Carry(Vec<&'de [u8]>),
+}
+
+impl<'de> Unknown<'de> {
+    pub(crate) fn carried(&self) -> &[&'de [u8]] {
+        if let Self::Carry(fields) = self { fields } else { &[] }
+    }
 }
 
 pub(crate) struct Reader<'de> {
@@ -39,6 +44,8 @@ pub(crate) struct Reader<'de> {
     /// each after a slash, since serde has no other way to tell a reader of them.
     owner: &'static str,
     pub(crate) unknown: Unknown<'de>,
+    /// How many entries the lists, sets and maps so far have had.
+    pub(super) entries: u64,
 }
 
 impl<'de> Reader<'de> {
@@ -53,6 +60,7 @@ impl<'de> Reader<'de> {
             last: bytes,
             key: &[],
             owner: "",
+            entries: 0,
             unknown,
         }
     }
@@ -172,6 +180,14 @@ impl<'de> Reader<'de> {
         }
     }
 
+    /// A client may send a list of small numbers as bytes.
+    fn visit_list<V: Visitor<'de>>(&mut self, item: Item<'de>, to: V) -> Result<V::Value> {
+        match item {
+            Item::Bytes(bytes) => SeqDeserializer::new(bytes.iter().copied()).deserialize_any(to),
+            other => self.visit(other, to),
+        }
+    }
+
     fn visit<V: Visitor<'de>>(&mut self, item: Item<'de>, to: V) -> Result<V::Value> {
         match item {
             Item::List(count) => self.within::<V>(count, |entries| to.visit_seq(entries)),
@@ -259,7 +275,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     as_they_come! {
         deserialize_bool deserialize_char deserialize_str
         deserialize_string deserialize_bytes deserialize_byte_buf deserialize_unit
-        deserialize_identifier deserialize_map deserialize_any
+        deserialize_identifier deserialize_any
     }
 
     integers! {
@@ -327,16 +343,27 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         }
     }
 
-    /// A client may send a list of small numbers as bytes.
-    fn deserialize_seq<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
-        match self.take()? {
-            Item::Bytes(bytes) => SeqDeserializer::new(bytes.iter().copied()).deserialize_any(to),
-            other => self.visit(other, to),
+    fn deserialize_map<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        let item = self.take()?;
+        if let Item::Map(count) = item {
+            self.entries += u64::from(count);
         }
+        self.visit(item, to)
+    }
+
+    fn deserialize_seq<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        let item = self.take()?;
+        self.entries += match item {
+            Item::Bytes(bytes) => bytes.len() as u64,
+            Item::List(count) => count.into(),
+            _ => 0,
+        };
+        self.visit_list(item, to)
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, to: V) -> Result<V::Value> {
-        self.deserialize_seq(to)
+        let item = self.take()?;
+        self.visit_list(item, to)
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
@@ -345,7 +372,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         _: usize,
         to: V,
     ) -> Result<V::Value> {
-        self.deserialize_seq(to)
+        self.deserialize_tuple(0, to)
     }
 
     fn deserialize_struct<V: Visitor<'de>>(
@@ -442,7 +469,7 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, _: usize, to: V) -> Result<V::Value> {
-        self.contents()?.deserialize_seq(to)
+        self.contents()?.deserialize_tuple(0, to)
     }
 
     fn struct_variant<V: Visitor<'de>>(self, _: Names, to: V) -> Result<V::Value> {

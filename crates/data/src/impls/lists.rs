@@ -159,6 +159,10 @@ impl Data for Bytes {
         }
     }
 
+    fn std_elements(&self) -> usize {
+        self.len() / super::BYTES_IN_AN_ELEMENT
+    }
+
     /// Another release may have a `Blob` in its place.
     fn edit(&mut self, edit: Edit) -> Result {
         let mut bytes = Vec::from(std::mem::take(self));

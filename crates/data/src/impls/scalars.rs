@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use super::BYTES_IN_AN_ELEMENT;
 use crate::shape::{Builder, Format};
 use crate::{Data, Empty, Key};
 
@@ -84,7 +85,6 @@ keys! {
     () => |_| Format::Unit,
     bool => |_| Format::Bool,
     char => |_| Format::Char,
-    String => |_| Format::String,
     Box<str> => |_| Format::String,
     Arc<str> => |_| Format::String,
     IpAddr => |_| Format::String.restricted("IpAddr"),
@@ -127,3 +127,20 @@ impl<T: ?Sized + Send + Sync + 'static> Data for PhantomData<T> {
 }
 
 impl<T: ?Sized + Send + Sync + 'static> Key for PhantomData<T> {}
+
+impl Data for String {
+    fn format(_: &mut Builder) -> Format {
+        Format::String
+    }
+
+    #[inline]
+    fn same(&self, other: &Self) -> bool {
+        self == other
+    }
+
+    fn std_elements(&self) -> usize {
+        self.len() / BYTES_IN_AN_ELEMENT
+    }
+}
+
+impl Key for String {}

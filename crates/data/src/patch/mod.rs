@@ -22,6 +22,7 @@ mod writer;
 pub(crate) use self::reader::Deferred;
 pub use self::reader::{Edit, Element, Patch, Sort, Value, Values, read, span};
 pub use self::writer::{Elements, Keys, Members, Splices, Writer};
+use crate::codec::Unknown;
 use crate::{Data, Result, codec};
 
 const SET: u8 = 0;
@@ -54,4 +55,24 @@ pub fn set<T: Data>(out: &mut Vec<u8>, new: &T, most_bytes: usize) -> Result {
 /// Applies a patch. After an error the value may be partly changed.
 pub fn apply<T: Data>(value: &mut T, patch: &[u8]) -> Result {
     read(patch, |patch| patch.apply(value))
+}
+
+/// The same, with a choice of what becomes of unknown fields. It returns those that it has collected.
+pub(crate) fn apply_with<'a, T: Data>(
+    value: &mut T,
+    patch: &'a [u8],
+    unknown: Unknown<'a>,
+) -> Result<Unknown<'a>> {
+    let mut reader = reader::Reader { rest: patch, levels: 0, unknown };
+    reader.whole(|patch| patch.apply(value)).map(|()| reader.unknown)
+}
+
+/// The value that a patch sets, if it replaces the old one whole.
+pub(crate) fn new_value(patch: &[u8]) -> Option<&[u8]> {
+    patch.strip_prefix(&[SET])
+}
+
+/// The patch with these members, each as the bytes of its key and its own patch.
+pub(crate) fn of_members(members: &[&[u8]]) -> Vec<u8> {
+    [&[MEMBERS], &members.concat()[..], &[END]].concat()
 }
