@@ -19,8 +19,13 @@ pub(crate) enum Unknown<'de> {
     /// It is an error, since to go on without it would lose it.
     Refuse,
     /// The root's are collected, each as the bytes of its name and its value. Others are refused.
-    #[expect(dead_code)]
     Carry(Vec<&'de [u8]>),
+}
+
+impl<'de> Unknown<'de> {
+    pub(crate) fn carried(&self) -> &[&'de [u8]] {
+        if let Self::Carry(fields) = self { fields } else { &[] }
+    }
 }
 
 pub(crate) struct Reader<'de> {
@@ -39,6 +44,8 @@ pub(crate) struct Reader<'de> {
     /// each after a slash, since serde has no other way to tell a reader of them.
     owner: &'static str,
     pub(crate) unknown: Unknown<'de>,
+    /// How many entries the lists, sets and maps so far have had.
+    pub(super) entries: u64,
 }
 
 impl<'de> Reader<'de> {
@@ -53,6 +60,7 @@ impl<'de> Reader<'de> {
             last: bytes,
             key: &[],
             owner: "",
+            entries: 0,
             unknown,
         }
     }
@@ -60,6 +68,42 @@ impl<'de> Reader<'de> {
     fn any<V: Visitor<'de>>(&mut self, to: V) -> Result<V::Value> {
         let item = self.take()?;
         self.visit(item, to)
+    }
+
+    /// JSON has no other keys than texts, so a key may be an integer's digits.
+    #[inline]
+    fn integer<V: Visitor<'de>>(&mut self, to: V) -> Result<V::Value> {
+        let item = match self.take()? {
+            Item::Unsigned(number) => return to.visit_u64(number),
+            text @ Item::Text(digits) if self.last.len() == self.key.len() => {
+                parse_integer(digits).unwrap_or(text)
+            }
+            other => other,
+        };
+        self.visit(item, to)
+    }
+
+    /// Takes a number for a float that has this many bits of precision. Serde would round any.
+    fn float<V: Visitor<'de>>(&mut self, digits: u32, to: V) -> Result<V::Value> {
+        let fits = |it: u64| it.leading_zeros() + it.trailing_zeros() + digits >= u64::BITS;
+        let item = self.take()?;
+        let is_kept = match item {
+            Item::F32(number) => return to.visit_f32(number),
+            Item::F64(number) if digits == f64::MANTISSA_DIGITS => return to.visit_f64(number),
+            // Most clients have no narrower float, so theirs is rounded.
+            Item::F64(number) if number.is_finite() => match self.unknown {
+                Unknown::Skip => (number as f32).is_finite(),
+                _ => f64::from(number as f32) == number,
+            },
+            Item::Unsigned(number) => fits(number),
+            Item::Signed(number) => fits(number.unsigned_abs()),
+            _ => true,
+        };
+        if is_kept {
+            self.visit(item, to)
+        } else {
+            Err(Error::new("a number doesn't fit its float"))
+        }
     }
 
     #[inline]
@@ -136,6 +180,14 @@ impl<'de> Reader<'de> {
         }
     }
 
+    /// A client may send a list of small numbers as bytes.
+    fn visit_list<V: Visitor<'de>>(&mut self, item: Item<'de>, to: V) -> Result<V::Value> {
+        match item {
+            Item::Bytes(bytes) => SeqDeserializer::new(bytes.iter().copied()).deserialize_any(to),
+            other => self.visit(other, to),
+        }
+    }
+
     fn visit<V: Visitor<'de>>(&mut self, item: Item<'de>, to: V) -> Result<V::Value> {
         match item {
             Item::List(count) => self.within::<V>(count, |entries| to.visit_seq(entries)),
@@ -145,6 +197,13 @@ impl<'de> Reader<'de> {
             scalar => visit_scalar(scalar, to),
         }
     }
+}
+
+/// Takes only the one way to write each number, so that no two keys become one.
+fn parse_integer(digits: &[u8]) -> Option<Item<'static>> {
+    let digits = str::from_utf8(digits).ok()?;
+    let number = digits.parse::<i128>().ok().filter(|it| it.to_string() == digits)?;
+    number.try_into().map(Item::Unsigned).or(number.try_into().map(Item::Signed)).ok()
 }
 
 /// This is apart so that its frame isn't on the stack at each level.
@@ -179,7 +238,7 @@ macro_rules! integers {
                     (self.rest, self.wrappers) = (rest, 0);
                     to.visit_u8(*number)
                 }
-                _ => self.any(to),
+                _ => self.integer(to),
             }
         }
     )*};
@@ -214,9 +273,9 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     type Error = Error;
 
     as_they_come! {
-        deserialize_bool deserialize_f32 deserialize_f64 deserialize_char deserialize_str
+        deserialize_bool deserialize_char deserialize_str
         deserialize_string deserialize_bytes deserialize_byte_buf deserialize_unit
-        deserialize_identifier deserialize_map deserialize_any
+        deserialize_identifier deserialize_any
     }
 
     integers! {
@@ -227,6 +286,16 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     wide! {
         deserialize_u128 => visit_u128(u128),
         deserialize_i128 => visit_i128(i128),
+    }
+
+    #[inline]
+    fn deserialize_f32<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        self.float(f32::MANTISSA_DIGITS, to)
+    }
+
+    #[inline]
+    fn deserialize_f64<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        self.float(f64::MANTISSA_DIGITS, to)
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
@@ -274,16 +343,27 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         }
     }
 
-    /// A client may send a list of small numbers as bytes.
-    fn deserialize_seq<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
-        match self.take()? {
-            Item::Bytes(bytes) => SeqDeserializer::new(bytes.iter().copied()).deserialize_any(to),
-            other => self.visit(other, to),
+    fn deserialize_map<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        let item = self.take()?;
+        if let Item::Map(count) = item {
+            self.entries += u64::from(count);
         }
+        self.visit(item, to)
+    }
+
+    fn deserialize_seq<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        let item = self.take()?;
+        self.entries += match item {
+            Item::Bytes(bytes) => bytes.len() as u64,
+            Item::List(count) => count.into(),
+            _ => 0,
+        };
+        self.visit_list(item, to)
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, to: V) -> Result<V::Value> {
-        self.deserialize_seq(to)
+        let item = self.take()?;
+        self.visit_list(item, to)
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
@@ -292,7 +372,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         _: usize,
         to: V,
     ) -> Result<V::Value> {
-        self.deserialize_seq(to)
+        self.deserialize_tuple(0, to)
     }
 
     fn deserialize_struct<V: Visitor<'de>>(
@@ -301,7 +381,11 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         _: Names,
         to: V,
     ) -> Result<V::Value> {
-        self.owned_by(name, |reader| reader.any(to))
+        self.owned_by(name, |reader| match reader.take()? {
+            // In another release it may have been a unit struct.
+            Item::List(0) => reader.visit(Item::Map(0), to),
+            other => reader.visit(other, to),
+        })
     }
 
     fn deserialize_enum<V: Visitor<'de>>(
@@ -385,7 +469,7 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, _: usize, to: V) -> Result<V::Value> {
-        self.contents()?.deserialize_seq(to)
+        self.contents()?.deserialize_tuple(0, to)
     }
 
     fn struct_variant<V: Visitor<'de>>(self, _: Names, to: V) -> Result<V::Value> {

@@ -84,8 +84,8 @@ fn check_all(cluster: &Cluster, rows: u32) -> Result<()> {
     cluster.wait_settled()?;
     cluster.terminate("n3")?;
 
-    await_parked(cluster, 3)?;
-    decant(cluster, "parked retry --all").exits_with(0)?;
+    // A new build tries parked inputs again by itself.
+    await_parked(cluster, 0)?;
     for_each_kind!(check_actors(cluster, rows));
 
     // By now, images have new entries after their old snapshots.
@@ -138,15 +138,15 @@ fn check_session<const SORT: usize>(cluster: &Cluster) -> Result<()> {
     client.resume(Keepsake::<SORT>::at("awake").address(), binding);
     client.post(Some(1), "order", Order::AddRows(400));
     client.post(Some(2), "order", Order::Ring("unread".into()));
-    client.post(Some(3), "order", Order::AddRows(0));
     let answer = |to, rows: u64| typed::encode(&rows).map(|body| Delivery::Answer { to, body });
-    let push = Delivery::Push(typed::pack(&Order::Ring("unread".into()))?);
-    for expected in [answer(1, 400)?, push, answer(2, 400)?, answer(3, 402)?] {
+    let push = |words: &str| typed::pack(&Order::Ring(words.into())).map(Delivery::Push);
+    for expected in [answer(1, 400)?, push("unread")?, answer(2, 400)?, push("effect")?] {
         let next = client.wait_for(|frame| match frame {
             DoorFrame::Deliver { delivery, .. } => Some(delivery),
             _ => None,
         })?;
         ensure!(next == expected, "{next:?} came in place of {expected:?}");
     }
-    Ok(())
+    client.post(Some(3), "order", Order::AddRows(0));
+    check!(client.answer()? == 402, "a message was lost, or ran twice")
 }
