@@ -5,6 +5,7 @@ import { byteLength } from "./binary.js";
 import { Driver, type News, type Socket } from "./driver.js";
 import { DecantError } from "./error.js";
 import type { Failure } from "./frames.js";
+import { whenPageEnds } from "./page.js";
 import { DEFAULT_TIMING, type Timing } from "./session/api.js";
 import { Session } from "./session/session.js";
 
@@ -57,6 +58,11 @@ export class Client {
   #untold: Channel<any>[] = [];
   #settle = () => {};
   #isClosing = false;
+  /** Channels that are only dropped count against the player's limits until they expire. */
+  readonly #forgetPage = whenPageEnds(() => {
+    this.#driver.leaveAtOnce();
+    this.#fail({ code: "left", reason: "the page was closed" });
+  });
 
   /** Connects, and waits until a door has accepted the token. */
   static async connect(config: Config): Promise<Client> {
@@ -190,6 +196,7 @@ export class Client {
         return this.#update({ renewalFailure: { code: news.code, reason: news.reason } });
       case "failed": {
         const ended = new DecantError("session", news);
+        this.#forgetPage();
         for (const number of this.#channels.keys()) this.#end(number, ended);
         return this.#update({ node: undefined, ended });
       }

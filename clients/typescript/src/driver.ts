@@ -57,6 +57,13 @@ export class Driver {
     return call(this.session, performance.now());
   }
 
+  /** Leaves every channel before this call returns, since the page runs no later task. */
+  leaveAtOnce(): void {
+    this.#write(performance.now());
+    this.session.leaveAtOnce();
+    this.#write(performance.now());
+  }
+
   /** Why a channel is over whose end the game has yet to hear of, if it is. */
   comingEndOf(channel: number): DecantError | undefined {
     const isEnd = (it: SessionEvent) =>
@@ -86,7 +93,9 @@ export class Driver {
     if (deadline < this.#wakeAt || deadline === Infinity) {
       clearTimeout(this.#timer);
       this.#wakeAt = deadline;
-      if (deadline < Infinity) this.#timer = setTimeout(() => this.#wake(), deadline - now + 1);
+      // A background tab runs a timer only once a minute if another timer has set it.
+      const wake = () => inNextTask(() => this.#wake());
+      if (deadline < Infinity) this.#timer = setTimeout(wake, deadline - now + 1);
     }
   }
 

@@ -124,3 +124,36 @@ test("a new token does not overtake the messages before it", async () => {
     bytes("04 01 01 00 01 6d 01 07  09 01 75  04 01 02 00 01 6d 01 08"),
   ]);
 });
+
+test("no timer is set from another, which a background tab would run once a minute", async (t) => {
+  const real = setTimeout;
+  const setFromTimer: boolean[] = [];
+  let isInTimer = false;
+  t.mock.method(globalThis, "setTimeout", (call: () => void, ms: number) => {
+    setFromTimer.push(isInTimer);
+    return real(() => {
+      isInTimer = true;
+      setImmediate(() => (isInTimer = false));
+      call();
+    }, ms);
+  });
+  using door = await start({}, { timing: { idleMs: 1 } });
+  while (!door.sent.some(([tag]) => tag === 0x08)) await nextTask();
+  assert.deepEqual(new Set(setFromTimer), new Set([false]));
+});
+
+test("a page that ends leaves its channels, behind the game's last messages", async (t) => {
+  const page = Object.assign(new EventTarget(), { onpagehide: null });
+  Object.assign(globalThis, { window: page });
+  t.after(() => Reflect.deleteProperty(globalThis, "window"));
+  const hide = (persisted: boolean) =>
+    page.dispatchEvent(Object.assign(new Event("pagehide"), { persisted }));
+  using door = await start({});
+  door.sent.length = 0;
+  hide(true);
+  page.addEventListener("pagehide", () => door.room.tell("m", 7));
+  page.dispatchEvent(new Event("beforeunload"));
+  hide(false);
+  assert.deepEqual(door.sent, [bytes("04 01 01 00 01 6d 01 07"), bytes("07 01")]);
+  assert.equal((await door.room.closed).code, "left");
+});

@@ -31,6 +31,10 @@ export class Channels {
     return this.#unreported > 0;
   }
 
+  get joined(): number[] {
+    return [...this.#states.keys()].filter((channel) => this.get(channel)?.binding !== undefined);
+  }
+
   add(actor: string, subscribe: boolean): ChannelState {
     const state = new ChannelState(++this.#last, actor, subscribe);
     this.#states.set(state.channel, state);

@@ -116,6 +116,11 @@ export class Session {
     if (state) this.#channels.update(state, () => state.leave());
   }
 
+  /** Leaves every channel that is joined, without waiting for anything. Call `fail` next. */
+  leaveAtOnce(): void {
+    this.#write(this.#channels.joined.map((channel) => ({ type: "leave", channel })));
+  }
+
   /** So much time has passed that `now` leaves out, as when the device has slept. */
   handleSleep(sleptMs: number): void {
     this.#sleptMs += sleptMs;

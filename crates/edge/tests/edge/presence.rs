@@ -132,3 +132,14 @@ fn a_pong_that_is_read_unannounced_counts() {
     });
     assert!(client.read().unwrap().is_ping());
 }
+
+#[test]
+fn a_client_that_only_listens_is_pinged_every_thirty_seconds_though_nobody_watches_it() {
+    let server = server();
+    let (mut client, _) = server.connect();
+    let began = Instant::now();
+    for seconds in [0..30, 30..60, 60..90] {
+        server.with(move |edge| seconds.for_each(|it| edge.flush(began + Duration::from_secs(it))));
+        assert!(client.read().unwrap().is_ping());
+    }
+}
