@@ -4,13 +4,12 @@
 //! Each follows another by becoming its clone, even if the two are the same. Otherwise nodes that were copied in vain would
 //! be compared again after every later turn.
 
-use std::iter;
 use std::sync::Arc;
 
 use super::blob::PAGE;
 use super::{Blob, List, Map, Set, Shared};
-use crate::impls::{diff_elements, edit_map, edit_set, pair_by_key};
-use crate::patch::{Edit, Element, Patch, Splices, Value, Writer, span};
+use crate::impls::{diff_elements, diff_words, edit_map, edit_set, pair_by_key};
+use crate::patch::{Edit, Element, Patch, Value, Writer, span};
 use crate::shape::{Builder, Format};
 use crate::{Data, Empty, Error, Key, Result};
 
@@ -146,7 +145,8 @@ impl Data for Blob {
             self.pages.0.try_for_each_gap(&old.pages.0, |gap| {
                 let pages = (gap.at..).zip(gap.new_rows().zip(gap.old_rows()));
                 let mut copied = pages.filter(|(_, (new, old))| !Arc::ptr_eq(&new.1, &old.1));
-                copied.try_for_each(|(page, (new, old))| diff_page(page * PAGE, &new.1, &old.1, to))
+                copied
+                    .try_for_each(|(page, (new, old))| diff_words(page * PAGE, &new.1, &old.1, to))
             })?;
             let both = self.len().min(old.len());
             to.splice(both, old.len() - both, &self.read(both..))
@@ -171,22 +171,6 @@ impl Data for Blob {
             Ok(())
         })
     }
-}
-
-/// Writes each run of words that differ, as far as both pages reach.
-fn diff_page(offset: usize, new: &[u8], old: &[u8], to: &mut Splices) -> Result {
-    const WORD: usize = 16;
-    let both = new.len().min(old.len());
-    let [(new_words, new_rest), (old_words, old_rest)] =
-        [new, old].map(|page| page[..both].as_chunks::<WORD>());
-    let words = iter::zip(new_words, old_words).map(|(new, old)| new != old);
-    let mut differs = words.chain([new_rest != old_rest]).enumerate();
-    while let Some((first, _)) = differs.find(|&(_, differs)| differs) {
-        let end = differs.find(|&(_, differs)| !differs).map_or(both, |(word, _)| word * WORD);
-        let run = &new[first * WORD..end];
-        to.splice(offset + first * WORD, run.len(), run)?;
-    }
-    Ok(())
 }
 
 impl<T: Data> Data for Shared<T> {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::patch::{Edit, Element, Elements, Value, Writer, span};
+use crate::patch::{Edit, Element, Elements, Splices, Value, Writer, span};
 use crate::shape::{Builder, Format};
 use crate::{Data, Empty, Error, Key, Result};
 
@@ -143,6 +143,22 @@ where
     }
 }
 
+/// Writes each run of words that differ, as far as both sides reach. They are the bytes from `offset` on.
+pub(crate) fn diff_words(offset: usize, new: &[u8], old: &[u8], to: &mut Splices) -> Result {
+    const WORD: usize = 16;
+    let both = new.len().min(old.len());
+    let [(new_words, new_rest), (old_words, old_rest)] =
+        [new, old].map(|side| side[..both].as_chunks::<WORD>());
+    let words = std::iter::zip(new_words, old_words).map(|(new, old)| new != old);
+    let mut differs = words.chain([new_rest != old_rest]).enumerate();
+    while let Some((first, _)) = differs.find(|&(_, differs)| differs) {
+        let end = differs.find(|&(_, differs)| !differs).map_or(both, |(word, _)| word * WORD);
+        let run = &new[first * WORD..end];
+        to.splice(offset + first * WORD, run.len(), run)?;
+    }
+    Ok(())
+}
+
 impl Data for Bytes {
     fn format(_: &mut Builder) -> Format {
         Format::Bytes
@@ -151,6 +167,17 @@ impl Data for Bytes {
     #[inline]
     fn same(&self, other: &Self) -> bool {
         std::ptr::eq::<[u8]>(&**self, &**other) || self == other
+    }
+
+    fn diff(&self, old: &Self, to: &mut Writer) -> Result {
+        if self.same(old) {
+            return Ok(());
+        }
+        let both = self.len().min(old.len());
+        to.bytes(|to| {
+            diff_words(0, self, old, to)?;
+            to.splice(both, old.len() - both, &self[both..])
+        })
     }
 
     fn follow(&mut self, new: &Self) {
@@ -163,7 +190,6 @@ impl Data for Bytes {
         self.len() / super::BYTES_IN_AN_ELEMENT
     }
 
-    /// Another release may have a `Blob` in its place.
     fn edit(&mut self, edit: Edit) -> Result {
         let mut bytes = Vec::from(std::mem::take(self));
         edit.bytes(|at, removed, new| {
