@@ -40,7 +40,7 @@ fn time<T>(mut job: impl FnMut(&mut Rng) -> T) -> f64 {
         let (start, mut calls) = (Instant::now(), 0);
         while start.elapsed() < Duration::from_millis(100) {
             (0..=calls).for_each(|_| drop(black_box(job(random))));
-            calls += calls + 1;
+            calls = 2 * calls + 1;
         }
         start.elapsed().as_secs_f64() * 1e6 / f64::from(calls)
     });

@@ -145,13 +145,6 @@ fn rows_in<K, V>(subtrees: &[Subtree<'_, K, V>]) -> usize {
 }
 
 impl<K, V> Node<K, V> {
-    fn rows(&self) -> &[(K, V)] {
-        match self {
-            Self::Leaf(rows) => rows,
-            Self::Inner(_) => unreachable!("only gaps of leaves are shown"),
-        }
-    }
-
     fn children(&self) -> &[Child<K, V>] {
         match self {
             Self::Leaf(_) => &[],

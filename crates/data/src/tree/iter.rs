@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::{mem, slice, vec};
 
-use super::{Node, Tree};
+use super::{Child, Node, Tree};
 
 impl<K, V> Tree<K, V> {
     pub(crate) fn iter(&self) -> Rows<'_, K, V> {
@@ -13,7 +13,7 @@ impl<K, V> Tree<K, V> {
     }
 
     pub(crate) fn range(&self, positions: Range<usize>) -> Rows<'_, K, V> {
-        Rows { tree: self, positions, front: [].iter(), back: [].iter() }
+        Rows { tree: self, positions, front: [].iter(), next_leaves: [].iter(), back: [].iter() }
     }
 }
 
@@ -31,14 +31,16 @@ impl<K: Clone, V: Clone> Tree<K, V> {
     }
 }
 
-/// Reads rows. It finds each leaf from the root, and so allocates nothing.
+/// Reads rows. It finds leaves from the root, and so allocates nothing.
 pub(crate) struct Rows<'a, K, V> {
     tree: &'a Tree<K, V>,
     /// The rows that are yet to come.
     positions: Range<usize>,
     /// Empty, or the rest of a leaf from the start of `positions`. It may reach past their end.
     front: slice::Iter<'a, (K, V)>,
-    /// The same for the other end.
+    /// Some of the leaves that follow `front`, which spare most searches from the root.
+    next_leaves: slice::Iter<'a, Child<K, V>>,
+    /// As `front`, for the other end.
     back: slice::Iter<'a, (K, V)>,
 }
 
@@ -55,15 +57,23 @@ impl<'a, K, V> Iterator for Rows<'a, K, V> {
     fn next(&mut self) -> Option<Self::Item> {
         let at = self.positions.next()?;
         if self.front.len() == 0 {
-            let (leaf, within) = self.tree.leaf_of(at);
-            self.front = leaf[within..].iter();
+            if let Some(leaf) = self.next_leaves.next() {
+                self.front = leaf.node.rows().iter();
+            } else {
+                let place = self.tree.place_of(at);
+                (self.front, self.next_leaves) =
+                    (place.leaf[place.within..].iter(), place.next_leaves.iter());
+            }
         }
         self.front.next()
     }
 
     fn nth(&mut self, skipped: usize) -> Option<Self::Item> {
         self.positions.start += skipped.min(self.positions.len());
-        self.front = self.front.as_slice().get(skipped..).unwrap_or_default().iter();
+        match self.front.as_slice().get(skipped..) {
+            Some(rest) => self.front = rest.iter(),
+            None => (self.front, self.next_leaves) = Default::default(),
+        }
         self.next()
     }
 
@@ -77,8 +87,8 @@ impl<K, V> DoubleEndedIterator for Rows<'_, K, V> {
     fn next_back(&mut self) -> Option<Self::Item> {
         let at = self.positions.next_back()?;
         if self.back.len() == 0 {
-            let (leaf, within) = self.tree.leaf_of(at);
-            self.back = leaf[..=within].iter();
+            let place = self.tree.place_of(at);
+            self.back = place.leaf[..=place.within].iter();
         }
         self.back.next_back()
     }

@@ -43,6 +43,15 @@ pub(crate) struct Child<K, V> {
     node: Arc<Node<K, V>>,
 }
 
+/// Where a row is.
+struct Place<'a, K, V> {
+    leaf: &'a [(K, V)],
+    /// The row's position in `leaf`.
+    within: usize,
+    /// The leaves that follow `leaf` under its parent.
+    next_leaves: &'a [Child<K, V>],
+}
+
 impl<K, V> Tree<K, V> {
     pub(crate) const fn new() -> Self {
         Self { root: None, len: 0 }
@@ -53,25 +62,30 @@ impl<K, V> Tree<K, V> {
     }
 
     pub(crate) fn get(&self, at: usize) -> Option<&(K, V)> {
-        (at < self.len).then(|| self.leaf_of(at)).map(|(rows, within)| &rows[within])
+        (at < self.len).then(|| self.place_of(at)).map(|place| &place.leaf[place.within])
     }
 
     pub(crate) fn last(&self) -> Option<&(K, V)> {
         self.get(self.len.checked_sub(1)?)
     }
 
-    /// The leaf that holds row `at`, and that row's position in the leaf.
-    fn leaf_of(&self, mut at: usize) -> (&[(K, V)], usize) {
+    fn place_of(&self, mut at: usize) -> Place<'_, K, V> {
         let mut node = self.root.as_deref().expect("a tree with rows has a root");
+        let mut next_leaves: &[_] = &[];
         loop {
             match node {
-                Node::Leaf(rows) => return (rows, at),
-                Node::Inner(children) => node = &children[descend(children, &mut at)].node,
+                Node::Leaf(leaf) => return Place { leaf, within: at, next_leaves },
+                Node::Inner(children) => {
+                    let index = descend(children, &mut at);
+                    (node, next_leaves) = (&children[index].node, &children[index + 1..]);
+                }
             }
         }
     }
 
     /// The row with this key and its position, or else the position at which it belongs.
+    ///
+    /// It scans each node, because a binary search would wait for one cache miss after another.
     #[inline]
     pub(crate) fn search<Q: Ord + ?Sized>(&self, key: &Q) -> Result<(usize, &(K, V)), usize>
     where
@@ -81,13 +95,15 @@ impl<K, V> Tree<K, V> {
         loop {
             match node {
                 Node::Leaf(rows) => {
-                    return match rows.binary_search_by(|row| row.0.borrow().cmp(key)) {
-                        Ok(at) => Ok((before + at, &rows[at])),
-                        Err(at) => Err(before + at),
-                    };
+                    let at = rows.iter().take_while(|row| row.0.borrow() < key).count();
+                    let row = rows.get(at).filter(|row| row.0.borrow() == key);
+                    return row.map(|row| (before + at, row)).ok_or(before + at);
                 }
                 Node::Inner(children) => {
-                    let index = children[1..].partition_point(|child| child.first.borrow() <= key);
+                    let index = children[1..]
+                        .iter()
+                        .take_while(|child| child.first.borrow() <= key)
+                        .count();
                     before += rows_under(&children[..index]);
                     node = &children[index].node;
                 }
@@ -266,6 +282,13 @@ impl<K, V> Node<K, V> {
         match self {
             Self::Leaf(rows) => (rows.len(), Self::LEAF_ROWS),
             Self::Inner(children) => (children.len(), FANOUT),
+        }
+    }
+
+    fn rows(&self) -> &[(K, V)] {
+        match self {
+            Self::Leaf(rows) => rows,
+            Self::Inner(_) => unreachable!("only a leaf has rows"),
         }
     }
 
