@@ -5,8 +5,9 @@ export PATH := $(CURDIR)/target/tools/bin:$(CURDIR)/target/node/node_modules/.bi
 .PHONY: build check test clients networks packages dependencies simulate mutants audit demo
 .PHONY: lint formatting clippy rustdoc test-kit mutant-patches build-tools lab-tools test-tools
 
+# Link-time optimization generates a whole node anew for each program, so this builds only these two.
 build: lab-tools
-	cargo build --release --locked
+	cargo build --release --locked --bin decant --bin decant-lab
 
 # The protocol's own tests, the simulator and the model. They start no process and need no root.
 check: lint
