@@ -24,3 +24,4 @@ pub use problem::Problem;
 pub use server::{NodeHandle, Options, Reloader, Server};
 pub use tls::Tls;
 pub use token::AdminToken;
+pub use warnings::LARGE_CLUSTER;

@@ -8,7 +8,7 @@ use decant_core::api::{
 };
 
 /// From about a rack's worth of nodes on, some are likely to share a fault and a log.
-const LARGE_CLUSTER: usize = 20;
+pub const LARGE_CLUSTER: usize = 20;
 
 pub(crate) fn warnings(cluster: &ClusterStatus) -> Vec<String> {
     let active = cluster.members.iter().filter(|member| member.standing == Standing::Active);

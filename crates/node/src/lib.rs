@@ -66,8 +66,7 @@ struct Arguments {
     /// The node's configuration
     #[arg(long, value_name = "FILE", group = "mode")]
     config: Option<PathBuf>,
-    // The same switch as `Config::supervised`, which says why it is off by default.
-    /// Something starts this node by itself, so an operator's drain must outlast the process
+    /// Keep an operator's drain through a restart, even if the file says `supervised = false`
     #[arg(long, conflicts_with = "dev")]
     supervised: bool,
     // It needs no etcd, store or keys, which is a gain that wasn't measured. It is off by default

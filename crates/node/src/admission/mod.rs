@@ -7,6 +7,7 @@ mod members;
 mod release;
 mod schema;
 mod snapshots;
+mod zones;
 
 use std::{
     io,
@@ -90,7 +91,13 @@ impl Admission {
             return gate.inbox.post(Input::Failed(io::Error::other(error)));
         }
         gate.open();
+        let check_zone = async {
+            if let Err(why) = zones::require_zone_once_joined(directory, &me).await {
+                gate.inbox.post(Input::Failed(io::Error::other(Error::from(why))));
+            }
+        };
         tokio::join!(
+            check_zone,
             members::answer_calls(directory, &me, (&gate.roll_call, &gate.inbox), health),
             members::give_signs(directory, &self.store.objects, &me),
         );
@@ -105,6 +112,7 @@ impl Admission {
             }
         };
         members::require_enough_replicas(directory, me)?;
+        zones::require_zone(directory, me)?;
         if !self.allows_rollback {
             release::require_readable_states(directory, me, data_dir)?;
         }

@@ -78,16 +78,15 @@ pub struct Config {
     pub(crate) allow_rollback: bool,
     /// Keeps an operator's drain through a kill or a reboot, so that "safe to switch off" stays
     /// true. When five drained nodes came back active and were then removed, 190 of 800 actors lost
-    /// a write. It is off by default because a start by hand is how an operator asks to have a node
-    /// back. Turn it on wherever systemd, Kubernetes or the like starts the node. See
-    /// `journal/bug-drained-node-comes-back.md`.
-    #[serde(default)]
+    /// a write. Turn it off only where each start is a wish to have the node back, as in a test
+    /// rig. See `journal/bug-drained-node-comes-back.md`.
+    #[serde(default = "on")]
     pub(crate) supervised: bool,
     /// How long after SIGTERM the node may be killed.
     #[serde(default = "default_stop_within_ms")]
     pub(crate) stop_within_ms: std::num::NonZeroU64,
     pub(crate) cores: Option<std::num::NonZeroUsize>,
-    #[serde(default = "default_tls")]
+    #[serde(default = "on")]
     pub(crate) tls: bool,
     pub(crate) peers: Endpoint,
     pub(crate) clients: Clients,
@@ -132,7 +131,7 @@ fn default_max_actors() -> u64 {
     1_000_000
 }
 
-fn default_tls() -> bool {
+fn on() -> bool {
     true
 }
 
