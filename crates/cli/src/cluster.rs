@@ -2,7 +2,6 @@
 
 use std::{
     cell::RefCell,
-    fs,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -38,7 +37,7 @@ pub(crate) struct Access {
 impl Access {
     pub(crate) fn read(&self, name: impl AsRef<Path>) -> Result<String, Failure> {
         let path = self.credentials.join(name);
-        fs::read_to_string(&path).map_err(|error| {
+        decant_credentials::read_text(&path).map_err(|error| {
             let why = Kind::Usage.because(format!("{}: {error}", path.display()));
             why.and("Name the cluster's credentials with --credentials or DECANT_CREDENTIALS.")
         })

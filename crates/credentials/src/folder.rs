@@ -156,7 +156,7 @@ impl Credentials {
     pub fn read(folder: &Path) -> Result<Self, CredentialsError> {
         let read = |name| {
             let path = folder.join(name);
-            fs::read_to_string(&path).map_err(|why| CredentialsError::File(path, why))
+            crate::read_text(&path).map_err(|why| CredentialsError::File(path, why))
         };
         Ok(Self {
             ca: read(file::CA)?,

@@ -23,6 +23,8 @@ const SECRET_DIGITS: usize = 64;
 pub const END_MARK: &str = "# end";
 /// A shorter secret could be guessed from any one token.
 const MIN_SECRET_BYTES: usize = 32;
+/// How much of a key's hash names it.
+pub(crate) const FINGERPRINT_BYTES: usize = 8;
 /// Allows for a clock that is behind the issuer's.
 const LEEWAY_SECONDS: u64 = 5;
 
@@ -39,9 +41,15 @@ pub enum BadKey {
     #[error("a secret needs {MIN_SECRET_BYTES} bytes or more")]
     ShortSecret,
     #[error(
-        "a secret of `decant credentials` has {SECRET_DIGITS} digits, so this one is cut short"
+        "a secret of `decant credentials` has {SECRET_DIGITS} digits, so this one is cut short or has more behind it"
     )]
     CutSecret,
+    #[error(
+        "with credentials.token_key_is_secret the whole file is one secret, so none can be added to it"
+    )]
+    SeveralSecrets,
+    #[error("line {line} is not JSON")]
+    Json { line: usize },
     #[error(
         "this is no public key in PEM or JWK form, and no secret of `decant credentials`; \
          if it is a secret of your own, set credentials.token_key_is_secret = true"
@@ -69,7 +77,6 @@ impl Keys {
         let text = String::from_utf8_lossy(file.as_ref());
         let text = text.trim_start_matches('\u{feff}').trim();
         let text = text.strip_suffix(END_MARK).unwrap_or(text).trim_end();
-        let lines = || text.lines().map(str::trim).filter(|line| !line.is_empty());
         if text.contains("PRIVATE KEY-----") {
             Err(BadKey::Private)
         } else if text.contains("-----BEGIN") {
@@ -77,12 +84,8 @@ impl Keys {
             starts.map(|start| pem_key(&text[start..])).collect::<Result<_, _>>().map(Self)
         } else if text.starts_with('{') {
             Self::from_jwks(text.as_bytes())
-        } else if !text.is_empty() && lines().all(|line| line.starts_with(SECRET_PREFIX)) {
-            // Part of a secret would be a good key too, but another.
-            if lines().any(|line| line.len() < SECRET_PREFIX.len() + SECRET_DIGITS) {
-                return Err(BadKey::CutSecret);
-            }
-            let secrets = lines().map(|line| secret_key(line.as_bytes()));
+        } else if text.contains(SECRET_PREFIX) {
+            let secrets = own_secrets(text)?.into_iter().map(|it| secret_key(it.as_bytes()));
             secrets.collect::<Result<_, _>>().map(Self)
         } else if looks_public(file.as_ref()) {
             Err(BadKey::PublicAsSecret)
@@ -96,12 +99,17 @@ impl Keys {
         if looks_public(file.as_ref()) {
             return Err(BadKey::PublicAsSecret);
         }
-        Ok(Self(vec![secret_key(file.as_ref().trim_ascii())?]))
+        let secret = file.as_ref().trim_ascii();
+        if secret.ends_with(END_MARK.as_bytes()) {
+            return Err(BadKey::SeveralSecrets);
+        }
+        Ok(Self(vec![secret_key(secret)?]))
     }
 
     /// Reads a JWKS or one JWK. Keys that can't check signatures are skipped, as are secrets.
     pub fn from_jwks(json: &[u8]) -> Result<Self, BadKey> {
-        let document: Value = serde_json::from_slice(json).map_err(|_| BadKey::NoPublicKey)?;
+        let document: Value =
+            serde_json::from_slice(json).map_err(|why| BadKey::Json { line: why.line() })?;
         let all =
             document["keys"].as_array().map_or(std::slice::from_ref(&document), Vec::as_slice);
         if all.iter().any(|key| key.get("d").is_some()) {
@@ -173,7 +181,8 @@ impl Keys {
 impl Key {
     fn new(id: Option<String>, key: DecodingKey) -> Self {
         let hash = digest(&SHA256, essence(&key));
-        let fingerprint = hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")).collect();
+        let fingerprint =
+            hash.as_ref()[..FINGERPRINT_BYTES].iter().map(|byte| format!("{byte:02x}")).collect();
         Self { id, fingerprint, key }
     }
 
@@ -184,6 +193,36 @@ impl Key {
         let is_named = self.id.is_none() || header.kid.is_none() || self.id == header.kid;
         is_named && algorithms.contains(&header.alg)
     }
+}
+
+/// The secrets of `decant credentials` in a text that has nothing else but comments. There is at
+/// least one. Their length keeps them apart, since `cat` joins files that end in no line feed.
+pub(crate) fn own_secrets(text: &str) -> Result<Vec<&str>, BadKey> {
+    let mut secrets = Vec::new();
+    for line in text.split(['\n', '\r']) {
+        let mut rest = line;
+        loop {
+            rest = rest.trim_start().trim_start_matches('\u{feff}');
+            let after_mark = rest.strip_prefix(END_MARK);
+            rest = after_mark.filter(|it| it.starts_with(SECRET_PREFIX)).unwrap_or(rest);
+            if rest.is_empty() || rest.starts_with('#') {
+                break;
+            }
+            let is_first = secrets.is_empty();
+            let digits = rest.strip_prefix(SECRET_PREFIX);
+            let digits =
+                digits.ok_or(if is_first { BadKey::Unknown } else { BadKey::CutSecret })?;
+            // Part of a secret would be a good key too, but another.
+            let digits = digits.get(..SECRET_DIGITS).ok_or(BadKey::CutSecret)?;
+            if !digits.bytes().all(|it| it.is_ascii_hexdigit()) {
+                return Err(BadKey::CutSecret);
+            }
+            let (secret, after) = rest.split_at(SECRET_PREFIX.len() + SECRET_DIGITS);
+            secrets.push(secret);
+            rest = after;
+        }
+    }
+    if secrets.is_empty() { Err(BadKey::Unknown) } else { Ok(secrets) }
 }
 
 /// The part of a key that is the same in every form in which the key can be written.

@@ -6,7 +6,7 @@ use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use serde_json::{Map, Value};
 
-use crate::{BadKey, Keys, Provider, SECRET_PREFIX};
+use crate::{BadKey, Keys, Provider};
 
 /// Claims that only matter for checking a token. An actor keeps the rest for each of its sessions.
 const OF_NO_USE_TO_A_GAME: [&str; 7] = ["aud", "iat", "nbf", "jti", "nonce", "at_hash", "c_hash"];
@@ -70,12 +70,13 @@ pub struct Minter(EncodingKey);
 
 impl Minter {
     /// White space around the secret is not part of it, so that an editor can't change it. Of
-    /// several secrets of `decant credentials`, the one on the first line signs.
+    /// several secrets of `decant credentials`, the first signs.
     pub fn new(secret: impl AsRef<[u8]>) -> Result<Self, BadKey> {
-        let mut secret = secret.as_ref().trim_ascii();
-        if secret.starts_with(SECRET_PREFIX.as_bytes()) {
-            secret = secret.split(u8::is_ascii_whitespace).next().unwrap_or(secret);
-        }
+        let file = secret.as_ref();
+        let secret = match str::from_utf8(file).map(crate::keys::own_secrets) {
+            Ok(Ok(secrets)) => secrets[0].as_bytes(),
+            _ => file.trim_ascii(),
+        };
         EncodingKey::from_secret(secret).map(Self).map_err(|_| BadKey::ShortSecret)
     }
 

@@ -1,7 +1,5 @@
 //! What a node tells `decant doctor`, and the trials that it runs for it.
 
-use std::fs;
-
 use decant_admin::Checkup;
 use decant_directory::EtcdOptions;
 use decant_objects::Objects;
@@ -61,7 +59,8 @@ impl Examiner {
 /// Each under the key that names its file. A file may hold a private key too, which stays here.
 fn certificates(etcd: Option<&EtcdOptions>, secrets: &Secrets) -> Vec<(String, Vec<u8>)> {
     let peers = secrets.certificates.as_ref();
-    let for_etcd = etcd.and_then(|etcd| fs::read(&etcd.tls.as_ref()?.certificate).ok());
+    let for_etcd =
+        etcd.and_then(|etcd| decant_credentials::read_file(&etcd.tls.as_ref()?.certificate).ok());
     let files = [
         ("credentials.ca", peers.map(|files| &files.ca)),
         ("credentials.peer_certificate", peers.map(|files| &files.peer_certificate)),

@@ -3,7 +3,6 @@
 //! gRPC's own balancer would send every third request to a paused member.
 
 use std::{
-    fs,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -235,7 +234,7 @@ fn endpoint(url: &str, tls: Option<ClientTlsConfig>) -> Result<Endpoint, Error> 
 }
 
 fn read_pems(files: &EtcdTls) -> Result<Pems, Error> {
-    let read = |path| fs::read(path).map_err(Error::file(path));
+    let read = |path| decant_credentials::read_file(path).map_err(Error::file(path));
     Ok([read(&files.ca)?, read(&files.certificate)?, read(&files.key)?])
 }
 

@@ -12,7 +12,6 @@ mod secrets;
 mod snapshots;
 
 use std::{
-    fs,
     net::SocketAddr,
     path::{Path, PathBuf},
 };
@@ -189,8 +188,8 @@ pub(crate) enum LogFormat {
 impl Config {
     /// Reads and checks a file.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text =
-            fs::read_to_string(path).map_err(|why| ConfigError::Unreadable(path.into(), why))?;
+        let text = decant_credentials::read_text(path)
+            .map_err(|why| ConfigError::Unreadable(path.into(), why))?;
         Self::parse(&text, path.parent().unwrap_or(Path::new("")))
     }
 

@@ -1,15 +1,21 @@
 //! The `[credentials]` table, and what its files hold. Nothing that holds a secret has `Debug`.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
 use decant_admin::AdminToken;
 use decant_core::api::trust::{KeyName, PassKey, Trust};
-use decant_credentials::{END_MARK, Keys, SECRET_PREFIX, file};
+use decant_credentials::{
+    BadKey, BadLine, END_MARK, Keys, Revoked, SECRET_PREFIX, file, read_file,
+};
 use decant_edge::TlsIdentity;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use pem::{EncodeConfig, LineEnding};
 use serde::Deserialize;
 
 use super::{Config, ConfigError};
+
+/// How the labels of PEM blocks end.
+const CERTIFICATE: &str = "CERTIFICATE";
+const PRIVATE_KEY: &str = "PRIVATE KEY";
 
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -57,7 +63,7 @@ pub(crate) struct Certificates {
 /// holds up no other, and least of all a revocation.
 #[derive(Clone, PartialEq)]
 pub(crate) enum Part {
-    RevokedKeys(Vec<KeyName>),
+    RevokedKeys(Vec<KeyName>, Option<BadLine>),
     TokenKey(Option<Vec<u8>>),
     AdminTokens(String, Option<String>),
     Certificates(Option<Certificates>),
@@ -73,28 +79,40 @@ impl Part {
         };
         [
             files.admin_tokens(),
-            files.revoked_keys().map(Self::RevokedKeys),
+            files.revoked_keys(config),
             config.tls.then(|| files.certificates()).transpose().map(Self::Certificates),
             config.clients_use_tls().then(|| files.door()).transpose().map(Self::Door),
             token_key.map(Self::TokenKey),
         ]
     }
+
+    /// Fails if the file says more than the part holds. A running node takes the part all the same.
+    pub(crate) fn check_lines(&self) -> Result<(), ConfigError> {
+        match self {
+            Self::RevokedKeys(_, Some(line)) => Err(bad("revoked_keys", line)),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Secrets {
     pub(crate) fn load(config: &Config) -> Result<Self, ConfigError> {
-        Part::read_all(config).into_iter().try_fold(Self::default(), |all, part| all.with(part?))
+        Part::read_all(config).into_iter().try_fold(Self::default(), |all, part| {
+            let part = part?;
+            part.check_lines()?;
+            all.with(part, config)
+        })
     }
 
     /// Fails if the part looks like a slip with the one that it is to replace.
-    pub(crate) fn with(mut self, part: Part) -> Result<Self, ConfigError> {
+    pub(crate) fn with(mut self, part: Part, config: &Config) -> Result<Self, ConfigError> {
         match part {
-            Part::RevokedKeys(keys) if keys.is_empty() && !self.revoked_keys.is_empty() => {
+            Part::RevokedKeys(keys, _) if keys.is_empty() && !self.revoked_keys.is_empty() => {
                 let why =
                     "the file is empty or gone; to trust its keys again, write `none` into it";
                 return Err(bad("revoked_keys", why));
             }
-            Part::RevokedKeys(keys) => self.revoked_keys = keys,
+            Part::RevokedKeys(keys, _) => self.revoked_keys = keys,
             Part::TokenKey(None) if self.token_key.is_some() => {
                 return Err(bad(
                     "token_key",
@@ -104,6 +122,10 @@ impl Secrets {
             Part::TokenKey(key) => {
                 if let Some((new, old)) = key.as_ref().zip(self.token_key.as_ref()) {
                     check_whole("token_key", new, old)?;
+                    let added = new.trim_ascii().strip_prefix(old.trim_ascii()).unwrap_or_default();
+                    if config.credentials.token_key_is_secret && !added.is_empty() {
+                        return Err(bad("token_key", BadKey::SeveralSecrets));
+                    }
                 }
                 key.iter().try_for_each(|new| check_end(new, self.token_key.as_deref()))?;
                 self.token_key = key;
@@ -183,11 +205,12 @@ impl Files {
         Ok(Part::AdminTokens(text(admin), reader.map(text)))
     }
 
-    fn revoked_keys(&self) -> Result<Vec<KeyName>, ConfigError> {
+    fn revoked_keys(&self, config: &Config) -> Result<Part, ConfigError> {
         let bytes = self.read_if_any("revoked_keys", &self.revoked_keys, file::REVOKED_KEYS)?;
         let text = String::from_utf8_lossy(bytes.as_deref().unwrap_or_default());
-        let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
-        Ok(lines.filter(|line| !line.is_empty()).map(|line| KeyName(line.into())).collect())
+        let issuers = Vec::from_iter(config.oidc.iter().map(|provider| provider.issuer.as_str()));
+        let Revoked { keys, bad_line } = Revoked::parse(&text, &issuers);
+        Ok(Part::RevokedKeys(keys.into_iter().map(KeyName).collect(), bad_line))
     }
 
     pub(super) fn paths_mut(&mut self) -> [&mut Option<PathBuf>; 10] {
@@ -206,8 +229,8 @@ impl Files {
     }
 
     fn certificates(&self) -> Result<Certificates, ConfigError> {
-        let certificate = |key, path, default| self.pem::<CertificateDer>(key, path, default);
-        let private = |key, path, default| self.pem::<PrivateKeyDer>(key, path, default);
+        let certificate = |key, path, default| self.pem(CERTIFICATE, key, path, default);
+        let private = |key, path, default| self.pem(PRIVATE_KEY, key, path, default);
         let peer = &self.peer_certificate;
         Ok(Certificates {
             ca: certificate("ca", &self.ca, file::CA)?,
@@ -219,28 +242,39 @@ impl Files {
     fn door(&self) -> Result<TlsIdentity, ConfigError> {
         let (certificate, key) = (&self.door_certificate, &self.door_key);
         Ok(TlsIdentity {
-            certificate_pem: self.pem::<CertificateDer>(
+            certificate_pem: self.pem(
+                CERTIFICATE,
                 "door_certificate",
                 certificate,
                 file::DOOR_CERTIFICATE,
             )?,
-            key_pem: self.pem::<PrivateKeyDer>("door_key", key, file::DOOR_KEY)?,
+            key_pem: self.pem(PRIVATE_KEY, "door_key", key, file::DOOR_KEY)?,
         })
     }
 
-    fn pem<T: PemObject>(
+    /// The file's blocks with this label. One file may hold both a certificate and its key.
+    fn pem(
         &self,
+        label: &str,
         key: &str,
         path: &Option<PathBuf>,
         default: &str,
     ) -> Result<Vec<u8>, ConfigError> {
-        let pem = self.read(key, path, default)?;
-        // The parser's error may quote the file.
-        T::from_pem_slice(&pem).map_err(|_| bad(key, "the file doesn't hold one in PEM form"))?;
-        if T::pem_slice_iter(&pem).any(|block| block.is_err()) {
-            return Err(bad(key, "the file is cut short or damaged after its first block"));
+        let bytes = self.read(key, path, default)?;
+        let text = String::from_utf8_lossy(&bytes);
+        let (mut blocks, none) = (Vec::new(), || bad(key, "the file doesn't hold one in PEM form"));
+        for (index, rest) in text.split("-----BEGIN").skip(1).enumerate() {
+            // The parser's error may quote the file.
+            match pem::parse(format!("-----BEGIN{rest}")) {
+                Ok(block) => blocks.extend(Some(block).filter(|it| it.tag().ends_with(label))),
+                Err(_) if index == 0 => return Err(none()),
+                Err(_) => {
+                    return Err(bad(key, "the file is cut short or damaged after its first block"));
+                }
+            }
         }
-        Ok(pem)
+        let form = EncodeConfig::new().set_line_ending(LineEnding::LF);
+        (!blocks.is_empty()).then(|| pem::encode_many_config(&blocks, form).into()).ok_or_else(none)
     }
 
     /// The path stays out of the error, in case someone wrote the secret itself in its place.
@@ -252,9 +286,9 @@ impl Files {
     ) -> Result<Vec<u8>, ConfigError> {
         match (path, &self.dir) {
             (Some(path), _) => {
-                fs::read(path).map_err(|why| bad(key, format!("can't read that file: {why}")))
+                read_file(path).map_err(|why| bad(key, format!("can't read that file: {why}")))
             }
-            (None, Some(folder)) => fs::read(folder.join(default))
+            (None, Some(folder)) => read_file(folder.join(default))
                 .map_err(|why| bad("dir", format!("can't read {default} in that folder: {why}"))),
             (None, None) => Err(bad(key, "set this or credentials.dir")),
         }

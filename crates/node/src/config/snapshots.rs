@@ -1,6 +1,6 @@
 //! The `[snapshots]` table. `[backups]` has the same keys, but needs no `url`.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
 use decant_objects::{AccessKey, Options};
 use serde::Deserialize;
@@ -90,7 +90,7 @@ impl Snapshots {
             (Some(_), None) => Err(bad(FILE, "set it, or leave access_key_id out")),
             (Some(id), Some(file)) => {
                 // The path stays out of the error, in case someone wrote the secret in its place.
-                let secret = fs::read_to_string(file)
+                let secret = decant_credentials::read_text(file)
                     .map_err(|why| bad(FILE, format!("can't read that file: {why}")))?;
                 Ok(Some(AccessKey { id: id.clone(), secret: secret.trim().to_owned() }))
             }

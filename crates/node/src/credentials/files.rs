@@ -3,10 +3,11 @@
 //! The files are read at intervals, and compared with those in use. That also works where a file is
 //! swapped through a link, as Kubernetes does it, and it needs no signal.
 
-use std::{fs, time::Instant};
+use std::time::Instant;
 
 use decant_admin::Reloader;
 use decant_core::driver::Event;
+use decant_credentials::read_file;
 use decant_edge::Certificate;
 use tokio::sync::watch;
 
@@ -50,7 +51,8 @@ impl Reload {
             let outcome = part.and_then(|part| {
                 let since = last_look.iter().find(|it| it.0 == part).map(|it| it.1);
                 sightings.push((part.clone(), since.unwrap_or_else(Instant::now)));
-                since.map_or(Ok(()), |since| self.take(part, since))
+                let Some(since) = since else { return Ok(()) };
+                self.take(part.clone(), since).and(part.check_lines())
             });
             let warning =
                 |why| format!("it keeps its old credentials, and couldn't restart: {why}");
@@ -65,19 +67,19 @@ impl Reload {
 
     fn take(&mut self, mut part: Part, since: Instant) -> Result<(), ConfigError> {
         let old = self.secrets.borrow().clone();
-        if let Part::RevokedKeys(keys) = &mut part
-            && !keys.is_empty()
-            && since.elapsed() < TRUSTED_AGAIN_AFTER
+        // A line that has been spoiled must not bring its key back.
+        if let Part::RevokedKeys(keys, bad_line) = &mut part
+            && (bad_line.is_some() || !keys.is_empty() && since.elapsed() < TRUSTED_AGAIN_AFTER)
         {
             keys.retain(|key| !old.revoked_keys().contains(key));
             *keys = [old.revoked_keys(), keys].concat();
         }
-        let new = old.clone().with(part.clone())?;
+        let new = old.clone().with(part.clone(), &self.config)?;
         if new == old {
             return Ok(());
         }
         match part {
-            Part::RevokedKeys(_) | Part::TokenKey(_) => self.trust(&new)?,
+            Part::RevokedKeys(..) | Part::TokenKey(_) => self.trust(&new)?,
             Part::AdminTokens(..) => {
                 self.reload_admin(&new)?;
                 self.trust(&new)?;
@@ -112,7 +114,7 @@ impl Reload {
 
     fn look_at_dates(&self) {
         let Secrets { certificates, door, .. } = &*self.secrets.borrow();
-        let read = |path: &Option<_>| path.as_ref().and_then(|path| fs::read(path).ok());
+        let read = |path: &Option<_>| path.as_ref().and_then(|path| read_file(path).ok());
         let directory = &self.config.directory;
         let chains = [
             ("credentials.door_certificate", door.as_ref().map(|it| it.certificate_pem.clone())),

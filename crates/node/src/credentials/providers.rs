@@ -1,6 +1,6 @@
 //! Fetching the keys of an OIDC provider: now and then, and when a token names a new one.
 
-use std::{error::Error, fs, iter, sync::Arc, time::Instant};
+use std::{error::Error, iter, sync::Arc, time::Instant};
 
 use decant_credentials::Keys;
 use reqwest::{Certificate, Client, redirect::Policy};
@@ -118,7 +118,7 @@ fn http_client(provider: &Oidc) -> Result<Client, Failure> {
     });
     let builder = Client::builder().timeout(REQUEST_TIME).redirect(redirects);
     let Some(path) = &provider.ca else { return Ok(builder.build()?) };
-    let authorities = Certificate::from_pem_bundle(&fs::read(path)?)?;
+    let authorities = Certificate::from_pem_bundle(&decant_credentials::read_file(path)?)?;
     if authorities.is_empty() {
         return Err("the file holds no certificate in PEM form".into());
     }

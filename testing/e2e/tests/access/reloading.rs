@@ -255,3 +255,61 @@ fn several_token_keys_are_not_taken_without_the_mark_of_their_end() -> Result<()
     fs::write(cluster.credentials_dir().join(file::TOKEN_KEY), keys)?;
     is_warned_of(&cluster, "end it in the line `# end`")
 }
+
+#[test]
+fn a_token_key_that_is_appended_without_a_line_feed_ends_no_session() -> Result<()> {
+    let (cluster, new) = (start(1, &[])?, Credentials::generate(&[])?);
+    let mut early = RawClient::joined(&cluster, "n1", "counter/1");
+    let old = fs::read_to_string(cluster.credentials_dir().join(file::TOKEN_KEY))?;
+    install(&cluster, &[(file::TOKEN_KEY, &format!("{old}{}\n{END_MARK}\n", new.token_key))])?;
+    log_in(&cluster, "n1", &new.mint(&Claims::new("ada", ["*"], DAY)))?;
+    log_in(&cluster, "n1", &player_token(&cluster, "ada"))?;
+    check!(early.ask("add")? == 1, "the session has ended")
+}
+
+#[test]
+fn a_key_that_is_appended_to_a_secret_of_ones_own_is_refused() -> Result<()> {
+    let cluster = start(1, &["credentials.token_key_is_secret=true"])?;
+    let mut early = RawClient::joined(&cluster, "n1", "counter/1");
+    let both =
+        format!("{}\nanother secret of one's own, which is long", cluster.credentials().token_key);
+    fs::write(cluster.credentials_dir().join(file::TOKEN_KEY), both)?;
+    is_warned_of(&cluster, "the whole file is one secret")?;
+    check!(early.ask("add")? == 1, "the session has ended")
+}
+
+#[test]
+fn a_bad_line_holds_up_no_revocation_and_no_node_starts_with_it() -> Result<()> {
+    let cluster = start(1, &[])?;
+    let key = key_name(cluster.credentials())?.to_uppercase();
+    install(&cluster, &[(file::REVOKED_KEYS, &format!("leaked on Friday\r\"{key}\" # ours\r"))])?;
+    let token = player_token(&cluster, "ada");
+    eventually(|| is_refused(log_in(&cluster, "n1", &token), Code::Denied, "not signed"))?;
+    is_warned_of(&cluster, "revoked_keys: line 1 revokes nothing")?;
+
+    cluster.kill("n1")?;
+    cluster.restart("n1")?;
+    eventually(|| has(&cluster.log("n1"), "error: bad configuration: credentials.revoked_keys"))
+}
+
+#[test]
+fn a_node_starts_with_marked_files_and_with_a_certificate_and_its_key_in_one() -> Result<()> {
+    let cluster = start(1, &["credentials.token_key_is_secret=true"])?;
+    let (folder, own) = (cluster.credentials_dir(), cluster.credentials());
+    cluster.kill("n1")?;
+    let door = format!("{}{}", own.door_certificate, own.door_key);
+    for (name, text) in [
+        (file::CA, &own.ca),
+        (file::PEER_KEY, &own.peer_key),
+        (file::DOOR_CERTIFICATE, &door),
+        (file::DOOR_KEY, &door),
+        (file::TOKEN_KEY, &own.token_key),
+        (file::ADMIN_TOKEN, &own.admin_token),
+    ] {
+        fs::write(folder.join(name), format!("\u{feff}{}", text.replace('\n', "\r\n")))?;
+    }
+    cluster.restart("n1")?;
+    cluster.wait_settled()?;
+    log_in(&cluster, "n1", &player_token(&cluster, "ada"))?;
+    Ok(())
+}

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use decant_admin::BalancerSettings;
 use decant_core::api::operator::{ClusterStatus, Standing};
-use decant_credentials::{Claims, Keys, Minter, file};
+use decant_credentials::{BadKey, Claims, Keys, Minter, file};
 use futures_util::{StreamExt, future::join_all, stream};
 
 use super::{
@@ -58,7 +58,8 @@ pub(super) async fn check(
 
 fn sign_token(access: &Access) -> Option<String> {
     let claims = Claims::new("decant-doctor", [""; 0], Duration::from_secs(3600));
-    let secret = access.read(file::TOKEN_KEY).ok().filter(|key| Keys::secret(key).is_ok())?;
+    let secret = access.read(file::TOKEN_KEY).ok();
+    let secret = secret.filter(|key| Keys::secret(key).err() != Some(BadKey::PublicAsSecret))?;
     Some(Minter::new(secret).ok()?.mint(&claims))
 }
 

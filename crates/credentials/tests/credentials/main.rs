@@ -1,5 +1,7 @@
 //! Tokens that must pass, tokens that must not, and the folder.
 
+mod files;
+
 use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
 use decant_credentials::{

@@ -1,0 +1,64 @@
+//! The file `revoked.keys`, which people write in a hurry.
+
+use crate::keys::FINGERPRINT_BYTES;
+
+/// What a file holds that has no keys, on purpose.
+const NONE: &str = "none";
+const QUOTES: [char; 7] = ['"', '\'', '`', '“', '”', '‘', '’'];
+
+/// What `revoked.keys` says.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Revoked {
+    /// The keys that it names, written as [`Genuine::key`](crate::Genuine::key) is.
+    pub keys: Vec<String>,
+    /// Its first line that names no key. The other lines count all the same.
+    pub bad_line: Option<BadLine>,
+}
+
+/// A line that names no key. It isn't quoted, since it may be the leaked secret itself.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "line {0} revokes nothing; write one key on each line, as `decant connections` names it: 16 \
+     hexadecimal digits, or ISSUER#KID with the issuer of one of [[oidc]]"
+)]
+pub struct BadLine(pub usize);
+
+impl Revoked {
+    /// `issuers` are the providers that the node trusts.
+    pub fn parse(text: &str, issuers: &[&str]) -> Self {
+        let mut revoked = Self::default();
+        for (index, line) in text.replace("\r\n", "\n").split(['\n', '\r']).enumerate() {
+            let line = line.trim().trim_start_matches('\u{feff}');
+            if line.is_empty() || line.starts_with('#') {
+                continue;
+            }
+            match entry(line).and_then(|entry| key_name(entry, issuers)) {
+                Some(key) => revoked.keys.push(key),
+                None => _ = revoked.bad_line.get_or_insert(BadLine(index + 1)),
+            }
+        }
+        revoked
+    }
+}
+
+/// The line's one word or quotation. Only a comment may follow it.
+fn entry(line: &str) -> Option<&str> {
+    let (entry, rest) = match line.strip_prefix(QUOTES) {
+        Some(quoted) => quoted.split_once(QUOTES)?,
+        None => line.split_once(char::is_whitespace).unwrap_or((line, "")),
+    };
+    let rest = rest.trim_start();
+    // A `kid` can be any text, so the commas of a list would become a part of it unnoticed.
+    let is_list = !line.starts_with(QUOTES) && entry.contains([',', ';']);
+    (!is_list && (rest.is_empty() || rest.starts_with('#'))).then_some(entry)
+}
+
+fn key_name(entry: &str, issuers: &[&str]) -> Option<String> {
+    let (head, kid) = entry.split_once('#').unwrap_or((entry, ""));
+    let is_fingerprint =
+        head.len() == 2 * FINGERPRINT_BYTES && head.bytes().all(|it| it.is_ascii_hexdigit());
+    if is_fingerprint || head.eq_ignore_ascii_case(NONE) {
+        return Some(head.to_ascii_lowercase());
+    }
+    (issuers.contains(&head) && !kid.is_empty()).then(|| entry.to_owned())
+}
