@@ -32,10 +32,12 @@ impl Revoked {
             if line.is_empty() || line.starts_with('#') {
                 continue;
             }
-            match entry(line).and_then(|entry| key_name(entry, issuers)) {
-                Some(key) => revoked.keys.push(key),
-                None => _ = revoked.bad_line.get_or_insert(BadLine(index + 1)),
+            let key = entry(line).and_then(key_name);
+            let issuer = key.as_ref().and_then(|key| Some(key.split_once('#')?.0));
+            if key.is_none() || issuer.is_some_and(|issuer| !issuers.contains(&issuer)) {
+                revoked.bad_line.get_or_insert(BadLine(index + 1));
             }
+            revoked.keys.extend(key);
         }
         revoked
     }
@@ -53,12 +55,12 @@ fn entry(line: &str) -> Option<&str> {
     (!is_list && (rest.is_empty() || rest.starts_with('#'))).then_some(entry)
 }
 
-fn key_name(entry: &str, issuers: &[&str]) -> Option<String> {
+fn key_name(entry: &str) -> Option<String> {
     let (head, kid) = entry.split_once('#').unwrap_or((entry, ""));
     let is_fingerprint =
         head.len() == 2 * FINGERPRINT_BYTES && head.bytes().all(|it| it.is_ascii_hexdigit());
     if is_fingerprint || head.eq_ignore_ascii_case(NONE) {
         return Some(head.to_ascii_lowercase());
     }
-    (issuers.contains(&head) && !kid.is_empty()).then(|| entry.to_owned())
+    (!kid.is_empty()).then(|| entry.to_owned())
 }
