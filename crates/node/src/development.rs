@@ -66,7 +66,6 @@ fn settings(port: u16) -> String {
         new_actors_per_hour = 1_000_000
         messages_per_second = 1_000_000
         delivered_bytes_per_second = 1_000_000_000
-        kept_bytes = 1_000_000_000
         "#
     )
 }

@@ -136,7 +136,7 @@ pub(crate) mod clients {
     pub(crate) const MAX_HELLO_BYTES: usize = super::protocol::limits::MAX_TOKEN_BYTES + (2 << 10);
     /// An actor keeps at least this much for a client, which is several times what a library may
     /// leave unacknowledged.
-    pub(crate) const LEAST_SESSION_BACKLOG_BYTES: usize = 64 << 10;
+    pub(crate) const LEAST_RETENTION_BYTES: usize = 64 << 10;
     /// While more logins than this wait, clients are told to try again.
     pub(crate) const MOST_WAITING: usize = 256;
     /// A renewal that waits is given up if more than this has been read behind all those together.

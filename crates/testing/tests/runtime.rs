@@ -180,12 +180,12 @@ fn a_client_that_stays_away_from_too_much_is_closed() {
     let (mut world, ann) = start::<true>();
     let bob = world.join(&farm("a"), "bob").unwrap();
     world.drop_out(&bob);
-    for _ in 0..5 {
+    for _ in 0..65 {
         world.ask(&ann, Do::Shout(1 << 20)).unwrap();
     }
     world.come_back(&bob);
     assert_eq!(world.closed(&bob).unwrap().code, Code::TooSlow);
-    assert_eq!(world.received::<Shout>(&ann).len(), 5);
+    assert_eq!(world.received::<Shout>(&ann).len(), 65);
 }
 
 #[test]

@@ -84,15 +84,17 @@ class Prober:
             await self.expect("bad_input", what, frames, *wanted)
 
     async def slow_reader(self):
-        """A client that never acknowledges is closed with a reason, after deliveries that have no gap."""
+        """A client that acknowledges late gets every answer, without a gap, since its asks wait meanwhile."""
         until = await self.open(self.hello(session="slow"), {"type": "join", "actor": "ledger/slow", "subscribe": False})
         await until("joined")
         for _ in range(100):
             self.sockets[-1].send({"type": "ask", "name": "note", "body": {**NOTE, "pad": 60_000}})
-        seq = 0
-        while (frame := await until("answer", "closed")).get("seq") == seq + 1:
+        await asyncio.sleep(4)
+        seq, frame = 0, {}
+        while seq < 100 and (frame := await until("answer", "closed")).get("seq") == seq + 1:
             seq += 1
-        self.judge("bad_input", "6 MB left unacknowledged", frame.get("code") == "too_slow", str(frame)[:200])
+            self.sockets[-1].send({"type": "ack", "received": seq})
+        self.judge("bad_input", "6 MB acknowledged late", seq == 100, str(frame)[:200])
 
     async def break_in(self):
         join, ask = {"type": "join", "actor": "ledger/probed"}, {"type": "ask", "name": "note", "body": NOTE}

@@ -117,6 +117,8 @@ pub(crate) enum Deed {
     Spoil,
     /// Pushes this many bytes, or broadcasts them if no client has asked. Only stories do this.
     Shout(usize),
+    /// Has its ask answered with so many bytes. Only stories do this.
+    Fetch(usize),
 }
 
 /// An input that an actor brings on itself.
@@ -310,7 +312,11 @@ impl Instance for Actor {
         }
         self.witness.history().ran(id, self.witness.node, || Record::new(parent, input, turn));
         let asked = matches!(call, Call::Message { ask: true, .. });
-        Ok(asked.then(|| Note { stamp: Stamp::Turn(id, 0), deed: Deed::Nothing }.message().body))
+        let deed = match deed {
+            Deed::Fetch(bytes) => Deed::Bulk(vec![0; bytes].into()),
+            _ => Deed::Nothing,
+        };
+        Ok(asked.then(|| Note { stamp: Stamp::Turn(id, 0), deed }.message().body))
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {

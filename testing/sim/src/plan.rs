@@ -130,6 +130,9 @@ impl Plan {
             replay_from_bytes: if seed % 3 == 2 { 100 } else { 0 },
             turn_time: None,
         };
+        if plan.config.retention_bytes < 1 << 20 {
+            plan.retain_only(plan.config.retention_bytes);
+        }
         plan.early = !plan.is_gentle() && rng.u8(..8) == 0;
         plan.config = with_object_store(plan.config, &mut Rng::with_seed(seed ^ 0x7374_6f72));
         plan.add_faults_of_state(&mut Rng::with_seed(seed ^ 0x7374_6174));
@@ -154,6 +157,12 @@ impl Plan {
         }
         plan.add_slowness(&mut Rng::with_seed(seed ^ 0x736c_6f77));
         plan
+    }
+
+    /// Has each actor retain this much, and no allowance besides.
+    pub(crate) fn retain_only(&mut self, bytes: usize) {
+        self.config.retention_bytes = bytes;
+        self.config.tuning.credit.session_allowance_bytes = 0;
     }
 
     fn add_faults_of_state(&mut self, rng: &mut Rng) {
@@ -278,7 +287,7 @@ fn config(rng: &mut Rng) -> Config {
     Config {
         commit_interval: Duration::from_micros(pick(rng, &[0, 1_000, 1_000, 5_000])),
         session_timeout: Duration::from_secs(pick(rng, &[4, 15, 120, 120])),
-        session_backlog_bytes: pick(rng, &[2 << 10, 4 << 20, 4 << 20]),
+        retention_bytes: pick(rng, &[2 << 10, 64 << 20, 64 << 20]),
         bulk_bytes_per_second: pick(rng, &[256 << 10, 32 << 20]),
         log_trim_bytes: pick(rng, &[4 << 10, 32 << 10, 64 << 20]),
         rebalance: rng.u8(..4) > 0,
@@ -300,7 +309,9 @@ fn with_object_store(config: Config, rng: &mut Rng) -> Config {
         garbage_interval: Duration::from_millis(pick(rng, &[200, 2_000, 20_000])),
         log_limit_bytes: pick(rng, &[64 << 10, 2 << 30, 2 << 30, 2 << 30]),
         letter_backlog_bytes: pick(rng, &[300, 4 << 10, 16 << 20]),
-        actor_backlog_bytes: pick(rng, &[3 << 10, 64 << 20, 64 << 20, 64 << 20]),
+        retention_bytes: config
+            .retention_bytes
+            .min(pick(rng, &[3 << 10, 64 << 20, 64 << 20, 64 << 20])),
         max_idle_bytes: pick(rng, &[0, 2 << 10, 32 << 20]),
         ..config
     }

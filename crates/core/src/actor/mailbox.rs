@@ -12,12 +12,12 @@ use decant_wire::{Code, Failure};
 
 use super::interruption::{VOID, went_back};
 use super::rights::{outdated_claims, revoked, shut_out, withdrawn};
-use super::session::{Attachment, Holder};
-use super::sessions::{expired, left_unread};
+use super::session::{Attachment, Contact, Holder};
+use super::sessions::expired;
 use super::turn::{Entry, Input, TurnRecord};
 use super::waiting_line::WaitingLine;
 use super::{Actor, Report, Setup};
-use crate::api::tuning::credit::RESENDS_PER_VISIT;
+use crate::api::tuning::credit::{PLAYER_WINDOW_BYTES, RESENDS_PER_VISIT};
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, Generation, NodeId, SessionId};
 use crate::mail::{
@@ -154,6 +154,12 @@ impl Mailbox {
     pub(super) fn resume_postponed(&mut self) {
         let inputs = std::mem::take(&mut self.postponed).into_values().flat_map(|it| it.all);
         inputs.rev().for_each(|input| self.put_back(input));
+    }
+
+    /// The same for one session.
+    fn resume_session(&mut self, id: SessionId) {
+        let inputs = self.postponed.remove(&Origin::Session(id)).unwrap_or_default();
+        inputs.all.into_iter().rev().for_each(|input| self.put_back(input));
     }
 
     /// The next input of a client that has no message postponed.
@@ -303,37 +309,34 @@ impl Actor {
         mail: SessionMail,
         report: &mut Report,
     ) {
+        if mail.received().is_some_and(|received| self.runtime.sessions.hear(id, received)) {
+            self.mailbox.resume_session(id);
+        }
         let (tuning, queue) = (&setup.tuning, &mut self.mailbox.from_clients);
         let sessions = &mut self.runtime.sessions;
         match mail {
-            SessionMail::Attach { epoch, delivered, received, wanted, bearer, expiry } => {
-                sessions.with(id, |session, feed| session.hear(feed, received));
+            SessionMail::Attach { epoch, delivered, wanted, window, bearer, expiry, .. } => {
                 let by = Holder { node: via, epoch };
                 sessions.with(id, |session, _| {
                     if epoch >= session.holder.epoch {
-                        session.note_contact();
+                        (session.contact, session.doubted_bytes) = (Contact::Attached, 0);
                         session.rights.has_expired_token = !matches!(expiry, Expiry::Valid);
                     }
                 });
-                self.attach(setup, id, (Attachment { by, delivered, wanted }, bearer), report);
-                // What has been delivered is no longer excused.
-                self.runtime.sessions.with(id, |session, feed| {
-                    let limit = (setup.session_backlog_bytes, false);
-                    session.check_backlog(feed, limit, &mut report.outputs);
-                });
+                let attachment = Attachment { by, delivered, wanted, window: window as usize };
+                self.attach(setup, id, (attachment, bearer), report);
             }
             SessionMail::Send {
                 seq,
-                received,
                 ask,
                 message,
                 is_cramped,
                 claims,
                 has_expired_token,
+ ..
             } => {
                 report.is_ack_awaited |= is_cramped;
-                sessions.with(id, |session, feed| {
-                    session.hear(feed, received);
+                sessions.with(id, |session, _| {
                     if seq != session.taken() + 1 || claims != session.rights.mark {
                         return;
                     } else if session.is_revoked(setup) {
@@ -356,19 +359,7 @@ impl Actor {
                     }
                 });
             }
-            SessionMail::Received(received) => {
-                sessions.with(id, |session, feed| session.hear(feed, received));
-            }
-            SessionMail::Slow { finding, received } => {
-                sessions.with(id, |session, feed| {
-                    session.hear(feed, received);
-                    let limit = setup.session_backlog_bytes;
-                    if via == session.holder.node && session.is_too_slow(feed, finding, limit) {
-                        self.mailbox.from_within.push_front(left_unread(id, limit));
-                    }
-                });
-                sessions.note_patience(id);
-            }
+            SessionMail::Received(_) => {}
             SessionMail::Inquire(_) => sessions.with(id, |session, feed| {
                 report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Reattach));
             }),
@@ -496,12 +487,7 @@ impl Actor {
 
     /// The next message, if it can run before the turns in `group` are applied to the runtime
     /// state. No session knows yet of the bytes that those have `answered`.
-    pub(super) fn next_in_group(
-        &mut self,
-        setup: &Setup,
-        group: &[TurnRecord],
-        answered: usize,
-    ) -> Option<Input> {
+    pub(super) fn next_in_group(&mut self, group: &[TurnRecord], answered: usize) -> Option<Input> {
         let Mailbox { from_clients, from_within, postponed, .. } = &mut self.mailbox;
         let can_run = |input: &Input| match *input {
             Input::Send { session: id, seq, ask, .. } => {
@@ -512,7 +498,7 @@ impl Actor {
                 let session = self.runtime.sessions.get(id).filter(|it| it.is_open());
                 session.is_some_and(|it| {
                     last_in_group.unwrap_or(it.ran) + 1 == seq
-                        && !(ask && it.may_have_to_read_first(answered, setup.answer_backlog_bytes))
+                        && !(ask && it.may_have_to_read_first(answered))
                 })
             }
             Input::Letter(Letter { ref content, stream, .. }) => {
@@ -541,8 +527,13 @@ impl Actor {
                 if session.going_away && holder.epoch > session.holder.epoch {
                     self.mailbox.from_clients.withdraw_absence(id);
                 }
-                self.runtime.sessions.with(id, |session, feed| session.hear(feed, 0));
-                let attachment = Attachment { by: holder, delivered: 0, wanted: Wanted::UpTo(0) };
+                self.runtime.sessions.hear(id, 0);
+                let attachment = Attachment {
+                    by: holder,
+                    delivered: 0,
+                    wanted: Wanted::UpTo(0),
+                    window: PLAYER_WINDOW_BYTES,
+                };
                 let (claims, mark) = (client.claims.clone(), setup.key.mark_of(&client.claims));
                 let bearer = Arc::new(Bearer { claims, mark, key: key.clone() });
                 self.attach(setup, id, (attachment, bearer), report);

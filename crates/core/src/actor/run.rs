@@ -46,7 +46,7 @@ pub(super) struct Run<'a, 'b> {
     pub(super) room_for_letters: usize,
     pub(super) room_to_linger: usize,
     pub(super) is_outflow_short: bool,
-    pub(super) is_short_of_room: bool,
+    pub(super) room_to_retain: usize,
     pub(super) slowed: Arc<Vec<SubjectId>>,
     pub(super) crowding: Arc<FxHashSet<SubjectId>>,
     pub(super) overspent: Arc<FxHashSet<SubjectId>>,
@@ -113,7 +113,6 @@ impl Actor {
         while began < run.deadline
             && self.state.halt().is_none()
             && !self.state.needs_replay()
-            && !self.is_held()
             && !self.must_become_careful(run)
             && let Some(input) = self.next_input(run.runner.setup, run.time, run.report)
         {
@@ -126,9 +125,8 @@ impl Actor {
             } else {
                 self.run_group(run, input, replays.then_some(slice_end))
             }
-            // If it is held now, it has just closed sessions, and they may have been the reason.
-            if self.runtime.sessions.is_due_a_look(run.runner.setup) || self.is_held() {
-                self.shed_slow_clients(run, false);
+            if self.runtime.sessions.is_due_a_look() {
+                self.shed_slow_clients(run);
             }
             let ended = run.runner.worker.now();
             run.report.longest_turn = run.report.longest_turn.max(ended.since(began));
@@ -173,7 +171,7 @@ impl Actor {
             && run.report.deliveries < DELIVERIES_PER_VISIT
             && run.runner.worker.now() < until
             && (group.len() > 1 || self.may_share_a_save(run, &group[0]))
-            && let Some(input) = self.next_in_group(run.runner.setup, &group, answered)
+            && let Some(input) = self.next_in_group(&group, answered)
         {
             group.extend(self.run_handler(run, input).inspect(|it| answered += it.answer_bytes()));
         }
@@ -301,7 +299,7 @@ impl Actor {
             state.stop(Halt::Broken(why.into()));
             return None;
         }
-        if runtime.sessions.holds_back(setup, &input, run.now) {
+        if runtime.sessions.holds_back(&input) {
             mailbox.postpone(input);
             return None;
         }

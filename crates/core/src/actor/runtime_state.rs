@@ -304,7 +304,7 @@ impl RuntimeState {
                 self.withdraw(session, sink);
             }
             Input::Leave { session, ref why } => {
-                sessions.with(session, |it, feed| it.abandon(feed, why.clone(), out));
+                sessions.abandon(session, why.clone(), out);
                 self.forget_asks_of(session);
             }
             Input::Away(session) => sessions.with(session, |it, feed| {

@@ -135,16 +135,8 @@ impl Unread {
     }
 
     /// The weight of the deliveries that nothing will replace.
-    pub(super) fn lasting_bytes(&self, feed: &Feed) -> usize {
+    fn lasting_bytes(&self, feed: &Feed) -> usize {
         self.own_bytes + feed.bytes_between(self.read.cursor, self.feed_end(feed))
-    }
-
-    /// The same for those after `seq`.
-    pub(super) fn lasting_bytes_after(&self, feed: &Feed, seq: u64) -> usize {
-        let (count, place) = self.place_after(feed, seq);
-        let before = self.own.range(..count).filter_map(|own| own.lasting.as_ref());
-        self.own_bytes - before.map(delivery_weight).sum::<usize>()
-            + feed.bytes_between(place.cursor, self.feed_end(feed))
     }
 
     /// The weight of the answers to its asks.

@@ -33,9 +33,6 @@ pub struct SubjectLimits {
     pub messages_per_second: u64,
     /// What it may be sent. Any more waits at its actors, and its own messages wait meanwhile.
     pub delivered_bytes_per_second: u64,
-    /// What the node's actors keep for it together: deliveries that it hasn't confirmed, and asks
-    /// that they have yet to answer. Beyond that, the session that adds to it is closed.
-    pub kept_bytes: usize,
     /// Actors that its joins may create on the node. The whole number may be used at once.
     pub new_actors_per_hour: u64,
 }
@@ -49,7 +46,6 @@ impl Default for AccessLimits {
                 bytes_per_second: 1 << 20,
                 messages_per_second: 500,
                 delivered_bytes_per_second: 4 << 20,
-                kept_bytes: 8 << 20,
                 new_actors_per_hour: 1000,
             },
             backend: SubjectLimits {
@@ -58,7 +54,6 @@ impl Default for AccessLimits {
                 bytes_per_second: 256 << 20,
                 messages_per_second: 10_000_000,
                 delivered_bytes_per_second: 1 << 30,
-                kept_bytes: 1 << 30,
                 new_actors_per_hour: 10_000_000,
             },
             resume_after_expiry: Duration::from_secs(3600),
@@ -108,8 +103,6 @@ pub enum Refused {
     Messages,
     /// The subject is sent too much.
     DeliveredBytes,
-    /// Actors keep too much for the subject.
-    KeptBytes,
     /// A client didn't read, or didn't finish a large message, while the node had no room for more.
     Stalled,
     /// The subject has created too many actors.
@@ -122,7 +115,7 @@ pub enum Refused {
 
 impl Refused {
     /// Every reason, with its label.
-    pub const LABELS: [(Self, &str); 21] = [
+    pub const LABELS: [(Self, &str); 20] = [
         (Self::NodeFull, "node_full"),
         (Self::Evicted, "evicted"),
         (Self::HelloLate, "hello_late"),
@@ -139,7 +132,6 @@ impl Refused {
         (Self::Bytes, "bytes"),
         (Self::Messages, "messages"),
         (Self::DeliveredBytes, "delivered_bytes"),
-        (Self::KeptBytes, "kept_bytes"),
         (Self::Stalled, "stalled"),
         (Self::NewActors, "new_actors"),
         (Self::KeysUnavailable, "keys_unavailable"),

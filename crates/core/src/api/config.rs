@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::access::AccessLimits;
 use super::door::DoorPool;
 use super::tuning::Tuning;
+use super::tuning::credit::MEMORY_PARTS_FOR_RETENTION;
 use crate::ids::{AddressKey, BuildId, DiskId, NodeId};
 
 /// What the other nodes know about this one.
@@ -139,11 +140,9 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// How long a client may stay away before its sessions expire.
     pub session_timeout: Duration,
-    /// The bytes that an actor keeps for a client that doesn't read, before it ends the session.
-    pub session_backlog_bytes: usize,
-    /// The bytes that an actor keeps for all its clients together. Beyond that, it ends the session
-    /// that is furthest behind.
-    pub actor_backlog_bytes: usize,
+    /// The bytes of unconfirmed pushes and broadcasts that an actor retains for all its clients together.
+    /// Beyond that, it ends the session that is furthest behind.
+    pub retention_bytes: usize,
     /// The bytes that an actor keeps for one receiver of its letters, before it can send no more.
     pub letter_backlog_bytes: usize,
     /// The bytes of letters that an actor parks because it can't run them. Any more go back.
@@ -234,6 +233,11 @@ impl Config {
 }
 
 impl Config {
+    /// What all of the node's actors may retain of unconfirmed deliveries.
+    pub(crate) fn retention_pool_bytes(&self) -> usize {
+        (self.memory_bytes / MEMORY_PARTS_FOR_RETENTION) as usize
+    }
+
     /// The size to which a log may still grow on a disk that is short of room.
     pub(crate) fn small_log_bytes(&self) -> u64 {
         self.log_trim_bytes / 32
@@ -254,8 +258,7 @@ impl Default for Config {
             lease: Duration::from_millis(1200),
             failure_timeout: Duration::from_millis(1500),
             session_timeout: Duration::from_secs(120),
-            session_backlog_bytes: 4 << 20,
-            actor_backlog_bytes: 64 << 20,
+            retention_bytes: 64 << 20,
             letter_backlog_bytes: 16 << 20,
             parked_letter_bytes: 16 << 20,
             parked_letter_timeout: Duration::from_secs(60 * 60),

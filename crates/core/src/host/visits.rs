@@ -71,6 +71,7 @@ impl Host {
         let clock = self.actors.agenda.clock_of_sleeper(id);
         let room_for_letters = self.actors.room_for_letters(cx);
         let room_to_linger = self.actors.room_to_linger();
+        let room_to_retain = self.actors.room_to_retain(cx, id);
         let slot = self.actors.enter(id, State::Visited);
         let mut visit = Visit {
             setup: self.setup.clone(),
@@ -91,7 +92,7 @@ impl Host {
             slowed: self.rates.slowed.clone(),
             crowding: self.rates.crowding.clone(),
             overspent: self.rates.overspent.clone(),
-            is_short_of_room: self.hoards.runs_low(cx),
+            room_to_retain,
             is_outflow_short: self.outflow.is_short(cx),
             lease: shard.map(|shard| (shard.record().generation, deadline)),
             slice: if lane == Lane::Quick { SLICE } else { LONG_SLICE },
@@ -167,8 +168,7 @@ impl Host {
             return self.lose(cx, log, id, why);
         }
         let actor = report.actor.take().expect("only an unreadable actor stays away");
-        // An actor may have to look at its sessions though no mail comes.
-        if actor.has_postponed() || (actor.needs_looks() && actor.halt().is_none()) {
+        if actor.has_postponed() {
             self.scheduler.note_postponed(id);
         }
         if actor.has_unacked_letters() {
@@ -190,7 +190,6 @@ impl Host {
         self.moves.take_report(cx, &mut self.shards, id, report);
         self.storage.take_snapshot(parts!(self, cx, log), &self.setup, id, report);
         self.actors.call_back(cx, log, &self.shards, id);
-        self.hoards.review(cx, &mut self.actors, id);
         self.resends.catch_up(parts!(self, cx, log), id);
         self.actors.look_ahead(cx, &self.shards, id);
         self.storage.note_if_idle(parts!(self, cx, log), id);

@@ -91,6 +91,8 @@ pub(crate) enum SessionMail {
         delivered: u64,
         received: u64,
         wanted: Wanted,
+        /// The weight that may be delivered and unconfirmed from now on.
+        window: u32,
         bearer: Arc<Bearer>,
         expiry: Expiry,
     },
@@ -122,11 +124,18 @@ pub(crate) enum SessionMail {
     Halted(Epoch),
     /// The client's new token doesn't cover the actor. Unlike one that leaves, it still wants what is unread.
     Withdraw,
-    /// Answers [`News::WhoIsSlow`].
-    Slow {
-        finding: Finding,
-        received: u64,
-    },
+}
+
+impl SessionMail {
+    /// The last delivery that it confirms.
+    pub(crate) fn received(&self) -> Option<u64> {
+        match *self {
+            Self::Attach { received, .. }
+            | Self::Send { received, .. }
+            | Self::Received(received) => Some(received),
+            _ => None,
+        }
+    }
 }
 
 /// Tells a client's joins on one channel apart, and is the same for the copies of one. Later ones are greater.
@@ -135,28 +144,6 @@ pub(crate) struct Attempt {
     /// The epoch of its connection, and when its gateway read it.
     pub(crate) connection: u32,
     pub(crate) time: WallTime,
-}
-
-/// Why a gateway has no confirmation of a session's deliveries.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Finding {
-    pub(crate) culprit: Culprit,
-    /// The deliveries after this one have yet to reach the socket.
-    pub(crate) written: u64,
-    /// So may at most this weight of the others.
-    pub(crate) queued_bytes: usize,
-    /// Whether the client's confirmations may be waiting: unread at this node, or at the one that it was
-    /// asked to hand over to.
-    pub(crate) is_unread: bool,
-}
-
-/// Whom the deliveries wait for that a gateway has yet to write.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Culprit {
-    Node,
-    /// It reads, but no faster, or has used up what it may be sent.
-    SlowClient,
-    StuckClient,
 }
 
 /// What may differ between the tokens that hold one session.
@@ -327,8 +314,8 @@ pub(crate) enum News {
         copy: Option<u32>,
         why: Failure,
     },
-    /// Much is unconfirmed, and the actor wants to know why.
-    WhoIsSlow,
+    /// The window is full, so the deliveries from the receipt's on wait for an attach.
+    Blocked,
     /// The actor needs to hear no more of a connection's end: it knows of that, or of a newer connection.
     Farewell,
 }

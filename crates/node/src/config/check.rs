@@ -1,7 +1,7 @@
 //! Checks the rules of the configuration that the types of its keys can't express.
 
 use super::{Config, ConfigError, Oidc};
-use crate::tuning::clients::LEAST_SESSION_BACKLOG_BYTES;
+use crate::tuning::clients::LEAST_RETENTION_BYTES;
 use crate::tuning::settings::MAX_NAME_BYTES;
 
 pub(super) fn require(holds: bool, key: &str, problem: &str) -> Result<(), ConfigError> {
@@ -80,10 +80,10 @@ impl Config {
         for (key, holds) in positive {
             require(holds, key, "it must be above 0")?;
         }
-        let has_room = protocol.session_backlog_bytes >= LEAST_SESSION_BACKLOG_BYTES;
+        let has_room = protocol.retention_bytes >= LEAST_RETENTION_BYTES;
         let problem =
             "give at least 65536, or clients are closed before they are due to acknowledge";
-        require(has_room, "protocol.session_backlog_bytes", problem)?;
+        require(has_room, "protocol.retention_bytes", problem)?;
         let is_share = self.canary_share.is_none_or(|share| (0.0..=1.0).contains(&share));
         require(is_share, "canary_share", "give a part of all actors from 0 to 1, such as 0.05")?;
         let replicas = matches!(protocol.replicas, 1 | 3);

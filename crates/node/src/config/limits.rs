@@ -65,7 +65,6 @@ struct Subject {
     bytes_per_second: Option<NonZeroU64>,
     messages_per_second: Option<NonZeroU64>,
     delivered_bytes_per_second: Option<NonZeroU64>,
-    kept_bytes: Option<NonZeroUsize>,
     new_actors_per_hour: Option<NonZeroU64>,
 }
 
@@ -79,7 +78,6 @@ impl Subject {
                 .map_or(default.messages_per_second, Into::into),
             delivered_bytes_per_second: (self.delivered_bytes_per_second)
                 .map_or(default.delivered_bytes_per_second, Into::into),
-            kept_bytes: self.kept_bytes.map_or(default.kept_bytes, Into::into),
             new_actors_per_hour: (self.new_actors_per_hour)
                 .map_or(default.new_actors_per_hour, Into::into),
         }

@@ -23,8 +23,7 @@ pub(crate) struct Protocol {
     lease_ms: Option<u64>,
     failure_timeout_ms: Option<u64>,
     session_timeout_ms: Option<u64>,
-    session_backlog_bytes: Option<usize>,
-    actor_backlog_bytes: Option<usize>,
+    retention_bytes: Option<usize>,
     letter_backlog_bytes: Option<usize>,
     parked_letter_bytes: Option<usize>,
     parked_letter_timeout_ms: Option<u64>,
@@ -71,8 +70,7 @@ impl Protocol {
         set(&mut config.lease, self.lease_ms.map(Duration::from_millis));
         set(&mut config.failure_timeout, self.failure_timeout_ms.map(Duration::from_millis));
         set(&mut config.session_timeout, self.session_timeout_ms.map(Duration::from_millis));
-        set(&mut config.session_backlog_bytes, self.session_backlog_bytes);
-        set(&mut config.actor_backlog_bytes, self.actor_backlog_bytes);
+        set(&mut config.retention_bytes, self.retention_bytes);
         set(&mut config.letter_backlog_bytes, self.letter_backlog_bytes);
         set(&mut config.parked_letter_bytes, self.parked_letter_bytes);
         set(

@@ -125,10 +125,10 @@ fn a_node_holds_16_mib_behind_all_renewals_together() -> Result<()> {
 }
 
 #[test]
-fn renewals_with_made_up_keys_do_not_excuse_a_client_that_confirms_nothing() -> Result<()> {
+fn renewals_with_made_up_keys_do_not_save_a_client_that_confirms_nothing() -> Result<()> {
     let [key, made_up] = [Key::new("one")?, Key::new("made-up")?];
     let provider = Provider::start(vec![key.jwk()])?;
-    let cluster = start(1, &[&setting(&provider), "protocol.session_backlog_bytes=65536"])?;
+    let cluster = start(1, &[&setting(&provider), "protocol.retention_bytes=65536"])?;
     let mut crier = RawClient::joined(&cluster, "n1", "puppet/loud");
     let mut eve = RawClient::stranger(&cluster, "n1");
     eve.hello(&token(&provider, &key, "eve", ""), Some(&"e".repeat(32)))?;

@@ -116,7 +116,7 @@ fn download_eight_at_once(order: &Order) -> Result<()> {
 fn ask_a_thousand_times_at_once(bytes_per_second: u64) -> Result<()> {
     let rate = format!("limits.player.bytes_per_second={bytes_per_second}");
     let settings =
-        [&rate, "limits.player.messages_per_second=100", "protocol.session_backlog_bytes=524288"];
+        [&rate, "limits.player.messages_per_second=100", "protocol.retention_bytes=524288"];
     let cluster = Cluster::start(Plan { nodes: 1, ..plan() }.with(&settings))?;
     cluster.tasks().block_on(async {
         let client = Client::connect(config(&cluster, cluster.token("ann", &["*"], false))).await?;
@@ -143,8 +143,7 @@ fn a_burst_of_asks_beyond_the_rate_of_bytes_gets_all_its_answers() -> Result<()>
 
 /// What it sends takes nine seconds at its rate, and another's pushes come to its limit in two.
 fn upload_beyond_the_rate(flooders: usize) -> Result<()> {
-    let settings =
-        ["limits.player.bytes_per_second=300000", "protocol.session_backlog_bytes=1048576"];
+    let settings = ["limits.player.bytes_per_second=300000", "protocol.retention_bytes=1048576"];
     let cluster = Cluster::start(Plan { nodes: 1, ..plan() }.with(&settings))?;
     flood(&cluster, flooders, &Dawdle("x".repeat(15_000).into()))?;
     cluster.tasks().block_on(async {

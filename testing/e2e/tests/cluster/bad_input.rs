@@ -86,7 +86,8 @@ fn a_backend_may_send_what_a_player_may_not() -> Result<()> {
 #[test]
 fn a_client_that_stops_reading_gets_a_reason_and_no_gap_and_delays_nobody() -> Result<()> {
     const SHOUTS: u64 = 400;
-    let stage = Stage::start(Plan { tls: false, ..plan(4, &[]) })?;
+    let stage =
+        Stage::start(Plan { tls: false, ..plan(4, &["protocol.retention_bytes=4194304"]) })?;
     let crowd = Crowd::start(&stage)?;
     let puppet = Puppet::at("loud");
     let mut sleeper = RawClient::resumable(&stage, "sleeper", 1)?;

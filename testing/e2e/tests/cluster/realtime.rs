@@ -323,7 +323,7 @@ fn a_join_that_the_limit_on_new_actors_stops_is_not_said_to_be_refused_while_an_
 
 #[test]
 fn a_returning_client_gets_one_position_and_a_slow_one_is_never_closed() -> Result<()> {
-    let settings = ["protocol.session_backlog_bytes=65536", "limits.silence_ms=600000"];
+    let settings = ["protocol.retention_bytes=1048576", "limits.silence_ms=600000"];
     let stage = Stage::start(plan(3, &settings))?;
     let pitch = Pitch::at(1);
     let bench = Bench::at(&stage, &pitch)?;
@@ -337,7 +337,7 @@ fn a_returning_client_gets_one_position_and_a_slow_one_is_never_closed() -> Resu
     bob.resume(pitch.address(), binding);
     assert_eq!(read_until(&mut bob, last)?, only_the_newest(316));
 
-    // One position is over the limit of a session, and all are more than the sockets hold.
+    // The positions are far more than the actor retains, and than the sockets hold.
     let mut ann = plain(&stage, &stage.doors()[0], &pitch)?;
     (0..98).try_for_each(|_| bench.kick(5, 100_000).map(drop))?;
     let last = bench.kick(1, 0)?;

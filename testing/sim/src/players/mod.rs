@@ -340,8 +340,7 @@ impl World {
     fn on_close(&mut self, number: usize, channel: Channel, ack: u64, why: &Failure) -> Verdict {
         let Some(open) = self.players.all[number].channels.get(&channel) else { return Ok(()) };
         let (index, config) = (open.log, &self.plan.config);
-        let has_small_backlogs =
-            config.session_backlog_bytes.min(config.actor_backlog_bytes) < 1 << 20;
+        let has_small_backlogs = config.retention_bytes < 1 << 20 || config.memory_bytes < 64 << 20;
         // Each reason for a close as too slow says what was left unread.
         let has_lost_failures = why.code == Code::Expired
             && why.reason.contains("unread")

@@ -47,7 +47,7 @@ fn neither_an_acknowledgement_nor_a_leave_overtakes_the_failure_of_a_tell() {
 fn a_client_that_is_closed_as_too_slow_first_hears_that_its_tell_has_failed() {
     let adjust = |plan: &mut Plan| {
         little_credit(plan);
-        plan.config.session_backlog_bytes = 2 << 10;
+        plan.retain_only(2 << 10);
     };
     tell_with(adjust, |world| {
         let seat = world.sit(SAVED)?;
@@ -90,17 +90,17 @@ fn the_judge_takes_no_close_on_trust_for_having_dropped_failures() {
 
 fn little_room_for_a_session(plan: &mut Plan) {
     little_credit(plan);
-    plan.config.session_backlog_bytes = 8 << 10;
+    plan.retain_only(8 << 10);
 }
 
 fn little_room_for_an_actor(plan: &mut Plan) {
     little_credit(plan);
-    plan.config.actor_backlog_bytes = 4 << 10;
+    plan.config.retention_bytes = 4 << 10;
 }
 
 fn leave_many_failures_unread(world: &mut World) -> Verdict {
     // An actor's limit begins beyond what each session is allowed.
-    let pushes = if world.plan.config.actor_backlog_bytes < 1 << 20 { 500 } else { 150 };
+    let pushes = if world.plan.config.retention_bytes < 1 << 20 { 500 } else { 150 };
     let seat = world.sit(SAVED)?;
     world.stop_reading(seat.player, true);
     world.send_from(seat, Deed::Nothing)?;
@@ -148,23 +148,7 @@ fn speaker_and_listener(world: &mut World) -> Result<(Seat, Seat), Violation> {
 }
 
 fn small_backlogs(plan: &mut Plan) {
-    plan.config.session_backlog_bytes = 32 << 10;
-    plan.config.access.player.kept_bytes = 64 << 10;
-}
-
-#[test]
-fn a_client_is_not_closed_for_what_its_node_is_slow_to_deliver() {
-    tell_with(small_backlogs, |world| {
-        let (speaker, listener) = speaker_and_listener(world)?;
-        world.delay_packets(0, 1, SECOND);
-        (0..10).try_for_each(|_| broadcast(world, speaker, 100))?;
-        world.run_for(2 * SECOND)?;
-
-        let log = world.log_of(listener);
-        ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
-        ensure!(log.heard.len() == 1001, NothingLost, "{log} has {} lines", log.heard.len());
-        Ok(())
-    });
+    plan.config.retention_bytes = 32 << 10;
 }
 
 #[test]
@@ -190,10 +174,8 @@ fn slow_resends(plan: &mut Plan) {
     plan.config.tuning.credit.paid_resend_bytes = 256;
 }
 
-/// Until it stops, nothing tells it from an honest client whose node is behind.
 #[test]
-#[should_panic(expected = "it keeps its excuses")]
-fn known_issue_a_client_that_reads_only_during_one_burst_keeps_no_excuses() {
+fn a_client_that_reads_only_during_one_burst_is_closed() {
     tell_with(slow_resends, |world| {
         let (speaker, listener) = speaker_and_listener(world)?;
         world.trickle(listener.player);
@@ -203,14 +185,14 @@ fn known_issue_a_client_that_reads_only_during_one_burst_keeps_no_excuses() {
         world.run_for(20 * SECOND)?;
         world.stop_reading(listener.player, false);
         world.run_for(5 * SECOND)?;
-        ensure!(world.closing_code(listener).is_some(), Progress, "it keeps its excuses");
+        ensure!(world.closing_code(listener).is_some(), Progress, "it is still open");
         Ok(())
     });
 }
 
-/// It reads only while its backlog grows, which is when its actor asks who is slow.
+/// It reads only while its backlog grows.
 #[test]
-fn a_client_that_times_its_reading_collects_no_excuses() {
+fn a_client_that_times_its_reading_is_closed() {
     tell_with(slow_resends, |world| {
         let (speaker, listener) = speaker_and_listener(world)?;
         world.trickle(listener.player);
@@ -228,7 +210,7 @@ fn a_client_that_times_its_reading_collects_no_excuses() {
 
 #[test]
 fn what_a_client_is_not_yet_due_to_confirm_does_not_fill_its_actor() {
-    let adjust = |plan: &mut Plan| plan.config.actor_backlog_bytes = 32 << 10;
+    let adjust = |plan: &mut Plan| plan.config.retention_bytes = 32 << 10;
     tell_with(adjust, |world| {
         let burst = (1..50).fold(Deed::Push, |all, _| Deed::Both(all.into(), Deed::Push.into()));
         let mut seats = Vec::new();
@@ -239,23 +221,6 @@ fn what_a_client_is_not_yet_due_to_confirm_does_not_fill_its_actor() {
         world.run_for(SECOND)?;
         let closed = seats.iter().filter(|seat| world.closing_code(**seat).is_some()).count();
         ensure!(closed == 0, Undisturbed, "{closed} players who read everything were closed");
-        Ok(())
-    });
-}
-
-fn small_actors(plan: &mut Plan) {
-    plan.config.actor_backlog_bytes = 32 << 10;
-}
-
-#[test]
-fn a_client_is_not_closed_if_its_slow_node_fills_the_whole_actor() {
-    tell_with(small_actors, |world| {
-        let (speaker, listener) = speaker_and_listener(world)?;
-        world.delay_packets(0, 1, SECOND);
-        (0..10).try_for_each(|_| broadcast(world, speaker, 100))?;
-        world.run_for(2 * SECOND)?;
-        let log = world.log_of(listener);
-        ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
         Ok(())
     });
 }
@@ -296,26 +261,9 @@ fn rooms_behind_a_full_link_take_turns() {
 }
 
 #[test]
-fn a_client_is_not_closed_if_its_slow_node_fills_the_pool_of_its_actors_node() {
-    let adjust = |plan: &mut Plan| {
-        plan.config.session_backlog_bytes = 16 << 10;
-        plan.config.access.player.kept_bytes = 8 << 10;
-    };
-    tell_with(adjust, |world| {
-        let (speaker, listener) = speaker_and_listener(world)?;
-        world.delay_packets(0, 1, SECOND);
-        (0..40).try_for_each(|_| broadcast(world, speaker, 100))?;
-        world.run_for(2 * SECOND)?;
-        let log = world.log_of(listener);
-        ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
-        Ok(())
-    });
-}
-
-#[test]
 fn a_client_that_does_not_read_holds_up_no_full_actor() {
     let adjust = |plan: &mut Plan| {
-        small_actors(plan);
+        small_backlogs(plan);
         little_credit(plan);
     };
     tell_with(adjust, |world| {
@@ -335,8 +283,7 @@ fn fill_a_room_in_one_burst(reads_during_burst: bool) {
     let adjust = |plan: &mut Plan| {
         little_credit(plan);
         plan.config.tuning.credit.paid_resend_bytes = 256;
-        (plan.config.session_backlog_bytes, plan.config.actor_backlog_bytes) =
-            (32 << 10, 512 << 10);
+        plan.config.retention_bytes = 512 << 10;
         // Sweeps are as rare as on a real node.
         plan.config.sleep_after = Duration::from_secs(5);
     };
@@ -363,7 +310,7 @@ fn fill_a_room_in_one_burst(reads_during_burst: bool) {
 }
 
 #[test]
-fn a_client_that_hardly_reads_holds_up_no_room_with_what_came_during_one_question() {
+fn a_client_that_hardly_reads_holds_up_no_room() {
     fill_a_room_in_one_burst(false);
 }
 
@@ -374,52 +321,16 @@ fn a_client_that_reads_only_during_one_burst_holds_up_no_room() {
 
 /// Without the directory, nobody declares that node dead.
 #[test]
-fn a_node_that_delivers_nothing_holds_up_a_full_actor_only_for_seconds() {
-    tell_with(small_actors, |world| {
+fn a_node_that_delivers_nothing_holds_up_no_full_actor() {
+    tell_with(small_backlogs, |world| {
         let (speaker, _) = speaker_and_listener(world)?;
         (0..5).for_each(|host| world.cut_directory(host, world.now() + 60 * SECOND));
         world.power_off(1)?;
         let began = world.now();
         (0..10).try_for_each(|_| broadcast(world, speaker, 100))?;
         let took = world.now() - began;
-        ensure!(took < 15 * SECOND, Undisturbed, "the speaker waited for {took} µs");
+        ensure!(took < 5 * SECOND, Undisturbed, "the speaker waited for {took} µs");
         Ok(())
-    });
-}
-
-/// Its gateway answers no question about it any more, and its leave can't run in a hold.
-#[test]
-fn a_plain_client_that_hangs_up_ends_the_hold_for_its_node() {
-    tell_with(small_actors, |world| {
-        let (speaker, listener) = speaker_and_listener(world)?;
-        world.delay_packets(0, 1, SECOND / 2);
-        (0..10).try_for_each(|_| world.send_from(speaker, burst_of(100)))?;
-        world.run_for(SECOND / 10)?;
-        world.send_from(speaker, Deed::Nothing)?;
-        world.run_for(SECOND / 10)?;
-        assert!(!world.is_answered(speaker), "the actor isn't held");
-        world.player_hangs_up(listener.player)?;
-        world.run_for(SECOND)?;
-        ensure!(world.is_answered(speaker), Undisturbed, "it waits for a client that has gone");
-        Ok(())
-    });
-}
-
-/// Each actor makes one delivery, so none of them could have waited.
-#[test]
-#[should_panic(expected = "was closed: TooSlow: one node kept")]
-fn known_issue_one_delivery_each_of_many_actors_to_a_slow_node_closes_nobody() {
-    let adjust = |plan: &mut Plan| plan.config.access.player.kept_bytes = 32 << 10;
-    tell_with(adjust, |world| {
-        let mut seats = Vec::new();
-        for actor in (0..80).map(|number| ROOM + 100 * number) {
-            world.place(actor, 0)?;
-            seats.push(world.sit_at(1, actor)?);
-            world.ask(seats[seats.len() - 1], Deed::Nothing)?;
-        }
-        world.delay_packets(0, 1, SECOND);
-        seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Shout(30 << 10)))?;
-        world.until("the answers", |world| seats.iter().all(|seat| world.is_answered(*seat)))
     });
 }
 
@@ -431,13 +342,11 @@ fn burst_of(lines: usize) -> Deed {
     }
 }
 
-/// It is held only until it hears who is slow.
 #[test]
-fn an_actor_goes_on_as_soon_as_it_has_closed_the_client_that_held_it() {
+fn closing_a_slow_client_delays_no_other() {
     let adjust = |plan: &mut Plan| {
         small_backlogs(plan);
         little_credit(plan);
-        plan.config.actor_backlog_bytes = 64 << 10;
     };
     tell_with(adjust, |world| {
         let (speaker, listener) = speaker_and_listener(world)?;
@@ -451,28 +360,6 @@ fn an_actor_goes_on_as_soon_as_it_has_closed_the_client_that_held_it() {
         ensure!(took < SECOND / 20, Undisturbed, "the speaker waited for {took} µs");
         world.stop_reading(listener.player, false);
         world.until("the close", |world| world.closing_code(listener) == Some(Code::TooSlow))
-    });
-}
-
-#[test]
-fn a_held_actor_moves_at_once_and_closes_nobody() {
-    tell_with(small_actors, |world| {
-        let (speaker, listener) = speaker_and_listener(world)?;
-        world.delay_packets(0, 1, SECOND);
-        for _ in 0..10 {
-            world.send_from(speaker, burst_of(50))?;
-            world.run_for(SECOND / 100)?;
-        }
-        ensure!(!world.is_answered(speaker), Progress, "the actor is not held");
-        world.order_move(ROOM, 2)?;
-        world.run_for(SECOND / 2)?;
-        ensure!(world.owner(ROOM)? == 2, Progress, "the move waits for the hold");
-        world.run_for(2 * SECOND)?;
-
-        let log = world.log_of(listener);
-        ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
-        ensure!(log.heard.len() == 501, NothingLost, "{log} has {} lines", log.heard.len());
-        Ok(())
     });
 }
 
@@ -501,11 +388,7 @@ fn no_room_for_input(plan: &mut Plan) {
 
 #[test]
 fn a_client_is_not_closed_for_confirmations_that_its_node_leaves_unread() {
-    let adjust = |plan: &mut Plan| {
-        small_backlogs(plan);
-        no_room_for_input(plan);
-    };
-    tell_with(adjust, |world| {
+    tell_with(no_room_for_input, |world| {
         let (speaker, listener) = paused_listener(world, 1)?;
         (0..20).try_for_each(|_| world.ask(speaker, burst_of(50)))?;
         world.run_for(2 * SECOND)?;
@@ -519,7 +402,7 @@ fn a_client_is_not_closed_for_confirmations_that_its_node_leaves_unread() {
 
 fn fill_an_actor_for_a_paused_listener(input_pool_bytes: usize, more: usize) {
     let adjust = |plan: &mut Plan| {
-        small_actors(plan);
+        small_backlogs(plan);
         no_room_for_input(plan);
         plan.config.tuning.credit.input_pool_bytes = input_pool_bytes;
     };
@@ -551,79 +434,11 @@ fn known_issue_confirmations_behind_more_messages_than_the_reserve_holds_do_not_
     fill_an_actor_for_a_paused_listener(1, 1);
 }
 
-/// The answers come to over 20 KB, and are on their way for so long.
-fn fetch_much_at_once(adjust: fn(&mut Plan), on_their_way: Micros, closing_code: Option<Code>) {
-    tell_with(adjust, |world| {
-        let seat = world.sit(ROOM)?;
-        world.trickle(seat.player);
-        world.stop_reading(seat.player, true);
-        for _ in 0..20 {
-            (0..10).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
-            world.run_for(SECOND / 100)?;
-        }
-        world.run_for(on_their_way)?;
-        world.stop_reading(seat.player, false);
-        world.run_for(10 * SECOND)?;
-        let (log, code) = (world.log_of(seat), world.closing_code(seat));
-        ensure!(code == closing_code, Undisturbed, "{log} was closed as {code:?}");
-        Ok(())
-    });
-}
-
-#[test]
-fn a_client_has_time_to_read_the_answers_that_come_all_at_once() {
-    fetch_much_at_once(little_room_for_a_session, 2 * SECOND, None);
-}
-
-#[test]
-fn a_client_that_confirms_none_of_those_answers_is_closed_within_seconds() {
-    fetch_much_at_once(little_room_for_a_session, 3 * SECOND + SECOND / 2, Some(Code::TooSlow));
-}
-
-#[test]
-fn a_player_has_time_to_read_more_answers_than_are_kept_for_it() {
-    fetch_much_at_once(|plan| plan.config.access.player.kept_bytes = 16 << 10, SECOND, None);
-}
-
-/// Its last asks wait for three seconds, and it may get as long again to confirm their answers.
-#[test]
-fn a_player_that_confirms_none_of_them_is_closed_within_seconds_all_the_same() {
-    let little_room = |plan: &mut Plan| {
-        little_room_for_a_session(plan);
-        plan.config.access.player.kept_bytes = 2 * plan.config.session_backlog_bytes;
-    };
-    fetch_much_at_once(little_room, 6 * SECOND + SECOND / 2, Some(Code::TooSlow));
-}
-
-/// Each actor knows only of its own answers.
-#[test]
-#[should_panic(expected = "was closed: TooSlow: one node kept")]
-fn known_issue_a_player_has_time_to_read_more_answers_of_several_actors_than_are_kept_for_it() {
-    let adjust = |plan: &mut Plan| plan.config.access.player.kept_bytes = 48 << 10;
-    tell_with(adjust, |world| {
-        let (player, mut seats) = (world.add_player(false), Vec::new());
-        for actor in [ROOM, ROOM + 100, ROOM + 200] {
-            world.place(actor, 0)?;
-            seats.push(world.try_to_sit(player, actor)?);
-            world.ask(seats[seats.len() - 1], Deed::Nothing)?;
-        }
-        world.trickle(player);
-        world.stop_reading(player, true);
-        for seat in seats.iter().cycle().take(60) {
-            (0..10).try_for_each(|_| world.send_from(*seat, Deed::Nothing))?;
-            world.run_for(SECOND / 100)?;
-        }
-        world.run_for(SECOND)?;
-        world.stop_reading(player, false);
-        world.until("the answers", |world| seats.iter().all(|seat| world.is_answered(*seat)))
-    });
-}
-
 /// Its confirmations come behind the asks that its rate keeps waiting.
 fn ask_for_much_at_once(reads: bool) {
     let adjust = |plan: &mut Plan| {
         // A second's answers are a third of the limit, as with answers of 3 KB at the defaults.
-        plan.config.session_backlog_bytes = 96 << 10;
+        plan.retain_only(96 << 10);
         plan.config.access.player.messages_per_second = 50;
     };
     tell_with(adjust, |world| {
@@ -648,7 +463,7 @@ fn a_client_that_reads_is_not_closed_for_asking_faster_than_its_rate() {
 }
 
 #[test]
-fn a_client_that_does_not_read_earns_no_excuse_by_asking_faster_than_its_rate() {
+fn a_client_that_does_not_read_is_closed_though_it_asks_faster_than_its_rate() {
     ask_for_much_at_once(false);
 }
 
@@ -696,28 +511,6 @@ fn known_issue_what_a_players_timers_broadcast_is_logged_no_faster_than_its_rate
     require_rates_to_bound_the_log(Deed::Later(clock, Deed::Shout(20_000).into()), 30);
 }
 
-/// An actor would stop for anybody who reads slowly, if it waited for these.
-#[test]
-#[should_panic(expected = "was closed as too slow")]
-fn known_issue_players_on_slow_links_who_fetch_much_from_one_actor_are_not_closed() {
-    let adjust = |plan: &mut Plan| plan.config.actor_backlog_bytes = 256 << 10;
-    tell_with(adjust, |world| {
-        let seats = (0..20).map(|_| world.sit(ROOM)).collect::<Result<Vec<_>, _>>()?;
-        for seat in &seats {
-            world.trickle(seat.player);
-            world.stop_reading(seat.player, true);
-            world.send_from(*seat, Deed::Shout(40 << 10))?;
-        }
-        world.run_for(SECOND / 2)?;
-        seats.iter().for_each(|seat| world.stop_reading(seat.player, false));
-        world.run_for(SECOND)?;
-        for log in seats.iter().map(|seat| world.log_of(*seat)) {
-            ensure!(!log.was_too_slow, Undisturbed, "{log} was closed as too slow");
-        }
-        Ok(())
-    });
-}
-
 /// Until its new node has resumed the channel, a library confirms nothing over its old connection.
 #[test]
 fn a_client_whose_handover_is_slow_is_not_closed_for_what_it_has_read_meanwhile() {
@@ -732,7 +525,7 @@ fn a_client_that_is_idle_after_a_slow_handover_is_not_closed_for_what_it_has_con
 
 fn read_during_a_slow_handover(pushes: usize, then_idle_for: Micros) {
     let adjust = |plan: &mut Plan| {
-        plan.config.session_backlog_bytes = 16 << 10;
+        plan.retain_only(96 << 10);
         plan.config.failure_timeout = Duration::from_secs(10);
     };
     tell_with(adjust, |world| {

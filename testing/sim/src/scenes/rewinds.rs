@@ -500,7 +500,7 @@ fn no_crash_takes_back_what_an_operator_was_shown() {
 fn a_client_that_is_closed_as_too_slow_first_hears_of_the_rewind() {
     let adjust = |it: &mut Plan| {
         plan(it);
-        it.config.session_backlog_bytes = 2 << 10;
+        it.retain_only(2 << 10);
         little_credit(it);
     };
     tell_with(adjust, |world| {

@@ -19,28 +19,10 @@ pub(crate) const FAR_SEARCHES: usize = 8;
 pub(crate) const LETTER_WINDOW_BYTES: usize = 256 << 10;
 /// What an ask that waits for its answer counts as, with what the game is likely to keep for it.
 pub(crate) const DEFERRED_ASK_BYTES: usize = 1 << 10;
-/// A gateway is asked who is to blame this often, while a backlog grows to its limit.
-pub(crate) const QUESTIONS_PER_BACKLOG: usize = 4;
-/// A client whose socket takes nothing for so many sweeps has to answer for all of its backlog.
-pub(crate) const SWEEPS_TO_STAY_STUCK: u32 = 3;
-/// A client that only answers have put over its limit is closed once it has confirmed nothing for this long.
-pub(crate) const TIME_TO_CONFIRM: Duration = secs(3);
-/// A player's next ask waits while its session's unconfirmed answers leave less than one part in this many of the
-/// player's `kept_bytes`.
-pub(crate) const PARTS_FOR_AN_ANSWER: usize = 4;
-/// An actor goes this long without a turn, and until its next sweep, for nodes that are slow to deliver.
-pub(crate) const LONGEST_HOLD: Duration = secs(8);
-/// Meanwhile it asks this often who is slow.
-pub(crate) const ASK_WHILE_HELD_EVERY: Duration = ms(250);
-/// So much is kept for each session outside all shared limits. It covers what a library has read and
-/// isn't yet due to acknowledge.
-pub(crate) const SESSION_ALLOWANCE_BYTES: usize = 16 << 10;
 /// A client whose deliveries are dropped at its close is still told of this many failures.
 pub const LAST_FAILURES: usize = 32;
 /// Every gateway attaches again after a move. It gets at least this many sweeps for that.
 pub(crate) const SWEEPS_TO_ATTACH: u32 = 2;
-/// A client whose node has died gets this many whole sweeps to resume, before its backlog counts.
-pub(crate) const SWEEPS_TO_RESUME: u32 = 2;
 /// Looking at every session is worth it after this many bytes were delivered, and a few more for
 /// each session.
 pub(crate) const BYTES_BETWEEN_LOOKS: usize = 16 << 10;

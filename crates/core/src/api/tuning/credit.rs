@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::{ms, secs, variable};
-use crate::api::access::Rate;
 
 variable! {
     Credit:
@@ -27,6 +26,9 @@ variable! {
     message_price_bytes: usize = 1 << 10, drawn from 64 => 2 << 10;
     /// The most that a player's connection, and a backend's, may have waiting to be written.
     unwritten_bytes: (usize, usize) = (256 << 10, 4 << 20);
+    /// What an actor retains for each session outside all limits. It covers what a library has read and
+    /// isn't yet due to confirm.
+    session_allowance_bytes: usize = 16 << 10;
     /// What an actor sends again for any attach. It covers what a client misses in a move.
     free_resend_bytes: u32 = 16 << 10;
     /// What it sends again for an attach that a connection has paid for.
@@ -42,11 +44,6 @@ variable! {
 
 /// That rate, in bytes a second. Without one, a few clients that read a trickle could hold the pool.
 pub(crate) const LEAST_READING_RATE: u64 = 32 << 10;
-/// A subject whose end is shut for more than half of the time is to blame for its backlog, until it
-/// has been open for as long again. This much of that is remembered.
-pub(crate) const LONGEST_BLAME: Duration = secs(8);
-/// The rate at which that is paid off. Half a second of being shut is free.
-pub(crate) const PASSING_MILLISECONDS: Rate = Rate { amount: 1000, per: secs(1) };
 /// How often the driver is asked about a connection whose output waits.
 pub(crate) const CHECK_READING_EVERY: Duration = ms(500);
 /// A connection isn't read while it has more messages unacknowledged than this.
@@ -56,9 +53,15 @@ pub(crate) const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
 /// Nor while its player's other connections have over one part in this many of the pool of input.
 /// The same part of the pool of output stops its larger deliveries.
 pub(crate) const SUBJECTS_TO_FILL_POOL: usize = 8;
-/// A connection that is over its rate is read on while it has more unconfirmed than one part in this many of
-/// what a session may have.
-pub(crate) const UNCONFIRMED_PARTS: usize = 8;
+/// A connection that is over its rate is read on while it has more than this unconfirmed.
+pub(crate) const MUCH_UNCONFIRMED_BYTES: usize = PLAYER_WINDOW_BYTES / PARTS_FOR_ANSWERS / 2;
+/// The most that a player's channel may have delivered and unconfirmed. An actor assumes this window until a
+/// gateway attaches.
+pub(crate) const PLAYER_WINDOW_BYTES: usize = 1 << 20;
+/// The same for a backend's.
+pub(crate) const BACKEND_WINDOW_BYTES: usize = 4 << 20;
+/// An ask waits while unconfirmed answers fill one part in this many of its channel's window.
+pub(crate) const PARTS_FOR_ANSWERS: usize = 4;
 /// It may then be over its rate of bytes by its window, and by the WebSocket message that began the debt,
 /// while half of the pool of input is free.
 pub(crate) const READ_AHEAD_BYTES: usize = WINDOW_BYTES + (1 << 20);
@@ -86,8 +89,9 @@ pub(crate) const TABS_PER_NODE_BYTES: usize = 16 << 20;
 pub(crate) const TABS_TO_OVERSPEND: usize = 16;
 /// What has come back from one receiver may take one part in this many of that.
 pub(crate) const RECEIVERS_TO_FILL_PARKING: usize = 4;
-/// The pool for what they keep for players is this many times a player's `kept_bytes`.
-pub(crate) const HOARDS_PER_NODE: usize = 32;
+/// One part in this many of a node's memory is the pool for the deliveries that its actors retain. Those take
+/// over twice their weight, since they are in an image too.
+pub(crate) const MEMORY_PARTS_FOR_RETENTION: u64 = 8;
 /// One node's actors take as many of a player's messages, bytes and sessions as this many gateways allow.
 pub(crate) const GATEWAYS_PER_PLAYER: u64 = 2;
 /// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.

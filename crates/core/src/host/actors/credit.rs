@@ -1,5 +1,5 @@
 //! What all of a node's actors may hold together, of mail that waits for their turns, of letters
-//! that they have written, and of work that lingers: parked inputs, and players' timers and effects.
+//! that they have written, of unconfirmed deliveries, and of work that lingers: parked inputs, and players' timers and effects.
 //!
 //! Each is a [`Pool`]. A message or a letter that finds no room is dropped here, waits at its sender,
 //! and is called back. A letter that has been written can't be dropped, so its handler is told
@@ -16,6 +16,7 @@ use crate::actor::{Backlog, WaitingLine};
 use crate::api::tuning::credit::{
     Credit as Tuning, LETTER_BACKLOGS_PER_NODE, LINGERING_BYTES, LINGERING_POOL_BYTES,
 };
+use crate::api::tuning::limits::MAX_RUNTIME_BYTES;
 use crate::context::Context;
 use crate::host::shard::Shards;
 use crate::ids::{ActorId, StreamId};
@@ -28,6 +29,7 @@ pub(super) struct Credit {
     mail: Pool,
     letters: Pool,
     lingering: Pool,
+    retention: Pool,
     /// The actors that have turned senders away, which each tick looks at.
     listed: VecDeque<ActorId>,
 }
@@ -37,12 +39,20 @@ pub(super) struct Credit {
 pub(super) struct Account {
     /// What waits for its turns, in its slot and its mailbox together.
     held: [usize; Backlog::ALL.len()],
-    /// What it has drawn from the pools of mail, of letters and of lingering work.
-    drawn: (usize, usize, usize),
+    drawn: Drawn,
     /// The sessions and streams whose mail counts as postponed.
     postponed: Box<[Origin]>,
     /// Present while the actor is listed.
     lines: Option<Box<[WaitingLine<Call>; Backlog::ALL.len()]>>,
+}
+
+/// What an actor has drawn from each pool.
+#[derive(Default)]
+struct Drawn {
+    mail: usize,
+    letters: usize,
+    lingering: usize,
+    retention: usize,
 }
 
 #[derive(Clone)]
@@ -86,14 +96,15 @@ impl Credit {
 
     fn draw_mail(&mut self, tuning: &Tuning, account: &mut Account) {
         let beyond = account.held.iter().map(|it| it.saturating_sub(tuning.allowance_bytes));
-        self.mail.draw(&mut account.drawn.0, beyond.sum());
+        self.mail.draw(&mut account.drawn.mail, beyond.sum());
     }
 
     /// Gives back all that an actor has drawn.
     pub(super) fn close(&mut self, account: &mut Account) {
-        self.mail.draw(&mut account.drawn.0, 0);
-        self.letters.draw(&mut account.drawn.1, 0);
-        self.lingering.draw(&mut account.drawn.2, 0);
+        self.mail.draw(&mut account.drawn.mail, 0);
+        self.letters.draw(&mut account.drawn.letters, 0);
+        self.lingering.draw(&mut account.drawn.lingering, 0);
+        self.retention.draw(&mut account.drawn.retention, 0);
         *account = Account::default();
     }
 
@@ -107,9 +118,10 @@ impl Credit {
         }
         self.draw_mail(tuning, account);
         let beyond = actor.letter_backlog_bytes().saturating_sub(tuning.allowance_bytes);
-        self.letters.draw(&mut account.drawn.1, beyond);
+        self.letters.draw(&mut account.drawn.letters, beyond);
         let lingering = actor.lingering_bytes().saturating_sub(tuning.allowance_bytes);
-        self.lingering.draw(&mut account.drawn.2, lingering);
+        self.lingering.draw(&mut account.drawn.lingering, lingering);
+        self.retention.draw(&mut account.drawn.retention, actor.retained_bytes());
     }
 
     /// Calls back those for whom the actor has room now. Returns its outputs for that.
@@ -189,6 +201,13 @@ impl Actors {
         let most = cx.config.letter_backlog_bytes;
         let free = self.credit.letters.free(most.saturating_mul(LETTER_BACKLOGS_PER_NODE));
         (cx.config.tuning.credit.allowance_bytes + free).max(1).min(most)
+    }
+
+    /// How much an actor may retain for its clients: as much as that leaves free for the others.
+    pub(in crate::host) fn room_to_retain(&self, cx: &Context, id: ActorId) -> usize {
+        let drawn = self.get(id).map_or(0, |slot| slot.account.drawn.retention);
+        let free = self.credit.retention.free(cx.config.retention_pool_bytes() + drawn);
+        (free / 2).min(MAX_RUNTIME_BYTES)
     }
 
     /// How much lingering work an actor may have.

@@ -199,10 +199,8 @@ impl Slot {
 
     /// Whether a visit would have anything to do, timers aside.
     pub(in crate::host) fn has_work(&self) -> bool {
-        let of_actor = |actor: &Actor| {
-            actor.halt().is_none()
-                && ((actor.waiting() > 0 && !actor.is_held()) || actor.needs_replay())
-        };
+        let of_actor =
+            |actor: &Actor| actor.halt().is_none() && (actor.waiting() > 0 || actor.needs_replay());
         !self.mail.envelopes().is_empty()
             || !self.followed.is_empty()
             || self.remedy.is_some()
