@@ -192,33 +192,6 @@ fn a_driver_that_is_not_reading_or_offline_gives_nothing_up_and_dials_nothing() 
     player.play("< dial link=2", "online again");
 }
 
-/// The old door accepts a token while the dial is under way, and the new one can't reach its provider.
-#[test]
-#[should_panic(expected = "runs with the older claims")]
-fn known_issue_a_handover_does_not_go_back_to_the_claims_of_an_older_token() {
-    let mut player = Player::new();
-    let script = include_str!("../../../clients/conformance/handovers.script");
-    player.play(script.split("\ncase ").next().unwrap(), "start");
-    player.play("> opened link=2\n< hello token=t\n> token token=t2\n< renew link=1", "the dial");
-    player.play("> renewed link=1\n< renewed", "the old door");
-    player.play("> welcome link=2 node=n2 doors=[] window=8\n< connected", "the new door");
-    player.play("< renew link=2\n< resume", "the new door");
-    player
-        .play("> renew_failed link=2 code=unavailable reason=no\n< renew_failed\n> tell", "no key");
-    let is_sent = player.outputs.iter().any(|it| it["type"] == "tell" && it["link"] == 2);
-    assert!(!is_sent, "the message runs with the older claims");
-}
-
-#[test]
-#[should_panic(expected = "the token goes first")]
-fn known_issue_a_new_token_does_not_overtake_a_message_that_waits_for_its_join() {
-    let mut player = Player::new();
-    let script = include_str!("../../../clients/conformance/resuming.script");
-    player.play(script.split("\ncase ").next().unwrap(), "start");
-    player.play("> join actor=room/8\n< join\n> tell channel=2\n> token token=t2", "the join");
-    assert!(player.outputs.is_empty(), "the token goes first");
-}
-
 /// The other libraries refuse such a body as they write it.
 #[test]
 fn a_body_that_the_door_would_end_the_session_over_is_refused() {

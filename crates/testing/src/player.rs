@@ -74,8 +74,14 @@ impl Player {
         };
         let again = (ack + 1..).zip(&self.unacknowledged).map(|(seq, it)| self.frame(seq, it));
         let frames = std::iter::once(open).chain(again).map(ClientEvent::Frame);
-        let opened =
-            ClientEvent::Opened { grant, has_pass: false, session, epoch, speaks_json: false };
+        let opened = ClientEvent::Opened {
+            grant,
+            has_pass: false,
+            session,
+            epoch,
+            window: 0,
+            speaks_json: false,
+        };
         std::iter::once(opened).chain(frames).collect()
     }
 

@@ -1,6 +1,6 @@
 //! Why input is not a frame.
 
-use crate::{AddressError, Code, Failure, MAX_DEPTH};
+use crate::{AddressError, Code, Failure, MAX_DEPTH, VERSION};
 
 /// The input is not a frame. The connection that sent it can't go on.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -19,6 +19,12 @@ pub enum DecodeError {
     /// The first byte names no frame that this side may send.
     #[error("no frame from this side starts with the byte {0:#04x}; send JSON as a text message")]
     UnknownTag(u8),
+    /// The client's library is of another release.
+    #[error(
+        "this client speaks version {0} of Decant's protocol, and the cluster version {VERSION}; \
+         use the client library of the cluster's release"
+    )]
+    Version(u32),
     /// The actor's name is not one.
     #[error(transparent)]
     Address(#[from] AddressError),

@@ -28,15 +28,23 @@ pub struct Message {
     pub body: Bytes,
 }
 
+impl Message {
+    /// What it takes of a connection's window or credit: its bytes, and those that a node keeps beside them.
+    pub fn cost(&self) -> usize {
+        512 + self.name.len() + self.body.len()
+    }
+}
+
 /// What a client sends.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the fields are described with their frames")]
 pub enum ClientFrame {
     /// The first frame. A client that means to resume names its `session` with a random string, and
-    /// counts its connections in `epoch`. Without a name the session is *plain*: the door numbers
-    /// and acknowledges for it, and it ends with the connection. With `pieces`, a client that speaks
-    /// binary gets its large deliveries in pieces.
-    Hello { token: String, session: Option<String>, epoch: u32, pieces: bool },
+    /// counts its connections in `epoch`, which stays 1 until it has been welcomed. Without a name the
+    /// session is *plain*: the door numbers and acknowledges for it, and it ends with the connection.
+    /// `window` is how many bytes each channel may have delivered and unconfirmed, and 0 leaves that to
+    /// the door. A client that gives one in binary gets its large deliveries in pieces.
+    Hello { token: String, session: Option<String>, epoch: u32, window: u32 },
     /// Opens a channel; with `subscribe` it also gets the actor's broadcasts. A client that means
     /// to resume sends nothing else on the channel until it has seen `Joined`, and repeats this
     /// frame on a new connection if it hasn't. It then sets `repeat` to the milliseconds since it sent
@@ -61,14 +69,22 @@ pub enum ClientFrame {
     /// `Gone`, `Alive` or `Pong` answers it at once, and one of the first two or `Flowing` may follow
     /// a `Pong`.
     Probe { node: String },
+    /// Asks for a `Credit` for the channel's next messages up to `upto`, which the connection's window has
+    /// no room for. `bytes` is their [cost](Message::cost).
+    Want { channel: Channel, upto: u64, bytes: u32 },
+    /// The next bytes of a large `Send`'s binary frame.
+    Piece { last: bool, bytes: Bytes },
+    /// The channel's messages up to `upto` were made before the `Renew` that follows, though some are
+    /// yet to be sent. They run under the token before it.
+    Queued { channel: Channel, upto: u64 },
 }
 
 /// What a door sends.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the fields are described with their frames")]
 pub enum DoorFrame {
-    /// Answers `Hello`. `doors` are some other URLs to resume at. The door stops reading while more
-    /// than `window` messages are unacknowledged.
+    /// Answers `Hello`. `doors` are some other URLs to resume at. The client may have messages
+    /// unacknowledged that [cost](Message::cost) up to `window`, and half of that on one channel.
     Welcome { node: String, doors: Vec<String>, window: u32 },
     /// The actor admitted the channel. Comes before any delivery, and is not repeated for `Resume`.
     Joined { channel: Channel, binding: Binding },
@@ -119,9 +135,10 @@ pub enum DoorFrame {
     /// This channel's `Join` has `waited` so many more milliseconds for an actor that didn't run. They are no
     /// part of its age.
     Joining { channel: Channel, waited: u64 },
-    /// Until the next such frame or connection, at most so many of the channel's messages may be
-    /// unacknowledged. One always may.
-    Window { channel: Channel, messages: u32 },
+    /// Answers `Want`: this connection takes the channel's messages up to `upto` outside its window.
+    Credit { channel: Channel, upto: u64 },
+    /// The node is too far behind to take a new login, and may be tried again after this time. `Error` follows.
+    Busy { millis: u32 },
 }
 
 /// What an actor sends to a client.

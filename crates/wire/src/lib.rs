@@ -13,6 +13,12 @@ pub use decant_data::item;
 pub use error::DecodeError;
 pub use frame::{Binding, Channel, ClientFrame, Code, Delivery, DoorFrame, Failure, Message};
 
+/// The version of the protocol. A `Hello` with a window names it, and a door refuses any other.
+pub const VERSION: u32 = 2;
+
+/// The largest WebSocket message that a door always reads at once. A library cuts what is larger into pieces.
+pub const SMALL_MESSAGE_BYTES: usize = 4000;
+
 /// The largest WebSocket message that a client may send.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 

@@ -94,7 +94,7 @@ impl RawClient {
         session: Option<String>,
         epoch: u32,
     ) -> Result<(), Failure> {
-        self.send(&ClientFrame::Hello { token, session, epoch, pieces: false });
+        self.send(&ClientFrame::Hello { token, session, epoch, window: 0 });
         self.wait_for(|frame| match frame {
             DoorFrame::Welcome { .. } => Some(()),
             other => panic!("{other:?} came instead of a welcome"),

@@ -123,7 +123,7 @@ impl Actor {
     ///
     /// A tell that failed shows here as [`Error::Failed`], and a rewind as [`Error::Rewound`], before
     /// any later push. More may come after those two, and any other error is final. A channel that
-    /// leaves 4 MiB unread is closed as `TooSlow`.
+    /// leaves 64 MiB unread is closed as `TooSlow`.
     pub async fn next_push(&self) -> Result<Push, Error> {
         match self.0.unread.lock().await.recv().await {
             Some((content, _room)) => content

@@ -169,7 +169,13 @@ impl Driver {
     }
 
     pub(super) fn last_failure(self: &Arc<Self>) -> String {
-        self.drive(|state| state.last_failure.clone())
+        self.drive(|state| match state.session.busy_until() {
+            Some(until) => {
+                let seconds = until.saturating_duration_since(Instant::now()).as_secs() + 1;
+                format!("the cluster is too busy for new logins; try again in {seconds} s")
+            }
+            None => state.last_failure.clone(),
+        })
     }
 
     fn handle_event(self: &Arc<Self>, state: &mut State, event: Event) {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use decant_wire::{ClientFrame, DecodeError, MAX_FRAMES_PER_MESSAGE, MAX_MESSAGE_BYTES, binary};
+use decant_wire::{ClientFrame, DecodeError, binary};
 use futures_util::{Sink, SinkExt, Stream, StreamExt};
 use tokio::sync::{Notify, oneshot};
 use tokio_tungstenite::{
@@ -23,10 +23,8 @@ const GOODBYE: Duration = Duration::from_secs(1);
 
 /// The driver's end of a socket. Dropping it hangs up.
 pub(super) struct Socket {
-    /// Whole WebSocket messages. The session's window bounds them.
+    /// Whole WebSocket messages. The door's grants bound them.
     unsent: Vec<Vec<u8>>,
-    /// How many frames the last of them holds.
-    last_frames: usize,
     writable: Arc<Notify>,
     _hangup: oneshot::Sender<Infallible>,
 }
@@ -45,8 +43,7 @@ impl Socket {
     pub(super) fn open(driver: Arc<Driver>, link: Link, url: Arc<str>) -> Self {
         let (_hangup, hung_up) = oneshot::channel();
         let writable = Arc::new(Notify::new());
-        let socket =
-            Self { unsent: Vec::new(), last_frames: 0, writable: writable.clone(), _hangup };
+        let socket = Self { unsent: Vec::new(), writable: writable.clone(), _hangup };
         driver.runtime.clone().spawn(async move {
             if let Err(broken) = run(&driver, link, &url, &writable, hung_up).await {
                 driver.drive(|state| {
@@ -61,15 +58,7 @@ impl Socket {
 
     /// Frames that pile up before the task runs share a WebSocket message.
     pub(super) fn queue(&mut self, frame: &ClientFrame) {
-        let mut message = self.unsent.pop().unwrap_or_default();
-        let start = message.len();
-        binary::encode_client(frame, &mut message);
-        let is_full =
-            message.len() > MAX_MESSAGE_BYTES || self.last_frames == MAX_FRAMES_PER_MESSAGE;
-        let overflow = (is_full && start > 0).then(|| message.split_off(start));
-        self.last_frames = if is_full || start == 0 { 1 } else { self.last_frames + 1 };
-        self.unsent.push(message);
-        self.unsent.extend(overflow);
+        binary::queue_client(frame, &mut self.unsent);
         self.writable.notify_one();
     }
 }

@@ -14,8 +14,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use super::Error;
 
-/// What a channel may hold of pushes that the caller hasn't read. An actor allows the same.
-const UNREAD_BYTES: usize = 4 << 20;
+/// What a channel may hold of pushes that the caller hasn't read. It is what an actor retains,
+/// since a client that catches up gets all of that at once.
+const UNREAD_BYTES: usize = 64 << 20;
 
 /// About what an unread push takes beyond its name and body.
 const UNREAD_OVERHEAD: usize = 128;
@@ -166,7 +167,7 @@ impl Waiters {
         if let Error::Closed(why @ Failure { code: Code::Left | Code::Ended, .. }) = &mut error
             && self.unread.is_none()
         {
-            *why = Failure::new(Code::TooSlow, "4 MiB of pushes were left unread; call next_push");
+            *why = Failure::new(Code::TooSlow, "64 MiB of pushes were left unread; call next_push");
         }
         self.progress.send_modify(|progress| progress.closed = Some(error.clone()));
         let ack = self.progress.borrow().ack;

@@ -43,7 +43,7 @@ impl Default for Timing {
     }
 }
 
-/// One connection of a session. The number is its epoch.
+/// One connection of a session. The number is its epoch, once the session has been connected.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Link(pub u32);
 

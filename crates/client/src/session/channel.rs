@@ -2,49 +2,33 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    ops::{AddAssign, SubAssign},
     time::Instant,
 };
 
 use decant_wire::{Address, Binding, Channel, ClientFrame, Delivery, Message};
 
 /// Deliveries are acknowledged at once after this many, or this many bytes. That keeps a channel
-/// within what its actor holds against nobody.
+/// far within its window.
 const ACK_DELIVERIES: u64 = 64;
 const ACK_BYTES: usize = 8 << 10;
 
-/// An amount of messages.
-#[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Amount {
-    pub(super) messages: usize,
-    pub(super) bytes: usize,
+struct Unacknowledged {
+    message: Message,
+    ask: bool,
+    /// Whether it takes room in the present connection's window. One that went on credit doesn't.
+    is_in_window: bool,
 }
 
-impl Amount {
-    pub(super) fn of(message: &Message) -> Self {
-        Self { messages: 1, bytes: message.name.len() + message.body.len() }
-    }
-
-    /// One message always fits an empty window, so that nothing waits for ever.
-    pub(super) fn has_room(self, more: Self, limit: Self) -> bool {
-        self.messages == 0
-            || (self.messages + more.messages <= limit.messages
-                && self.bytes + more.bytes <= limit.bytes)
-    }
-}
-
-impl AddAssign for Amount {
-    fn add_assign(&mut self, other: Self) {
-        self.messages += other.messages;
-        self.bytes += other.bytes;
-    }
-}
-
-impl SubAssign for Amount {
-    fn sub_assign(&mut self, other: Self) {
-        self.messages -= other.messages;
-        self.bytes -= other.bytes;
-    }
+/// What the present connection has had of a channel's messages.
+#[derive(Default)]
+struct Outflow {
+    /// How many of the unacknowledged ones went out.
+    sent: usize,
+    /// What those cost that are in the window.
+    in_window: usize,
+    /// The last message for which credit was asked, and the last for which it was given.
+    wanted: u64,
+    credited: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,15 +51,12 @@ pub(super) struct ChannelState {
     is_repeat: bool,
     binding: Option<Binding>,
     leave: Leave,
-    /// The messages after `ack`, each with whether it is an ask.
-    unacknowledged: VecDeque<(Message, bool)>,
+    /// The messages after `ack`.
+    unacknowledged: VecDeque<Unacknowledged>,
     pub(super) ack: u64,
-    /// The front part of `unacknowledged`, which went out on the present connection.
-    pub(super) in_flight: Amount,
-    /// The most messages in flight that the door has asked for.
-    pub(super) window: usize,
-    /// While the actor may still deliver to the connection before: the last message that went out on that.
-    overlap: Option<u64>,
+    outflow: Outflow,
+    /// Whether the actor may still deliver to the connection before.
+    pub(super) overlaps: bool,
     /// The asks that have no answer yet. An actor may answer them in any order.
     unanswered: BTreeSet<u64>,
     /// The last message that the last rewind kept, and the later asks that had their answers by then.
@@ -84,8 +65,9 @@ pub(super) struct ChannelState {
     pub(super) received: u64,
     reported: u64,
     unreported_bytes: usize,
-    /// Whether it waits for a turn at the session's window.
-    pub(super) in_line: bool,
+    /// Whether it is in the session's lines for a turn to send, and for room in the window.
+    pub(super) awaits_turn: bool,
+    pub(super) awaits_room: bool,
 }
 
 impl ChannelState {
@@ -102,16 +84,16 @@ impl ChannelState {
             leave: Leave::No,
             unacknowledged: VecDeque::new(),
             ack: 0,
-            in_flight: Amount::default(),
-            window: usize::MAX,
-            overlap: None,
+            outflow: Outflow::default(),
+            overlaps: false,
             unanswered: BTreeSet::new(),
             kept: 0,
             taken_back: Vec::new(),
             received: 0,
             reported: 0,
             unreported_bytes: 0,
-            in_line: false,
+            awaits_turn: false,
+            awaits_room: false,
         }
     }
 
@@ -129,30 +111,18 @@ impl ChannelState {
 
     /// The last message that went out on the present connection, or that needn't.
     pub(super) fn last_sent(&self) -> u64 {
-        self.ack + self.in_flight.messages as u64
+        self.ack + self.outflow.sent as u64
     }
 
-    pub(super) fn overlaps(&self) -> bool {
-        self.overlap.is_some()
-    }
-
-    /// Says, before `open`, whether the connection before is kept for a while.
-    pub(super) fn set_overlap(&mut self, overlaps: bool) {
-        self.overlap = (overlaps && self.binding.is_some()).then(|| self.last_sent());
-    }
-
-    pub(super) fn end_overlap(&mut self) {
-        self.overlap = None;
-    }
-
-    /// Whether this message is the next for the connection before. If so, it counts as sent there.
-    pub(super) fn repeats(&mut self, seq: u64) -> bool {
-        self.overlap.as_mut().filter(|last| **last + 1 == seq).map(|last| *last = seq).is_some()
+    pub(super) fn in_window(&self) -> usize {
+        self.outflow.in_window
     }
 
     /// The first frame on a new connection. All that is unacknowledged goes out again after it.
-    pub(super) fn open(&mut self) -> ClientFrame {
-        (self.in_flight, self.window) = (Amount::default(), usize::MAX);
+    /// `overlaps` says whether the connection before is kept for a while.
+    pub(super) fn open(&mut self, overlaps: bool) -> ClientFrame {
+        (self.outflow, self.overlaps) = (Outflow::default(), overlaps && self.binding.is_some());
+        self.unacknowledged.iter_mut().for_each(|it| it.is_in_window = false);
         if self.leave == Leave::Sent {
             self.leave = Leave::Wanted;
         }
@@ -201,7 +171,7 @@ impl ChannelState {
         if self.leave != Leave::No {
             return None;
         }
-        self.unacknowledged.push_back((message, ask));
+        self.unacknowledged.push_back(Unacknowledged { message, ask, is_in_window: false });
         if ask {
             self.unanswered.insert(self.last_seq());
         }
@@ -214,38 +184,69 @@ impl ChannelState {
         }
     }
 
-    /// What the next frame would take of the window, if there is one to send.
-    pub(super) fn next_amount(&self) -> Option<Amount> {
-        self.binding?;
-        match self.unacknowledged.get(self.in_flight.messages) {
-            Some((message, _)) => Some(Amount::of(message)),
-            // The actor drops what a client that leaves hasn't read, answers and failures included.
-            None if !self.unanswered.is_empty() || !self.unacknowledged.is_empty() => None,
-            None => (self.leave == Leave::Wanted).then(Amount::default),
-        }
+    pub(super) fn credit(&mut self, upto: u64) {
+        self.outflow.credited = self.outflow.credited.max(upto);
     }
 
-    /// The frame that `next_amount` announced.
-    pub(super) fn next_frame(&mut self) -> ClientFrame {
+    /// Whether it has a message or a `Leave` that the present connection hasn't had.
+    pub(super) fn has_unsent(&self) -> bool {
+        // The actor drops what a client that leaves hasn't read, answers and failures included.
+        let is_done = self.unanswered.is_empty() && self.unacknowledged.is_empty();
+        self.binding.is_some()
+            && (self.last_sent() < self.last_seq() || (self.leave == Leave::Wanted && is_done))
+    }
+
+    /// The room that its next frame needs in the connection's window. It is `None` if there is no such frame,
+    /// or if the channel would then have over half of the window, and so could block the others.
+    pub(super) fn room_needed(&self, window: usize) -> Option<usize> {
+        let next = self.unacknowledged.get(self.outflow.sent);
+        let uncredited = next.filter(|_| self.last_sent() >= self.outflow.credited);
+        let cost = uncredited.map_or(0, |it| it.message.cost());
+        (self.has_unsent() && self.outflow.in_window + cost <= window / 2).then_some(cost)
+    }
+
+    /// The frame for which `room_needed` has named this room.
+    pub(super) fn next_frame(&mut self, room: usize) -> ClientFrame {
         let channel = self.channel;
-        let Some((message, ask)) = self.unacknowledged.get(self.in_flight.messages).cloned() else {
+        let Some(next) = self.unacknowledged.get_mut(self.outflow.sent) else {
             self.leave = Leave::Sent;
             return ClientFrame::Leave { channel };
         };
-        self.in_flight += Amount::of(&message);
-        let seq = Some(self.last_sent());
-        ClientFrame::Send { channel, seq, received: self.report(), ask, message }
+        next.is_in_window = room > 0;
+        let (message, ask) = (next.message.clone(), next.ask);
+        self.outflow.sent += 1;
+        self.outflow.in_window += room;
+        ClientFrame::Send {
+            channel,
+            seq: Some(self.last_sent()),
+            received: self.report(),
+            ask,
+            message,
+        }
+    }
+
+    /// Asks for credit for the next message, and for those behind it up to a cost of `most` in all.
+    /// A channel asks again only once all that it has asked for is sent.
+    pub(super) fn want(&mut self, most: usize) -> Option<ClientFrame> {
+        if self.last_sent() < self.outflow.wanted {
+            return None;
+        }
+        let mut costs = self.unacknowledged.range(self.outflow.sent..).map(|it| it.message.cost());
+        let (mut upto, mut bytes) = (self.last_sent() + 1, costs.next()?);
+        while let Some(cost) = costs.next().filter(|cost| bytes + cost <= most) {
+            (upto, bytes) = (upto + 1, bytes + cost);
+        }
+        self.outflow.wanted = upto;
+        Some(ClientFrame::Want { channel: self.channel, upto, bytes: bytes as u32 })
     }
 
     /// Forgets the messages up to `ack`, and returns whether there were any. After a resume, they
     /// may include some that haven't been sent again yet.
     pub(super) fn acknowledge(&mut self, ack: u64) -> bool {
         let count = ack.saturating_sub(self.ack) as usize;
-        for (message, _) in self.unacknowledged.drain(..count) {
-            if self.in_flight.messages > 0 {
-                self.in_flight -= Amount::of(&message);
-            }
-        }
+        let in_window = self.unacknowledged.drain(..count).filter(|it| it.is_in_window);
+        self.outflow.in_window -= in_window.map(|it| it.message.cost()).sum::<usize>();
+        self.outflow.sent = self.outflow.sent.saturating_sub(count);
         self.ack += count as u64;
         count > 0
     }
@@ -256,7 +257,7 @@ impl ChannelState {
         self.unreported_bytes += match delivery {
             Delivery::Answer { body, .. } => body.len(),
             Delivery::Failed { why, .. } => why.reason.len(),
-            Delivery::Push(message) => Amount::of(message).bytes,
+            Delivery::Push(message) => message.name.len() + message.body.len(),
             Delivery::Rewound { .. } => 0,
         };
         match *delivery {
@@ -275,7 +276,7 @@ impl ChannelState {
 
     /// Nothing is sent again here. The door has what is unacknowledged, and a new door gets it by `open`.
     fn note_rewind(&mut self, ran: u64) {
-        let asks = (self.ack + 1..).zip(&self.unacknowledged).filter(|(_, (_, ask))| *ask);
+        let asks = (self.ack + 1..).zip(&self.unacknowledged).filter(|(_, it)| it.ask);
         let answered = asks.map(|(seq, _)| seq).filter(|seq| !self.unanswered.contains(seq));
         (self.kept, self.taken_back) = (ran, answered.collect());
     }

@@ -4,15 +4,12 @@ use std::collections::VecDeque;
 
 use decant_wire::{Address, Channel, ClientFrame};
 
-use super::channel::{Amount, ChannelState};
-
-/// A door stops reading, pings included, beyond 2 MiB. This leaves room for its way of counting.
-const WINDOW_BYTES: usize = 1536 << 10;
+use super::channel::ChannelState;
 
 /// Sums over the channels.
 #[derive(Default)]
 struct Totals {
-    in_flight: Amount,
+    in_window: usize,
     expecting: usize,
     unreported: usize,
     overlapping: usize,
@@ -20,17 +17,17 @@ struct Totals {
 
 impl Totals {
     fn add(&mut self, state: &ChannelState) {
-        self.in_flight += state.in_flight;
+        self.in_window += state.in_window();
         self.expecting += usize::from(state.is_expecting());
         self.unreported += usize::from(state.has_unreported());
-        self.overlapping += usize::from(state.overlaps());
+        self.overlapping += usize::from(state.overlaps);
     }
 
     fn remove(&mut self, state: &ChannelState) {
-        self.in_flight -= state.in_flight;
+        self.in_window -= state.in_window();
         self.expecting -= usize::from(state.is_expecting());
         self.unreported -= usize::from(state.has_unreported());
-        self.overlapping -= usize::from(state.overlaps());
+        self.overlapping -= usize::from(state.overlaps);
     }
 }
 
@@ -40,8 +37,11 @@ pub(super) struct Channels {
     last: u32,
     /// The channels with something to send, which take turns.
     line: VecDeque<Channel>,
+    /// Those whose next message only lacks room in the window. They have asked for credit meanwhile.
+    short_of_room: VecDeque<Channel>,
     totals: Totals,
-    window: Amount,
+    /// What the present connection's welcome has granted.
+    pub(super) window: usize,
 }
 
 impl Channels {
@@ -51,7 +51,8 @@ impl Channels {
             last: 0,
             line: VecDeque::new(),
             totals: Totals::default(),
-            window: Amount { messages: 0, bytes: WINDOW_BYTES },
+            short_of_room: VecDeque::new(),
+            window: 0,
         }
     }
 
@@ -81,18 +82,8 @@ impl Channels {
         self.position(channel).map(|at| self.update_at(at, change))
     }
 
-    /// Starts every channel afresh on a new connection.
-    pub(super) fn open_all(
-        &mut self,
-        window: u32,
-        overlaps: bool,
-        mut send: impl FnMut(ClientFrame),
-    ) {
-        self.window.messages = window as usize;
-        for at in 0..self.states.len() {
-            self.update_at(at, |state| state.set_overlap(overlaps));
-            send(self.update_at(at, ChannelState::open));
-        }
+    pub(super) fn iter(&self) -> impl Iterator<Item = &ChannelState> {
+        self.states.iter()
     }
 
     /// Acknowledges every delivery that no message has.
@@ -104,22 +95,36 @@ impl Channels {
         }
     }
 
-    /// The next message that the window has room for, or a `Leave`.
+    /// The next message that has room or credit, a `Want` for one that has neither, or a `Leave`.
     pub(super) fn next_frame(&mut self) -> Option<ClientFrame> {
-        let share = self.share();
-        while let Some(&channel) = self.line.front() {
-            let Some(at) = self.position(channel) else {
-                self.line.pop_front();
-                continue;
-            };
-            let next = sendable(&self.states[at], share);
-            if next.is_some_and(|next| !self.totals.in_flight.has_room(next, self.window)) {
-                return None;
+        let (window, free) = (self.window, self.window - self.totals.in_window);
+        while let Some(&channel) = self.short_of_room.front() {
+            let room = self.get(channel).and_then(|state| state.room_needed(window));
+            if room.is_some_and(|room| room > free) {
+                break;
             }
-            self.line.pop_front();
-            self.states[at].in_line = false;
-            if next.is_some() {
-                return Some(self.update_at(at, ChannelState::next_frame));
+            self.short_of_room.pop_front();
+            self.update(channel, |state| state.awaits_room = false);
+            if let Some(room) = room {
+                return self.update(channel, |state| state.next_frame(room));
+            }
+        }
+        while let Some(channel) = self.line.pop_front() {
+            let Some(at) = self.position(channel) else { continue };
+            let state = &mut self.states[at];
+            state.awaits_turn = false;
+            match state.room_needed(window) {
+                Some(room) if room <= free => {
+                    return Some(self.update_at(at, |it| it.next_frame(room)));
+                }
+                Some(_) if !state.awaits_room => {
+                    state.awaits_room = true;
+                    self.short_of_room.push_back(channel);
+                }
+                _ => {}
+            }
+            if let Some(want) = state.want(2 * window) {
+                return Some(want);
             }
         }
         None
@@ -137,30 +142,19 @@ impl Channels {
         self.totals.overlapping > 0
     }
 
-    /// One channel gets half of the window, so that a stuck actor doesn't block the others.
-    fn share(&self) -> Amount {
-        Amount { messages: self.window.messages / 2, bytes: self.window.bytes / 2 }
-    }
-
     fn position(&self, channel: Channel) -> Option<usize> {
         self.states.binary_search_by_key(&channel, |state| state.channel).ok()
     }
 
     fn update_at<T>(&mut self, at: usize, change: impl FnOnce(&mut ChannelState) -> T) -> T {
-        let share = self.share();
         let state = &mut self.states[at];
         self.totals.remove(state);
         let result = change(state);
         self.totals.add(state);
-        if !state.in_line && sendable(state, share).is_some() {
-            state.in_line = true;
+        if !state.awaits_turn && state.has_unsent() {
+            state.awaits_turn = true;
             self.line.push_back(state.channel);
         }
         result
     }
-}
-
-fn sendable(state: &ChannelState, share: Amount) -> Option<Amount> {
-    let limit = Amount { messages: share.messages.min(state.window), ..share };
-    state.next_amount().filter(|next| state.in_flight.has_room(*next, limit))
 }

@@ -37,6 +37,8 @@ pub(super) struct Dialer {
     previous: Option<Arc<str>>,
     /// The rest of this round, backwards.
     round: Vec<Arc<str>>,
+    /// The doors that have refused a login, each with its time to retry.
+    busy: Vec<(Arc<str>, Instant)>,
     dial: Option<Dial>,
     /// Set between two dials.
     next_at: Option<Instant>,
@@ -55,6 +57,7 @@ impl Dialer {
             configured,
             offered: Vec::new(),
             previous: None,
+            busy: Vec::new(),
             dial: None,
             next_at: None,
             last_link: 0,
@@ -133,7 +136,20 @@ impl Dialer {
             Some(now + self.backoff() + rest.min(LONGEST_REST).mul_f64(self.random.f64()));
     }
 
+    /// Leaves the door of this dial alone for that time and up to half as much again, so that those whom it has
+    /// refused don't return together.
+    pub(super) fn avoid_door(&mut self, now: Instant, time: Duration) {
+        let until = now + time.mul_f64(1.0 + self.random.f64() / 2.0);
+        self.busy.retain(|(_, until)| *until > now);
+        self.busy.extend(self.dial.as_ref().map(|dial| (dial.url.clone(), until)));
+    }
+
+    pub(super) fn busy_until(&self) -> Option<Instant> {
+        self.busy.last().map(|(_, until)| *until)
+    }
+
     pub(super) fn succeed(&mut self) {
+        self.busy = Vec::new();
         self.previous = self.dial.take().map(|dial| dial.url);
         self.round = Vec::new();
     }
@@ -159,7 +175,12 @@ impl Dialer {
         if self.round.is_empty() {
             self.plan_round(cause);
         }
-        let url = self.round.pop()?;
+        let busy = || self.busy.iter().filter(|(_, until)| *until > now);
+        self.round.retain(|url| busy().all(|(door, _)| door != url));
+        let Some(url) = self.round.pop() else {
+            self.next_at = busy().map(|(_, until)| *until).min();
+            return None;
+        };
         let has_other_door = self.has_other_door(&url);
         let first_limit = match cause {
             // The game waits, and this door may have died together with the last.

@@ -11,6 +11,7 @@ mod dialer;
 mod heartbeat;
 mod pieces;
 mod receive;
+mod renewal;
 mod switching;
 mod tokens;
 
@@ -23,17 +24,20 @@ use decant_wire::{Address, Channel, ClientFrame, MAX_MESSAGE_BYTES, Message, dep
 
 pub use self::api::{Cause, Event, Link, Options, SendError, Timing};
 use self::{
-    channel::{Amount, ChannelState},
+    channel::ChannelState,
     channels::Channels,
     dialer::Dialer,
     heartbeat::{Heartbeat, Verdict},
     pieces::Download,
-    switching::Spare,
+    switching::{Spare, Welcomed},
     tokens::Tokens,
 };
 
 /// The most bytes that a message's name and body may have together.
 pub const MAX_SEND_BYTES: usize = MAX_MESSAGE_BYTES - 64;
+
+/// What each channel may have delivered and unconfirmed.
+const RECEIVE_WINDOW: u32 = 4 << 20;
 
 /// How long deliveries wait for a message to carry their acknowledgement.
 const ACK_DELAY: Duration = Duration::from_secs(20);
@@ -54,8 +58,6 @@ pub struct Session {
     name: String,
     tokens: Tokens,
     renews: bool,
-    /// What the last request for a handover gave, to show in the token's place.
-    pass: Option<String>,
     timing: Timing,
     channels: Channels,
     dialer: Dialer,
@@ -63,6 +65,8 @@ pub struct Session {
     heartbeat: Heartbeat,
     /// The dial beside a silent connection, once it has been welcomed.
     spare: Option<Spare>,
+    /// A dial that has been welcomed with an older token than the one in force, and has been sent that one.
+    catching_up: Option<(Welcomed, String)>,
     /// The connection that a handover has left, and when it is closed at the latest.
     overlap: Option<(Link, Instant)>,
     downloads: Vec<Download>,
@@ -90,13 +94,13 @@ impl Session {
             name: options.name,
             tokens: Tokens::new(options.token),
             renews: false,
-            pass: None,
             timing: options.timing,
             channels: Channels::new(),
             dialer: Dialer::new(options.doors, options.seed),
             current: None,
             heartbeat: Heartbeat::new(now),
             spare: None,
+            catching_up: None,
             overlap: None,
             downloads: Vec::new(),
             was_connected: false,
@@ -116,21 +120,21 @@ impl Session {
     pub fn join(&mut self, actor: Address, subscribe: bool) -> Channel {
         let channel = self.channels.add(actor, subscribe);
         if let Some(link) = self.link() {
-            let join = self.channels.update(channel, ChannelState::open);
+            let join = self.channels.update(channel, |state| state.open(false));
             self.frames.extend(join.map(|frame| (link, frame)));
         }
         channel
     }
 
-    /// Queues a message, and returns its number. It is kept until it is acknowledged, and only a
-    /// window's worth is sent at a time. To bound the queue is the caller's duty.
+    /// Queues a message, and returns its number. It is kept until it is acknowledged, and is sent
+    /// when the door has room for it. To bound the queue is the caller's duty.
     pub fn send(
         &mut self,
         channel: Channel,
         message: Message,
         ask: bool,
     ) -> Result<u64, SendError> {
-        let bytes = Amount::of(&message).bytes;
+        let bytes = message.name.len() + message.body.len();
         if bytes > MAX_SEND_BYTES {
             return Err(SendError::TooLarge(bytes));
         }
@@ -142,19 +146,6 @@ impl Session {
     /// Closes a channel once all that was sent on it has run. [`Event::Closed`] confirms it.
     pub fn leave(&mut self, channel: Channel) {
         self.channels.update(channel, ChannelState::leave);
-    }
-
-    /// Replaces the token, on the open connection and for later ones. [`Event::Renewed`] or
-    /// [`Event::RenewFailed`] follows if a connection is open and lasts.
-    pub fn set_token(&mut self, token: String) {
-        match self.tokens.replace(token) {
-            Ok(()) => {
-                // Its door would pass the next messages on with the claims of the token before.
-                self.end_overlap();
-                self.send_token();
-            }
-            Err(why) => self.events.push_back(Event::RenewFailed(why)),
-        }
     }
 
     /// Says that the application answers [`Event::Expiring`] with a new token. It is then asked for
@@ -188,15 +179,21 @@ impl Session {
         self.current.as_ref().map(|current| current.link)
     }
 
+    /// When the last door that has refused the login as overloaded may be tried again.
+    pub fn busy_until(&self) -> Option<Instant> {
+        self.dialer.busy_until()
+    }
+
     /// The WebSocket of an [`Event::Dial`] is open.
     pub fn handle_opened(&mut self, now: Instant, link: Link) {
         if self.dialer.is_dialling(link) {
             self.dialer.expect_answer(now);
             let shows_pass = self.must_hand_over() && !self.is_lost(now);
-            let pass = self.pass.clone().filter(|_| shows_pass);
-            let token = self.tokens.for_hello(pass);
+            let token = self.tokens.for_hello(shows_pass);
+            // A door that refuses new logins must not take a second try for a resume.
+            let epoch = if self.was_connected { link.0 } else { 1 };
             let session = Some(self.name.clone());
-            let hello = ClientFrame::Hello { token, session, epoch: link.0, pieces: true };
+            let hello = ClientFrame::Hello { token, session, epoch, window: RECEIVE_WINDOW };
             self.frames.push_back((link, hello));
         }
     }
@@ -264,9 +261,8 @@ impl Session {
     /// and [`decant_wire::MAX_FRAMES_PER_MESSAGE`].
     pub fn poll_frame(&mut self, now: Instant) -> Option<(Link, ClientFrame)> {
         let mut frame = self.frames.pop_front().or_else(|| {
-            let (link, frame) = (self.link()?, self.channels.next_frame()?);
-            self.repeat_on_overlapping(&frame);
-            Some((link, frame))
+            let link = self.link().filter(|_| !self.tokens.is_replaying())?;
+            Some((link, self.channels.next_frame()?))
         });
         if let Some((_, ClientFrame::Join { channel, repeat, .. })) = &mut frame {
             *repeat = self.channels.update(*channel, |it| it.date_join(now + self.slept)).flatten();
@@ -281,14 +277,6 @@ impl Session {
     /// The next event for the driver or the application.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
-    }
-
-    fn send_token(&mut self) {
-        if let Some(link) = self.link()
-            && let Some(token) = self.tokens.for_renewal()
-        {
-            self.frames.push_back((link, ClientFrame::Renew { token }));
-        }
     }
 
     fn must_hand_over(&self) -> bool {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use decant_wire::{Channel, Code, Delivery, DoorFrame, Failure};
 
-use super::{ACK_DELAY, Event, Link, Session, channel::ChannelState};
+use super::{ACK_DELAY, Event, Link, Session, channel::ChannelState, tokens::Purpose};
 
 impl Session {
     /// A frame arrived. Those of a link that was hung up are ignored, and will come again.
@@ -56,10 +56,10 @@ impl Session {
                 self.channels.update(channel, |state| state.note_wait_of_join(waited));
             }
             DoorFrame::Resumed { channel } => {
-                _ = self.channels.update(channel, ChannelState::end_overlap)
+                _ = self.channels.update(channel, |state| state.overlaps = false)
             }
-            DoorFrame::Window { channel, messages } => {
-                self.channels.update(channel, |state| state.window = messages as usize);
+            DoorFrame::Credit { channel, upto } => {
+                self.channels.update(channel, |state| state.credit(upto));
             }
             DoorFrame::Ack { .. } | DoorFrame::Deliver { .. } | DoorFrame::Skip { .. } => {
                 self.advance(now, frame, u64::MAX);
@@ -76,7 +76,7 @@ impl Session {
             DoorFrame::Handover { doors, .. } if doors.is_empty() => {}
             DoorFrame::Handover { doors, pass } => {
                 self.current.iter_mut().for_each(|current| current.must_hand_over = true);
-                self.pass = pass;
+                self.tokens.note_pass(pass);
                 self.dialer.offer(doors);
                 self.dialer.start(now);
                 self.dial(now);
@@ -90,15 +90,14 @@ impl Session {
             DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Flowing => {}
             DoorFrame::Expiring { seconds } => self.report_expiring(seconds),
             DoorFrame::Renewed => {
-                self.tokens.note_renewed();
-                self.events.push_back(Event::Renewed);
+                let is_news = self.tokens.note_renewed() == Purpose::New;
+                self.events.extend(is_news.then_some(Event::Renewed));
             }
-            DoorFrame::RenewFailed { why } => {
-                self.tokens.note_refused_renewal(now, is_final(&why));
-                self.events.push_back(Event::RenewFailed(why));
-            }
+            DoorFrame::RenewFailed { why } => self.handle_refused_renewal(now, link, why),
             DoorFrame::Error { why } if is_final(&why) => self.fail(why),
-            DoorFrame::Error { .. } | DoorFrame::Welcome { .. } => self.hang_up(now, link),
+            DoorFrame::Error { .. } | DoorFrame::Welcome { .. } | DoorFrame::Busy { .. } => {
+                self.hang_up(now, link)
+            }
         }
     }
 

@@ -1,8 +1,8 @@
 //! Going on over a new connection, while the old one may still be there.
 //!
 //! Beside a silent connection the new one is a *spare* at first. It only asks the cluster about the
-//! silent one's node, and is dropped if that speaks. After a handover the two *overlap*: both carry
-//! each message and are both read, until the actors deliver to the new one.
+//! silent one's node, and is dropped if that speaks. After a handover the two *overlap*: both are read
+//! until the actors deliver to the new one.
 
 use std::time::{Duration, Instant};
 
@@ -44,18 +44,48 @@ impl Spare {
 impl Session {
     /// A frame arrived on the connection that is being dialled.
     pub(super) fn handle_greeting(&mut self, now: Instant, link: Link, frame: DoorFrame) {
+        if let Some((welcomed, token)) = self.catching_up.take().filter(|it| it.0.link == link) {
+            return self.handle_catching_up(now, welcomed, token, frame);
+        }
         match frame {
             frame if self.spare.is_some() => self.handle_at_spare(now, link, frame),
             DoorFrame::Welcome { node, doors, window } => {
-                self.handle_welcome(now, Welcomed { link, node, doors, window });
+                self.tokens.note_welcome();
+                self.handle_welcome(now, Welcomed { link, node, doors, window }, None);
             }
             DoorFrame::Error { why } if is_final(&why) => self.handle_refusal(now, link, why),
             DoorFrame::Error { why } if why.code == Code::Unavailable => {
                 self.tokens.note_unavailable();
                 self.hang_up(now, link);
             }
+            DoorFrame::Busy { millis } => {
+                self.dialer.avoid_door(now, Duration::from_millis(millis.into()));
+                self.hang_up(now, link);
+            }
             _ => self.hang_up(now, link),
         }
+    }
+
+    fn handle_catching_up(
+        &mut self,
+        now: Instant,
+        mut welcomed: Welcomed,
+        token: String,
+        frame: DoorFrame,
+    ) {
+        match frame {
+            DoorFrame::Renewed => {
+                self.events.extend(self.tokens.note_caught_up(&token).then_some(Event::Renewed));
+                return self.handle_welcome(now, welcomed, Some(&token));
+            }
+            DoorFrame::RenewFailed { why } if is_final(&why) => {
+                return self.handle_welcome(now, welcomed, Some(&token));
+            }
+            DoorFrame::Moved { node } => welcomed.node = node,
+            DoorFrame::Expiring { .. } | DoorFrame::Behind { .. } => {}
+            _ => return self.hang_up(now, welcomed.link),
+        }
+        self.catching_up = Some((welcomed, token));
     }
 
     fn handle_refusal(&mut self, now: Instant, link: Link, why: Failure) {
@@ -79,9 +109,16 @@ impl Session {
         self.current.is_none() || self.heartbeat.silent_since().is_some_and(is_long)
     }
 
-    fn handle_welcome(&mut self, now: Instant, welcomed: Welcomed) {
+    /// No message may run with older claims than one before it. So a connection that lacks the token in force
+    /// is used only once it has `answered` that.
+    fn handle_welcome(&mut self, now: Instant, welcomed: Welcomed, answered: Option<&String>) {
+        let lacking = self.tokens.lacking_at_dial(self.cause() == Cause::Handover);
+        if let Some(token) = lacking.filter(|it| Some(it) != answered) {
+            self.frames.push_back((welcomed.link, ClientFrame::Renew { token: token.clone() }));
+            self.catching_up = Some((welcomed, token));
+            return self.dialer.expect_answer(now);
+        }
         let took = self.dialer.note_welcome(now);
-        self.tokens.note_welcome();
         let (Some(current), Some(silent_since)) = (&self.current, self.heartbeat.silent_since())
         else {
             return self.switch(now, welcomed, self.cause());
@@ -160,10 +197,8 @@ impl Session {
         self.frames.retain(|(to, _)| self.overlap.is_some_and(|(old, _)| *to == old));
         self.was_connected = true;
         self.heartbeat.restart(now);
-        self.tokens.note_switch();
-        self.send_token();
-        let overlaps = self.overlap.is_some();
-        self.channels.open_all(window, overlaps, |frame| self.frames.push_back((link, frame)));
+        self.channels.window = window as usize;
+        self.open_channels(link);
         self.end_overlap_if_needless();
         self.events.push_back(Event::Connected { link, node, cause });
     }
@@ -177,28 +212,13 @@ impl Session {
         else {
             return;
         };
-        let Some(state) = self.channels.get(channel).filter(|it| it.overlaps()) else { return };
+        let Some(state) = self.channels.get(channel).filter(|it| it.overlaps) else { return };
         // The new door would take a message that it has never seen for a gap.
         let most = state.last_sent();
         if self.contradicts(&frame) {
             self.end_overlap();
         } else {
             self.advance(now, frame, most);
-        }
-    }
-
-    /// Queues a message for the old connection too, if its actor may still deliver there.
-    pub(super) fn repeat_on_overlapping(&mut self, frame: &ClientFrame) {
-        if let (
-            Some((old, _)),
-            &ClientFrame::Send { channel, seq: Some(seq), ask, ref message, .. },
-        ) = (self.overlap, frame)
-            && self.channels.update(channel, |state| state.repeats(seq)) == Some(true)
-        {
-            // It acknowledges nothing, or the actor might forget what the new door has yet to get.
-            let (seq, message) = (Some(seq), message.clone());
-            self.frames
-                .push_back((old, ClientFrame::Send { channel, seq, received: 0, ask, message }));
         }
     }
 

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_wire::{Code, Failure, MAX_TOKEN_BYTES};
+use decant_wire::{Channel, Code, Failure, MAX_TOKEN_BYTES};
 
 /// How long an application has to fetch a token, once a hello with its last one was denied.
 const FETCH_TIME: Duration = Duration::from_secs(10);
@@ -16,25 +16,51 @@ const FETCH_TIME: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 /// Whether the application may yet bring a token in place of one that was denied.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 enum Fetch {
+    #[default]
     Unasked,
     Until(Instant),
     Done,
 }
 
+/// A token that has been replaced while messages that were made under it were unacknowledged.
+#[derive(Clone)]
+pub(super) struct Earlier {
+    pub(super) token: String,
+    /// The last such message of each channel.
+    pub(super) last_messages: Vec<(Channel, u64)>,
+}
+
+/// What a `Renew` is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// The application has a new token, and is told the answer.
+    New,
+    /// A new connection gets an [`Earlier`] token for that token's messages.
+    Replay,
+    /// It then goes back to the token of its hello.
+    Return,
+}
+
+#[derive(Default)]
 pub(super) struct Tokens {
     fetch: Fetch,
     /// The one to show next.
-    newest: String,
-    /// Whether the last hello with a token, of a connection that was then used, had another.
-    is_new: bool,
+    pub(super) newest: String,
+    /// The oldest first.
+    pub(super) earlier: Vec<Earlier>,
     accepted: Option<String>,
     /// Whether the next hello shows that one, because a door couldn't check the newest.
     goes_back: bool,
+    /// Whose rights the connection in use has, and whose the one that is being dialled.
+    of_current: String,
+    of_dial: String,
+    /// What the last request for a handover gave, and the token that it stands for.
+    pass: Option<(String, String)>,
     /// That of the last hello, unless that had a pass, and those of the renewals that have no answer yet.
     in_hello: Option<String>,
-    in_renewals: VecDeque<String>,
+    in_renewals: VecDeque<(String, Purpose)>,
     retry_at: Option<Instant>,
     /// The last that this connection couldn't check. That another has accepted it changes nothing here.
     unchecked: Option<String>,
@@ -42,46 +68,63 @@ pub(super) struct Tokens {
 
 impl Tokens {
     pub(super) fn new(newest: String) -> Self {
-        let in_renewals = VecDeque::new();
-        Self {
-            fetch: Fetch::Unasked,
-            newest,
-            is_new: false,
-            accepted: None,
-            goes_back: false,
-            in_hello: None,
-            in_renewals,
-            retry_at: None,
-            unchecked: None,
-        }
+        Self { newest, ..Self::default() }
     }
 
     /// A door may close a connection over a token that is far too long, without saying why.
-    pub(super) fn replace(&mut self, token: String) -> Result<(), Failure> {
+    pub(super) fn replace(
+        &mut self,
+        token: String,
+        last_messages: Vec<(Channel, u64)>,
+    ) -> Result<(), Failure> {
         if token.len() > MAX_TOKEN_BYTES {
             let reason = format!("a token may have at most {MAX_TOKEN_BYTES} bytes");
             return Err(Failure::new(Code::TooLarge, reason));
         }
-        (self.newest, self.is_new) = (token, true);
+        self.earlier
+            .push(Earlier { token: std::mem::replace(&mut self.newest, token), last_messages });
         if matches!(self.fetch, Fetch::Until(_)) {
             self.fetch = Fetch::Done;
         }
         Ok(())
     }
 
-    pub(super) fn for_hello(&mut self, pass: Option<String>) -> String {
-        self.in_hello = None;
-        pass.unwrap_or_else(|| {
-            let goes_back = std::mem::take(&mut self.goes_back);
-            let token = self.accepted.as_ref().filter(|_| goes_back).unwrap_or(&self.newest);
-            self.in_hello.insert(token.clone()).clone()
-        })
+    pub(super) fn note_pass(&mut self, pass: Option<String>) {
+        self.pass = pass.map(|pass| (pass, self.of_current.clone()));
     }
 
-    pub(super) fn for_renewal(&mut self) -> Option<String> {
-        let token = self.is_new.then(|| self.newest.clone());
-        self.in_renewals.extend(token.clone());
-        token
+    pub(super) fn for_hello(&mut self, may_show_pass: bool) -> String {
+        if let Some((pass, token)) = self.pass.clone().filter(|_| may_show_pass) {
+            (self.in_hello, self.of_dial) = (None, token);
+            return pass;
+        }
+        let goes_back = std::mem::take(&mut self.goes_back);
+        self.of_dial
+            .clone_from(self.accepted.as_ref().filter(|_| goes_back).unwrap_or(&self.newest));
+        self.in_hello.insert(self.of_dial.clone()).clone()
+    }
+
+    /// The token under which messages may have run, if the dialled connection has an older one.
+    /// An old connection that `still_works` may have accepted a renewal whose answer is yet to come.
+    pub(super) fn lacking_at_dial(&self, still_works: bool) -> Option<String> {
+        let unanswered = self.in_renewals.back().filter(|_| still_works).map(|(token, _)| token);
+        let in_force = unanswered.or(self.accepted.as_ref());
+        in_force.filter(|it| **it != self.of_dial && self.newest != self.of_dial).cloned()
+    }
+
+    /// The dialled connection has accepted this token. Returns whether it is the first to say so.
+    pub(super) fn note_caught_up(&mut self, token: &str) -> bool {
+        token.clone_into(&mut self.of_dial);
+        self.newest == token && self.accepted.replace(token.into()).as_deref() != Some(token)
+    }
+
+    pub(super) fn note_renewal(&mut self, token: String, purpose: Purpose) {
+        self.in_renewals.push_back((token, purpose));
+    }
+
+    /// Whether messages must wait, because the connection may be left with an earlier token.
+    pub(super) fn is_replaying(&self) -> bool {
+        self.in_renewals.iter().any(|(_, purpose)| *purpose == Purpose::Return)
     }
 
     /// Returns whether to ask the application for a token, which is once between two acceptances.
@@ -118,17 +161,26 @@ impl Tokens {
         self.in_hello.take().is_some_and(|token| self.give_up(&token))
     }
 
-    pub(super) fn note_renewed(&mut self) {
-        (self.fetch, self.unchecked) = (Fetch::Unasked, None);
-        self.accepted = self.in_renewals.pop_front().or(self.accepted.take());
+    pub(super) fn note_renewed(&mut self) -> Purpose {
+        let Some((token, purpose)) = self.in_renewals.pop_front() else { return Purpose::New };
+        if purpose == Purpose::New {
+            (self.fetch, self.unchecked, self.accepted) =
+                (Fetch::Unasked, None, Some(token.clone()));
+        }
+        self.of_current = token;
+        purpose
     }
 
-    pub(super) fn note_refused_renewal(&mut self, now: Instant, is_final: bool) {
+    pub(super) fn note_refused_renewal(&mut self, now: Instant, is_final: bool) -> Purpose {
         match self.in_renewals.pop_front() {
-            Some(token) if is_final => _ = self.give_up(&token),
-            Some(token) => (self.retry_at, self.unchecked) = (Some(now + RETRY_PAUSE), Some(token)),
+            Some((_, purpose)) if purpose != Purpose::New => return purpose,
+            Some((token, _)) if is_final => _ = self.give_up(&token),
+            Some((token, _)) => {
+                (self.retry_at, self.unchecked) = (Some(now + RETRY_PAUSE), Some(token))
+            }
             None => {}
         }
+        Purpose::New
     }
 
     /// Returns whether to renew again, since the next `expiring` may be an hour away.
@@ -139,10 +191,12 @@ impl Tokens {
     }
 
     /// The connection of the last hello is used from now on. The one that had the renewals is no longer heard.
-    pub(super) fn note_switch(&mut self) {
-        self.is_new = self.in_hello.take().map_or(self.is_new, |it| it != self.newest);
+    /// Returns the token whose rights it has.
+    pub(super) fn note_switch(&mut self) -> String {
+        (self.in_hello, self.unchecked, self.pass) = (None, None, None);
         self.in_renewals.clear();
-        self.unchecked = None;
+        self.of_current = std::mem::take(&mut self.of_dial);
+        self.of_current.clone()
     }
 
     /// Returns whether the next token is another.

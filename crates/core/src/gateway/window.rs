@@ -109,5 +109,5 @@ impl Window {
 fn announce(cx: &mut Context, id: ConnectionId, state: &mut ChannelState, width: usize) {
     state.window.changed_at = cx.now.instant;
     state.window.narrowed_to = (width < WIDEST_WINDOW).then_some(width as u32);
-    send(cx, id, DoorFrame::Window { channel: state.session.channel(), messages: width as u32 });
+    send(cx, id, DoorFrame::Credit { channel: state.session.channel(), upto: 0 });
 }

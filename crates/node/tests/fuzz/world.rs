@@ -130,6 +130,7 @@ impl World {
             has_pass: false,
             session: None,
             epoch: 0,
+            window: 0,
             speaks_json: true,
         });
         for key in 0..ACTORS {

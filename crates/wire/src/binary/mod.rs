@@ -20,7 +20,7 @@ mod field;
 use bytes::Bytes;
 
 use self::field::{Reader, Writer};
-use crate::{ClientFrame, DecodeError, Delivery, DoorFrame, depth};
+use crate::{ClientFrame, DecodeError, Delivery, DoorFrame, SMALL_MESSAGE_BYTES, VERSION, depth};
 
 const HELLO: u8 = 0x01;
 const JOIN: u8 = 0x02;
@@ -32,8 +32,12 @@ const LEAVE: u8 = 0x07;
 const PING: u8 = 0x08;
 const RENEW: u8 = 0x09;
 const PROBE: u8 = 0x0a;
-const HELLO_WITH_PIECES: u8 = 0x0b;
+const HELLO_OF_VERSION_1: u8 = 0x0b;
 const REPEATED_JOIN: u8 = 0x0c;
+const HELLO_WITH_WINDOW: u8 = 0x0d;
+const WANT: u8 = 0x0e;
+const CLIENT_PIECE: u8 = 0x0f;
+const QUEUED: u8 = 0x10;
 
 const WELCOME: u8 = 0x81;
 const JOINED: u8 = 0x82;
@@ -54,20 +58,49 @@ const GONE: u8 = 0x90;
 const ALIVE: u8 = 0x91;
 const BEHIND: u8 = 0x92;
 const RESUMED: u8 = 0x93;
-const WINDOW: u8 = 0x94;
+const CREDIT: u8 = 0x94;
 const REWOUND: u8 = 0x95;
 const FLOWING: u8 = 0x96;
 const PIECE: u8 = 0x97;
 const AGAIN: u8 = 0x98;
 const JOINING: u8 = 0x99;
+const BUSY: u8 = 0x9a;
+
+/// What a piece's tag, flag and length take.
+const PIECE_HEAD_BYTES: usize = 4;
+
+/// Adds a client's frame to the WebSocket messages that wait to be sent, and keeps each of them
+/// [small](SMALL_MESSAGE_BYTES). A large `Send` is cut into pieces for that.
+pub fn queue_client(frame: &ClientFrame, messages: &mut Vec<Vec<u8>>) {
+    let mut last = messages.pop().unwrap_or_default();
+    let start = last.len();
+    encode_client(frame, &mut last);
+    if last.len() <= SMALL_MESSAGE_BYTES {
+        return messages.push(last);
+    }
+    let (before, encoded) = last.split_at(start);
+    messages.extend((start > 0).then(|| before.to_vec()));
+    if encoded.len() <= SMALL_MESSAGE_BYTES || !matches!(frame, ClientFrame::Send { .. }) {
+        return messages.push(encoded.to_vec());
+    }
+    let mut pieces = encoded.chunks(SMALL_MESSAGE_BYTES - PIECE_HEAD_BYTES).peekable();
+    while let Some(piece) = pieces.next() {
+        let mut message = Vec::with_capacity(SMALL_MESSAGE_BYTES);
+        Writer(&mut message).byte(CLIENT_PIECE).byte(pieces.peek().is_none().into()).bytes(piece);
+        messages.push(message);
+    }
+}
 
 /// Appends a client's frame.
 pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
     let out = Writer(out);
     match frame {
-        ClientFrame::Hello { token, session, epoch, pieces } => {
-            let out = out.byte(if *pieces { HELLO_WITH_PIECES } else { HELLO });
-            out.text(token).text(session.as_deref().unwrap_or("")).number(*epoch)
+        ClientFrame::Hello { token, session, epoch, window: 0 } => {
+            out.byte(HELLO).text(token).text(session.as_deref().unwrap_or("")).number(*epoch)
+        }
+        ClientFrame::Hello { token, session, epoch, window } => {
+            let out = out.byte(HELLO_WITH_WINDOW).number(VERSION).text(token);
+            out.text(session.as_deref().unwrap_or("")).number(*epoch).number(*window)
         }
         ClientFrame::Join { channel, actor, subscribe, repeat } => {
             let out = out.byte(if repeat.is_some() { REPEATED_JOIN } else { JOIN });
@@ -89,6 +122,13 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
         ClientFrame::Ping => out.byte(PING),
         ClientFrame::Renew { token } => out.byte(RENEW).text(token),
         ClientFrame::Probe { node } => out.byte(PROBE).text(node),
+        ClientFrame::Want { channel, upto, bytes } => {
+            out.byte(WANT).number(channel.0).number(*upto).number(*bytes)
+        }
+        ClientFrame::Piece { last, bytes } => {
+            out.byte(CLIENT_PIECE).byte(u8::from(*last)).bytes(bytes)
+        }
+        ClientFrame::Queued { channel, upto } => out.byte(QUEUED).number(channel.0).number(*upto),
     };
 }
 
@@ -96,12 +136,19 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
 pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
     let mut input = Reader(input);
     Ok(match input.byte("tag")? {
-        tag @ (HELLO | HELLO_WITH_PIECES) => ClientFrame::Hello {
-            token: input.text("token")?,
-            session: Some(input.text("session")?).filter(|name| !name.is_empty()),
-            epoch: input.small_number("epoch")?,
-            pieces: tag == HELLO_WITH_PIECES,
-        },
+        tag @ (HELLO | HELLO_WITH_WINDOW) => {
+            let version = if tag == HELLO { VERSION } else { input.small_number("version")? };
+            if version != VERSION {
+                return Err(DecodeError::Version(version));
+            }
+            ClientFrame::Hello {
+                token: input.text("token")?,
+                session: Some(input.text("session")?).filter(|name| !name.is_empty()),
+                epoch: input.small_number("epoch")?,
+                window: if tag == HELLO { 0 } else { input.small_number("window")? },
+            }
+        }
+        HELLO_OF_VERSION_1 => return Err(DecodeError::Version(1)),
         tag @ (JOIN | REPEATED_JOIN) => ClientFrame::Join {
             channel: input.channel()?,
             actor: input.actor()?,
@@ -129,6 +176,15 @@ pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
         PING => ClientFrame::Ping,
         RENEW => ClientFrame::Renew { token: input.text("token")? },
         PROBE => ClientFrame::Probe { node: input.text("node")? },
+        WANT => ClientFrame::Want {
+            channel: input.channel()?,
+            upto: input.number("upto")?,
+            bytes: input.small_number("bytes")?,
+        },
+        CLIENT_PIECE => {
+            ClientFrame::Piece { last: input.flag("last")?, bytes: input.bytes("bytes")? }
+        }
+        QUEUED => ClientFrame::Queued { channel: input.channel()?, upto: input.number("upto")? },
         tag => return Err(DecodeError::UnknownTag(tag)),
     })
 }
@@ -176,9 +232,8 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
         DoorFrame::Joining { channel, waited } => {
             out.byte(JOINING).number(channel.0).number(*waited)
         }
-        DoorFrame::Window { channel, messages } => {
-            out.byte(WINDOW).number(channel.0).number(*messages)
-        }
+        DoorFrame::Credit { channel, upto } => out.byte(CREDIT).number(channel.0).number(*upto),
+        DoorFrame::Busy { millis } => out.byte(BUSY).number(*millis),
     };
 }
 
@@ -230,10 +285,8 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
         JOINING => {
             DoorFrame::Joining { channel: input.channel()?, waited: input.number("waited")? }
         }
-        WINDOW => DoorFrame::Window {
-            channel: input.channel()?,
-            messages: input.small_number("messages")?,
-        },
+        CREDIT => DoorFrame::Credit { channel: input.channel()?, upto: input.number("upto")? },
+        BUSY => DoorFrame::Busy { millis: input.small_number("millis")? },
         tag => return Err(DecodeError::UnknownTag(tag)),
     })
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, value::RawValue};
 
 use super::{bad_json, pack::pack, unpack::unpack};
-use crate::{Address, Binding, Channel, ClientFrame, DecodeError, Message};
+use crate::{Address, Binding, Channel, ClientFrame, DecodeError, Message, VERSION};
 
 /// More than any frame has.
 const MAX_FIELDS: usize = 16;
@@ -73,8 +73,10 @@ pub(super) enum Object {
         session: Option<String>,
         #[serde(default)]
         epoch: u32,
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        pieces: bool,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        version: Option<u32>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        window: Option<u32>,
     },
     Join {
         #[serde(default)]
@@ -110,6 +112,23 @@ pub(super) enum Object {
     },
     Probe {
         node: String,
+    },
+    Want {
+        #[serde(default)]
+        channel: u32,
+        upto: u64,
+        bytes: u32,
+    },
+    /// Only binary frames are cut, so a door reads no such object.
+    #[serde(skip_deserializing)]
+    Piece {
+        last: bool,
+        bytes: Vec<u8>,
+    },
+    Queued {
+        #[serde(default)]
+        channel: u32,
+        upto: u64,
     },
 }
 
@@ -152,11 +171,14 @@ impl TryFrom<Object> for ClientFrame {
 
     fn try_from(object: Object) -> Result<Self, DecodeError> {
         Ok(match object {
-            Object::Hello { token, session, epoch, pieces } => Self::Hello {
+            Object::Hello { version: Some(version), .. } if version != VERSION => {
+                return Err(DecodeError::Version(version));
+            }
+            Object::Hello { token, session, epoch, window, .. } => Self::Hello {
                 token,
                 session: session.filter(|name| !name.is_empty()),
                 epoch,
-                pieces,
+                window: window.unwrap_or(0),
             },
             Object::Join { channel, actor, subscribe, repeat } => {
                 Self::Join { channel: Channel(channel), actor, subscribe, repeat }
@@ -171,6 +193,11 @@ impl TryFrom<Object> for ClientFrame {
             Object::Ping {} => Self::Ping,
             Object::Renew { token } => Self::Renew { token },
             Object::Probe { node } => Self::Probe { node },
+            Object::Want { channel, upto, bytes } => {
+                Self::Want { channel: Channel(channel), upto, bytes }
+            }
+            Object::Piece { last, bytes } => Self::Piece { last, bytes: bytes.into() },
+            Object::Queued { channel, upto } => Self::Queued { channel: Channel(channel), upto },
         })
     }
 }
@@ -178,8 +205,9 @@ impl TryFrom<Object> for ClientFrame {
 impl From<ClientFrame> for Object {
     fn from(frame: ClientFrame) -> Self {
         match frame {
-            ClientFrame::Hello { token, session, epoch, pieces } => {
-                Self::Hello { token, session, epoch, pieces }
+            ClientFrame::Hello { token, session, epoch, window } => {
+                let (version, window) = (window > 0).then_some((VERSION, window)).unzip();
+                Self::Hello { token, session, epoch, version, window }
             }
             ClientFrame::Join { channel, actor, subscribe, repeat } => {
                 Self::Join { channel: channel.0, actor, subscribe, repeat }
@@ -197,6 +225,11 @@ impl From<ClientFrame> for Object {
             ClientFrame::Ping => Self::Ping {},
             ClientFrame::Renew { token } => Self::Renew { token },
             ClientFrame::Probe { node } => Self::Probe { node },
+            ClientFrame::Want { channel, upto, bytes } => {
+                Self::Want { channel: channel.0, upto, bytes }
+            }
+            ClientFrame::Piece { last, bytes } => Self::Piece { last, bytes: bytes.into() },
+            ClientFrame::Queued { channel, upto } => Self::Queued { channel: channel.0, upto },
         }
     }
 }

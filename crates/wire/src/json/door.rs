@@ -101,9 +101,12 @@ pub(super) enum Object {
     Resumed {
         channel: Channel,
     },
-    Window {
+    Credit {
         channel: Channel,
-        messages: u32,
+        upto: u64,
+    },
+    Busy {
+        millis: u32,
     },
 }
 
@@ -146,7 +149,8 @@ impl From<DoorFrame> for Object {
             DoorFrame::Again { channel } => Self::Again { channel },
             DoorFrame::Joining { channel, waited } => Self::Joining { channel, waited },
             DoorFrame::Resumed { channel } => Self::Resumed { channel },
-            DoorFrame::Window { channel, messages } => Self::Window { channel, messages },
+            DoorFrame::Credit { channel, upto } => Self::Credit { channel, upto },
+            DoorFrame::Busy { millis } => Self::Busy { millis },
         }
     }
 }
@@ -197,7 +201,8 @@ impl TryFrom<Object> for DoorFrame {
             Object::Again { channel } => Self::Again { channel },
             Object::Joining { channel, waited } => Self::Joining { channel, waited },
             Object::Resumed { channel } => Self::Resumed { channel },
-            Object::Window { channel, messages } => Self::Window { channel, messages },
+            Object::Credit { channel, upto } => Self::Credit { channel, upto },
+            Object::Busy { millis } => Self::Busy { millis },
         })
     }
 }

@@ -158,12 +158,13 @@ impl Client {
     }
 
     fn queue_frames(&mut self) {
-        let (now, mut message) = (Instant::now(), Vec::new());
+        let (now, mut messages) = (Instant::now(), Vec::new());
         while let Some((link, frame)) = self.session.poll_frame(now) {
             if let Some(place) = self.place_of(link) {
-                message.clear();
-                binary::encode_client(&frame, &mut message);
-                self.connections[place].socket.send(&message);
+                binary::queue_client(&frame, &mut messages);
+                messages.iter().for_each(|message| self.connections[place].socket.send(message));
+                messages.truncate(1);
+                messages[0].clear();
             }
         }
     }

@@ -20,7 +20,7 @@ impl Plain {
     pub(super) fn new(token: String, url: &str) -> Self {
         Self {
             connected: false,
-            frames: [ClientFrame::Hello { token, session: None, epoch: 0, pieces: false }].into(),
+            frames: [ClientFrame::Hello { token, session: None, epoch: 0, window: 0 }].into(),
             events: [Event::Dial { link: LINK, url: url.into() }].into(),
             channels: 0,
         }
@@ -50,7 +50,7 @@ impl Plain {
             }
             DoorFrame::Error { .. } => self.lose(),
             DoorFrame::Handover { .. }
-            | DoorFrame::Window { .. }
+            | DoorFrame::Credit { .. }
             | DoorFrame::Behind { .. }
             | DoorFrame::Resumed { .. }
             | DoorFrame::Again { .. }
@@ -59,7 +59,10 @@ impl Plain {
             | DoorFrame::Flowing
             | DoorFrame::Piece { .. }
             | DoorFrame::Alive => panic!("a plain client was sent {frame:?}"),
-            DoorFrame::Welcome { .. } | DoorFrame::Moved { .. } | DoorFrame::Pong => {}
+            DoorFrame::Welcome { .. }
+            | DoorFrame::Busy { .. }
+            | DoorFrame::Moved { .. }
+            | DoorFrame::Pong => {}
             DoorFrame::Skip { .. } => {}
             DoorFrame::Expiring { .. } | DoorFrame::Renewed | DoorFrame::RenewFailed { .. } => {}
         }

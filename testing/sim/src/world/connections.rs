@@ -256,7 +256,7 @@ impl World {
             let event = match frame {
                 None => return self.lose_socket(id),
                 Some(_) if paused => continue,
-                Some(ClientFrame::Hello { token, session, epoch, .. }) => {
+                Some(ClientFrame::Hello { token, session, epoch, window }) => {
                     (self.flows[flow].greeted, self.flows[flow].resumes) =
                         (true, session.is_some());
                     let grant = Grant::unrestricted(token);
@@ -265,6 +265,7 @@ impl World {
                         has_pass: false,
                         session,
                         epoch,
+                        window,
                         speaks_json: false,
                     }
                 }
