@@ -172,8 +172,15 @@ namespace Decant
             if (Ended != null) return;
             if (closeBy != Session.Never && channels.Count == 0) Fail(Code.Left, "the client was closed");
             else if (closeBy <= polledAt) Fail(Code.Expired, "no door confirmed the close");
-            else if (connectBy <= polledAt)
-                Fail(Code.Unavailable, $"no door could be reached ({driver.LastProblem ?? "none answered"})");
+            else if (connectBy <= polledAt) Fail(Code.Unavailable, WhyUnconnected());
+        }
+
+        string WhyUnconnected()
+        {
+            var busyUntil = driver.Session.BusyUntil;
+            if (busyUntil == null) return $"no door could be reached ({driver.LastProblem ?? "none answered"})";
+            var seconds = Math.Max(1, Math.Ceiling((busyUntil.Value - polledAt) / 1000));
+            return $"the cluster is too busy for new logins; try again in {seconds} s";
         }
 
         void RunCallbacks()

@@ -129,13 +129,10 @@ namespace Decant
 
         void Write(Link link)
         {
-            foreach (var next in frames)
-            {
-                if (next.Link != link.Number) continue;
-                while (!writer.TryAdd(next.Frame)) link.Socket.Send(writer.Take());
-            }
-            if (!writer.IsEmpty) link.Socket.Send(writer.Take());
+            if (frames.Count > 0) writer.Write(FramesFor(link), link.Socket.Send);
         }
+
+        IEnumerable<ClientFrame> FramesFor(Link link) => frames.Where(it => it.Link == link.Number).Select(it => it.Frame);
 
         Link Find(long number) => links.Find(link => link.Number == number);
 

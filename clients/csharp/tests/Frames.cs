@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Generic;
 using System.IO;
 using System.Json;
 using System.Linq;
@@ -17,9 +18,8 @@ namespace Decant.Tests
         {
             foreach (var example in Examples("client"))
             {
-                var writer = new FrameWriter();
-                writer.TryAdd(Cases.Build<ClientFrame>((Fields)Cases.FromJson(example["frame"])));
-                Check.Same(writer.Take(), Cases.FromHex(example["hex"]));
+                var frame = Cases.Build<ClientFrame>((Fields)Cases.FromJson(example["frame"]));
+                Check.Same(MessagesOf(frame).Single(), Cases.FromHex(example["hex"]));
             }
         }
 
@@ -36,14 +36,22 @@ namespace Decant.Tests
                 Check.Throws<FormatException>(() => FrameReader.ReadAll(Cases.FromHex(example["hex"])));
         }
 
-        public static void AMessageHoldsNoMoreThanADoorAccepts()
+        public static void EveryMessageIsSmallAndPiecesMakeTheirFrame()
         {
-            var writer = new FrameWriter();
-            var large = new ClientFrame.Tell { Name = "m", Body = new Body(new byte[700000]) };
-            Check.Same(new[] { writer.TryAdd(large), writer.TryAdd(large) }, new[] { true, false });
-            Check.That(writer.Take().Length < 700100, "the refused frame was left in the message");
-            while (writer.TryAdd(new ClientFrame.Ping())) { }
-            Check.Same(writer.Take().Length, ClientFrame.MaxFramesPerMessage);
+            var body = Enumerable.Range(0, 10000).Select(it => (byte)it).ToArray();
+            var large = new ClientFrame.Tell { Name = "m", Body = new Body(body) };
+            var messages = MessagesOf(new ClientFrame.Ping(), large, new ClientFrame.Ping(), new ClientFrame.Ping());
+            Check.Same(messages.Select(it => it.Length), new[] { 1, 4000, 4000, 2020, 2 });
+            var pieces = messages.GetRange(1, 3);
+            Check.Same(pieces.Select(it => it.Take(2)), new[] { new[] { 15, 0 }, new[] { 15, 0 }, new[] { 15, 1 } });
+            Check.Same(pieces.SelectMany(it => it.Skip(4)), Cases.FromHex("04 00 00 00 01 6d 904e").Concat(body));
+        }
+
+        static List<byte[]> MessagesOf(params ClientFrame[] frames)
+        {
+            var messages = new List<byte[]>();
+            new FrameWriter().Write(frames, messages.Add);
+            return messages;
         }
     }
 }

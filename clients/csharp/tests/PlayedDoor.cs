@@ -20,7 +20,7 @@ namespace Decant.Tests
             client = new Client(new Config { Doors = new[] { "ws://door" }, Token = "t", OpenSocket = url => this });
             room = client.Subscribe("room/1");
             hall = client.Join("hall/1");
-            Say(new byte[] { 0x81, 1, 0x6e, 0, 8 }, new byte[] { 0x82, 1, 77 }, new byte[] { 0x82, 2, 78 });
+            Say(new byte[] { 0x81, 1, 0x6e, 0, 0x80, 0x80, 2 }, new byte[] { 0x82, 1, 77 }, new byte[] { 0x82, 2, 78 });
         }
 
         public bool HasOpened => true;

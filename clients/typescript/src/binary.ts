@@ -1,17 +1,31 @@
 // The binary encoding: a tag byte, then the fields in order.
 
-import { CODES, type ClientFrame, type DoorFrame, type Failure } from "./frames.js";
+import {
+  CODES,
+  type ClientFrame,
+  type DoorFrame,
+  type Failure,
+  SMALL_MESSAGE_BYTES,
+  VERSION,
+} from "./frames.js";
 
 const encoder = new TextEncoder();
 const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
+/** What a piece's tag, flag and length take. */
+const PIECE_HEAD_BYTES = 4;
 
 /** A number, a text or a body. A tag or a flag is a number below 128. */
 type Field = number | string | Uint8Array;
 
 function fieldsOf(frame: ClientFrame): Field[] {
   switch (frame.type) {
-    case "hello":
-      return [frame.pieces ? 0x0b : 0x01, frame.token, frame.session ?? "", frame.epoch];
+    case "hello": {
+      const fields = [frame.token, frame.session ?? "", frame.epoch];
+      return frame.window
+        ? [0x0d, frame.version ?? VERSION, ...fields, frame.window]
+        : [0x01, ...fields];
+    }
     case "join": {
       const fields = [frame.channel, frame.actor, Number(frame.subscribe)];
       return frame.repeat === undefined ? [0x02, ...fields] : [0x0c, ...fields, frame.repeat];
@@ -33,6 +47,12 @@ function fieldsOf(frame: ClientFrame): Field[] {
       return [0x09, frame.token];
     case "probe":
       return [0x0a, frame.node];
+    case "want":
+      return [0x0e, frame.channel, frame.upto, frame.bytes];
+    case "piece":
+      return [0x0f, Number(frame.last), frame.bytes];
+    case "queued":
+      return [0x10, frame.channel, frame.upto];
   }
 }
 
@@ -64,6 +84,31 @@ export function encodeFrame(frame: ClientFrame): Uint8Array {
     return [varint(bytes.length), bytes];
   });
   return concat(parts);
+}
+
+/** Puts frames into small WebSocket messages, and cuts a large tell or ask into pieces for that. */
+export function encodeMessages(frames: ClientFrame[]): Uint8Array<ArrayBuffer>[] {
+  const messages: { bytes: number; frames: Uint8Array[] }[] = [];
+  for (const encoded of frames.flatMap(encodeInPieces)) {
+    let last = messages.at(-1);
+    if (!last || last.bytes + encoded.length > SMALL_MESSAGE_BYTES) {
+      messages.push((last = { bytes: 0, frames: [] }));
+    }
+    last.bytes += encoded.length;
+    last.frames.push(encoded);
+  }
+  return messages.map((message) => concat(message.frames));
+}
+
+function encodeInPieces(frame: ClientFrame): Uint8Array[] {
+  const whole = encodeFrame(frame);
+  if (whole.length <= SMALL_MESSAGE_BYTES || !("body" in frame)) return [whole];
+  const pieces = [];
+  for (let at = 0; at < whole.length;) {
+    const bytes = whole.subarray(at, (at += SMALL_MESSAGE_BYTES - PIECE_HEAD_BYTES));
+    pieces.push(encodeFrame({ type: "piece", last: at >= whole.length, bytes }));
+  }
+  return pieces;
 }
 
 /** The frames of one WebSocket message. Throws if it holds anything else. */
@@ -117,7 +162,9 @@ function readFrame(input: Reader): DoorFrame {
     case 0x93:
       return { type: "resumed", channel: input.channel() };
     case 0x94:
-      return { type: "window", channel: input.channel(), messages: input.number() };
+      return { type: "credit", channel: input.channel(), upto: input.number() };
+    case 0x9a:
+      return { type: "busy", millis: input.number() };
     case 0x95:
       return { type: "rewound", ...numbers(), ran: input.number() };
     case 0x96:

@@ -68,8 +68,7 @@ export class Client {
       throw new TypeError("there is no global WebSocket; pass `openSocket`, as the README shows");
     }
     const client = new Client(config);
-    const unreachable: Failure = { code: "unavailable", reason: "no door could be reached" };
-    const timer = setTimeout(() => client.#fail(unreachable), config.connectTimeoutMs ?? 15_000);
+    const timer = setTimeout(() => client.#giveUpConnecting(), config.connectTimeoutMs ?? 15_000);
     await new Promise<void>((resolve) => (client.#settle = resolve));
     clearTimeout(timer);
     if (client.#status.ended) throw client.#status.ended;
@@ -164,6 +163,17 @@ export class Client {
     this.#channels.set(number, channel);
     await channel.joined();
     return channel;
+  }
+
+  #giveUpConnecting(): void {
+    const busyMs = this.#driver.drive(
+      (session, now) => session.busyUntil && session.busyUntil - now,
+    );
+    const reason =
+      busyMs === undefined
+        ? "no door could be reached"
+        : `the cluster is too busy for new logins; try again in ${Math.max(1, Math.ceil(busyMs / 1000))} s`;
+    this.#fail({ code: "unavailable", reason });
   }
 
   #fail(why: Failure): void {

@@ -1,8 +1,7 @@
 // Joins a session to its WebSockets and its timer.
 
-import { concat, decodeFrames, encodeFrame } from "./binary.js";
+import { decodeFrames, encodeMessages } from "./binary.js";
 import { DecantError } from "./error.js";
-import { MAX_FRAMES_PER_MESSAGE, MAX_MESSAGE_BYTES } from "./frames.js";
 import { Queue } from "./queue.js";
 import type { SessionEvent } from "./session/api.js";
 import type { Session } from "./session/session.js";
@@ -107,21 +106,11 @@ export class Driver {
   }
 
   #write(now: number): void {
-    const messages: { link: number; bytes: number; frames: Uint8Array[] }[] = [];
-    for (const [link, frame] of this.session.takeFrames(now)) {
-      const encoded = encodeFrame(frame);
-      let last = messages.at(-1);
-      if (
-        last?.link !== link ||
-        last.bytes + encoded.length > MAX_MESSAGE_BYTES ||
-        last.frames.length === MAX_FRAMES_PER_MESSAGE
-      ) {
-        messages.push((last = { link, bytes: 0, frames: [] }));
-      }
-      last.bytes += encoded.length;
-      last.frames.push(encoded);
+    const frames = this.session.takeFrames(now);
+    for (const [link, socket] of this.#sockets) {
+      const own = frames.filter(([to]) => to === link).map(([, frame]) => frame);
+      for (const message of encodeMessages(own)) socket.send(message);
     }
-    for (const { link, frames } of messages) this.#sockets.get(link)?.send(concat(frames));
   }
 
   #dial(link: number, url: string): void {

@@ -33,14 +33,24 @@ export interface Message {
 /** The largest WebSocket message that a client may send. */
 export const MAX_MESSAGE_BYTES = 1 << 20;
 
-/** The most frames that it may hold. */
-export const MAX_FRAMES_PER_MESSAGE = 16_384;
+/** The largest that a door always reads at once. A larger frame is cut into pieces. */
+export const SMALL_MESSAGE_BYTES = 4000;
+
+/** The version of the protocol. */
+export const VERSION = 2;
 
 /** The longest token that a door takes. */
 export const MAX_TOKEN_BYTES = 8 << 10;
 
 export type ClientFrame =
-  | { type: "hello"; token: string; session?: string; epoch: number; pieces?: boolean }
+  | {
+      type: "hello";
+      token: string;
+      session?: string;
+      epoch: number;
+      version?: number;
+      window?: number;
+    }
   | { type: "join"; channel: number; actor: string; subscribe: boolean; repeat?: number }
   | {
       type: "resume";
@@ -53,6 +63,9 @@ export type ClientFrame =
   | ({ type: "tell" | "ask"; channel: number; seq?: number; received: number } & Message)
   | { type: "ack"; channel: number; received: number }
   | { type: "leave"; channel: number }
+  | { type: "want"; channel: number; upto: number; bytes: number }
+  | { type: "piece"; last: boolean; bytes: Uint8Array }
+  | { type: "queued"; channel: number; upto: number }
   | { type: "ping" }
   | { type: "probe"; node: string }
   | { type: "renew"; token: string };
@@ -71,7 +84,8 @@ export type DoorFrame =
   | { type: "resumed"; channel: number }
   | { type: "again"; channel: number }
   | { type: "joining"; channel: number; waited: number }
-  | { type: "window"; channel: number; messages: number }
+  | { type: "credit"; channel: number; upto: number }
+  | { type: "busy"; millis: number }
   | { type: "skip"; channel: number; seq: number }
   | Delivery
   | ({ type: "closed"; channel: number; ack: number } & Failure)

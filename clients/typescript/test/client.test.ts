@@ -37,7 +37,7 @@ async function start(listeners: Listeners<Protocol>, config: Partial<Config> = {
   });
   await nextTask();
   events.get("open")?.({});
-  say([0x81, 1, 0x6e, 0, 8]);
+  say([0x81, 1, 0x6e, 0, 0x80, 0x80, 2]);
   const client = await connecting;
   const joining = client.subscribe("room/1", listeners);
   say([0x82, 1, 77]);
@@ -121,6 +121,6 @@ test("a new token does not overtake the messages before it", async () => {
   door.room.tell("m", 8);
   await nextTask();
   assert.deepEqual(door.sent, [
-    bytes("04 01 01 00 01 6d 01 07  09 01 75  04 01 02 00 01 6d 01 08"),
+    bytes("10 01 01  09 01 75  04 01 01 00 01 6d 01 07  04 01 02 00 01 6d 01 08"),
   ]);
 });

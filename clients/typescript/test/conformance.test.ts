@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { decode, encode } from "@msgpack/msgpack";
-import { decodeFrames, encodeFrame } from "../src/binary.js";
+import { concat, decodeFrames, encodeFrame, encodeMessages } from "../src/binary.js";
 import { DEFAULT_TIMING } from "../src/session/api.js";
 import { Session } from "../src/session/session.js";
 
@@ -36,6 +36,23 @@ test("a door's frames are read as in frames.json, many from one message", () => 
     decodeFrames(message).map(unpacked),
     frames.door.map(({ frame }: Line) => frame),
   );
+});
+
+test("every message is small, and pieces make their frame", () => {
+  const body = Uint8Array.from({ length: 10_000 }, (_, index) => index);
+  const large = { type: "tell", channel: 0, received: 0, name: "m", body } as const;
+  const ping = { type: "ping" } as const;
+  const messages = encodeMessages([ping, large, ping, ping]);
+  assert.deepEqual(
+    messages.map((it) => it.length),
+    [1, 4000, 4000, 2022],
+  );
+  const pieces = messages.slice(1, 4);
+  assert.deepEqual(
+    pieces.flatMap((it) => [...it.subarray(0, 2)]),
+    [15, 0, 15, 0, 15, 1],
+  );
+  assert.deepEqual(concat(pieces.map((it) => it.subarray(4))).subarray(0, -2), encodeFrame(large));
 });
 
 test("malformed frames are refused", () => {

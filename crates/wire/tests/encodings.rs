@@ -203,7 +203,8 @@ fn mutate(random: &mut fastrand::Rng, seeds: &[Vec<u8>]) -> Vec<u8> {
 fn check_client(frame: ClientFrame) {
     let again = binary::decode_client(&mut written(binary::encode_client, &frame));
     assert_eq!(again.as_ref(), Ok(&frame));
-    json::decode_client(&json::encode_client(&frame)).unwrap();
+    let is_only_binary = matches!(frame, ClientFrame::Piece { .. });
+    assert_eq!(json::decode_client(&json::encode_client(&frame)).is_err(), is_only_binary);
 }
 
 fn check_door(frame: DoorFrame) {
@@ -286,4 +287,37 @@ fn a_value_that_json_has_no_form_for_arrives_apart_and_goes_back_as_it_came() {
         let Ok(ClientFrame::Send { message, .. }) = json::decode_client(&tell) else { panic!() };
         assert_eq!(message.body, body, "{shown}");
     }
+}
+
+#[test]
+fn every_message_of_a_library_is_small_and_pieces_make_their_frame() {
+    let body = Bytes::from_iter([0xc5, 0x27, 0x0d].into_iter().chain((0..9997).map(|it| it as u8)));
+    let message = Message { name: "m".into(), body };
+    let large =
+        ClientFrame::Send { channel: Channel(0), seq: None, received: 0, ask: false, message };
+    let mut messages = Vec::new();
+    for frame in [&ClientFrame::Ping, &large, &ClientFrame::Ping] {
+        binary::queue_client(frame, &mut messages);
+    }
+    assert_eq!(Vec::from_iter(messages.iter().map(Vec::len)), [1, 4000, 4000, 2021]);
+    let mut whole = Vec::new();
+    for (index, message) in messages.into_iter().enumerate().skip(1) {
+        let Ok(ClientFrame::Piece { last, bytes }) = binary::decode_client(&mut message.into())
+        else {
+            panic!()
+        };
+        assert_eq!(last, index == 3);
+        whole.extend_from_slice(&bytes);
+    }
+    assert_eq!(binary::decode_client(&mut whole.into()), Ok(large));
+}
+
+#[test]
+fn a_hello_of_another_version_is_refused_with_both_versions() {
+    let refusal = |hello: &'static [u8]| binary::decode_client(&mut hello.into()).unwrap_err();
+    assert_eq!(refusal(b"\x0b\x01t\x01s\x01"), DecodeError::Version(1));
+    assert_eq!(refusal(b"\x0d\x03anything"), DecodeError::Version(3));
+    let hello = r#"{"type": "hello", "token": "t", "version": 3}"#;
+    let reason = json::decode_client(hello).unwrap_err().to_string();
+    assert!(reason.contains("version 3") && reason.contains("version 2"), "{reason}");
 }

@@ -1,33 +1,10 @@
 using System;
 using System.Collections.Generic;
 using System.Linq;
-using System.Text;
 using Decant.Wire;
 
 namespace Decant.Protocol
 {
-    /// <summary>An amount of messages.</summary>
-    internal struct Amount
-    {
-        public readonly long Messages, Bytes;
-
-        public Amount(long messages, long bytes)
-        {
-            Messages = messages;
-            Bytes = bytes;
-        }
-
-        public static Amount Of(ClientFrame.Message message) =>
-            new Amount(1, Encoding.UTF8.GetByteCount(message.Name) + message.Body.Bytes.Length);
-
-        public Amount Plus(Amount other, int times = 1) =>
-            new Amount(Messages + times * other.Messages, Bytes + times * other.Bytes);
-
-        /// <summary>One message always fits an empty window, so that nothing waits for ever.</summary>
-        public bool HasRoom(Amount more, Amount limit) =>
-            Messages == 0 || (Messages + more.Messages <= limit.Messages && Bytes + more.Bytes <= limit.Bytes);
-    }
-
     /// <summary>One channel's counters and unacknowledged messages.</summary>
     internal sealed class ChannelState
     {
@@ -45,6 +22,10 @@ namespace Decant.Protocol
         bool isRepeat;
         /// <summary>By their numbers, which run from the one after Ack to LastSeq.</summary>
         readonly Dictionary<long, ClientFrame.Message> unacknowledged = new Dictionary<long, ClientFrame.Message>();
+        /// <summary>The room that each took of the window, of those that went out on the present connection.</summary>
+        readonly Queue<int> sent = new Queue<int>();
+        /// <summary>The last message for which that connection was asked for credit, and the last for which it gave some.</summary>
+        long wanted, credited;
         Leaving leaving;
         /// <summary>The asks that have no answer yet. An actor may answer them in any order.</summary>
         readonly HashSet<long> unanswered = new HashSet<long>();
@@ -69,14 +50,12 @@ namespace Decant.Protocol
         public long JoinWaitedMs { get; set; }
         public long Ack { get; private set; }
         public long Received { get; private set; }
-        /// <summary>The first of the unacknowledged messages, which went out on the present connection.</summary>
-        public Amount InFlight { get; private set; }
-        /// <summary>The most messages in flight that the door has asked for.</summary>
-        public long Window { get; set; } = long.MaxValue;
-        /// <summary>While the actor may still deliver to the connection before: the last message sent on that.</summary>
-        public long? Overlap { get; set; }
+        /// <summary>The room that its messages take in the present connection's window.</summary>
+        public long InWindow { get; private set; }
+        /// <summary>Whether the actor may still deliver to the connection before.</summary>
+        public bool Overlaps { get; set; }
         /// <summary>The last message that went out on the present connection, or that needn't.</summary>
-        public long LastSent => Ack + InFlight.Messages;
+        public long LastSent => Ack + sent.Count;
         public long LastSeq => Ack + unacknowledged.Count;
         public bool HasUnreported => Received > reported;
 
@@ -90,9 +69,9 @@ namespace Decant.Protocol
         /// <summary>The first frame on a new connection. All that is unacknowledged goes out again after it.</summary>
         public ClientFrame Open(bool overlaps)
         {
-            Overlap = overlaps && Binding != null ? LastSent : (long?)null;
-            InFlight = new Amount();
-            Window = long.MaxValue;
+            Overlaps = overlaps && Binding != null;
+            sent.Clear();
+            InWindow = wanted = credited = 0;
             if (leaving == Leaving.Sent) leaving = Leaving.Wanted;
             isRepeat = isOpened;
             isOpened = true;
@@ -128,18 +107,40 @@ namespace Decant.Protocol
             if (leaving == Leaving.No) leaving = Leaving.Wanted;
         }
 
-        /// <summary>What the next frame would take of the window, if there is one to send.</summary>
-        public Amount? NextAmount()
+        public void Credit(long upto) => credited = Math.Max(credited, upto);
+
+        /// <summary>
+        /// Whether it has a message or a leave that the present connection hasn't had. A leave waits, since the actor drops
+        /// what a client that leaves hasn't read.
+        /// </summary>
+        public bool HasUnsent => Binding != null
+            && (LastSent < LastSeq || (leaving == Leaving.Wanted && unanswered.Count == 0 && unacknowledged.Count == 0));
+
+        /// <summary>
+        /// The room that its next frame needs in the connection's window. It is null if there is no such frame, or if the
+        /// channel would then have over half of the window, and so could block the others.
+        /// </summary>
+        public int? RoomNeeded(long window)
         {
-            if (Binding == null) return null;
-            if (NextMessage != null) return Amount.Of(NextMessage);
-            // The actor drops what a client that leaves hasn't read, answers and failures included.
-            var isOwedNothing = unanswered.Count == 0 && unacknowledged.Count == 0;
-            return leaving == Leaving.Wanted && isOwedNothing ? new Amount() : (Amount?)null;
+            var cost = LastSent < credited ? 0 : NextMessage?.Cost ?? 0;
+            return HasUnsent && InWindow + cost <= window / 2 ? cost : (int?)null;
         }
 
-        /// <summary>The frame that <see cref="NextAmount"/> announced.</summary>
-        public ClientFrame NextFrame()
+        /// <summary>
+        /// Asks for credit for the next message, and for those behind it up to this cost in all. It gives null until all
+        /// that it has asked for is sent.
+        /// </summary>
+        public ClientFrame Want(long most)
+        {
+            if (LastSent < wanted || NextMessage == null) return null;
+            long bytes = NextMessage.Cost;
+            for (wanted = LastSent + 1; wanted < LastSeq && bytes + unacknowledged[wanted + 1].Cost <= most;)
+                bytes += unacknowledged[++wanted].Cost;
+            return new ClientFrame.Want { Channel = Channel, Upto = wanted, Bytes = bytes };
+        }
+
+        /// <summary>The frame for which <see cref="RoomNeeded"/> has named this room.</summary>
+        public ClientFrame NextFrame(int room)
         {
             var message = NextMessage;
             if (message == null)
@@ -147,7 +148,8 @@ namespace Decant.Protocol
                 leaving = Leaving.Sent;
                 return new ClientFrame.Leave { Channel = Channel };
             }
-            InFlight = InFlight.Plus(Amount.Of(message));
+            sent.Enqueue(room);
+            InWindow += room;
             message.Received = Report();
             return message;
         }
@@ -158,7 +160,7 @@ namespace Decant.Protocol
             while (Ack < ack)
             {
                 Ack++;
-                if (InFlight.Messages > 0) InFlight = InFlight.Plus(Amount.Of(unacknowledged[Ack]), -1);
+                if (sent.Count > 0) InWindow -= sent.Dequeue();
                 unacknowledged.Remove(Ack);
             }
         }

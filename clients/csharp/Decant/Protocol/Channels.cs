@@ -8,17 +8,19 @@ namespace Decant.Protocol
     /// <summary>A session's channels, and the window that they share.</summary>
     internal sealed class Channels
     {
-        /// <summary>A door stops reading, pings included, beyond 2 MiB. This leaves room for its way of counting.</summary>
-        const int WindowBytes = 1536 << 10;
-
         readonly SortedDictionary<long, ChannelState> states = new SortedDictionary<long, ChannelState>();
         /// <summary>The channels with something to send, which take turns.</summary>
         readonly Queue<ChannelState> line = new Queue<ChannelState>();
         readonly HashSet<ChannelState> inLine = new HashSet<ChannelState>();
-        Amount window, inFlight;
-        long lastChannel;
+        /// <summary>Those whose next message only lacks room in the window. They have asked for credit meanwhile.</summary>
+        readonly Queue<ChannelState> shortOfRoom = new Queue<ChannelState>();
+        readonly HashSet<ChannelState> inShortOfRoom = new HashSet<ChannelState>();
+        long lastChannel, inWindow;
         int expecting, unreported, overlapping;
 
+        /// <summary>What the present connection's welcome has granted.</summary>
+        public long Window { get; set; }
+        public IEnumerable<ChannelState> All => states.Values;
         public bool IsExpecting => expecting > 0;
         public bool HasUnreported => unreported > 0;
         public bool HasOverlap => overlapping > 0;
@@ -45,7 +47,7 @@ namespace Decant.Protocol
             Count(state, -1);
             var result = change();
             Count(state, 1);
-            if (Sendable(state) != null && inLine.Add(state)) line.Enqueue(state);
+            if (state.HasUnsent && inLine.Add(state)) line.Enqueue(state);
             return result;
         }
 
@@ -55,45 +57,44 @@ namespace Decant.Protocol
             return true;
         });
 
-        /// <summary>Starts every channel afresh on a new connection.</summary>
-        public List<ClientFrame> OpenAll(long windowMessages, bool overlaps)
-        {
-            window = new Amount(windowMessages, WindowBytes);
-            return states.Values.Select(state => Update(state, () => state.Open(overlaps))).ToList();
-        }
-
         /// <summary>Acknowledges every delivery that no message has.</summary>
         public List<ClientFrame> AcknowledgeAll() =>
             states.Values.Where(state => state.HasUnreported).Select(state => Update(state, state.AckFrame)).ToList();
 
-        /// <summary>The next message that the window has room for, or a leave, or null.</summary>
+        /// <summary>The next message that has room or credit, a want for one that has neither, a leave, or null.</summary>
         public ClientFrame NextFrame()
         {
+            var free = Window - inWindow;
+            while (shortOfRoom.Count > 0)
+            {
+                var state = shortOfRoom.Peek();
+                var room = states.ContainsKey(state.Channel) ? state.RoomNeeded(Window) : null;
+                if (room > free) break;
+                inShortOfRoom.Remove(shortOfRoom.Dequeue());
+                if (room != null) return Send(state, room.Value);
+            }
             while (line.Count > 0)
             {
-                var state = line.Peek();
-                var next = states.ContainsKey(state.Channel) ? Sendable(state) : null;
-                if (next != null && !inFlight.HasRoom(next.Value, window)) return null;
-                inLine.Remove(line.Dequeue());
-                if (next != null) return Update(state, state.NextFrame);
+                var state = line.Dequeue();
+                inLine.Remove(state);
+                if (!states.ContainsKey(state.Channel)) continue;
+                var room = state.RoomNeeded(Window);
+                if (room <= free) return Send(state, room.Value);
+                if (room != null && inShortOfRoom.Add(state)) shortOfRoom.Enqueue(state);
+                var want = state.Want(2 * Window);
+                if (want != null) return want;
             }
             return null;
         }
 
-        /// <summary>One channel gets half of the window, so that a stuck actor doesn't block the others.</summary>
-        Amount? Sendable(ChannelState state)
-        {
-            var next = state.NextAmount();
-            var share = new Amount(Math.Min(window.Messages / 2, state.Window), window.Bytes / 2);
-            return next != null && state.InFlight.HasRoom(next.Value, share) ? next : null;
-        }
+        ClientFrame Send(ChannelState state, int room) => Update(state, () => state.NextFrame(room));
 
         void Count(ChannelState state, int sign)
         {
-            inFlight = inFlight.Plus(state.InFlight, sign);
+            inWindow += sign * state.InWindow;
             if (state.IsExpecting) expecting += sign;
             if (state.HasUnreported) unreported += sign;
-            if (state.Overlap != null) overlapping += sign;
+            if (state.Overlaps) overlapping += sign;
         }
     }
 }

@@ -31,6 +31,8 @@ namespace Decant.Protocol
         readonly IReadOnlyList<string> configured;
         readonly double usualMs;
         readonly Random random;
+        /// <summary>The doors that have refused a login, each with its time to retry.</summary>
+        readonly Dictionary<string, double> busy = new Dictionary<string, double>();
         Attempt attempt;
         /// <summary>The doors that this round has yet to try.</summary>
         Queue<string> round;
@@ -111,8 +113,18 @@ namespace Decant.Protocol
             nextAt = now + Backoff() + Math.Min(rest, LongestRestMs) * random.NextDouble();
         }
 
+        /// <summary>When the last door that has refused the login may be tried again.</summary>
+        public double? BusyUntil { get; private set; }
+
+        /// <summary>
+        /// Leaves the door of this dial alone for that time and up to half as much again, so that those whom it has
+        /// refused don't return together.
+        /// </summary>
+        public void AvoidDoor(double now, long millis) => BusyUntil = busy[attempt.Url] = now + millis * (1 + random.NextDouble() / 2);
+
         public void Succeed()
         {
+            busy.Clear();
             previous = attempt.Url;
             Stop();
         }
@@ -126,6 +138,7 @@ namespace Decant.Protocol
             if (nextAt > now) return null;
             nextAt = Session.Never;
             if (round.Count == 0) round = new Queue<string>(PlanRound(cause));
+            if (busy.Count > 0) SkipBusyDoors(now);
             if (round.Count == 0) return null;
             var url = round.Dequeue();
             var first = FirstLimitMs(cause, url);
@@ -137,6 +150,13 @@ namespace Decant.Protocol
                 Link = ++lastLink, Url = url, Began = now, PatienceMs = Math.Max(limit, usualMs), GiveUpAt = now + limit,
             };
             return new SessionEvent.Dial { Link = attempt.Link, Url = url };
+        }
+
+        void SkipBusyDoors(double now)
+        {
+            var avoided = busy.Where(it => it.Value > now).ToList();
+            round = new Queue<string>(round.Except(avoided.Select(it => it.Key)));
+            if (round.Count == 0 && avoided.Count > 0) nextAt = avoided.Min(it => it.Value);
         }
 
         bool HasOtherDoor(string url) => offered.Concat(configured).Any(door => door != url);

@@ -16,6 +16,7 @@ namespace Decant.Protocol
             if (frame == null) HangUp(now, link);
             else if (current?.Link == link) HandleOnConnection(now, frame);
             else if (spare?.Link == link) HandleAtSpare(now, frame);
+            else if (dialer.Link == link && catchingUp?.Link == link) HandleCatchingUp(now, frame);
             else if (dialer.Link == link) HandleGreeting(now, link, frame);
             else if (overlapping == link) HandleOverlapping(now, link, frame);
         }
@@ -31,9 +32,9 @@ namespace Decant.Protocol
             if (tokens.TakeRetry(now)) SendToken();
             if (frame is DoorFrame.Piece) return;
             if (frame is DoorFrame.Moved moved) current.Node = moved.Node;
-            if (frame is DoorFrame.Renewed) tokens.NoteRenewed();
-            if (frame is DoorFrame.RenewFailed refusal) tokens.NoteRefusedRenewal(now, IsFinal(refusal.Code));
-            if (frame is DoorFrame.OfChannel ofChannel) HandleOnChannel(now, current.Link, ofChannel, long.MaxValue);
+            if (frame is DoorFrame.Renewed && tokens.NoteRenewed() != Purpose.New) return;
+            if (frame is DoorFrame.RenewFailed refusal) HandleRefusedRenewal(now, refusal);
+            else if (frame is DoorFrame.OfChannel ofChannel) HandleOnChannel(now, current.Link, ofChannel, long.MaxValue);
             else if (frame is DoorFrame.Notice notice) Events.Enqueue(new SessionEvent.Noticed { Notice = notice });
             else if (frame is DoorFrame.Handover handover) StartHandover(now, handover);
             else if (frame is DoorFrame.Pong) heartbeat.AwaitsPong = false;
@@ -49,7 +50,7 @@ namespace Decant.Protocol
         {
             if (handover.Doors.Length == 0) return;
             current.MustHandOver = true;
-            pass = handover.Pass;
+            tokens.NotePass(handover.Pass);
             dialer.Offer(handover.Doors);
             dialer.Start(now);
             Dial(now);
@@ -62,8 +63,8 @@ namespace Decant.Protocol
             if (state == null) return;
             if (frame is DoorFrame.Acknowledging acknowledging) Advance(now, link, state, acknowledging, most);
             else if (frame is DoorFrame.Skip skip) channels.Change(state, () => state.Skip(skip.Seq));
-            else if (frame is DoorFrame.Window window) channels.Change(state, () => state.Window = window.Messages);
-            else if (frame is DoorFrame.Resumed) channels.Change(state, () => state.Overlap = null);
+            else if (frame is DoorFrame.Credit credit) channels.Change(state, () => state.Credit(credit.Upto));
+            else if (frame is DoorFrame.Resumed) channels.Change(state, () => state.Overlaps = false);
             else if (frame is DoorFrame.Again && state.Binding == null) Write(state.Join());
             else if (frame is DoorFrame.Joining joining) state.JoinWaitedMs += joining.Waited;
             else if (frame is DoorFrame.Joined joined && state.Binding == null)

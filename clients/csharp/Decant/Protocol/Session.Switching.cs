@@ -6,8 +6,8 @@ namespace Decant.Protocol
     // Going on over a new connection, while the old one may still be there.
     //
     // Beside a silent connection the new one is a spare at first. It only asks the cluster about the silent one's
-    // node, and is dropped if that speaks. After a handover the two overlap: both carry each message and are both
-    // read, until the actors deliver to the new one.
+    // node, and is dropped if that speaks. After a handover the two overlap: both are read
+    // until the actors deliver to the new one.
     internal sealed partial class Session
     {
         /// <summary>A connection that has been silent this long is replaced, unless bytes flow to it.</summary>
@@ -25,12 +25,21 @@ namespace Decant.Protocol
             public double GraceMs;
         }
 
+        /// <summary>A dial that has been welcomed with an older token than the one in force, and has been sent that one.</summary>
+        sealed class CatchingUp
+        {
+            public long Link;
+            public DoorFrame.Welcome Welcome;
+            public string Token;
+        }
+
         /// <summary>
         /// Whether the game answers Expiring with a new token. It is then asked for one before a denied hello ends the session.
         /// </summary>
         public bool Renews;
 
         Spare spare;
+        CatchingUp catchingUp;
         /// <summary>The connection that a handover has left, or null.</summary>
         long? overlapping;
         double overlapUntil;
@@ -44,8 +53,10 @@ namespace Decant.Protocol
         void HandleGreeting(double now, long link, DoorFrame frame)
         {
             var error = frame as DoorFrame.Error;
+            if (frame is DoorFrame.Busy busy) dialer.AvoidDoor(now, busy.Millis);
+            if (frame is DoorFrame.Welcome) tokens.NoteWelcome();
             if (error != null && error.Code == Code.Unavailable) tokens.NoteUnavailable();
-            if (frame is DoorFrame.Welcome welcome) HandleWelcome(now, link, welcome);
+            if (frame is DoorFrame.Welcome welcome) HandleWelcome(now, link, welcome, answered: null);
             else if (error != null && IsFinal(error.Code)) HandleRefusal(now, link, error);
             else HangUp(now, link);
         }
@@ -63,10 +74,31 @@ namespace Decant.Protocol
             else HangUp(now, link);
         }
 
-        void HandleWelcome(double now, long link, DoorFrame.Welcome welcome)
+        void HandleCatchingUp(double now, DoorFrame frame)
         {
+            if (frame is DoorFrame.Renewed renewed && tokens.NoteCaughtUp(catchingUp.Token))
+                Events.Enqueue(new SessionEvent.Noticed { Notice = renewed });
+            if (frame is DoorFrame.Renewed || (frame is DoorFrame.RenewFailed refusal && IsFinal(refusal.Code)))
+                HandleWelcome(now, catchingUp.Link, catchingUp.Welcome, catchingUp.Token);
+            else if (frame is DoorFrame.Moved moved) catchingUp.Welcome.Node = moved.Node;
+            else if (!(frame is DoorFrame.Expiring || frame is DoorFrame.Behind)) HangUp(now, catchingUp.Link);
+        }
+
+        /// <summary>
+        /// No message may run with older claims than one before it. So a connection that lacks the token in force is used
+        /// only once it has answered that.
+        /// </summary>
+        void HandleWelcome(double now, long link, DoorFrame.Welcome welcome, string answered)
+        {
+            var token = tokens.LackingAtDial(NextCause == Cause.Handover);
+            if (token != null && token != answered)
+            {
+                frames.Add(new Addressed { Link = link, Frame = new ClientFrame.Renew { Token = token } });
+                catchingUp = new CatchingUp { Link = link, Welcome = welcome, Token = token };
+                dialer.ExpectAnswer(now);
+                return;
+            }
             var tookMs = dialer.NoteWelcome(now);
-            tokens.NoteWelcome();
             if (current == null || MustHandOver || heartbeat.SilentSince == null)
             {
                 Switch(now, link, welcome, MustHandOver ? Cause.Handover : NextCause);
@@ -147,9 +179,8 @@ namespace Decant.Protocol
             current = new Connection { Link = link, Node = welcome.Node, OpenedAt = now };
             wasConnected = true;
             heartbeat.Restart(now);
-            tokens.NoteSwitch();
-            SendToken();
-            channels.OpenAll(welcome.Window, overlapping != null).ForEach(Write);
+            channels.Window = welcome.Window;
+            OpenChannels();
             if (!channels.HasOverlap) EndOverlap();
             Events.Enqueue(new SessionEvent.Connected { Link = link, Node = welcome.Node, Cause = cause });
         }
@@ -161,17 +192,7 @@ namespace Decant.Protocol
             var ofChannel = (DoorFrame.OfChannel)frame;
             var state = channels.Find(ofChannel.Channel);
             // The new door would take a message that it has never seen for a gap.
-            if (state?.Overlap != null) HandleOnChannel(now, link, ofChannel, state.LastSent);
-        }
-
-        /// <summary>Queues a message for the old connection too, if its actor may still deliver there.</summary>
-        void RepeatOnOverlapping(ClientFrame.Message message)
-        {
-            var state = overlapping == null ? null : channels.Find(message.Channel);
-            if (state?.Overlap == null || state.Overlap.Value + 1 != message.Seq) return;
-            state.Overlap = message.Seq;
-            // It acknowledges nothing, or the actor might forget what the new door has yet to get.
-            frames.Add(new Addressed { Link = overlapping.Value, Frame = message.WithoutReceived() });
+            if (state != null && state.Overlaps) HandleOnChannel(now, link, ofChannel, state.LastSent);
         }
 
         void EndOverlap()

@@ -1,6 +1,5 @@
 using System;
 using System.Collections.Generic;
-using System.Text;
 using Decant.Wire;
 
 namespace Decant.Protocol
@@ -22,6 +21,8 @@ namespace Decant.Protocol
         /// <summary>The most bytes that a message's name and body may have together.</summary>
         public const int MaxSendBytes = ClientFrame.MaxMessageBytes - 64;
 
+        /// <summary>What each channel may have delivered and unconfirmed.</summary>
+        const int ReceiveWindow = 4 << 20;
         /// <summary>A connection that lasts less than this counts as a failed dial, so that retries back off.</summary>
         const double StableMs = 1000;
 
@@ -44,8 +45,6 @@ namespace Decant.Protocol
         readonly List<Addressed> frames = new List<Addressed>();
         readonly Tokens tokens;
         Connection current;
-        /// <summary>What the last request for a handover gave, to show in the token's place.</summary>
-        string pass;
         bool wasConnected, failed;
         /// <summary>
         /// Connections to live nodes that were replaced as silent since the last progress. A proxy can hold a large
@@ -73,6 +72,9 @@ namespace Decant.Protocol
             ? dialer.Deadline
             : Math.Min(Math.Min(dialer.Deadline, heartbeat.Deadline), Math.Min(ackAt, SwitchingDeadline));
 
+        /// <summary>When the last door that has refused the login as overloaded may be tried again.</summary>
+        public double? BusyUntil => dialer.BusyUntil;
+
         bool MustHandOver => current != null && current.MustHandOver;
 
         /// <summary>What a connection that is dialled now would be for.</summary>
@@ -91,7 +93,7 @@ namespace Decant.Protocol
         /// <exception cref="DecantException">It is too large, or its channel is closed.</exception>
         public long Send(long channel, ClientFrame.Message message)
         {
-            if (Amount.Of(message).Bytes > MaxSendBytes)
+            if (message.Bytes > MaxSendBytes)
                 throw new DecantException(Scope.Message, Code.TooLarge, $"a message may have {MaxSendBytes} bytes");
             var state = channels.Find(channel);
             if (failed || state == null || !channels.Update(state, () => state.Push(message)))
@@ -104,21 +106,6 @@ namespace Decant.Protocol
         {
             var state = channels.Find(channel);
             if (state != null) channels.Change(state, state.Leave);
-        }
-
-        /// <summary>Replaces the token, on the open connection and for later ones.</summary>
-        public void SetToken(string token)
-        {
-            // A door may close a connection over a token that is far too long, without saying why.
-            if (Encoding.UTF8.GetByteCount(token) > Tokens.MaxBytes)
-            {
-                ReportRefusedToken(Code.TooLarge, $"a token may have at most {Tokens.MaxBytes} bytes");
-                return;
-            }
-            tokens.Replace(token);
-            // Its door would pass the next messages on with the claims of the token before.
-            EndOverlap();
-            SendToken();
         }
 
         /// <summary>Ends the session at once.</summary>
@@ -137,9 +124,9 @@ namespace Decant.Protocol
         {
             if (dialer.Link != link) return;
             dialer.ExpectAnswer(now);
-            var showsPass = MustHandOver && !IsLost(now) && !string.IsNullOrEmpty(pass);
-            var token = tokens.ForHello(showsPass ? pass : null);
-            var hello = new ClientFrame.Hello { Token = token, Session = name, Epoch = link, Pieces = true };
+            var token = tokens.ForHello(MustHandOver && !IsLost(now));
+            // A door that refuses new logins must not take a second try for a resume.
+            var hello = new ClientFrame.Hello { Token = token, Session = name, Epoch = wasConnected ? link : 1, Window = ReceiveWindow };
             frames.Add(new Addressed { Link = link, Frame = hello });
         }
 
@@ -185,11 +172,7 @@ namespace Decant.Protocol
         {
             if (current != null)
             {
-                for (var next = channels.NextFrame(); next != null; next = channels.NextFrame())
-                {
-                    Write(next);
-                    if (next is ClientFrame.Message message) RepeatOnOverlapping(message);
-                }
+                for (ClientFrame next; !tokens.IsReplaying && (next = channels.NextFrame()) != null;) Write(next);
                 heartbeat.Expect(now, channels.IsExpecting);
             }
             if (!channels.HasUnreported) ackAt = Never;
@@ -206,12 +189,6 @@ namespace Decant.Protocol
         void Write(ClientFrame frame)
         {
             if (current != null) frames.Add(new Addressed { Link = current.Link, Frame = frame });
-        }
-
-        void SendToken()
-        {
-            var token = current == null ? null : tokens.ForRenewal();
-            if (token != null) Write(new ClientFrame.Renew { Token = token });
         }
 
         void ReportRefusedToken(Code code, string reason) =>

@@ -1,7 +1,22 @@
 using System.Collections.Generic;
+using System.Linq;
 
 namespace Decant.Protocol
 {
+    /// <summary>A token that has been replaced while messages that were made under it were unacknowledged.</summary>
+    internal sealed class EarlierToken
+    {
+        public string Token;
+        /// <summary>The last such message of each channel.</summary>
+        public List<Wire.ClientFrame.Queued> LastMessages;
+    }
+
+    /// <summary>
+    /// What a renew is for. The game is told the answer for its new token. A new connection gets an earlier token as a
+    /// replay, for that token's messages, and then must return to that of its hello.
+    /// </summary>
+    internal enum Purpose { New, Replay, Return }
+
     /// <summary>
     /// Which token to show. A new token may be bad while the old one is still good, so that is kept until a door has
     /// accepted another.
@@ -19,11 +34,13 @@ namespace Decant.Protocol
         /// <summary>Until when the game may yet bring a token, if it has been asked for one.</summary>
         double? fetchUntil;
         /// <summary>Those of the renewals that have no answer yet.</summary>
-        readonly Queue<string> inRenewals = new Queue<string>();
+        readonly Queue<KeyValuePair<string, Purpose>> inRenewals = new Queue<KeyValuePair<string, Purpose>>();
         /// <summary>The one to show next, the last that was accepted, and that of the last hello unless that had a pass.</summary>
         string newest, accepted, inHello;
-        /// <summary>Whether the last hello with a token, of a connection that was then used, had another than the newest.</summary>
-        bool isNew;
+        /// <summary>Whose rights the connection in use has, and whose the one that is being dialled.</summary>
+        string ofCurrent, ofDial;
+        /// <summary>What the last request for a handover gave, and the token that it stands for.</summary>
+        string pass, ofPass;
         /// <summary>Whether the next hello shows the accepted one, because a door couldn't check the newest.</summary>
         bool goesBack;
         double retryAt = double.PositiveInfinity;
@@ -32,29 +49,57 @@ namespace Decant.Protocol
 
         public Tokens(string first) => newest = first;
 
-        public void Replace(string token)
+        public string Newest => newest;
+
+        /// <summary>The oldest first.</summary>
+        public List<EarlierToken> Earlier { get; } = new List<EarlierToken>();
+
+        /// <summary>Whether messages must wait, because the connection may be left with an earlier token.</summary>
+        public bool IsReplaying => inRenewals.Count > 0 && inRenewals.Any(it => it.Value == Purpose.Return);
+
+        public void Replace(string token, List<Wire.ClientFrame.Queued> lastMessages)
         {
+            Earlier.Add(new EarlierToken { Token = newest, LastMessages = lastMessages });
             newest = token;
-            isNew = true;
             if (fetchUntil != null) fetchUntil = double.NegativeInfinity;
         }
 
-        public string ForHello(string pass)
+        public void NotePass(string given)
+        {
+            pass = given;
+            ofPass = ofCurrent;
+        }
+
+        public string ForHello(bool mayShowPass)
         {
             inHello = null;
-            if (pass != null) return pass;
-            inHello = (goesBack ? accepted : null) ?? newest;
+            ofDial = ofPass;
+            if (mayShowPass && !string.IsNullOrEmpty(pass)) return pass;
+            ofDial = inHello = (goesBack ? accepted : null) ?? newest;
             goesBack = false;
             return inHello;
         }
 
-        /// <summary>Null if the connection has the newest.</summary>
-        public string ForRenewal()
+        /// <summary>
+        /// The token under which messages may have run, if the dialled connection has an older one. An old connection
+        /// that still works may have accepted a renewal whose answer is yet to come.
+        /// </summary>
+        public string LackingAtDial(bool stillWorks)
         {
-            if (!isNew) return null;
-            inRenewals.Enqueue(newest);
-            return newest;
+            var inForce = stillWorks && inRenewals.Count > 0 ? inRenewals.Last().Key : accepted;
+            return ofDial == inForce || ofDial == newest ? null : inForce;
         }
+
+        /// <summary>The dialled connection has accepted this token. Returns whether it is the first to say so.</summary>
+        public bool NoteCaughtUp(string token)
+        {
+            var isFirst = newest == token && accepted != token;
+            if (isFirst) accepted = token;
+            ofDial = token;
+            return isFirst;
+        }
+
+        public void NoteRenewal(string token, Purpose purpose) => inRenewals.Enqueue(new KeyValuePair<string, Purpose>(token, purpose));
 
         /// <summary>Returns whether to ask the game for a token, which is once between two acceptances.</summary>
         public bool BeginFetch(double now)
@@ -81,20 +126,27 @@ namespace Decant.Protocol
         /// <summary>Returns whether another token is worth a try.</summary>
         public bool NoteRefusedHello() => inHello != null && GiveUp(inHello);
 
-        public void NoteRenewed()
+        public Purpose NoteRenewed()
         {
+            if (inRenewals.Count == 0) return Purpose.New;
+            var renewal = inRenewals.Dequeue();
+            ofCurrent = renewal.Key;
+            if (renewal.Value != Purpose.New) return renewal.Value;
             fetchUntil = null;
             uncheckedToken = null;
-            if (inRenewals.Count > 0) accepted = inRenewals.Dequeue();
+            accepted = renewal.Key;
+            return Purpose.New;
         }
 
-        public void NoteRefusedRenewal(double now, bool isFinal)
+        public Purpose NoteRefusedRenewal(double now, bool isFinal)
         {
-            if (inRenewals.Count == 0) return;
-            var token = inRenewals.Dequeue();
-            if (isFinal) GiveUp(token);
+            if (inRenewals.Count == 0) return Purpose.New;
+            var renewal = inRenewals.Dequeue();
+            if (renewal.Value != Purpose.New) return renewal.Value;
+            if (isFinal) GiveUp(renewal.Key);
             else retryAt = now + RetryMs;
-            if (!isFinal) uncheckedToken = token;
+            if (!isFinal) uncheckedToken = renewal.Key;
+            return Purpose.New;
         }
 
         /// <summary>Returns whether to renew again, since the next reminder may be an hour away.</summary>
@@ -105,12 +157,12 @@ namespace Decant.Protocol
             return inRenewals.Count == 0 && uncheckedToken == newest;
         }
 
-        /// <summary>The connection of the last hello is used from now on. The one before is no longer heard.</summary>
-        public void NoteSwitch()
+        /// <summary>The connection of the last hello is used from now on. Returns the token whose rights it has.</summary>
+        public string NoteSwitch()
         {
-            if (inHello != null) isNew = inHello != newest;
             inRenewals.Clear();
-            uncheckedToken = null;
+            uncheckedToken = pass = null;
+            return ofCurrent = ofDial;
         }
 
         /// <summary>Returns whether the next token is another.</summary>

@@ -1,21 +1,25 @@
+using System.Text;
+
 namespace Decant.Wire
 {
     /// <summary>A frame that a client sends, as docs/client-protocol.md lists them.</summary>
     internal abstract class ClientFrame
     {
-        /// <summary>The largest WebSocket message that a client may send, and its most frames.</summary>
-        public const int MaxMessageBytes = 1 << 20, MaxFramesPerMessage = 16384;
+        /// <summary>The largest WebSocket message that a client may send.</summary>
+        public const int MaxMessageBytes = 1 << 20;
 
         public abstract void WriteTo(FrameWriter output);
 
         public sealed class Hello : ClientFrame
         {
             public string Token, Session = "";
-            public long Epoch;
-            public bool Pieces;
+            public long Version = 2, Epoch, Window;
 
-            public override void WriteTo(FrameWriter output) =>
-                output.Byte(Pieces ? 0x0b : 0x01).Text(Token).Text(Session).Number(Epoch);
+            public override void WriteTo(FrameWriter output)
+            {
+                if (Window == 0) output.Byte(0x01).Text(Token).Text(Session).Number(Epoch);
+                else output.Byte(0x0d).Number(Version).Text(Token).Text(Session).Number(Epoch).Number(Window);
+            }
         }
 
         public sealed class Join : ClientFrame
@@ -47,13 +51,10 @@ namespace Decant.Wire
             public string Name;
             public Body Body;
 
-            /// <summary>A copy that acknowledges no delivery.</summary>
-            public Message WithoutReceived()
-            {
-                var copy = (Message)MemberwiseClone();
-                copy.Received = 0;
-                return copy;
-            }
+            public int Bytes => Encoding.UTF8.GetByteCount(Name) + Body.Bytes.Length;
+
+            /// <summary>What it takes of a window or of credit.</summary>
+            public int Cost => 512 + Bytes;
 
             protected void WriteFields(FrameWriter output) =>
                 output.Number(Channel).Number(Seq).Number(Received).Text(Name).Bytes(Body.Bytes);
@@ -81,6 +82,20 @@ namespace Decant.Wire
             public long Channel;
 
             public override void WriteTo(FrameWriter output) => output.Byte(0x07).Number(Channel);
+        }
+
+        public sealed class Want : ClientFrame
+        {
+            public long Channel, Upto, Bytes;
+
+            public override void WriteTo(FrameWriter output) => output.Byte(0x0e).Number(Channel).Number(Upto).Number(Bytes);
+        }
+
+        public sealed class Queued : ClientFrame
+        {
+            public long Channel, Upto;
+
+            public override void WriteTo(FrameWriter output) => output.Byte(0x10).Number(Channel).Number(Upto);
         }
 
         public sealed class Ping : ClientFrame

@@ -7,7 +7,7 @@ namespace Decant.Wire
         {
             public string Node;
             public string[] Doors;
-            public new long Window;
+            public long Window;
         }
 
         public abstract class OfChannel : DoorFrame
@@ -31,9 +31,9 @@ namespace Decant.Wire
             public long Waited;
         }
 
-        public sealed class Window : OfChannel
+        public sealed class Credit : OfChannel
         {
-            public long Messages;
+            public long Upto;
         }
 
         /// <summary>Newer messages have replaced the deliveries up to <see cref="Seq"/>.</summary>
@@ -124,6 +124,11 @@ namespace Decant.Wire
         public sealed class Behind : DoorFrame
         {
             public long Seconds;
+        }
+
+        public sealed class Busy : DoorFrame
+        {
+            public long Millis;
         }
 
         public sealed class Error : DoorFrame

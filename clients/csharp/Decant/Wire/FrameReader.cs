@@ -76,7 +76,9 @@ namespace Decant.Wire
                 case 0x93:
                     return new DoorFrame.Resumed { Channel = Small() };
                 case 0x94:
-                    return new DoorFrame.Window { Channel = Small(), Messages = Small() };
+                    return new DoorFrame.Credit { Channel = Small(), Upto = Number() };
+                case 0x9a:
+                    return new DoorFrame.Busy { Millis = Small() };
                 case 0x95:
                     return new DoorFrame.Rewound { Channel = Small(), Seq = Number(), Ack = Number(), Ran = Number() };
                 case 0x96:

@@ -1,38 +1,49 @@
+using System;
+using System.Collections.Generic;
 using System.IO;
 using System.Text;
 
 namespace Decant.Wire
 {
-    /// <summary>Writes the fields of frames into one WebSocket message.</summary>
+    /// <summary>Writes frames into small WebSocket messages.</summary>
     internal sealed class FrameWriter
     {
+        /// <summary>The largest message that a door always reads at once, and what of it a piece's head leaves.</summary>
+        public const int SmallMessageBytes = 4000, PieceBytes = SmallMessageBytes - 4;
+
         readonly MemoryStream output = new MemoryStream();
-        int frames;
 
-        public bool IsEmpty => frames == 0;
-
-        /// <summary>Adds a frame, unless the message has others and the door would refuse it then.</summary>
-        public bool TryAdd(ClientFrame frame)
+        /// <summary>Frames share a message while it stays small. A larger tell or ask is cut into pieces.</summary>
+        public void Write(IEnumerable<ClientFrame> frames, Action<byte[]> send)
         {
-            var before = output.Length;
-            frame.WriteTo(this);
-            var fits = output.Length <= ClientFrame.MaxMessageBytes && frames < ClientFrame.MaxFramesPerMessage;
-            if (!fits && !IsEmpty)
+            foreach (var frame in frames)
             {
-                output.SetLength(before);
-                return false;
+                var before = (int)output.Length;
+                frame.WriteTo(this);
+                if (output.Length > SmallMessageBytes && before > 0) send(Take(before));
+                if (output.Length > SmallMessageBytes && frame is ClientFrame.Message) Cut(Take((int)output.Length), send);
             }
-            frames++;
-            return true;
+            if (output.Length > 0) send(Take((int)output.Length));
         }
 
-        /// <summary>Gives the message, and begins the next.</summary>
-        public byte[] Take()
+        void Cut(byte[] whole, Action<byte[]> send)
         {
-            var message = output.ToArray();
+            for (var at = 0; at < whole.Length; at += PieceBytes)
+            {
+                var length = Math.Min(PieceBytes, whole.Length - at);
+                Byte(0x0f).Byte(at + length == whole.Length ? 1 : 0).Number(length).output.Write(whole, at, length);
+                send(Take((int)output.Length));
+            }
+        }
+
+        /// <summary>Takes the first bytes out.</summary>
+        byte[] Take(int count)
+        {
+            var all = output.ToArray();
             output.SetLength(0);
-            frames = 0;
-            return message;
+            output.Write(all, count, all.Length - count);
+            Array.Resize(ref all, count);
+            return all;
         }
 
         public FrameWriter Byte(int value)

@@ -1,20 +1,18 @@
 // A session's channels, and the window that they share.
 
 import type { ClientFrame } from "../frames.js";
-import { Queue } from "../queue.js";
-import { type Amount, ChannelState, hasRoom } from "./channel.js";
-
-/** A door stops reading, pings included, beyond 2 MiB. This leaves room for its way of counting. */
-const WINDOW_BYTES = 1536 << 10;
+import { ChannelState } from "./channel.js";
 
 export class Channels {
   readonly #states = new Map<number, ChannelState>();
   #last = 0;
   /** The channels with something to send, which take turns. */
-  readonly #line = new Queue<ChannelState>();
-  readonly #inLine = new Set<ChannelState>();
-  readonly #window: Amount = { messages: 0, bytes: WINDOW_BYTES };
-  readonly #inFlight: Amount = { messages: 0, bytes: 0 };
+  readonly #line = new Set<ChannelState>();
+  /** Those whose next message only lacks room in the window. They have asked for credit meanwhile. */
+  readonly #shortOfRoom = new Set<ChannelState>();
+  /** What the present connection's welcome has granted. */
+  window = 0;
+  #inWindow = 0;
   #expecting = 0;
   #unreported = 0;
   #overlapping = 0;
@@ -40,6 +38,8 @@ export class Channels {
 
   remove(state: ChannelState): void {
     this.#states.delete(state.channel);
+    this.#line.delete(state);
+    this.#shortOfRoom.delete(state);
     this.#count(state, -1);
   }
 
@@ -52,53 +52,45 @@ export class Channels {
     this.#count(state, -1);
     const result = change();
     this.#count(state, 1);
-    if (!this.#inLine.has(state) && this.#sendable(state)) {
-      this.#inLine.add(state);
-      this.#line.push(state);
-    }
+    if (state.hasUnsent) this.#line.add(state);
     return result;
   }
 
-  /** Starts every channel afresh on a new connection. */
-  openAll(window: number, overlaps: boolean): ClientFrame[] {
-    this.#window.messages = window;
-    return [...this.#states.values()].map((state) =>
-      this.update(state, () => state.open(overlaps)),
-    );
+  all(): ChannelState[] {
+    return [...this.#states.values()];
   }
 
   /** Acknowledges every delivery that no message has. */
   acknowledgeAll(): ClientFrame[] {
-    const owing = [...this.#states.values()].filter((state) => state.hasUnreported);
+    const owing = this.all().filter((state) => state.hasUnreported);
     return owing.map((state) => this.update(state, () => state.ackFrame()));
   }
 
-  /** The next message that the window has room for, or a leave. */
+  /** The next message that has room or credit, a want for one that has neither, or a leave. */
   nextFrame(): ClientFrame | undefined {
-    for (;;) {
-      const state = this.#line.at(0);
-      if (!state) return undefined;
-      const next = this.#states.has(state.channel) && this.#sendable(state);
-      if (next && !hasRoom(this.#inFlight, next, this.#window)) return undefined;
-      this.#line.shift();
-      this.#inLine.delete(state);
-      if (next) return this.update(state, () => state.nextFrame());
+    const free = this.window - this.#inWindow;
+    for (const state of this.#shortOfRoom) {
+      const room = state.roomNeeded(this.window);
+      if (room !== undefined && room > free) break;
+      this.#shortOfRoom.delete(state);
+      if (room !== undefined) return this.update(state, () => state.nextFrame(room));
     }
-  }
-
-  /** One channel gets half of the window, so that a stuck actor doesn't block the others. */
-  #sendable(state: ChannelState): Amount | undefined {
-    const messages = Math.min(this.#window.messages / 2, state.window);
-    const share = { messages, bytes: this.#window.bytes / 2 };
-    const next = state.nextAmount();
-    return next && hasRoom(state.inFlight, next, share) ? next : undefined;
+    for (const state of this.#line) {
+      this.#line.delete(state);
+      const room = state.roomNeeded(this.window);
+      if (room !== undefined && room <= free)
+        return this.update(state, () => state.nextFrame(room));
+      if (room !== undefined) this.#shortOfRoom.add(state);
+      const want = state.want(2 * this.window);
+      if (want) return want;
+    }
+    return undefined;
   }
 
   #count(state: ChannelState, sign: 1 | -1): void {
-    this.#inFlight.messages += sign * state.inFlight.messages;
-    this.#inFlight.bytes += sign * state.inFlight.bytes;
+    this.#inWindow += sign * state.inWindow;
     this.#expecting += sign * Number(state.isExpecting);
     this.#unreported += sign * Number(state.hasUnreported);
-    this.#overlapping += sign * Number(state.overlap !== undefined);
+    this.#overlapping += sign * Number(state.overlaps);
   }
 }

@@ -31,6 +31,8 @@ export class Dialer {
   #previous: string | undefined;
   /** The rest of this round. */
   #round: string[];
+  /** The doors that have refused a login, each with its time to retry. */
+  #busy: { url: string; until: number }[] = [];
   #dial: Dial | undefined;
   /** Finite between two dials. */
   #nextAt = Infinity;
@@ -111,7 +113,22 @@ export class Dialer {
     this.#nextAt = now + this.#backoff() + Math.min(rest, LONGEST_REST_MS) * Math.random();
   }
 
+  /**
+   * Leaves the door of this dial alone for that time and up to half as much again, so that those whom
+   * it has refused don't return together.
+   */
+  avoidDoor(now: number, millis: number): void {
+    if (!this.#dial) return;
+    this.#busy = this.#busy.filter(({ until }) => until > now);
+    this.#busy.push({ url: this.#dial.url, until: now + millis * (1 + Math.random() / 2) });
+  }
+
+  get busyUntil(): number | undefined {
+    return this.#busy.at(-1)?.until;
+  }
+
   succeed(): void {
+    this.#busy = [];
     this.#previous = this.#dial?.url;
     this.stop();
   }
@@ -121,8 +138,13 @@ export class Dialer {
     if (this.#nextAt > now) return undefined;
     this.#nextAt = Infinity;
     if (this.#round.length === 0) this.#planRound(cause);
+    const busy = this.#busy.filter(({ until }) => until > now);
+    this.#round = this.#round.filter((door) => busy.every(({ url }) => url !== door));
     const url = this.#round.shift();
-    if (url === undefined) return undefined;
+    if (url === undefined) {
+      this.#nextAt = Math.min(...busy.map(({ until }) => until));
+      return undefined;
+    }
     const first = this.#firstLimitMs(cause, url);
     const grown = Math.max(first, slownessMs * 2) * 2 ** this.#timeouts;
     const limit = Math.min(grown, Math.max(LONGEST_LIMIT_MS, first));

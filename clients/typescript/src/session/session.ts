@@ -10,19 +10,24 @@ import {
   MAX_MESSAGE_BYTES,
   MAX_TOKEN_BYTES,
   type Message,
+  VERSION,
 } from "../frames.js";
 import { Queue } from "../queue.js";
-import type { ChannelState } from "./channel.js";
+import { type ChannelState, MESSAGE_COST } from "./channel.js";
 import { Channels } from "./channels.js";
 import { Dialer } from "./dialer.js";
 import { Download } from "./download.js";
 import type { Cause, SessionEvent, SessionOptions } from "./api.js";
 import { Heartbeat } from "./heartbeat.js";
+import { Renewal } from "./renewal.js";
 import { Spare, type Welcome } from "./spare.js";
 import { Tokens } from "./tokens.js";
 
 /** The most bytes that a message's name and body may have together. */
 export const MAX_SEND_BYTES = MAX_MESSAGE_BYTES - 64;
+
+/** What each channel may have delivered and unconfirmed. */
+const RECEIVE_WINDOW = 4 << 20;
 
 /** How long deliveries wait for a message to carry their acknowledgement. */
 const ACK_DELAY_MS = 20_000;
@@ -50,17 +55,15 @@ export class Session {
    */
   renews = false;
   readonly #tokens: Tokens;
-  /** What the last request for a handover gave, to show in the token's place. */
-  #pass: string | undefined;
+  readonly #renewal: Renewal;
   readonly #channels = new Channels();
   readonly #dialer: Dialer;
   readonly #heartbeat: Heartbeat;
   #current: { link: number; node: string; openedAt: number; mustHandOver: boolean } | undefined;
   #spare: Spare | undefined;
-  /**
-   * The connection that a handover has left. It carries each message too and is read, until the
-   * actors deliver to the new one.
-   */
+  /** A dial that has been welcomed with an older token than the one in force, and has been sent that one. */
+  #catchingUp: { link: number; welcome: Welcome; token: string } | undefined;
+  /** The connection that a handover has left. It is read until the actors deliver to the new one. */
   #overlap: { link: number; until: number } | undefined;
   readonly #downloads = new Map<number, Download>();
   #wasConnected = false;
@@ -81,6 +84,7 @@ export class Session {
     private readonly options: SessionOptions,
   ) {
     this.#tokens = new Tokens(options.token);
+    this.#renewal = new Renewal(this.#tokens, this.#channels);
     this.#dialer = new Dialer(options.doors, options.timing.dialMs);
     this.#heartbeat = new Heartbeat(options.timing);
     this.#dialer.start(now);
@@ -92,6 +96,11 @@ export class Session {
     const beside = Math.min(this.#spare?.deadline ?? Infinity, this.#overlap?.until ?? Infinity);
     const own = this.#current ? Math.min(this.#heartbeat.deadline, this.#ackAt, beside) : Infinity;
     return Math.min(own, this.#dialer.deadline);
+  }
+
+  /** When the last door that has refused the login as overloaded may be tried again. */
+  get busyUntil(): number | undefined {
+    return this.#dialer.busyUntil;
   }
 
   /** Opens a channel. Messages may be sent on it at once. */
@@ -107,7 +116,8 @@ export class Session {
     if (bytes > MAX_SEND_BYTES) return "too_large";
     const state = this.#channels.get(channel);
     if (!state || this.#failed) return "closed";
-    return this.#channels.update(state, () => state.push({ ...message, type, bytes })) ?? "closed";
+    const outgoing = { ...message, type, cost: MESSAGE_COST + bytes, room: 0 };
+    return this.#channels.update(state, () => state.push(outgoing)) ?? "closed";
   }
 
   /** Closes a channel once all that was sent on it has run. */
@@ -121,18 +131,14 @@ export class Session {
     this.#sleptMs += sleptMs;
   }
 
-  /** Replaces the token, on the open connection and for later ones. */
+  /** Replaces the token for all later messages, on the open connection and on later ones. */
   setToken(token: string): void {
     // A door may close a connection over a token that is far too long, without saying why.
     if (byteLength(token) > MAX_TOKEN_BYTES) {
       const reason = `a token may have at most ${MAX_TOKEN_BYTES} bytes`;
       return this.events.push({ type: "renew_failed", code: "too_large", reason });
     }
-    this.#tokens.replace(token);
-    // The new token may not cover what was sent before it.
-    for (let next; this.#current && (next = this.#channels.nextFrame());) this.#write([next]);
-    // Its door would pass the next messages on with the claims of the token before.
-    this.#endOverlap();
+    this.#renewal.setToken(token);
     this.#sendToken();
   }
 
@@ -150,9 +156,11 @@ export class Session {
     if (this.#dialer.link !== link) return;
     this.#dialer.expectAnswer(now);
     const session = this.options.name;
-    const showsPass = this.#current?.mustHandOver && !this.#isLost(now);
-    const token = this.#tokens.forHello(showsPass ? this.#pass : undefined);
-    this.#frames.push([link, { type: "hello", token, session, epoch: link, pieces: true }]);
+    const token = this.#tokens.forHello(Boolean(this.#current?.mustHandOver) && !this.#isLost(now));
+    // A door that refuses new logins must not take a second try for a resume.
+    const epoch = this.#wasConnected ? link : 1;
+    const hello = { version: VERSION, token, session, epoch, window: RECEIVE_WINDOW };
+    this.#frames.push([link, { type: "hello", ...hello }]);
   }
 
   /** A dial failed, or a socket broke or was closed. */
@@ -213,15 +221,14 @@ export class Session {
       case "expiring":
         return this.events.push(frame);
       case "renewed":
-        this.#tokens.noteRenewed();
-        return this.events.push(frame);
+        if (this.#tokens.noteRenewed() === "new") this.events.push(frame);
+        return;
       case "renew_failed":
-        this.#tokens.noteRefusedRenewal(now, isFinal(frame));
-        return this.events.push(frame);
+        return this.#handleRefusedRenewal(now, link, frame);
       case "handover":
         if (frame.doors.length === 0) return;
         current.mustHandOver = true;
-        this.#pass = frame.pass;
+        this.#tokens.notePass(frame.pass);
         this.#dialer.offer(frame.doors);
         this.#dialer.start(now);
         return this.#dial(now);
@@ -244,6 +251,7 @@ export class Session {
       case "error":
         return isFinal(frame) ? this.fail(frame) : this.#hangUp(now, link);
       case "welcome":
+      case "busy":
         return this.#hangUp(now, link);
       default:
         this.#handleChannelFrame(now, link, frame, Infinity);
@@ -279,8 +287,8 @@ export class Session {
       if (repeat !== undefined) frame.repeat = repeat;
     }
     if (this.#current) {
-      for (let next; (next = this.#channels.nextFrame());) {
-        frames.push([this.#current.link, next], ...this.#repeatOnOverlapping(next));
+      for (let next; !this.#tokens.isReplaying && (next = this.#channels.nextFrame());) {
+        frames.push([this.#current.link, next]);
       }
       this.#heartbeat.expect(now, this.#channels.isExpecting);
     }
@@ -289,11 +297,49 @@ export class Session {
   }
 
   #handleGreeting(now: number, link: number, frame: DoorFrame): void {
+    if (this.#catchingUp?.link === link) {
+      return this.#handleCatchingUp(
+        now,
+        link,
+        this.#catchingUp.welcome,
+        this.#catchingUp.token,
+        frame,
+      );
+    }
+    if (frame.type === "busy") this.#dialer.avoidDoor(now, frame.millis);
     if (frame.type === "error" && isFinal(frame)) return this.#handleRefusal(now, link, frame);
     if (frame.type === "error" && frame.code === "unavailable") this.#tokens.noteUnavailable();
     if (frame.type !== "welcome") return this.#hangUp(now, link);
-    const tookMs = this.#dialer.noteWelcome(now);
     this.#tokens.noteWelcome();
+    this.#handleWelcome(now, link, frame);
+  }
+
+  #handleCatchingUp(
+    now: number,
+    link: number,
+    welcome: Welcome,
+    token: string,
+    frame: DoorFrame,
+  ): void {
+    if (frame.type === "renewed" && this.#tokens.noteCaughtUp(token)) this.events.push(frame);
+    if (frame.type === "renewed" || (frame.type === "renew_failed" && isFinal(frame))) {
+      this.#handleWelcome(now, link, welcome, token);
+    } else if (frame.type === "moved") welcome.node = frame.node;
+    else if (frame.type !== "expiring" && frame.type !== "behind") this.#hangUp(now, link);
+  }
+
+  /**
+   * No message may run with older claims than one before it. So a connection that lacks the token in
+   * force is used only once it has `answered` that.
+   */
+  #handleWelcome(now: number, link: number, frame: Welcome, answered?: string): void {
+    const token = this.#tokens.lackingAtDial(this.#cause() === "handover");
+    if (token !== undefined && token !== answered) {
+      this.#frames.push([link, { type: "renew", token }]);
+      this.#catchingUp = { link, welcome: frame, token };
+      return this.#dialer.expectAnswer(now);
+    }
+    const tookMs = this.#dialer.noteWelcome(now);
     if (this.#current?.mustHandOver) return this.#switch(now, link, frame, "handover");
     const { silentSince } = this.#heartbeat;
     if (!this.#current || silentSince === undefined) {
@@ -376,9 +422,8 @@ export class Session {
     this.#current = { link, node, openedAt: now, mustHandOver: false };
     this.#wasConnected = true;
     this.#heartbeat.restart(now);
-    this.#tokens.noteSwitch();
-    this.#sendToken();
-    this.#write(this.#channels.openAll(window, this.#overlap !== undefined));
+    this.#channels.window = window;
+    this.#write(this.#renewal.openChannels(this.#overlap !== undefined));
     if (!this.#channels.hasOverlap) this.#endOverlap();
     this.events.push({ type: "connected", link, node, cause });
   }
@@ -388,17 +433,7 @@ export class Session {
     if (!("seq" in frame) && frame.type !== "ack") return;
     const state = this.#channels.get(frame.channel);
     // The new door would take a message that it has never seen for a gap.
-    if (state?.overlap !== undefined) this.#handleChannelFrame(now, link, frame, state.lastSent);
-  }
-
-  /** The message for the old connection too, if its actor may still deliver there. */
-  #repeatOnOverlapping(frame: ClientFrame): [link: number, frame: ClientFrame][] {
-    if (!this.#overlap || (frame.type !== "tell" && frame.type !== "ask")) return [];
-    const state = this.#channels.get(frame.channel);
-    if (state?.overlap === undefined || state.overlap + 1 !== frame.seq) return [];
-    state.overlap = frame.seq;
-    // It acknowledges nothing, or the actor might forget what the new door has yet to get.
-    return [[this.#overlap.link, { ...frame, received: 0 }]];
+    if (state?.overlaps) this.#handleChannelFrame(now, link, frame, state.lastSent);
   }
 
   #handleUnansweredJoin(frame: Extract<DoorFrame, { type: "again" | "joining" }>): void {
@@ -420,10 +455,11 @@ export class Session {
     }
     if (frame.type === "again" || frame.type === "joining") return;
     if (frame.type === "resumed") {
-      return this.#channels.update(state, () => (state.overlap = undefined));
+      return void this.#channels.update(state, () => (state.overlaps = false));
     }
-    if (frame.type === "window") {
-      return void this.#channels.update(state, () => (state.window = frame.messages));
+    if (frame.type === "credit") {
+      this.#channels.update(state, () => (state.credited = Math.max(state.credited, frame.upto)));
+      return;
     }
     if (frame.type === "skip") {
       this.#channels.update(state, () => (state.received = Math.max(state.received, frame.seq)));
@@ -458,8 +494,17 @@ export class Session {
   }
 
   #sendToken(): void {
-    const token = this.#current && this.#tokens.forRenewal();
-    if (token !== undefined) this.#write([{ type: "renew", token }]);
+    if (this.#current) this.#write(this.#renewal.sendToken());
+  }
+
+  /** An earlier token that is good no longer leaves its messages to the one that the connection has. */
+  #handleRefusedRenewal(now: number, link: number, why: Failure): void {
+    const purpose = this.#tokens.noteRefusedRenewal(now, isFinal(why));
+    if (purpose === "new") this.events.push({ ...why, type: "renew_failed" });
+    if (purpose !== "return") return;
+    // Later messages must not run under the older token, so the next connection isn't shown that.
+    this.#tokens.earlier = [];
+    this.#hangUp(now, link);
   }
 
   /** What a connection that is dialled now would be for. */

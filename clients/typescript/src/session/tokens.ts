@@ -6,20 +6,38 @@ const FETCH_MS = 10_000;
 /** How long after a door couldn't check a renewal it is sent again. */
 const RETRY_MS = 5000;
 
+/** A token that has been replaced while messages that were made under it were unacknowledged. */
+export interface Earlier {
+  token: string;
+  /** The last such message of each channel. */
+  lastMessages: { channel: number; upto: number }[];
+}
+
+/**
+ * What a `renew` is for. The application is told the answer for its `new` token. A new connection gets
+ * an earlier token as a `replay`, for that token's messages, and then must `return` to that of its hello.
+ */
+export type Purpose = "new" | "replay" | "return";
+
 export class Tokens {
   /** Until when the application may yet bring a token, if it has been asked for one. */
   #fetchUntil: number | undefined;
   /** The one to show next. */
   #newest: string;
-  /** Whether the last hello with a token, of a connection that was then used, had another. */
-  #isNew = false;
+  /** The oldest first. */
+  earlier: Earlier[] = [];
+  /** Whose rights the connection in use has, and whose the one that is being dialled. */
+  #ofCurrent = "";
+  #ofDial = "";
+  /** What the last request for a handover gave, and the token that it stands for. */
+  #pass: { pass: string; token: string } | undefined;
   #accepted: string | undefined;
   /** Whether the next hello shows that one, because a door couldn't check the newest. */
   #goesBack = false;
   /** That of the last hello, unless that had a pass. */
   #inHello: string | undefined;
   /** Those of the renewals that have no answer yet. */
-  #inRenewals: string[] = [];
+  #inRenewals: { token: string; purpose: Purpose }[] = [];
   #retryAt = Infinity;
   /** The last that this connection couldn't check. That another has accepted it changes nothing here. */
   #unchecked: string | undefined;
@@ -28,24 +46,54 @@ export class Tokens {
     this.#newest = first;
   }
 
-  replace(token: string): void {
+  replace(token: string, lastMessages: Earlier["lastMessages"]): void {
+    this.earlier.push({ token: this.#newest, lastMessages });
     this.#newest = token;
-    this.#isNew = true;
     if (this.#fetchUntil !== undefined) this.#fetchUntil = -Infinity;
   }
 
-  forHello(pass: string | undefined): string {
-    this.#inHello = undefined;
-    if (pass) return pass;
-    this.#inHello = (this.#goesBack ? this.#accepted : undefined) ?? this.#newest;
+  get newest(): string {
+    return this.#newest;
+  }
+
+  notePass(pass: string | undefined): void {
+    this.#pass = pass ? { pass, token: this.#ofCurrent } : undefined;
+  }
+
+  forHello(mayShowPass: boolean): string {
+    if (this.#pass && mayShowPass) {
+      [this.#inHello, this.#ofDial] = [undefined, this.#pass.token];
+      return this.#pass.pass;
+    }
+    this.#ofDial = this.#inHello = (this.#goesBack ? this.#accepted : undefined) ?? this.#newest;
     this.#goesBack = false;
     return this.#inHello;
   }
 
-  forRenewal(): string | undefined {
-    if (!this.#isNew) return undefined;
-    this.#inRenewals.push(this.#newest);
-    return this.#newest;
+  /**
+   * The token under which messages may have run, if the dialled connection has an older one. An old
+   * connection that still works may have accepted a renewal whose answer is yet to come.
+   */
+  lackingAtDial(stillWorks: boolean): string | undefined {
+    const inForce = (stillWorks ? this.#inRenewals.at(-1)?.token : undefined) ?? this.#accepted;
+    return [inForce, this.#newest].includes(this.#ofDial) ? undefined : inForce;
+  }
+
+  /** The dialled connection has accepted this token. Returns whether it is the first to say so. */
+  noteCaughtUp(token: string): boolean {
+    const isFirst = this.#newest === token && this.#accepted !== token;
+    if (isFirst) this.#accepted = token;
+    this.#ofDial = token;
+    return isFirst;
+  }
+
+  noteRenewal(token: string, purpose: Purpose): void {
+    this.#inRenewals.push({ token, purpose });
+  }
+
+  /** Whether messages must wait, because the connection may be left with an earlier token. */
+  get isReplaying(): boolean {
+    return this.#inRenewals.some(({ purpose }) => purpose === "return");
   }
 
   /** Returns whether to ask the application for a token, which is once between two acceptances. */
@@ -81,18 +129,22 @@ export class Tokens {
     return this.#inHello !== undefined && this.#giveUp(this.#inHello);
   }
 
-  noteRenewed(): void {
-    this.#fetchUntil = undefined;
-    this.#unchecked = undefined;
-    this.#accepted = this.#inRenewals.shift() ?? this.#accepted;
+  noteRenewed(): Purpose {
+    const renewal = this.#inRenewals.shift();
+    if (renewal?.purpose === "new") {
+      this.#fetchUntil = this.#unchecked = undefined;
+      this.#accepted = renewal.token;
+    }
+    this.#ofCurrent = renewal?.token ?? this.#ofCurrent;
+    return renewal?.purpose ?? "new";
   }
 
-  noteRefusedRenewal(now: number, isFinal: boolean): void {
-    const token = this.#inRenewals.shift();
-    if (token === undefined) return;
-    if (isFinal) return void this.#giveUp(token);
-    this.#retryAt = now + RETRY_MS;
-    this.#unchecked = token;
+  noteRefusedRenewal(now: number, isFinal: boolean): Purpose {
+    const renewal = this.#inRenewals.shift();
+    if (renewal?.purpose !== "new") return renewal?.purpose ?? "new";
+    if (isFinal) this.#giveUp(renewal.token);
+    else [this.#retryAt, this.#unchecked] = [now + RETRY_MS, renewal.token];
+    return "new";
   }
 
   /** Returns whether to renew again, since the next `expiring` may be an hour away. */
@@ -102,11 +154,14 @@ export class Tokens {
     return this.#inRenewals.length === 0 && this.#unchecked === this.#newest;
   }
 
-  /** The connection of the last hello is used from now on. The one before is no longer heard. */
-  noteSwitch(): void {
-    if (this.#inHello !== undefined) this.#isNew = this.#inHello !== this.#newest;
+  /**
+   * The connection of the last hello is used from now on. The one before is no longer heard.
+   * Returns the token whose rights it has.
+   */
+  noteSwitch(): string {
     this.#inRenewals = [];
-    this.#unchecked = undefined;
+    this.#unchecked = this.#pass = undefined;
+    return (this.#ofCurrent = this.#ofDial);
   }
 
   /** Returns whether the next token is another. */
