@@ -98,7 +98,7 @@ namespace Decant
             isPolling = true;
             try
             {
-                ExcusePause();
+                DiscountPause();
                 driver.Poll();
                 RunCallbacks();
                 if (renewal != null && renewal.IsCompleted) FinishRenewal();
@@ -158,13 +158,13 @@ namespace Decant
             driver.Flush();
         }
 
-        void ExcusePause()
+        void DiscountPause()
         {
             var now = driver.Now;
-            var excusedMs = Math.Max(0, now - polledAt - LongestPauseMs);
+            var pausedMs = Math.Max(0, now - polledAt - LongestPauseMs);
             polledAt = now;
-            connectBy += excusedMs;
-            closeBy += excusedMs;
+            connectBy += pausedMs;
+            closeBy += pausedMs;
         }
 
         void GiveUpIfDue()

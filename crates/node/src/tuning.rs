@@ -128,8 +128,6 @@ pub(crate) mod credentials {
 pub(crate) mod clients {
     use std::time::Duration;
 
-    use decant_core::api::access::Rate;
-
     use super::{ms, secs, us};
 
     /// The message with the hello has room for a few more frames.
@@ -141,8 +139,9 @@ pub(crate) mod clients {
     pub(crate) const MOST_WAITING: usize = 256;
     /// A renewal that waits is given up if more than this has been read behind all those together.
     pub(crate) const MOST_HELD_BYTES: usize = 16 << 20;
-    /// How many milliseconds of a subject's waits for keys excuse its missing confirmations, and in what time.
-    pub(crate) const EXCUSED_WAITS: Rate = Rate { amount: 4000, per: secs(600) };
+    /// A connection with a session is read until its subject is this far over its rate. That is more than its
+    /// grants come to, so only a client that ignores those is left unread.
+    pub(crate) const OVERDRAFT_BYTES: usize = 8 << 20;
     /// In this time a subject may show a few tokens for each connection that it may have.
     pub(crate) const LOGIN_PERIOD: Duration = secs(5);
     /// How many: enough to replace them all four times.

@@ -10,7 +10,7 @@ namespace Decant.Protocol
         /// <summary>A check that comes later than this shows that we were stalled, not the door.</summary>
         const double StallMs = 100;
         /// <summary>A game in the background may always be late, so a ping is excused only this often.</summary>
-        const int MaxExcuses = 3;
+        const int MaxExtensions = 3;
         /// <summary>A slow answer to a ping is remembered this long.</summary>
         const double SlownessLastsMs = 30000;
         /// <summary>
@@ -36,7 +36,7 @@ namespace Decant.Protocol
         double? pingedAt;
         /// <summary>When the answer is due, which is never again once the connection is silent.</summary>
         double due;
-        int excuses;
+        int extensions;
         double slownessMs, slownessUntil, quickSince;
 
         public Heartbeat(Timing timing) => this.timing = timing;
@@ -61,7 +61,7 @@ namespace Decant.Protocol
 
         public void Hear(double now)
         {
-            if (pingedAt != null && (excuses == 0 || SilentSince != null))
+            if (pingedAt != null && (extensions == 0 || SilentSince != null))
             {
                 var known = SlownessMs(now);
                 var most = Math.Min(Math.Max(known * 2, FirstSlownessMs), MaxSlownessMs);
@@ -90,14 +90,14 @@ namespace Decant.Protocol
             {
                 pingedAt = now;
                 due = now + patienceMs;
-                excuses = 0;
+                extensions = 0;
                 if (AwaitsPong) return Verdict.Wait;
                 AwaitsPong = true;
                 return Verdict.Ping;
             }
-            if (lateness > StallMs && excuses < MaxExcuses)
+            if (lateness > StallMs && extensions < MaxExtensions)
             {
-                excuses++;
+                extensions++;
                 due = now + Math.Min(lateness, patienceMs);
                 return Verdict.Wait;
             }

@@ -22,7 +22,7 @@ namespace Decant.Protocol
             public DoorFrame.Welcome Welcome;
             public double Since, ProbeAt, SwitchAt;
             /// <summary>How long the silent connection has to speak, once its node has written to it.</summary>
-            public double GraceMs;
+            public double TimeToSpeakMs;
         }
 
         /// <summary>A dial that has been welcomed with an older token than the one in force, and has been sent that one.</summary>
@@ -110,7 +110,7 @@ namespace Decant.Protocol
                 Link = link, Welcome = welcome, Since = now, ProbeAt = now,
                 SwitchAt = Math.Max(heartbeat.SilentSince.Value + LongestSilenceMs, earliest),
                 // A path that held the dial up may hold up the silent connection as long.
-                GraceMs = (PatienceMs(now) + tookMs) * 2,
+                TimeToSpeakMs = (PatienceMs(now) + tookMs) * 2,
             };
             TendSpare(now);
         }
@@ -122,7 +122,7 @@ namespace Decant.Protocol
             {
                 dialer.NoteAnswer();
                 spare.ProbeAt = Never;
-                spare.SwitchAt = Math.Min(spare.SwitchAt, now + spare.GraceMs);
+                spare.SwitchAt = Math.Min(spare.SwitchAt, now + spare.TimeToSpeakMs);
             }
             else if (frame is DoorFrame.Pong)
             {

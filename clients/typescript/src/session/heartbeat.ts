@@ -6,7 +6,7 @@ import type { Timing } from "./api.js";
 const STALL_MS = 100;
 
 /** A background tab's timers are always late, so a ping is excused only this often. */
-const MAX_EXCUSES = 3;
+const MAX_EXTENSIONS = 3;
 
 /** A slow answer to a ping is remembered this long. */
 const SLOWNESS_LASTS_MS = 30_000;
@@ -32,7 +32,7 @@ export class Heartbeat {
   /** A second ping would only wait behind the first. */
   awaitsPong = false;
   /** Set until something is heard. It is never `due` again once the connection is silent. */
-  #ping: { at: number; due: number; excuses: number } | undefined;
+  #ping: { at: number; due: number; extensions: number } | undefined;
   /** The longest recent wait after a ping. */
   #slowness = { ms: 0, until: 0 };
   #quickSince = 0;
@@ -62,7 +62,7 @@ export class Heartbeat {
   }
 
   hear(now: number): void {
-    if (this.#ping && (this.#ping.excuses === 0 || this.silentSince !== undefined)) {
+    if (this.#ping && (this.#ping.extensions === 0 || this.silentSince !== undefined)) {
       const known = this.slownessMs(now);
       const most = Math.min(Math.max(known * 2, FIRST_SLOWNESS_MS), MAX_SLOWNESS_MS);
       const wait = Math.min(now - this.#ping.at, most);
@@ -86,13 +86,13 @@ export class Heartbeat {
     const lateness = now - this.deadline;
     if (lateness < 0) return "wait";
     if (!this.#ping) {
-      this.#ping = { at: now, due: now + patienceMs, excuses: 0 };
+      this.#ping = { at: now, due: now + patienceMs, extensions: 0 };
       if (this.awaitsPong) return "wait";
       this.awaitsPong = true;
       return "ping";
     }
-    if (lateness > STALL_MS && this.#ping.excuses < MAX_EXCUSES) {
-      this.#ping.excuses += 1;
+    if (lateness > STALL_MS && this.#ping.extensions < MAX_EXTENSIONS) {
+      this.#ping.extensions += 1;
       this.#ping.due = now + Math.min(lateness, patienceMs);
       return "wait";
     }

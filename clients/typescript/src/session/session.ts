@@ -346,10 +346,10 @@ export class Session {
       return this.#switch(now, link, frame, this.#cause());
     }
     // A path that held the dial up may hold up the silent connection as long.
-    const graceMs = (this.#patienceMs(now) + tookMs) * 2;
+    const timeToSpeakMs = (this.#patienceMs(now) + tookMs) * 2;
     const earliest = now + this.options.timing.patienceMs * 2;
     const switchAt = Math.max(silentSince + LONGEST_SILENCE_MS, earliest);
-    this.#spare = new Spare(link, frame, now, graceMs, switchAt);
+    this.#spare = new Spare(link, frame, now, timeToSpeakMs, switchAt);
     this.#tendSpare(now);
   }
 

@@ -9,12 +9,12 @@ export type Welcome = Extract<DoorFrame, { type: "welcome" }>;
 export class Spare {
   #probeAt: number;
 
-  /** `graceMs` is how long the silent connection has to speak, once its node has written to it. */
+  /** `timeToSpeakMs` is how long the silent connection has to speak, once its node has written to it. */
   constructor(
     readonly link: number,
     readonly welcome: Welcome,
     private since: number,
-    private readonly graceMs: number,
+    private readonly timeToSpeakMs: number,
     public switchAt: number,
   ) {
     this.#probeAt = since;
@@ -43,6 +43,6 @@ export class Spare {
 
   hearAlive(now: number): void {
     this.#probeAt = Infinity;
-    this.switchAt = Math.min(this.switchAt, now + this.graceMs);
+    this.switchAt = Math.min(this.switchAt, now + this.timeToSpeakMs);
   }
 }

@@ -9,7 +9,7 @@ const STALL: Duration = Duration::from_millis(100);
 
 /// The most times that a ping's deadline is extended because our own timer was late. There is a
 /// limit because a background tab's timers are always late.
-const MAX_EXCUSES: u8 = 3;
+const MAX_EXTENSIONS: u8 = 3;
 
 /// A slow answer to a ping is remembered this long.
 const SLOWNESS_LASTS: Duration = Duration::from_secs(30);
@@ -36,7 +36,7 @@ pub(super) struct Heartbeat {
 
 enum Stage {
     Heard,
-    Pinged { at: Instant, due: Instant, excuses: u8 },
+    Pinged { at: Instant, due: Instant, extensions: u8 },
     Silent { since: Instant },
 }
 
@@ -65,7 +65,7 @@ impl Heartbeat {
     }
 
     pub(super) fn hear(&mut self, now: Instant) {
-        if let Stage::Pinged { at: pinged, excuses: 0, .. } | Stage::Silent { since: pinged } =
+        if let Stage::Pinged { at: pinged, extensions: 0, .. } | Stage::Silent { since: pinged } =
             self.stage
         {
             let known = self.slowness(now);
@@ -126,8 +126,10 @@ impl Heartbeat {
         let lateness = self.deadline(timing).and_then(|at| now.checked_duration_since(at));
         let Some(lateness) = lateness else { return Verdict::Wait };
         match &mut self.stage {
-            Stage::Pinged { due, excuses, .. } if lateness > STALL && *excuses < MAX_EXCUSES => {
-                (*due, *excuses) = (now + lateness.min(patience), *excuses + 1);
+            Stage::Pinged { due, extensions, .. }
+                if lateness > STALL && *extensions < MAX_EXTENSIONS =>
+            {
+                (*due, *extensions) = (now + lateness.min(patience), *extensions + 1);
                 Verdict::Wait
             }
             &mut Stage::Pinged { at, .. } => {
@@ -135,7 +137,7 @@ impl Heartbeat {
                 Verdict::Silent
             }
             Stage::Heard | Stage::Silent { .. } => {
-                self.stage = Stage::Pinged { at: now, due: now + patience, excuses: 0 };
+                self.stage = Stage::Pinged { at: now, due: now + patience, extensions: 0 };
                 let has_pinged = std::mem::replace(&mut self.awaits_pong, true);
                 if has_pinged { Verdict::Wait } else { Verdict::Ping }
             }

@@ -30,7 +30,7 @@ pub(super) struct Spare {
     /// When it was welcomed, or last heard that bytes flow.
     since: Instant,
     /// How long the silent connection has to speak, once its node has written to it.
-    grace: Duration,
+    time_to_speak: Duration,
     probe_at: Option<Instant>,
     switch_at: Instant,
 }
@@ -130,7 +130,7 @@ impl Session {
             welcomed,
             since: now,
             // A path that held the dial up may hold up the silent connection as long.
-            grace: (self.patience(now) + took) * 2,
+            time_to_speak: (self.patience(now) + took) * 2,
             probe_at: Some(now),
             switch_at: (silent_since + LONGEST_SILENCE).max(now + self.timing.patience * 2),
         });
@@ -143,7 +143,8 @@ impl Session {
             DoorFrame::Gone => self.switch_to_spare(now),
             DoorFrame::Alive => {
                 self.dialer.note_answer();
-                (spare.probe_at, spare.switch_at) = (None, spare.switch_at.min(now + spare.grace));
+                (spare.probe_at, spare.switch_at) =
+                    (None, spare.switch_at.min(now + spare.time_to_speak));
             }
             DoorFrame::Pong => {
                 self.dialer.note_answer();

@@ -12,7 +12,4 @@ pub(crate) mod sockets;
 mod syscalls;
 pub(crate) mod tap;
 
-pub(crate) use syscalls::{
-    busy_and_shut_time, grow_file_table, quiet_for, sending, unread_bytes,
-    wait_for_packets_in_flight,
-};
+pub(crate) use syscalls::{grow_file_table, quiet_for, sending, wait_for_packets_in_flight};

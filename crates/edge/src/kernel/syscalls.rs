@@ -62,11 +62,6 @@ pub(super) fn queued_bytes(socket: &impl AsRawFd, which: Queued) -> io::Result<u
     Ok(bytes as usize)
 }
 
-/// The bytes that have come for a socket, and that nobody has read.
-pub(crate) fn unread_bytes(socket: &impl AsRawFd) -> io::Result<usize> {
-    queued_bytes(socket, Queued::Unread)
-}
-
 /// The bytes that a TCP socket has yet to get across, how often it has sent the first of them again,
 /// and how often its timer has backed off, which it also does while the window is closed.
 pub(crate) fn sending(socket: &impl AsRawFd) -> io::Result<(usize, u8, u8)> {
@@ -80,18 +75,6 @@ pub(crate) fn quiet_for(socket: &impl AsRawFd) -> io::Result<Duration> {
     // `tcpi_last_data_recv` is the 14th word.
     let [.., milliseconds] = get::<14>(socket, libc::SOL_TCP, libc::TCP_INFO)?;
     Ok(Duration::from_millis(milliseconds.into()))
-}
-
-/// For how long in all a TCP socket has had bytes on their way, and more than its peer's window had room for.
-pub(crate) fn busy_and_shut_time(socket: &impl AsRawFd) -> io::Result<[Duration; 2]> {
-    // The last four of these words are `tcpi_busy_time` and `tcpi_rwnd_limited`.
-    let words = get::<46>(socket, libc::SOL_TCP, libc::TCP_INFO)?;
-    Ok([42, 44].map(|at| {
-        let (first, second) = (words[at], words[at + 1]);
-        let (high, low) =
-            if cfg!(target_endian = "big") { (first, second) } else { (second, first) };
-        Duration::from_micros(u64::from(high) << 32 | u64::from(low))
-    }))
 }
 
 /// Takes a TCP socket's connection away, whoever else holds its file.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use decant_core::ids::ConnectionId;
-use decant_edge::{Edge, EdgeConfig, EdgeEvent, Kind, Limits};
+use decant_edge::{EdgeConfig, EdgeEvent, Kind, Limits};
 use rustls::{
     ClientConnection, HandshakeKind, NamedGroup,
     version::{TLS12, TLS13},
@@ -243,28 +243,6 @@ fn a_client_that_is_left_unread_is_told_to_wait_ever_more_rarely_and_a_quiet_one
 
 /// Its confirmations wait too. But one that is paused may have brought that about.
 #[test]
-fn a_check_says_that_the_edge_is_behind_with_a_clients_input_unless_that_is_paused() {
-    let server = server();
-    let (mut client, id) = server.connect();
-    server.with(move |edge| edge.pause(id));
-    client.send("unread".into()).unwrap();
-    std::thread::sleep(Duration::from_millis(200));
-    let findings = server.with(move |edge| {
-        let began = Instant::now();
-        for round in 1..=6 {
-            if round == 4 {
-                edge.resume(id);
-            }
-            edge.take_kept_waiting(began + Duration::from_millis(500) * round);
-            edge.check_outflow(id);
-        }
-        findings(edge)
-    });
-    assert_eq!(findings, [false, false, false, false, true, true]);
-}
-
-#[cfg(target_os = "linux")]
-#[test]
 fn a_check_says_for_how_long_nothing_has_come_unless_input_is_left_unread() {
     let server = server();
     let (mut client, id) = server.connect();
@@ -282,59 +260,6 @@ fn a_check_says_for_how_long_nothing_has_come_unless_input_is_left_unread() {
     assert!(quiet_for() > Duration::from_millis(200));
     client.send("unread".into()).unwrap();
     assert_eq!(quiet_for(), Duration::ZERO);
-}
-
-/// What the checks that are queued say of their clients' input.
-fn findings(edge: &mut Edge) -> Vec<bool> {
-    Vec::from_iter(std::iter::from_fn(|| match edge.poll()? {
-        EdgeEvent::Checked(_, check) => Some(check.is_behind_with_input),
-        _ => None,
-    }))
-}
-
-#[test]
-fn a_flood_of_control_frames_does_not_pass_for_an_edge_that_is_behind() {
-    let server = server();
-    let (mut client, id) = server.connect();
-    server.with(move |edge| edge.pause(id));
-    client.get_mut().write_all(&[0x8a, 0x80, 0, 0, 0, 0].repeat(8000)).unwrap();
-    thread::sleep(Duration::from_millis(200));
-    let findings = server.with(move |edge| {
-        let (began, mut all) = (Instant::now(), Vec::new());
-        edge.resume(id);
-        for (round, turns) in (1..).zip([40, 40, 40, 2, 2]) {
-            for _ in 0..turns {
-                edge.flush(began);
-                assert!(edge.poll().is_none());
-            }
-            edge.take_kept_waiting(began + Duration::from_millis(500) * round);
-            edge.check_outflow(id);
-            all.extend(findings(edge));
-        }
-        all
-    });
-    assert_eq!(findings, [false, false, false, false, true]);
-}
-
-#[test]
-fn a_check_says_that_the_edge_is_behind_with_a_client_whose_large_message_has_to_wait() {
-    let server = server();
-    let (mut client, id) = server.connect();
-    server.with(|edge| edge.hold_large_messages(true));
-    let header = [&[0x82, 0xff][..], &1_000_000_u64.to_be_bytes(), &[0; 4]].concat();
-    client.get_mut().write_all(&[header, vec![0; 40_000]].concat()).unwrap();
-    thread::sleep(Duration::from_millis(200));
-    let findings = server.with(move |edge| {
-        for _ in 0..100 {
-            edge.flush(Instant::now());
-            assert!(edge.poll().is_none());
-        }
-        edge.check_outflow(id);
-        edge.pause(id);
-        edge.check_outflow(id);
-        findings(edge)
-    });
-    assert_eq!(findings, [true, false]);
 }
 
 #[test]
@@ -371,14 +296,13 @@ fn a_client_that_hangs_up_while_its_large_message_has_to_wait_is_noticed() {
 
 /// Seventeen clients begin large messages, so one waits for a permit. The others end theirs during `trouble`.
 fn gather_large_messages(trouble: fn(&Server, &[ConnectionId], &mut dyn FnMut())) {
-    const BYTES: usize = 100_000;
+    const BYTES: usize = 1_000_000;
     let server = server();
     let (mut clients, ids): (Vec<_>, Vec<_>) = (0..17).map(|_| server.connect()).unzip();
     let header = [&[0x82, 0xff][..], &(BYTES as u64).to_be_bytes(), &[0; 4]].concat();
-    let (start, rest) = ([header, vec![0; 30_000]].concat(), [0; BYTES - 30_000]);
+    let (start, rest) = ([header, vec![0; 30_000]].concat(), vec![0; BYTES - 30_000]);
     clients.iter_mut().for_each(|client| client.get_mut().write_all(&start).unwrap());
     thread::sleep(Duration::from_millis(200));
-    // With its message whole, the last would take a shortcut, and nobody would want a permit.
     let mut last = clients.pop().unwrap();
     trouble(&server, &ids, &mut || {
         clients.iter_mut().for_each(|client| client.get_mut().write_all(&rest).unwrap());
@@ -412,7 +336,7 @@ fn a_client_whose_large_message_the_edge_has_had_no_time_to_read_is_not_closed()
 fn an_earlier_stall_of_the_edge_does_not_count_against_a_slow_upload() {
     let server = server();
     let mut clients = Vec::from_iter((0..17).map(|_| server.connect().0));
-    let header = [&[0x82, 0xff][..], &100_000_u64.to_be_bytes(), &[0; 4]].concat();
+    let header = [&[0x82, 0xff][..], &1_000_000_u64.to_be_bytes(), &[0; 4]].concat();
     let (began, start) = (Instant::now(), [header, vec![0; 30_000]].concat());
     clients.iter_mut().for_each(|client| client.get_mut().write_all(&start).unwrap());
     thread::sleep(Duration::from_millis(200));
@@ -440,36 +364,27 @@ fn a_pass_that_is_cut_short_leaves_the_other_players_for_the_next() {
 }
 
 #[test]
-#[cfg(target_os = "linux")]
-fn a_check_tells_a_flow_that_has_just_begun_from_one_that_lasts() {
+fn clients_that_stall_in_large_messages_leave_room_for_a_smaller_one() {
     let server = server();
-    let (_client, id) = server.connect();
-    let was_mostly_idle = || {
-        server.with(move |edge| edge.check_outflow(id));
-        let EdgeEvent::Checked(_, check) = server.next() else { panic!("it wasn't checked") };
-        check.was_mostly_idle
-    };
-    thread::sleep(Duration::from_secs(3));
-    server.with(move |edge| edge.send(id, Kind::Binary, &vec![0; 4_000_000]));
-    assert!(was_mostly_idle());
-    thread::sleep(Duration::from_secs(3));
-    assert!(!was_mostly_idle());
+    let mut stalled = Vec::from_iter((0..40).map(|_| server.connect().0));
+    let header = [&[0x82, 0xff][..], &1_000_000_u64.to_be_bytes(), &[0; 4]].concat();
+    let start = [header, vec![0; 30_000]].concat();
+    stalled.iter_mut().for_each(|client| client.get_mut().write_all(&start).unwrap());
+    let (mut honest, _) = server.connect();
+    clients::assert_echoes(&mut honest, vec![7; 100_000]);
+    assert!(!server.events.try_iter().any(|it| matches!(it, EdgeEvent::Closed(_))));
 }
 
 #[test]
-#[cfg(target_os = "linux")]
-fn a_check_says_for_how_long_a_client_has_not_read() {
+fn a_client_with_small_messages_is_read_while_large_ones_wait_and_it_has_a_download() {
     let server = server();
     let (mut client, id) = server.connect();
-    let shut_for = || {
-        server.with(move |edge| edge.check_outflow(id));
-        let EdgeEvent::Checked(_, check) = server.next() else { panic!("it wasn't checked") };
-        check.shut_for
-    };
-    server.with(move |edge| edge.send(id, Kind::Binary, &vec![0; 4_000_000]));
-    thread::sleep(Duration::from_secs(2));
-    client.read().unwrap();
-    assert!(shut_for() > Duration::from_millis(500));
-    thread::sleep(Duration::from_millis(200));
-    assert!(shut_for() < Duration::from_millis(100));
+    server.with(move |edge| {
+        edge.hold_large_messages(true);
+        edge.send(id, Kind::Binary, &vec![0; 5_000_000]);
+    });
+    // They share TLS records, and so straddle them.
+    (0..200).for_each(|_| client.write(vec![0; 4000].into()).unwrap());
+    client.close(None).unwrap();
+    assert!(matches!(server.next(), EdgeEvent::Closed(_)));
 }

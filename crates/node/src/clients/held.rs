@@ -3,8 +3,6 @@
 //! It was meant for the new token, so it waits too. Its connection is paused meanwhile, which
 //! leaves only what was read already.
 
-use std::time::{Duration, Instant};
-
 use bytes::Bytes;
 use decant_core::ids::ConnectionId;
 use decant_edge::Kind;
@@ -14,14 +12,13 @@ use crate::tuning::clients::{FRAME_BYTES, MOST_HELD_BYTES};
 
 #[derive(Default)]
 pub(super) struct Held {
-    /// Since when each connection waits, and its messages.
-    messages: FxHashMap<ConnectionId, (Instant, Vec<(Kind, Bytes)>)>,
+    messages: FxHashMap<ConnectionId, Vec<(Kind, Bytes)>>,
     bytes: usize,
 }
 
 impl Held {
     pub(super) fn begin(&mut self, connection: ConnectionId) {
-        self.messages.entry(connection).or_insert_with(|| (Instant::now(), Vec::new()));
+        self.messages.entry(connection).or_default();
     }
 
     pub(super) fn has(&self, connection: ConnectionId) -> bool {
@@ -35,16 +32,12 @@ impl Held {
     /// A copy, since a small message must not keep the buffer that it came in.
     pub(super) fn add(&mut self, connection: ConnectionId, kind: Kind, message: &[u8]) {
         self.bytes += weight(message);
-        let (_, messages) = self.messages.get_mut(&connection).expect("its renewal waits");
+        let messages = self.messages.get_mut(&connection).expect("its renewal waits");
         messages.push((kind, Bytes::copy_from_slice(message)));
     }
 
-    pub(super) fn wait_of(&self, connection: ConnectionId) -> Option<Duration> {
-        self.messages.get(&connection).map(|(since, _)| since.elapsed())
-    }
-
     pub(super) fn end(&mut self, connection: ConnectionId) -> Vec<(Kind, Bytes)> {
-        let messages = self.messages.remove(&connection).map_or_else(Vec::new, |(_, it)| it);
+        let messages = self.messages.remove(&connection).unwrap_or_default();
         self.bytes -= messages.iter().map(|(_, it)| weight(it)).sum::<usize>();
         messages
     }

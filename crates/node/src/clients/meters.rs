@@ -1,8 +1,8 @@
 //! What each subject sends, and how often it has a token checked.
 //!
 //! Both are counted here, on the clients' thread, because that is where they cost time. A subject
-//! that sends too fast loses nothing: its connections are not read until it has paid off its debt. But
-//! its confirmations lie behind its messages, so the gateway may have it read ahead, and keep those waiting.
+//! that sends too fast loses nothing: its connections are not read until it has paid off its debt. One
+//! that names a session may run up more debt first, since the gateway slows it by granting no more.
 
 use std::{
     collections::BTreeSet,
@@ -22,7 +22,7 @@ use rustc_hash::FxHashMap;
 
 use super::logins::Refusal;
 use crate::clock::Clock;
-use crate::tuning::clients::{EXCUSED_WAITS, LOGIN_PERIOD, LOGINS_PER_CONNECTION};
+use crate::tuning::clients::{LOGIN_PERIOD, LOGINS_PER_CONNECTION};
 
 struct Meter {
     payer: Payer,
@@ -42,8 +42,6 @@ pub(crate) struct Meters {
     meters: FxHashMap<ConnectionId, Meter>,
     bytes: Buckets,
     logins: Buckets,
-    /// The milliseconds for which renewals have waited for keys.
-    waits: Buckets,
     slowed: BTreeSet<(Instant, ConnectionId)>,
     /// The buckets count time from here.
     start: Instant,
@@ -51,17 +49,8 @@ pub(crate) struct Meters {
 
 impl Meters {
     pub(crate) fn new(limits: AccessLimits, most_connections: usize) -> Self {
-        let (meters, bytes, logins, waits, slowed) = Default::default();
-        Self {
-            limits,
-            most_connections,
-            meters,
-            bytes,
-            logins,
-            waits,
-            slowed,
-            start: Instant::now(),
-        }
+        let (meters, bytes, logins, slowed) = Default::default();
+        Self { limits, most_connections, meters, bytes, logins, slowed, start: Instant::now() }
     }
 
     /// Decides on a hello with a genuine token.
@@ -76,22 +65,6 @@ impl Meters {
     /// Decides whether the token of a `Renew` is checked at all.
     pub(super) fn admit_renewal(&mut self, id: ConnectionId) -> Result<(), Refusal> {
         self.meters.get(&id).map(|it| it.payer).map_or(Ok(()), |payer| self.count_login(payer))
-    }
-
-    /// Whether a wait for a key is the node's doing. It isn't if the subject has waited much lately, since
-    /// anybody can make a key's name up.
-    pub(super) fn excuses_wait(&self, id: ConnectionId) -> bool {
-        let now = self.since_start(Instant::now());
-        self.meters
-            .get(&id)
-            .is_some_and(|it| !self.waits.is_overdrawn(it.payer.subject, EXCUSED_WAITS, now))
-    }
-
-    pub(super) fn count_wait(&mut self, id: ConnectionId, wait: Duration) {
-        if self.excuses_wait(id) {
-            let (subject, now) = (self.meters[&id].payer.subject, self.since_start(Instant::now()));
-            self.waits.take(subject, wait.as_millis() as u64, EXCUSED_WAITS, now);
-        }
     }
 
     fn count_login(&mut self, payer: Payer) -> Result<(), Refusal> {

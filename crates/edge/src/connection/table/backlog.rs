@@ -15,9 +15,6 @@ use crate::connection::{Connection, Stage, Unread};
 const ROUND: Duration = Duration::from_millis(500);
 /// The shortest and the longest wait. A death of the node can go unnoticed for that much longer.
 const WAIT_SECONDS: (u8, u8) = (2, 16);
-/// So many turns in a round take more than a player may send. If input is still left over, that is its
-/// client's doing, as with a flood of control frames, which no rate limits.
-const AMPLE_TURNS: u8 = 32;
 
 #[derive(Debug, Default)]
 pub(in crate::connection) struct Backlog {
@@ -25,10 +22,6 @@ pub(in crate::connection) struct Backlog {
     pub(super) has_more: bool,
     /// Whether it had unread input in the last round, and has been neither emptied nor written to since.
     is_waiting: bool,
-    /// For how many rounds on end it has had input that only this thread's pace kept unread.
-    rounds_behind: u8,
-    /// The turns since the last round, if each has left input over.
-    turns: u8,
     /// The last wait that it was told of, and when that ends.
     seconds: u8,
     until: Option<Instant>,
@@ -37,22 +30,6 @@ pub(in crate::connection) struct Backlog {
 impl Backlog {
     pub(super) fn note_turn(&mut self, has_more: bool) {
         (self.has_more, self.is_waiting) = (has_more, self.is_waiting && has_more);
-        (self.rounds_behind, self.turns) =
-            if has_more { (self.rounds_behind, self.turns.saturating_add(1)) } else { (0, 0) };
-    }
-
-    /// A client could otherwise make a backlog last by sending more than it may.
-    pub(super) fn note_pause(&mut self) {
-        self.rounds_behind = 0;
-    }
-
-    fn count_round(&mut self, may_read: bool) {
-        let is_behind = std::mem::take(&mut self.turns) < AMPLE_TURNS && may_read;
-        self.rounds_behind = if is_behind { self.rounds_behind.saturating_add(1) } else { 0 };
-    }
-
-    pub(super) fn is_lasting(&self) -> bool {
-        self.rounds_behind > 1
     }
 
     pub(super) fn note_write(&mut self) {
@@ -92,7 +69,6 @@ impl Table {
                 let Some(connection) = slot.connection.as_mut().filter(has_unread) else {
                     continue;
                 };
-                connection.backlog.count_round(connection.may_read());
                 to_tell
                     .extend(connection.backlog.note_round(now).map(|seconds| (slot.id, seconds)));
                 has_backlog = true;

@@ -103,7 +103,7 @@ impl Table {
         let has_late_packets = self.has_late_packets(id, Instant::now());
         let mut connection = self.slots[index(id)].connection.take()?;
         if has_late_packets {
-            connection.presence.excuse(Instant::now);
+            connection.presence.note_hindrance(Instant::now);
         }
         self.buffers.count_output(&mut connection, 0);
         pack(connection).inspect_err(|error| self.lose(id, error)).ok()

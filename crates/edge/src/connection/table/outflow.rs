@@ -2,7 +2,7 @@
 //!
 //! A kernel takes megabytes at once and sends them for many seconds, so only it can tell.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use decant_core::{
     api::client::{Check, Outflow},
@@ -22,8 +22,6 @@ const STUCK_RETRANSMITS: u8 = 2;
 /// The same for probes of a closed window, which is after 3 s or more. A proxy in front of a slow
 /// client opens its window only now and then.
 const STUCK_BACKOFFS: u8 = 4;
-/// The kernel counts a socket's busy time in steps of up to this much.
-const BUSY_TICK: Duration = Duration::from_millis(10);
 
 /// What a socket has yet to get across.
 #[derive(Default)]
@@ -47,20 +45,6 @@ impl Connection {
         let Some(since) = self.full_since.filter(|_| self.full) else { return Sending::default() };
         let backoffs = since.elapsed().as_secs().min(STUCK_BACKOFFS.into()) as u8;
         Sending { unacknowledged_bytes: 1, retransmits: 0, backoffs }
-    }
-
-    /// Whether it has mostly been idle since this was last asked, and for how long its client's window has
-    /// been shut. Only Linux counts those.
-    fn take_history(&mut self, now: Instant) -> (bool, Duration) {
-        #[cfg(linux)]
-        let all = crate::kernel::busy_and_shut_time(&self.socket).ok();
-        #[cfg(not(linux))]
-        let all: Option<[Duration; 2]> = None;
-        let Some(all) = all else { return (false, Duration::ZERO) };
-        let before = std::mem::replace(&mut self.busy_and_shut_time, all);
-        let [busy, shut] = [0, 1].map(|it| all[it].saturating_sub(before[it]));
-        let passed = now - std::mem::replace(&mut self.checked_at, now);
-        (2 * (busy + BUSY_TICK) < passed, shut)
     }
 
     fn outflow(&self, sending: &Sending) -> Outflow {
@@ -97,19 +81,8 @@ impl Table {
                 if has_late_packets { Outflow::Queued } else { connection.outflow(&sending) };
             let taken_bytes = before.saturating_sub(left);
             let held_bytes = connection.stream.output_memory();
-            let (was_mostly_idle, shut_for) = connection.take_history(Instant::now());
-            let is_behind_with_input = (connection.backlog.is_lasting() && connection.may_read())
-                || self.buffers.keeps_waiting(connection);
-            let check = Check {
-                outflow,
-                held_bytes,
-                taken_bytes,
-                shut_for,
-                was_mostly_idle,
-                is_behind_with_input,
-                has_late_packets,
-                quiet_for: connection.quiet_for(),
-            };
+            let quiet_for = connection.quiet_for();
+            let check = Check { outflow, held_bytes, taken_bytes, quiet_for, ..Check::default() };
             self.events.push_back(EdgeEvent::Checked(id, check));
         }
     }

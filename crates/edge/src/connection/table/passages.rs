@@ -21,7 +21,7 @@ impl Table {
         if self.is_passage_late(door, now) {
             let connections = self.slots.iter_mut().filter_map(|slot| slot.connection.as_mut());
             for connection in connections.filter(|it| it.flow.is_some_and(|it| it.door == door)) {
-                connection.presence.excuse(|| now);
+                connection.presence.note_hindrance(|| now);
             }
         }
         match until {

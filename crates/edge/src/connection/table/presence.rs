@@ -72,7 +72,7 @@ impl Presence {
     pub(in crate::connection) fn note_read(&mut self) {
         match self.quiet {
             Some(Quiet { is_pinged: true, .. }) => self.begin_anew(),
-            _ => self.excuse(Instant::now),
+            _ => self.note_hindrance(Instant::now),
         }
     }
 
@@ -82,7 +82,7 @@ impl Presence {
     }
 
     /// Notes that something may have kept the client from answering until now.
-    pub(super) fn excuse(&mut self, now: impl FnOnce() -> Instant) {
+    pub(super) fn note_hindrance(&mut self, now: impl FnOnce() -> Instant) {
         if let Some(quiet) = &mut self.quiet {
             quiet.free_since = quiet.free_since.max(now());
         }
@@ -196,7 +196,7 @@ impl Table {
     pub(super) fn start_the_wait_for_pongs(&mut self, now: Instant) {
         for id in self.pinged.drain(..) {
             if let Some(connection) = find(&mut self.slots, id) {
-                connection.presence.excuse(|| now.max(Instant::now()));
+                connection.presence.note_hindrance(|| now.max(Instant::now()));
             }
         }
     }
