@@ -57,6 +57,13 @@ pub struct Edit<'r, 'a> {
     sort: Sort,
 }
 
+/// An [`Edit`] that has been passed over, to be read later.
+pub(crate) struct Deferred<'a> {
+    steps: &'a [u8],
+    levels: usize,
+    sort: Sort,
+}
+
 /// Which method of an [`Edit`] reads its steps.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs, reason = "they are named as the methods are")]
@@ -142,7 +149,15 @@ impl<'a> Reader<'a> {
     }
 }
 
-impl Patch<'_, '_> {
+impl<'r, 'a> Patch<'r, 'a> {
+    /// Fails if it replaces the value, as none does for the fields of a variant.
+    pub fn into_edit(self) -> Result<Edit<'r, 'a>> {
+        match self {
+            Self::Edit(edit) => Ok(edit),
+            Self::Set(_) => Err(Error::new("the patch was made for another type")),
+        }
+    }
+
     /// Applies it. After an error the value may be partly changed.
     pub fn apply<T: Data>(self, to: &mut T) -> Result {
         match self {
@@ -193,7 +208,24 @@ impl<'a> Iterator for Values<'a> {
 
 impl ExactSizeIterator for Values<'_> {}
 
+impl<'a> Deferred<'a> {
+    pub(crate) fn sort(&self) -> Sort {
+        self.sort
+    }
+
+    pub(crate) fn read(&self, take: impl FnOnce(Edit<'_, 'a>) -> Result) -> Result {
+        let mut reader = Reader { rest: self.steps, levels: self.levels, unknown: Unknown::Refuse };
+        take(Edit { reader: &mut reader, sort: self.sort })
+    }
+}
+
 impl<'a> Edit<'_, 'a> {
+    pub(crate) fn defer(self) -> Result<Deferred<'a>> {
+        let deferred =
+            Deferred { steps: self.reader.rest, levels: self.reader.levels, sort: self.sort };
+        Patch::Edit(self).skip().map(|()| deferred)
+    }
+
     /// Which method reads its steps. The others fail.
     pub fn sort(&self) -> Sort {
         self.sort
@@ -237,6 +269,14 @@ impl<'a> Edit<'_, 'a> {
                 _ => return Err(unknown_field(owner, name)),
             }
             Ok(())
+        })
+    }
+
+    /// Shows the patch of the contents of the variant that the value is.
+    pub fn variant(self, name: &str, apply: &mut dyn FnMut(Patch<'_, 'a>) -> Result) -> Result {
+        self.members(|key, patch| match (item::take(&mut key.bytes()), patch) {
+            (Some(Item::Text(key)), Some(patch)) if key == name.as_bytes() => apply(patch),
+            _ => Err(Error::wrong_base()),
         })
     }
 
