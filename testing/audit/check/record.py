@@ -131,9 +131,9 @@ class Record:
         if kind == "moved":
             client.node = frame["node"]
             self.findings.checked["sockets_moved"] += 1
-        elif kind in ("handover", "behind", "window") and client.plain:
+        elif kind in ("handover", "behind", "credit") and client.plain:
             self.findings.add("protocol", self.now, f"{name} is plain, and was sent {frame}")
-        elif kind not in ("handover", "error", "behind", "window", "resumed", "again", "joining", "alive", "gone", "flowing"):
+        elif kind not in ("handover", "error", "behind", "credit", "resumed", "again", "joining", "alive", "gone", "flowing"):
             channel = self.channels.get((name, frame.get("channel")))
             if channel is None or channel.closed:
                 return self.findings.add("protocol", self.now, f"{name} has no channel for {frame}")

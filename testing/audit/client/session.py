@@ -7,6 +7,7 @@ import asyncio
 import collections
 import contextlib
 import itertools
+import json
 import time
 
 from .websocket import Socket
@@ -19,6 +20,11 @@ PROBE_S, ALIVE_S, SILENCE_S = 0.5, 3.0, 45.0
 PLAIN_PATIENCE_S = 8.0
 
 
+def cost_of(frame: dict) -> int:
+    """A body's JSON is no shorter than its MessagePack, unless it is mostly short fractions."""
+    return 512 + len(frame["name"]) + len(json.dumps(frame["body"]))
+
+
 class Channel:
     def __init__(self, number, actor, subscribe):
         self.number, self.actor, self.subscribe = number, actor, subscribe
@@ -26,8 +32,10 @@ class Channel:
         self.closed = self.leaving = self.is_repeat = False
         self.join_sent_at = None
         self.sent = self.ack = self.received = self.confirmed = 0
-        # The last message that this connection has carried, and how many may be unacknowledged on it.
-        self.transmitted = self.window = 0
+        # The last message that this connection has carried, was asked credit for, and has given credit for.
+        self.transmitted = self.wanted = self.credited = 0
+        # The cost of each message that takes room in its window.
+        self.in_window: dict[int, int] = {}
         self.unacknowledged = collections.deque()
         self.unanswered = set()
 
@@ -68,7 +76,7 @@ class Client:
 
     def join(self, actor, subscribe):
         channel = Channel(len(self.channels), actor, subscribe)
-        self.channels[channel.number], channel.window = channel, self.window // 2
+        self.channels[channel.number] = channel
         self.note("join", channel.join_frame())
         if self.socket:
             self.socket.send(channel.next_join())
@@ -174,7 +182,7 @@ class Client:
             channel.unanswered.update(it["seq"] for it in channel.unacknowledged if it["type"] == "ask" and it["seq"] > frame["ran"])
         channel.ack = max(channel.ack, frame.get("ack", 0))
         while channel.unacknowledged and channel.unacknowledged[0]["seq"] <= channel.ack:
-            channel.unacknowledged.popleft()
+            channel.in_window.pop(channel.unacknowledged.popleft()["seq"], None)
         if kind in DELIVERIES:
             channel.received = frame["seq"]
             channel.unanswered.discard(frame.get("to"))
@@ -182,8 +190,8 @@ class Client:
                 self.on_push(frame)
             elif kind == "answer":
                 self.on_answer(frame)
-        elif kind == "window":
-            channel.window = min(frame["messages"], self.window // 2)
+        elif kind == "credit":
+            channel.credited = frame["upto"]
         elif kind == "again":
             self.socket.send(channel.dated_join())
         elif kind == "joining":
@@ -191,7 +199,7 @@ class Client:
         elif kind == "joined":
             channel.binding = frame["binding"]
         elif kind == "closed":
-            channel.closed = True
+            channel.closed, channel.in_window = True, {}
 
     def is_silent(self, now, patience_s):
         if self.pinged is None:
@@ -250,11 +258,13 @@ class ResumingClient(Client):
     def hello(self):
         self.epoch += 1
         token = (self.socket and self.handover_pass) or self.token
-        return {"type": "hello", "token": token, "session": self.session, "epoch": self.epoch}
+        epoch = self.epoch if self.node else 1
+        return {"type": "hello", "version": 2, "token": token, "session": self.session, "epoch": epoch, "window": 4 << 20}
 
     def continue_channels(self):
         for channel in self.channels.values():
-            channel.transmitted, channel.window = channel.ack, self.window // 2
+            channel.transmitted, channel.wanted, channel.credited, channel.in_window = channel.ack, 0, 0, {}
+        for channel in self.channels.values():
             if channel.closed:
                 continue
             if channel.binding is None:
@@ -267,12 +277,30 @@ class ResumingClient(Client):
                 self.leave(channel)
 
     def transmit(self, channel, frame=None):
-        """Sends what this connection has yet to carry, as far as the channel's window allows."""
+        """Sends what this connection has yet to carry, as far as the window and its credit allow."""
         if self.socket and channel.binding is not None and not channel.closed:
             channel.transmitted = max(channel.transmitted, channel.ack)
-            while channel.transmitted < min(channel.sent, channel.ack + channel.window):
+            while channel.transmitted < channel.sent and self.find_room(channel):
                 self.socket.send({**channel.unacknowledged[channel.transmitted - channel.ack], "received": channel.received})
                 channel.transmitted, channel.confirmed = channel.transmitted + 1, channel.received
+
+    def find_room(self, channel: Channel) -> bool:
+        """Whether the channel's next message may go. If not, it asks for credit."""
+        seq = channel.transmitted + 1
+        if seq <= channel.credited:
+            return True
+        costs = map(cost_of, itertools.islice(channel.unacknowledged, seq - 1 - channel.ack, None))
+        cost = next(costs)
+        in_all = sum(sum(it.in_window.values()) for it in self.channels.values())
+        if sum(channel.in_window.values()) + cost <= self.window // 2 and in_all + cost <= self.window:
+            channel.in_window[seq] = cost
+            return True
+        if seq > channel.wanted:
+            most = max(cost, 2 * self.window)
+            sums = list(itertools.takewhile(lambda it: it <= most, itertools.accumulate(costs, initial=cost)))
+            channel.wanted = channel.transmitted + len(sums)
+            self.socket.send({"type": "want", "channel": channel.number, "upto": channel.wanted, "bytes": sums[-1]})
+        return False
 
     def leave(self, channel):
         if not channel.leaving:

@@ -202,10 +202,14 @@ impl RawClient {
 
     fn read_frame(&mut self) -> Option<DoorFrame> {
         use tungstenite::{Error::Io, Message::*};
-        match self.socket.read() {
+        // A node's pings would keep the socket's own timeout from ever ending.
+        let began = std::time::Instant::now();
+        let mut messages = std::iter::repeat_with(|| self.socket.read());
+        let is_ping = |it: &Result<_, _>| matches!(it, Ok(Ping(_) | Pong(_)));
+        match messages.find(|it| !is_ping(it) || began.elapsed() > 4 * PATIENCE)? {
             Ok(Text(text)) => Some(json::decode_door(&text).unwrap()),
             Ok(Binary(mut bytes)) => Some(decant_wire::binary::decode_door(&mut bytes).unwrap()),
-            Ok(Ping(_) | Pong(_)) => self.read_frame(),
+            Ok(Ping(_) | Pong(_)) => panic!("no answer"),
             Err(Io(why)) if why.kind() == std::io::ErrorKind::WouldBlock => panic!("no answer"),
             Ok(Close(_) | Frame(_)) | Err(_) => None,
         }
