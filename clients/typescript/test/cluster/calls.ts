@@ -154,3 +154,27 @@ export async function theTypesCatchMistakes(client: Client): Promise<string> {
   lobby.tell("say", { text: 7 });
   return (await lobby.ask("say", { text: "hi" })).node;
 }
+
+test("messages of every size arrive in order, far beyond the window", async () => {
+  const client = await Client.connect(config);
+  const heard: string[] = [];
+  const lobby = await client.subscribe<Lobby>("lobby/sizes", {
+    onPush: (push) => push.name === "said" && heard.push(push.body.text.trim()),
+  });
+  const sizes = [
+    1,
+    3980,
+    3990,
+    4000,
+    16_000,
+    17_000,
+    1_000_000,
+    1,
+    ...Array<number>(300).fill(200),
+  ];
+  await Promise.all(
+    sizes.map((size, index) => lobby.ask("say", { text: `${index}`.padEnd(size) })),
+  );
+  await client.close();
+  assert.deepEqual(heard, Object.keys(sizes));
+});

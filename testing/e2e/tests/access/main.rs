@@ -6,6 +6,7 @@ mod command;
 mod files;
 mod input;
 mod oidc;
+mod order;
 mod provider;
 mod reloading;
 mod renewals;

@@ -239,7 +239,7 @@ fn unread_pushes_block_no_answer_and_end_with_a_reason_not_a_gap() -> Result<()>
         let unread = client.subscribe("lobby/main".parse()?).await?;
         let lobby = client.join("lobby/main".parse()?).await?;
         let line = |number: usize| format!("{number:LONGEST_LINE$}");
-        for number in 0..15_000 {
+        for number in 0..170_000 {
             lobby.tell(&say(line(number))).await?;
         }
         lobby.ask(&say("done")).await?;
@@ -249,7 +249,7 @@ fn unread_pushes_block_no_answer_and_end_with_a_reason_not_a_gap() -> Result<()>
             assert_eq!(push.read::<Said>()?.unwrap().text, line(count));
             count += 1;
         }
-        assert!((1..15_000).contains(&count));
+        assert!((1..170_000).contains(&count));
         Ok(())
     })
 }
