@@ -62,6 +62,24 @@ fn sessions_that_a_subject_drops_count_until_it_resumes_them_or_they_expire() ->
 }
 
 #[test]
+fn sessions_that_are_left_just_before_their_connection_ends_do_not_count() -> Result<()> {
+    let cluster = start(3, &["limits.player.sessions=8"])?;
+    let (token, mut channels) = (player_token(&cluster, "ada"), 1..);
+    for load in 0..4 {
+        let (mut page, mut joined) = (RawClient::stranger(&cluster, "n1"), Vec::new());
+        page.hello(&token, Some(&format!("page-{load}")))?;
+        while joined.len() < 8 {
+            joined.push(eventually(|| {
+                let channel = channels.next().unwrap();
+                Ok(join(&mut page, channel, &format!("counter/{channel}")).map(|()| channel)?)
+            })?);
+        }
+        joined.into_iter().for_each(|it| page.send(&ClientFrame::Leave { channel: Channel(it) }));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_subject_that_sends_too_fast_is_slowed_on_all_its_connections_and_loses_nothing() -> Result<()>
 {
     let cluster = start(1, &["limits.player.bytes_per_second=100000"])?;
