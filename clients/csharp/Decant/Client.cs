@@ -98,7 +98,7 @@ namespace Decant
             isPolling = true;
             try
             {
-                ExcusePause();
+                DiscountPause();
                 driver.Poll();
                 RunCallbacks();
                 if (renewal != null && renewal.IsCompleted) FinishRenewal();
@@ -158,13 +158,13 @@ namespace Decant
             driver.Flush();
         }
 
-        void ExcusePause()
+        void DiscountPause()
         {
             var now = driver.Now;
-            var excusedMs = Math.Max(0, now - polledAt - LongestPauseMs);
+            var pausedMs = Math.Max(0, now - polledAt - LongestPauseMs);
             polledAt = now;
-            connectBy += excusedMs;
-            closeBy += excusedMs;
+            connectBy += pausedMs;
+            closeBy += pausedMs;
         }
 
         void GiveUpIfDue()
@@ -172,8 +172,15 @@ namespace Decant
             if (Ended != null) return;
             if (closeBy != Session.Never && channels.Count == 0) Fail(Code.Left, "the client was closed");
             else if (closeBy <= polledAt) Fail(Code.Expired, "no door confirmed the close");
-            else if (connectBy <= polledAt)
-                Fail(Code.Unavailable, $"no door could be reached ({driver.LastProblem ?? "none answered"})");
+            else if (connectBy <= polledAt) Fail(Code.Unavailable, WhyUnconnected());
+        }
+
+        string WhyUnconnected()
+        {
+            var busyUntil = driver.Session.BusyUntil;
+            if (busyUntil == null) return $"no door could be reached ({driver.LastProblem ?? "none answered"})";
+            var seconds = Math.Max(1, Math.Ceiling((busyUntil.Value - polledAt) / 1000));
+            return $"the cluster is too busy for new logins; try again in {seconds} s";
         }
 
         void RunCallbacks()
