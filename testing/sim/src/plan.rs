@@ -329,12 +329,12 @@ fn vary(tuning: &mut Tuning, rng: &mut Rng) {
 /// Credit so scarce that the few small messages of a run have to wait for it.
 fn with_little_credit(mut config: Config, rng: &mut Rng) -> Config {
     let (player, paid) = pick(rng, &[(200, 1), (200, 200), (2 << 10, 500)]);
-    let (input_pool_bytes, owner_pool) =
-        pick(rng, &[(1, 0), (1 << 20, 32 << 10), (1 << 20, 1 << 20)]);
+    let (input_pool_bytes, window) =
+        pick(rng, &[(1, 1200), (1 << 20, 4 << 10), (1 << 20, 32 << 10)]);
     config.tuning.credit = Credit {
         allowance_bytes: pick(rng, &[0, 150]),
         input_pool_bytes,
-        owner_pool_bytes: (0, owner_pool),
+        input_window_bytes: (window, window),
         output_pool_bytes: pick(rng, &[2 * player, 1 << 20]),
         mailbox_bytes: player,
         unwritten_bytes: (player, player),

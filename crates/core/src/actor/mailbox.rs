@@ -162,6 +162,13 @@ impl Mailbox {
         inputs.all.into_iter().rev().for_each(|input| self.put_back(input));
     }
 
+    fn drop_messages_of(&mut self, id: SessionId) {
+        self.resume_session(id);
+        let all = std::mem::take(&mut self.from_clients).all.into_iter();
+        self.from_clients
+            .extend(all.filter(|it| !matches!(*it, Input::Send { session, .. } if session == id)));
+    }
+
     /// The next input of a client that has no message postponed.
     fn next_from_clients(&mut self) -> Option<Input> {
         loop {
@@ -238,13 +245,13 @@ impl Actor {
         match mail {
             Mail::Join { session, epoch, client, key, attempt, .. } => {
                 let holder = Holder { node: via, epoch };
-                self.mailbox.from_clients.push_back(Input::Join {
-                    session,
-                    client,
-                    key,
-                    holder,
-                    attempt,
-                });
+                let join = Input::Join { session, client, key, holder, attempt };
+                // The repeat of an admitted join is an attach. Behind other work, its session could expire.
+                let known = self.runtime.sessions.get(session);
+                let is_repeat = known.is_some_and(|it| it.is_open() && it.binding != VOID);
+                if !is_repeat || self.still_applies(setup, &join, report) {
+                    self.mailbox.from_clients.push_back(join);
+                }
             }
             Mail::Session(id, _, mail) => self.receive_from_gateway(setup, id, via, mail, report),
             Mail::Letter { letter, is_probe, .. } => {
@@ -432,9 +439,13 @@ impl Actor {
     ) {
         let (by, watches_presence) = (attachment.by, self.runtime.watches_presence);
         self.runtime.sessions.with(id, |session, feed| {
-            let before = session.holder;
+            let (before, claims) = (session.holder, session.rights.mark);
             if by.epoch >= before.epoch && session.is_open() && session.follow_bearer(&bearer) {
                 encode_into(&mut report.entries, &Entry::Bearer(id, bearer));
+            }
+            // A message runs only under the claims that it was sent with. The new holder sends these again.
+            if claims != session.rights.mark && std::mem::take(&mut session.queued) > session.ran {
+                self.mailbox.drop_messages_of(id);
             }
             if session.is_revoked(setup) {
                 attachment.wanted = Wanted::Nothing;

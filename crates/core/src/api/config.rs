@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::access::AccessLimits;
 use super::door::DoorPool;
 use super::tuning::Tuning;
-use super::tuning::credit::MEMORY_PARTS_FOR_RETENTION;
+use super::tuning::credit::{MEMORY_FOR_FULL_POOLS, MEMORY_PARTS_FOR_RETENTION};
 use crate::ids::{AddressKey, BuildId, DiskId, NodeId};
 
 /// What the other nodes know about this one.
@@ -233,6 +233,12 @@ impl Config {
 }
 
 impl Config {
+    /// The size on this node of a pool that has `full` bytes where memory is ample.
+    pub(crate) fn pool_bytes(&self, full: usize) -> usize {
+        let memory = self.memory_bytes.min(MEMORY_FOR_FULL_POOLS);
+        (full as u128 * u128::from(memory)).div_ceil(MEMORY_FOR_FULL_POOLS.into()) as usize
+    }
+
     /// What all of the node's actors may retain of unconfirmed deliveries.
     pub(crate) fn retention_pool_bytes(&self) -> usize {
         (self.memory_bytes / MEMORY_PARTS_FOR_RETENTION) as usize

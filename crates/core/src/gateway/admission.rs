@@ -129,7 +129,7 @@ impl Gateway {
             } else {
                 connection.channels.entry(channel).and_modify(|it| it.awaits_token = false);
                 connection.waiting_joins -= 1;
-                connection.account.wait_to_pay(channel);
+                connection.input.to_pay.push_back(channel);
                 connection.spend(cx, id, &mut self.shared);
             }
         }

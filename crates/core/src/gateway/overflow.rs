@@ -1,15 +1,24 @@
-//! The frames that came after a connection was paused, while its node or its subject had no room for more input.
+//! TCP's back-pressure, for plain clients and for those that send beyond their window and credit.
+//!
+//! Such a connection is read while the pool of input has room for it, and is paused otherwise.
 //!
 //! A pause takes effect only after a WebSocket message, which may hold thousands of frames. Queued
 //! for their actors, small ones take twenty times their size. So they wait here as they came, as if
-//! they were still in the socket. So do those of a connection that is read on for its confirmations.
+//! they were still in the socket.
 
 use bytes::{Buf, Bytes};
 use decant_wire::{ClientFrame, Failure, binary};
 use serde::{Deserialize, Serialize};
 
-use crate::api::client::Grant;
+use super::credit::Credit;
+use super::input::pool_bytes;
+use super::{Connection, Gateway};
+use crate::api::client::{ClientAction, Grant};
+use crate::api::tuning::credit::{MOST_UNGRANTED_BYTES, SUBJECTS_TO_FILL_POOL};
+use crate::context::Context;
+use crate::driver::Action;
 use crate::encoding::{encode_into, take};
+use crate::ids::ConnectionId;
 
 /// One thing that has waited.
 pub(super) enum Waited {
@@ -70,5 +79,119 @@ impl Overflow {
             }
             frame => Waited::Frame(frame),
         })
+    }
+}
+
+impl Credit {
+    fn free_input(&self, cx: &Context) -> usize {
+        self.input.free(pool_bytes(cx))
+    }
+
+    /// Whether half of the pool of input is free.
+    pub(super) fn has_plenty_of_input(&self, cx: &Context) -> bool {
+        self.free_input(cx) >= pool_bytes(cx).div_ceil(2)
+    }
+
+    /// Has the driver hold large WebSocket messages back while the pool of input is empty.
+    pub(super) fn gate_large_messages(&mut self, cx: &mut Context) {
+        let holds = self.free_input(cx) == 0;
+        if std::mem::replace(&mut self.holds_large_messages, holds) != holds {
+            cx.act(Action::HoldLargeMessages(holds));
+        }
+    }
+}
+
+impl Connection {
+    /// Keeps a frame for later if it has overtaken a pause and finds no room, or follows one that did.
+    pub(super) fn overflows(&mut self, cx: &Context, credit: &Credit, frame: &ClientFrame) -> bool {
+        let waits = match frame {
+            ClientFrame::Ack { channel, .. } if self.channels.contains_key(channel) => false,
+            // An unchecked one ends the connection.
+            ClientFrame::Renew { .. } => false,
+            _ if !self.input.overflow.is_empty() => true,
+            ClientFrame::Send { channel, message, .. } => {
+                self.input.in_window + message.cost() > self.input.window
+                    && !self
+                        .channels
+                        .get(channel)
+                        .is_some_and(|it| it.upload.covers(message.cost()))
+                    && (credit.free_input(cx) == 0 || self.is_crowded_out(cx, credit))
+                    && self.is_out_of_room(cx, credit)
+            }
+            _ => false,
+        };
+        if waits {
+            self.input.overflow.push(frame);
+        }
+        waits
+    }
+
+    pub(super) fn pause_if_need_be(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        credit: &mut Credit,
+    ) {
+        credit.gate_large_messages(cx);
+        let pauses = !self.input.overflow.is_empty()
+            || (!self.is_within_its_window() && self.is_out_of_room(cx, credit));
+        if std::mem::replace(&mut self.input.is_paused, pauses) != pauses {
+            let action =
+                if pauses { ClientAction::PauseReading } else { ClientAction::ResumeReading };
+            cx.act(Action::Client(id, action));
+        }
+    }
+
+    fn is_within_its_window(&self) -> bool {
+        !self.plain && self.input.in_window <= self.input.window
+    }
+
+    fn is_out_of_room(&self, cx: &Context, credit: &Credit) -> bool {
+        self.has_too_much_unacked(cx, credit)
+            || !self.input.to_pay.is_empty()
+            || self.is_crowded_out(cx, credit)
+    }
+
+    /// Whether its subject's other connections have all that one player may have of the pool of input.
+    fn is_crowded_out(&self, cx: &Context, credit: &Credit) -> bool {
+        let most = pool_bytes(cx) / SUBJECTS_TO_FILL_POOL;
+        !self.grant.backend && credit.input_of.beside(self.payer(cx), self.input.counted) > most
+    }
+
+    pub(super) fn has_too_much_unacked(&self, cx: &Context, credit: &Credit) -> bool {
+        let room = cx.config.tuning.credit.allowance_bytes + credit.free_input(cx);
+        self.input.in_window > room.min(MOST_UNGRANTED_BYTES)
+    }
+}
+
+impl Gateway {
+    /// Pauses the other connections of a player that has just passed its part of the pool of input.
+    /// Otherwise each could still bring one large message.
+    pub(super) fn pause_crowded_out(&mut self, cx: &mut Context, id: ConnectionId) {
+        let Some(it) = self.connections.get(&id).filter(|it| it.input.counted.is_some()) else {
+            return;
+        };
+        for other in self.subjects.connections(it.subject) {
+            let connection = self.connections.get_mut(other).expect("it is listed");
+            if !connection.input.is_paused && connection.is_crowded_out(cx, &self.shared.credit) {
+                connection.spend(cx, *other, &mut self.shared);
+            }
+        }
+    }
+
+    /// Handles the frames that had to wait, as far as the connection has credit.
+    pub(super) fn take_from_overflow(&mut self, cx: &mut Context, id: ConnectionId) {
+        while let Some(connection) = self.connections.get_mut(&id)
+            && !connection.input.overflow.is_empty()
+            && (connection.is_within_its_window()
+                || !connection.is_out_of_room(cx, &self.shared.credit))
+            && let Some(waited) = connection.input.overflow.pop()
+        {
+            connection.spend(cx, id, &mut self.shared);
+            match waited {
+                Waited::Frame(frame) => self.handle_frame(cx, id, frame),
+                Waited::Renewal(renewal) => self.renew(cx, id, renewal),
+            }
+        }
     }
 }

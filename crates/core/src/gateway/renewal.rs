@@ -1,21 +1,40 @@
 //! Replaces the token of an open connection, and reminds clients to send a new one in time.
 //!
 //! The gateway says when it is time, so that a client needs neither a right clock nor a JWT parser.
+//!
+//! A renewal counts in order with each channel's messages. A channel keeps its older bearer until the messages
+//! from before have run, and its later messages wait for that. If the claims are the same, nothing waits.
 
-use decant_wire::{Code, DoorFrame, Failure};
+use std::sync::Arc;
+
+use decant_wire::{Channel, Code, DoorFrame, Failure};
+use serde::{Deserialize, Serialize};
 
 use super::admission::{expired, refusal};
+use super::channel::{ChannelState, Stage};
 use super::expiry::Standing;
 use super::overflow::Renewal;
 use super::watchlist::Watchlist;
 use super::{Connection, Gateway, send};
 use crate::api::access::Refused;
 use crate::api::client::{ClientAction, Grant};
-use crate::api::tuning::gateway::{FIRST_REMINDER, REMINDER_PAUSES};
+use crate::api::trust::KeyName;
+use crate::api::tuning::gateway::{FIRST_REMINDER, OLDER_BEARER_BYTES, REMINDER_PAUSES};
+use crate::api::tuning::mail::TICKS_TO_RESEND;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::ids::ConnectionId;
+use crate::mail::Bearer;
 use crate::time::WallTime;
+
+/// What a channel's messages up to `upto` run under.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct OlderBearer {
+    pub(super) bearer: Arc<Bearer>,
+    /// It is the highest number if the next token doesn't cover the actor, which must never see that one's claims.
+    pub(super) upto: u64,
+    pub(super) had_expired: bool,
+}
 
 impl Gateway {
     /// Handles a renewal that no frame is ahead of.
@@ -39,14 +58,14 @@ impl Gateway {
         checked: Result<Grant, Failure>,
     ) {
         let connection = self.connections.get_mut(&id).expect("its caller has found it");
-        if !connection.grant.has_expired(cx.now.wall) || connection.account.overflow.has_renewal() {
-            connection.account.overflow.push_renewal(&Renewal::Checked(checked));
+        if !connection.grant.has_expired(cx.now.wall) || connection.input.overflow.has_renewal() {
+            connection.input.overflow.push_renewal(&Renewal::Checked(checked));
             return connection.spend(cx, id, &mut self.shared);
         }
         let Some(old) = self.replace_grant(cx, id, checked) else { return };
         let connection = self.connections.get_mut(&id).expect("it was just found");
         connection.overtaken = Some(Box::new(old));
-        connection.account.overflow.push_renewal(&Renewal::Narrowing);
+        connection.input.overflow.push_renewal(&Renewal::Narrowing);
         connection.spend(cx, id, &mut self.shared);
     }
 
@@ -69,9 +88,8 @@ impl Gateway {
         connection.standing = Standing::Admitted;
         cx.act(Action::Client(id, ClientAction::ChangePayer(connection.grant.payer())));
         send(cx, id, DoorFrame::Renewed);
-        if connection.update_bearer(cx) {
-            connection.announce_bearer(cx, id, &mut self.shared.watched);
-        }
+        connection.change_bearer(cx, id, old.has_expired(cx.now.wall), &mut self.shared.watched);
+        connection.spend(cx, id, &mut self.shared);
         // If the login service hands out the same token again, the client must not be made to ask it
         // in a loop.
         if connection.grant.expires != old.expires {
@@ -111,17 +129,55 @@ impl Gateway {
 }
 
 impl Connection {
-    fn announce_bearer(&mut self, cx: &mut Context, id: ConnectionId, watched: &mut Watchlist) {
+    /// The keys of all tokens that its channels still go by.
+    pub(super) fn keys(&self) -> impl Iterator<Item = &KeyName> {
+        let older = self.channels.values().flat_map(|it| &it.older_bearers);
+        older.map(|it| &it.bearer.key).chain([&self.grant.key])
+    }
+
+    /// Has its new grant count from each channel's next message on.
+    fn change_bearer(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        had_expired: bool,
+        watched: &mut Watchlist,
+    ) {
+        let old = std::mem::replace(&mut self.bearer, bearer_of(cx, &self.grant));
+        for state in self.channels.values_mut() {
+            let upto = match self.grant.covers(&state.address) {
+                true if old.mark == self.bearer.mark || state.awaits_token => continue,
+                true => state.last_made(),
+                false => u64::MAX,
+            };
+            state.keep_bearer(OlderBearer { bearer: old.clone(), upto, had_expired });
+        }
+        self.follow_bearers(cx, id, Vec::from_iter(self.channels.keys().copied()), watched);
+    }
+
+    /// Has these channels speak for the bearers that are due, and tells their actors of a change.
+    pub(super) fn follow_bearers(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        channels: impl IntoIterator<Item = Channel>,
+        watched: &mut Watchlist,
+    ) {
         // A new epoch, so that a late attach can't bring the old token's claims back.
-        self.epoch.hops += 1;
-        for channel in Vec::from_iter(self.channels.keys().copied()) {
-            let state = self.channels.get_mut(&channel).expect("it was just listed");
-            state.has_new_bearer = true;
-            // Nobody pays for these, so a channel has only one on its way.
-            if !state.attaching {
-                state.attach(cx, self.epoch);
+        let hops = self.epoch.hops + 1;
+        for channel in channels {
+            let state = self.channels.get_mut(&channel).expect("its caller has found it");
+            let was_held = !state.may_send_next();
+            let is_new = state.take_bearer(&self.bearer, self.grant.has_expired(cx.now.wall));
+            self.input.to_pay.extend((was_held && state.may_send_next()).then_some(channel));
+            if is_new {
+                (self.epoch.hops, state.has_new_bearer) = (hops, true);
+                // Nobody pays for these, so a channel has only one on its way.
+                if !state.download.is_attaching() {
+                    state.attach(cx, self.epoch);
+                }
+                self.watch(id, channel, watched);
             }
-            self.watch(id, channel, watched);
         }
     }
 
@@ -141,6 +197,45 @@ impl Connection {
         }
         withdrawn.into_iter().for_each(|channel| self.leave(cx, id, channel, watched));
     }
+}
+
+impl ChannelState {
+    fn keep_bearer(&mut self, older: OlderBearer) {
+        let sizes =
+            self.older_bearers.iter().map(|it| size_of::<Bearer>() + it.bearer.claims.len());
+        let has_room = older.upto == u64::MAX || sizes.sum::<usize>() < OLDER_BEARER_BYTES;
+        let kept_upto = self.older_bearers.back().map_or(0, |it| it.upto);
+        if has_room && older.upto > kept_upto {
+            self.older_bearers.push_back(older);
+        }
+    }
+
+    /// Whether all messages of an older bearer have run, or none can. An actor ignores the resume of an expired
+    /// token that would change the session's claims.
+    pub(super) fn has_outlived_its_bearer(&self) -> bool {
+        self.older_bearers.front().is_some_and(|it| {
+            let is_ignored = it.had_expired
+                && self.is_resuming
+                && matches!(self.stage, Stage::Bound(_))
+                && self.silent_ticks >= 2 * TICKS_TO_RESEND;
+            it.upto < u64::MAX && (it.upto <= self.last_settled() || is_ignored)
+        })
+    }
+
+    /// Takes the bearer that is due, given its connection's. Returns whether that is another.
+    pub(super) fn take_bearer(&mut self, newest: &Arc<Bearer>, has_expired: bool) -> bool {
+        while self.has_outlived_its_bearer() {
+            self.older_bearers.pop_front();
+        }
+        self.note_expiry(has_expired);
+        let due = self.older_bearers.front().map_or(newest, |it| &it.bearer).clone();
+        std::mem::replace(&mut self.bearer, due) != self.bearer
+    }
+}
+
+pub(super) fn bearer_of(cx: &Context, Grant { claims, key, .. }: &Grant) -> Arc<Bearer> {
+    let mark = cx.view.address_key().mark_of(claims);
+    Arc::new(Bearer { claims: claims.clone(), mark, key: key.clone() })
 }
 
 fn check_successor(cx: &mut Context, old: &Grant, new: Grant) -> Result<Grant, Failure> {

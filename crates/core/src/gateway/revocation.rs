@@ -6,7 +6,7 @@ use super::admission::refusal;
 use super::{Gateway, refuse};
 use crate::api::access::{ConnectionFilter, ConnectionInfo, ConnectionList, Refused, SubjectId};
 use crate::api::client::Grant;
-use crate::api::trust::Trust;
+use crate::api::trust::{KeyName, Trust};
 use crate::api::tuning::operator::MOST_LISTED;
 use crate::context::Context;
 use crate::ids::ConnectionId;
@@ -14,10 +14,7 @@ use crate::ids::ConnectionId;
 impl Gateway {
     /// Whether an operator has withdrawn what this grant gave.
     pub(super) fn check_grant(&self, cx: &mut Context, grant: &Grant) -> Result<(), Failure> {
-        if self.trust.as_ref().is_some_and(|trust| !trust.accepts(&grant.key)) {
-            let reason = "the key that signed the token was revoked; log in again";
-            return Err(refusal(cx, Refused::BadToken, Code::Denied, reason));
-        }
+        self.check_key(cx, &grant.key)?;
         match cx.view.ban(&grant.subject) {
             Some(ban) if ban.handlers.is_empty() && ban.holds_at(cx.now.wall) => {
                 Err(refusal(cx, Refused::Banned, Code::Denied, format!("banned: {}", ban.reason)))
@@ -26,9 +23,21 @@ impl Gateway {
         }
     }
 
+    fn check_key(&self, cx: &mut Context, key: &KeyName) -> Result<(), Failure> {
+        if self.trust.as_ref().is_some_and(|trust| !trust.accepts(key)) {
+            let reason = "the key that signed the token was revoked; log in again";
+            return Err(refusal(cx, Refused::BadToken, Code::Denied, reason));
+        }
+        Ok(())
+    }
+
     /// Ends a connection and its sessions, if its grant no longer holds.
     pub(super) fn review(&mut self, cx: &mut Context, id: ConnectionId) {
-        let Err(why) = self.check_grant(cx, &self.connections[&id].grant) else { return };
+        let connection = &self.connections[&id];
+        let checked = connection.keys().try_for_each(|key| self.check_key(cx, key));
+        let Err(why) = checked.and_then(|()| self.check_grant(cx, &connection.grant)) else {
+            return;
+        };
         let Some(connection) = self.remove(id) else { return };
         self.farewells.add_denied(cx, &connection);
         refuse(cx, id, why);
@@ -41,7 +50,8 @@ impl Gateway {
     }
 
     pub(crate) fn set_trust(&mut self, cx: &mut Context, trust: Trust) {
-        let revoked = self.connections.iter().filter(|(_, it)| !trust.accepts(&it.grant.key));
+        let revoked =
+            self.connections.iter().filter(|(_, it)| it.keys().any(|key| !trust.accepts(key)));
         let revoked: Vec<_> = revoked.map(|(id, _)| *id).collect();
         self.trust = Some(trust);
         revoked.into_iter().for_each(|id| self.review(cx, id));

@@ -70,7 +70,7 @@ impl Host {
         let shard = self.shards.get(id).filter(|_| runs_turns);
         let clock = self.actors.agenda.clock_of_sleeper(id);
         let room_for_letters = self.actors.room_for_letters(cx);
-        let room_to_linger = self.actors.room_to_linger();
+        let room_to_linger = self.actors.room_to_linger(cx);
         let room_to_retain = self.actors.room_to_retain(cx, id);
         let slot = self.actors.enter(id, State::Visited);
         let mut visit = Visit {

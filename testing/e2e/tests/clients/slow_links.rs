@@ -143,7 +143,7 @@ fn a_burst_of_asks_beyond_the_rate_of_bytes_gets_all_its_answers() -> Result<()>
 
 /// What it sends takes nine seconds at its rate, and another's pushes come to its limit in two.
 fn upload_beyond_the_rate(flooders: usize) -> Result<()> {
-    let settings = ["limits.player.bytes_per_second=300000"];
+    let settings = ["limits.player.bytes_per_second=300000", "protocol.retention_bytes=1048576"];
     let cluster = Cluster::start(Plan { nodes: 1, ..plan() }.with(&settings))?;
     flood(&cluster, flooders, &Dawdle("x".repeat(15_000).into()))?;
     cluster.tasks().block_on(async {

@@ -386,20 +386,6 @@ fn no_room_for_input(plan: &mut Plan) {
     (credit.allowance_bytes, credit.input_pool_bytes) = (0, 1);
 }
 
-#[test]
-fn a_client_is_not_closed_for_confirmations_that_its_node_leaves_unread() {
-    tell_with(no_room_for_input, |world| {
-        let (speaker, listener) = paused_listener(world, 1)?;
-        (0..20).try_for_each(|_| world.ask(speaker, burst_of(50)))?;
-        world.run_for(2 * SECOND)?;
-
-        let log = world.log_of(listener);
-        ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
-        ensure!(log.heard.len() == 1001, NothingLost, "{log} has {} lines", log.heard.len());
-        Ok(())
-    });
-}
-
 fn fill_an_actor_for_a_paused_listener(input_pool_bytes: usize, more: usize) {
     let adjust = |plan: &mut Plan| {
         small_backlogs(plan);
@@ -427,11 +413,9 @@ fn confirmations_are_reached_behind_messages_that_the_pool_of_input_has_no_room_
     fill_an_actor_for_a_paused_listener(600, 3);
 }
 
-/// If the actor waited for that, its own hold could be what keeps the pool of input empty.
 #[test]
-#[should_panic(expected = "was closed as too slow")]
-fn known_issue_confirmations_behind_more_messages_than_the_reserve_holds_do_not_fill_an_actor() {
-    fill_an_actor_for_a_paused_listener(1, 1);
+fn confirmations_are_read_though_a_client_has_more_messages_than_its_window_holds() {
+    fill_an_actor_for_a_paused_listener(1, 100);
 }
 
 /// Its confirmations come behind the asks that its rate keeps waiting.

@@ -75,10 +75,9 @@ fn a_join_waits_for_an_actor_that_cannot_wake_through_changes_of_connection() {
     });
 }
 
-/// Its gateway has no room for the messages before it, so nobody can tell its client that it waits.
+/// Its gateway has no room for the messages before it.
 #[test]
-#[should_panic(expected = "the unread join was closed as Some(Expired)")]
-fn known_issue_a_join_that_lies_unread_outlasts_a_change_of_connection() {
+fn a_join_does_not_wait_behind_messages_for_another_actor() {
     let adjust = |plan: &mut Plan| {
         short_timeout(plan);
         let credit = &mut plan.config.tuning.credit;
@@ -96,7 +95,7 @@ fn known_issue_a_join_that_lies_unread_outlasts_a_change_of_connection() {
         world.run_for(SECOND)?;
         let (before, seat) = (joins(world), world.try_to_sit(busy.player, REPLAYED)?);
         world.run_for(TIMEOUT + SECOND)?;
-        ensure!(joins(world) == before, Progress, "the join has been read");
+        ensure!(joins(world) == before + 1, Progress, "the join has not been read");
         world.player_hangs_up(busy.player)?;
         world.run_for(2 * SECOND)?;
         let code = world.closing_code(seat);

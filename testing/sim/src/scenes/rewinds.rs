@@ -522,7 +522,7 @@ fn a_client_that_is_closed_as_too_slow_first_hears_of_the_rewind() {
 
 #[test]
 fn a_client_with_credit_for_one_message_does_not_wait_for_the_next_save() {
-    let narrow_window = |credit: &mut Credit| credit.owner_pool_bytes = (0, 0);
+    let narrow_window = |credit: &mut Credit| credit.input_window_bytes.0 = 1200;
     let empty_pool = |it: &mut Credit| (it.allowance_bytes, it.input_pool_bytes) = (0, 1);
     for cramp in [narrow_window as fn(&mut Credit), empty_pool] {
         let adjust = |it: &mut Plan| {

@@ -50,9 +50,6 @@ pub(super) struct Flow {
     owes_report: bool,
     /// Whether it then still takes a little, so that it isn't stuck.
     trickles: bool,
-    /// For how long it has been congested since the last check, and up to when that is counted.
-    shut_for: Micros,
-    counted_until: Micros,
     up: Stream<ClientFrame>,
     down: Stream<DoorFrame>,
     /// How many frames nodes have written, which stands for the TLS nonce.
@@ -62,20 +59,13 @@ pub(super) struct Flow {
 }
 
 impl Flow {
-    fn count_time(&mut self, now: Micros) {
-        let span = now - std::mem::replace(&mut self.counted_until, now);
-        self.shut_for += if self.congested { span } else { 0 };
-    }
-
-    fn check(&mut self, now: Micros) -> Check {
-        self.count_time(now);
+    fn check(&self) -> Check {
         let outflow = match (self.congested, self.trickles) {
             (false, _) => Outflow::Clear,
             (true, true) => Outflow::Flowing,
             (true, false) => Outflow::Stuck,
         };
-        let shut_for = std::time::Duration::from_micros(std::mem::take(&mut self.shut_for));
-        Check { outflow, shut_for, ..Check::default() }
+        Check { outflow, ..Check::default() }
     }
 }
 
@@ -149,8 +139,6 @@ impl World {
             resumes: false,
             congested: false,
             trickles: false,
-            shut_for: 0,
-            counted_until: 0,
             owes_report: false,
             up: Stream::new(),
             down: Stream::new(),
@@ -324,7 +312,7 @@ impl World {
                 self.report_written(id);
             }
             ClientAction::CheckOutflow => {
-                let checked = ClientEvent::Checked(self.flows[flow].check(self.agenda.now()));
+                let checked = ClientEvent::Checked(self.flows[flow].check());
                 let host = self.socket(id).host;
                 self.post(host, Event::Client(id, checked));
             }
@@ -334,7 +322,7 @@ impl World {
                 self.agenda.after(0, Happening::Upstream(flow));
             }
             ClientAction::Meter(_) | ClientAction::ChangePayer(_) => {}
-            ClientAction::SetAside(_) | ClientAction::ReadAhead(_) => {}
+            ClientAction::SetAside(_) => {}
             ClientAction::Watch { is_silent } => {
                 self.socket(id).watched = true;
                 if is_silent != self.flows[flow].congested {
@@ -375,7 +363,6 @@ impl World {
     /// The player stops reading, or reads again.
     pub(crate) fn congest(&mut self, id: FlowId, congested: bool) {
         self.excuse_absence(self.flows[id].player);
-        self.flows[id].count_time(self.agenda.now());
         let changed = std::mem::replace(&mut self.flows[id].congested, congested) != congested;
         if let Some((socket, _)) = self.live_socket(id).filter(|_| changed) {
             self.report_written(socket);

@@ -9,7 +9,9 @@ variable! {
     /// What a connection may have on its way in each direction without drawing on a pool, and an
     /// actor of each kind of mail.
     allowance_bytes: usize = 8 << 10;
-    /// What all of a node's connections share beyond that, for unacknowledged messages.
+    /// The cost of the messages that a resuming player, and a backend, may have unacknowledged without credit.
+    input_window_bytes: (usize, usize) = (32 << 10, 4 << 20);
+    /// What all of a node's connections share beyond those, for unacknowledged messages.
     input_pool_bytes: usize = 16 << 20;
     /// While this much waits in an actor's mailbox, a player can add only one small message to it.
     /// Gateways are asked again for the rest, and half as much more is set aside for those that have
@@ -19,11 +21,6 @@ variable! {
     mail_pool_bytes: usize = 16 << 20;
     /// What all of a node's connections share for deliveries that wait to be written.
     output_pool_bytes: usize = 8 << 20;
-    /// What all gateways together may have on its way to one node's actors, and the least that each
-    /// gateway's part of that is.
-    owner_pool_bytes: (usize, usize) = (16 << 20, 1 << 20);
-    /// What a message counts as there beyond its bytes, since a long queue makes a move slow.
-    message_price_bytes: usize = 1 << 10, drawn from 64 => 2 << 10;
     /// The most that a player's connection, and a backend's, may have waiting to be written.
     unwritten_bytes: (usize, usize) = (256 << 10, 4 << 20);
     /// What an actor retains for each session outside all limits. It covers what a library has read and
@@ -38,35 +35,32 @@ variable! {
     /// An actor halts before it takes a result or an answer while it has this much parked that has
     /// nowhere to go back to. Nothing else bounds those that were under way, and an image has 4 GiB.
     stranded_bytes: usize = 512 << 20;
-    /// While the pool of output is empty, a client that is this far behind the least rate of reading is closed.
+    /// While others wait for a pool, a client that holds some and is this far behind the least rate is closed.
     longest_stall: Duration = secs(5);
 }
 
-/// That rate, in bytes a second. Without one, a few clients that read a trickle could hold the pool.
-pub(crate) const LEAST_READING_RATE: u64 = 32 << 10;
+/// That rate, in bytes a second. Without one, a few clients that read or send a trickle could hold a pool.
+pub(crate) const LEAST_RATE: u64 = 32 << 10;
 /// How often the driver is asked about a connection whose output waits.
 pub(crate) const CHECK_READING_EVERY: Duration = ms(500);
-/// A connection isn't read while it has more messages unacknowledged than this.
-pub(crate) const WINDOW: usize = 4096;
-/// Nor while it has more bytes than this.
-pub(crate) const WINDOW_BYTES: usize = (2 << 20) + WINDOW * 128;
+/// A connection that sends without credit isn't read while it has more than this unacknowledged.
+pub(crate) const MOST_UNGRANTED_BYTES: usize = 2560 << 10;
 /// Nor while its player's other connections have over one part in this many of the pool of input.
 /// The same part of the pool of output stops its larger deliveries.
 pub(crate) const SUBJECTS_TO_FILL_POOL: usize = 8;
-/// A connection that is over its rate is read on while it has more than this unconfirmed.
-pub(crate) const MUCH_UNCONFIRMED_BYTES: usize = PLAYER_WINDOW_BYTES / PARTS_FOR_ANSWERS / 2;
 /// The most that a player's channel may have delivered and unconfirmed. An actor assumes this window until a
 /// gateway attaches.
 pub(crate) const PLAYER_WINDOW_BYTES: usize = 1 << 20;
 /// The same for a backend's.
 pub(crate) const BACKEND_WINDOW_BYTES: usize = 4 << 20;
+/// A smaller window could fill before a library is due to confirm anything.
+pub(crate) const LEAST_WINDOW_BYTES: u32 = 64 << 10;
+/// So many of a connection's wants are looked at for each of its events.
+pub(crate) const WANTS_PER_LOOK: usize = 8;
 /// An ask waits while unconfirmed answers fill one part in this many of its channel's window.
 pub(crate) const PARTS_FOR_ANSWERS: usize = 4;
-/// It may then be over its rate of bytes by its window, and by the WebSocket message that began the debt,
-/// while half of the pool of input is free.
-pub(crate) const READ_AHEAD_BYTES: usize = WINDOW_BYTES + (1 << 20);
 /// While the pool of output is empty, a subject that has none of it may take one part in this many of
-/// what is left of the reserve. So may a connection that owes confirmations, while the pool of input is.
+/// what is left of the reserve.
 pub(crate) const RESERVE_PARTS: usize = 4;
 /// The pool for the downloads that are set aside is this many times the pool of output.
 pub(crate) const OUTPUT_POOLS_FOR_DOWNLOADS: usize = 8;
@@ -89,6 +83,9 @@ pub(crate) const TABS_PER_NODE_BYTES: usize = 16 << 20;
 pub(crate) const TABS_TO_OVERSPEND: usize = 16;
 /// What has come back from one receiver may take one part in this many of that.
 pub(crate) const RECEIVERS_TO_FILL_PARKING: usize = 4;
+/// A node with less memory than this has smaller pools for what waits, in proportion. One with more has no
+/// larger ones, since longer queues would only make moves slow.
+pub(crate) const MEMORY_FOR_FULL_POOLS: u64 = 1 << 30;
 /// One part in this many of a node's memory is the pool for the deliveries that its actors retain. Those take
 /// over twice their weight, since they are in an image too.
 pub(crate) const MEMORY_PARTS_FOR_RETENTION: u64 = 8;
@@ -109,10 +106,8 @@ pub(crate) const DELIVERIES_PER_VISIT: usize = HELD_DELIVERIES / 4;
 pub(crate) const RESENDS_PER_VISIT: usize = DELIVERIES_PER_VISIT / 2;
 /// Once a gateway has sent this many messages again in one pass, its other channels wait for the next.
 /// A small one takes many times its size until the driver has encoded it.
-pub(crate) const RESENT_PER_PASS: usize = WINDOW;
+pub(crate) const RESENT_PER_PASS: usize = 4096;
 /// For this long after an actor had to wait so, the senders of letters pay for their broadcasts.
 pub(crate) const SHORTAGE_LASTS: Duration = secs(10);
-/// What a library gives one channel unless it is told otherwise.
-pub(crate) const WIDEST_WINDOW: usize = WINDOW / 2;
 /// An actor is told what its client has received once that comes to this much.
 pub(crate) const REPORT_BYTES: usize = 2 << 10;

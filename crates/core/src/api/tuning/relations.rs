@@ -2,8 +2,8 @@
 
 use super::liveness::{PING_INTERVAL, TICK};
 use super::{
-    Tuning, actors, credit, doors, drains, fits, gateway, handoff, health, limits, log, mail,
-    objects, operator, pace, placement, recovery, secs, snapshots, usage,
+    Tuning, actors, doors, drains, fits, gateway, handoff, health, limits, log, mail, objects,
+    operator, pace, placement, recovery, secs, snapshots, usage,
 };
 
 impl Tuning {
@@ -151,7 +151,6 @@ const _: () = {
 
 /// Sizes, and the object store.
 const _: () = {
-    assert!(credit::WIDEST_WINDOW < credit::WINDOW, "one channel must not block its connection");
     assert!(limits::MAX_BODY_BYTES < log::UNCOMMITTED_BYTES, "one message must not stop all turns");
     assert!(log::MAX_BYTES_IN_FLIGHT < log::RETAINED_BYTES, "what is in flight is still retained");
     assert!(doors::BATCH_SIZES.0 <= doors::BATCH_SIZES.1, "a batch only grows");

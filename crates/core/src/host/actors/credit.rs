@@ -62,6 +62,10 @@ enum Call {
     Writer(ActorId, StreamId),
 }
 
+fn mail_pool_bytes(cx: &Context) -> usize {
+    cx.config.pool_bytes(cx.config.tuning.credit.mail_pool_bytes)
+}
+
 impl Credit {
     /// Whether the actor has room for this mail. If not, its sender is called back later.
     fn admits(&mut self, cx: &Context, slot: &mut Slot, envelope: &Envelope) -> bool {
@@ -75,8 +79,8 @@ impl Credit {
         let is_of_use = !line.is_some_and(|it| it.awaits_one_before(message));
         // What waits for the object store may stay for long, and would keep large mail from the rest.
         let is_next = is_called || (held == 0 && is_of_use && slot.image.is_loaded());
-        let admits = held + message.weight <= self.room(tuning)
-            || (is_next && self.mail.may_be_overdrawn(tuning.mail_pool_bytes));
+        let admits = held + message.weight <= self.room(cx)
+            || (is_next && self.mail.may_be_overdrawn(mail_pool_bytes(cx)));
         if admits {
             account.lines.iter_mut().for_each(|it| it[backlog].let_in(message));
             account.held[backlog] += message.weight;
@@ -90,8 +94,8 @@ impl Credit {
     }
 
     /// How much one actor may hold of each backlog.
-    fn room(&self, tuning: &Tuning) -> usize {
-        tuning.allowance_bytes + self.mail.free(tuning.mail_pool_bytes)
+    fn room(&self, cx: &Context) -> usize {
+        cx.config.tuning.credit.allowance_bytes + self.mail.free(mail_pool_bytes(cx))
     }
 
     fn draw_mail(&mut self, tuning: &Tuning, account: &mut Account) {
@@ -134,10 +138,10 @@ impl Credit {
             // It would drop what they send. They try again by themselves.
             **lines = Default::default();
         }
-        let room = self.room(tuning);
+        let room = self.room(cx);
         let half = room.min(tuning.mailbox_bytes) / 2;
         for (line, held) in lines.iter_mut().zip(slot.account.held).filter(|it| it.1 <= half) {
-            let may_overdraw = self.mail.may_be_overdrawn(tuning.mail_pool_bytes);
+            let may_overdraw = self.mail.may_be_overdrawn(mail_pool_bytes(cx));
             let offer = (half.max(1), if may_overdraw { usize::MAX } else { room - held });
             for call in line.call(offer, cx.now.instant, |it| actor.awaited_since(it)) {
                 match call {
@@ -199,7 +203,10 @@ impl Actors {
     /// How much of an actor's letters one receiver may leave unacknowledged.
     pub(in crate::host) fn room_for_letters(&self, cx: &Context) -> usize {
         let most = cx.config.letter_backlog_bytes;
-        let free = self.credit.letters.free(most.saturating_mul(LETTER_BACKLOGS_PER_NODE));
+        let free = self
+            .credit
+            .letters
+            .free(cx.config.pool_bytes(most.saturating_mul(LETTER_BACKLOGS_PER_NODE)));
         (cx.config.tuning.credit.allowance_bytes + free).max(1).min(most)
     }
 
@@ -211,8 +218,11 @@ impl Actors {
     }
 
     /// How much lingering work an actor may have.
-    pub(in crate::host) fn room_to_linger(&self) -> usize {
-        self.credit.lingering.free(LINGERING_POOL_BYTES).clamp(LINGERING_BYTES.0, LINGERING_BYTES.1)
+    pub(in crate::host) fn room_to_linger(&self, cx: &Context) -> usize {
+        self.credit
+            .lingering
+            .free(cx.config.pool_bytes(LINGERING_POOL_BYTES))
+            .clamp(LINGERING_BYTES.0, LINGERING_BYTES.1)
     }
 
     /// Calls back those who wait for room that other actors have made. A different actor goes first

@@ -82,7 +82,7 @@ impl Table {
             let taken_bytes = before.saturating_sub(left);
             let held_bytes = connection.stream.output_memory();
             let quiet_for = connection.quiet_for();
-            let check = Check { outflow, held_bytes, taken_bytes, quiet_for, ..Check::default() };
+            let check = Check { outflow, held_bytes, taken_bytes, quiet_for };
             self.events.push_back(EdgeEvent::Checked(id, check));
         }
     }

@@ -1,0 +1,307 @@
+//! The room for a connection's unacknowledged messages, and the rates at which they go on to their actors.
+//!
+//! The welcome grants a resuming client a *window*, which acknowledgements slide. For more, a channel says
+//! what it wants, and gets *credit* from the pool of input. A client that keeps within those is always
+//! read, so its confirmations and pings never wait behind its messages. Any other gets
+//! [TCP's back-pressure](super::overflow).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use decant_wire::{Channel, ClientFrame, Code, DoorFrame, Failure, MAX_MESSAGE_BYTES};
+use serde::{Deserialize, Serialize};
+
+use super::admission::refusal;
+use super::channel::{ChannelState, Unacked};
+use super::credit::{Counted, Credit};
+use super::overflow::Overflow;
+use super::pieces::Pieces;
+use super::upload::Upload;
+use super::{Connection, Gateway, Shared, send};
+use crate::api::access::{Rate, Refused};
+use crate::api::operator::Notice;
+use crate::api::tuning::credit::{
+    LEAST_RATE, PRICE_OF_OPENING, SUBJECTS_TO_FILL_POOL, WANTS_PER_LOOK,
+};
+use crate::context::Context;
+use crate::ids::ConnectionId;
+use crate::time::Instant;
+
+pub(super) fn pool_bytes(cx: &Context) -> usize {
+    cx.config.pool_bytes(cx.config.tuning.credit.input_pool_bytes)
+}
+
+/// One connection's messages. All sizes are their [costs](decant_wire::Message::cost).
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Input {
+    /// What its welcome has granted. That is nothing for a plain client.
+    pub(super) window: usize,
+    /// The unacknowledged messages that came without credit, and those that came with it.
+    pub(super) in_window: usize,
+    on_credit: usize,
+    /// The credit that its channels have yet to use.
+    granted: usize,
+    /// Whether some has ever lapsed, so that pieces may come without any.
+    has_lapsed: bool,
+    pieces: Pieces,
+    pub(super) overflow: Overflow,
+    /// The channels that want credit, and since when the first does.
+    wanting: VecDeque<Channel>,
+    #[serde(skip)]
+    pub(super) waits_since: Instant,
+    /// Until when the client has used its credit at the least rate.
+    #[serde(skip)]
+    pub(super) sent_until: Instant,
+    /// The channels that have something to send that isn't paid for.
+    #[serde(skip)]
+    pub(super) to_pay: VecDeque<Channel>,
+    /// Until then its subject is over its rate of bytes, which the driver keeps.
+    #[serde(skip)]
+    pub(super) in_debt_until: Instant,
+    #[serde(skip)]
+    drawn: usize,
+    #[serde(skip)]
+    pub(super) counted: Counted,
+    #[serde(skip)]
+    pub(super) is_paused: bool,
+}
+
+impl Input {
+    pub(super) fn add(&mut self, unacked: &Unacked) {
+        *self.sum_for(unacked) += unacked.message.cost();
+    }
+
+    pub(super) fn free(&mut self, unacked: &Unacked) {
+        *self.sum_for(unacked) -= unacked.message.cost();
+    }
+
+    fn sum_for(&mut self, unacked: &Unacked) -> &mut usize {
+        if unacked.had_credit { &mut self.on_credit } else { &mut self.in_window }
+    }
+
+    /// Takes a message's cost from its channel's credit, and returns whether that covers it.
+    pub(super) fn use_credit(&mut self, upload: &mut Upload, seq: u64, cost: usize) -> bool {
+        let is_covered = upload.covers(cost);
+        self.granted -= upload.advance(seq, cost);
+        is_covered
+    }
+
+    /// Ends a want or a credit, if all its messages are among those `upto` this one, which needn't come.
+    pub(super) fn lapse(&mut self, upload: &mut Upload, upto: u64) {
+        let lapsed = upload.advance(upto, 0);
+        if lapsed > 0 {
+            (self.granted, self.has_lapsed) = (self.granted - lapsed, true);
+        }
+    }
+
+    pub(super) fn needs_ticks(&self) -> bool {
+        self.is_paused || self.granted > 0 || !self.wanting.is_empty() || !self.to_pay.is_empty()
+    }
+
+    /// Whether its client is far behind the least rate in using its credit.
+    pub(super) fn is_stalled(&self, cx: &Context) -> bool {
+        self.granted > 0 && cx.is_past(self.sent_until + cx.config.tuning.credit.longest_stall)
+    }
+
+    /// Returns a frame as it is, unless it is a piece. For the last piece it returns the whole frame.
+    pub(super) fn gather(
+        &mut self,
+        cx: &Context,
+        frame: ClientFrame,
+    ) -> Result<Option<ClientFrame>, Failure> {
+        if self.granted > 0 {
+            let bytes = match &frame {
+                ClientFrame::Piece { bytes, .. } => bytes.len(),
+                ClientFrame::Send { message, .. } => message.cost(),
+                _ => 0,
+            };
+            let earned = Duration::from_micros(bytes as u64 * 1_000_000 / LEAST_RATE);
+            self.sent_until = cx.now.instant.min(self.sent_until + earned);
+        }
+        let ClientFrame::Piece { last, bytes } = frame else { return Ok(Some(frame)) };
+        self.pieces.add(&bytes)?;
+        if self.pieces.skip_if_over(self.window + self.granted) && !self.has_lapsed {
+            let reason = "these pieces need `credit`; ask for it with `want`";
+            return Err(Failure::new(Code::Malformed, reason));
+        }
+        if last { self.pieces.finish() } else { Ok(None) }
+    }
+
+    pub(super) fn close(&mut self, credit: &mut Credit) {
+        credit.input.draw(&mut self.drawn, 0);
+        credit.input_of.count(&mut self.counted, None);
+    }
+}
+
+impl Connection {
+    /// Notes that a channel wants credit for its messages up to `upto`.
+    pub(super) fn want(
+        &mut self,
+        cx: &Context,
+        channel: Channel,
+        upto: u64,
+        bytes: usize,
+    ) -> Result<(), Failure> {
+        if self.plain || bytes > 2 * self.input.window.max(MAX_MESSAGE_BYTES) {
+            let reason =
+                "a resuming client may want credit for one message, or for twice its window";
+            return Err(Failure::new(Code::Malformed, reason));
+        }
+        let (input, state) = (&mut self.input, self.channels.get_mut(&channel));
+        let Some(state) = state.filter(|it| upto > it.last_seq.max(it.ack)) else { return Ok(()) };
+        if input.wanting.is_empty() {
+            input.waits_since = cx.now.instant;
+        }
+        if !input.wanting.contains(&channel) {
+            input.wanting.push_back(channel);
+        }
+        input.lapse(&mut state.upload, u64::MAX);
+        state.upload = Upload::Wanted { upto, bytes };
+        Ok(())
+    }
+
+    /// Whether its client can send no other such message on this channel until something is acknowledged.
+    pub(super) fn is_cramped(
+        &self,
+        cx: &Context,
+        credit: &Credit,
+        channel: Channel,
+        cost: usize,
+    ) -> bool {
+        let Input { window, in_window, .. } = self.input;
+        let is_full = |state: &ChannelState| state.unacked_bytes + cost > window / 2;
+        match self.plain {
+            true => self.has_too_much_unacked(cx, credit),
+            false => {
+                in_window + cost > window
+                    || self.channels.get(&channel).is_some_and(|it| is_full(it))
+            }
+        }
+    }
+
+    /// Passes on what its subject's rates allow, and grants what the pool has room for.
+    pub(super) fn spend_on_input(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        shared: &mut Shared,
+    ) {
+        self.pay_for_input(cx, id, shared);
+        self.input.pieces.skip_if_over(self.input.window + self.input.granted);
+        self.draw_input(cx, &mut shared.credit);
+        // A backend may have thousands, so each call looks at a few.
+        for _ in 0..self.input.wanting.len().min(WANTS_PER_LOOK) {
+            let channel = self.input.wanting.pop_front().expect("they were just counted");
+            if !self.settle_want(cx, id, &mut shared.credit, channel) {
+                self.input.wanting.push_back(channel);
+            }
+        }
+        self.pause_if_need_be(cx, id, &mut shared.credit);
+    }
+
+    /// Grants a channel's want, if it can. Returns whether the channel wants nothing any more.
+    fn settle_want(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        credit: &mut Credit,
+        channel: Channel,
+    ) -> bool {
+        let Some(state) = self.channels.get(&channel) else { return true };
+        let Upload::Wanted { upto, bytes } = state.upload else { return true };
+        if !self.may_want(cx, credit, state) {
+            return false;
+        }
+        // The emptier the pool, the smaller the wants that it grants. So large ones hold up no smaller ones.
+        let (size, parts) =
+            (2 * pool_bytes(cx), if self.grant.backend { 1 } else { SUBJECTS_TO_FILL_POOL });
+        let free = credit.input.free(size);
+        if (bytes > free / parts && free < size)
+            || credit.least_refused.is_some_and(|it| it <= bytes * parts)
+        {
+            credit.least_refused = credit.least_refused.into_iter().chain([bytes * parts]).min();
+            return false;
+        }
+        self.channels.entry(channel).and_modify(|it| it.upload = Upload::Granted { upto, bytes });
+        let input = &mut self.input;
+        if input.granted == 0 {
+            input.sent_until = cx.now.instant;
+        }
+        (input.granted, input.waits_since) = (input.granted + bytes, cx.now.instant);
+        self.draw_input(cx, credit);
+        send(cx, id, DoorFrame::Credit { channel, upto });
+        true
+    }
+
+    /// A backlog stays at its client, whether that is over a rate or its actor is slow.
+    fn may_want(&self, cx: &Context, credit: &Credit, state: &ChannelState) -> bool {
+        let is_modest =
+            state.unacked_bytes <= 2 * self.input.window && credit.has_plenty_of_input(cx);
+        let share = credit.input_of.beside(self.payer(cx), None);
+        (state.unacked.is_empty() || (is_modest && state.unpaid == 0))
+            && cx.is_past(self.input.in_debt_until)
+            && share <= pool_bytes(cx) / SUBJECTS_TO_FILL_POOL
+    }
+
+    fn draw_input(&mut self, cx: &Context, credit: &mut Credit) {
+        let Input { window, in_window, on_credit, granted, .. } = self.input;
+        let own = window.max(cx.config.tuning.credit.allowance_bytes);
+        let bytes = in_window.saturating_sub(own) + on_credit + granted;
+        let (share, input) = (self.share(cx, bytes), &mut self.input);
+        credit.input_of.count(&mut input.counted, share);
+        credit.input.draw(&mut input.drawn, bytes + input.overflow.len());
+    }
+
+    /// A probe costs a message, unless the subject has no credit. Then its client has to ask again.
+    pub(super) fn pay_for_probe(&self, cx: &Context, credit: &mut Credit) -> bool {
+        let rate = Rate::per_second(cx.config.access.of(self.grant.backend).messages_per_second);
+        credit.messages.try_take(self.payer(cx), 1, rate, cx.now.instant)
+    }
+
+    /// Passes joins, resumes and messages on to their actors. The channels take turns.
+    fn pay_for_input(&mut self, cx: &mut Context, id: ConnectionId, shared: &mut Shared) {
+        let rate = Rate::per_second(cx.config.access.of(self.grant.backend).messages_per_second);
+        let (payer, now) = (self.payer(cx), cx.now.instant);
+        while !self.input.to_pay.is_empty()
+            && !shared.credit.messages.is_overdrawn(payer, rate, now)
+            && !self.was_sent_too_much(cx, &shared.credit)
+            && let Some(channel) = self.input.to_pay.pop_front()
+        {
+            let Some(state) = self.channels.get_mut(&channel).filter(|it| it.may_send_next())
+            else {
+                continue;
+            };
+            if state.next_waits_for_a_debt(cx) {
+                return self.input.to_pay.push_front(channel);
+            }
+            let price = if state.is_opened { 1 } else { PRICE_OF_OPENING };
+            if !shared.credit.messages.take(payer, price, rate, now).is_zero() {
+                cx.notice(Notice::Refused(Refused::Messages));
+            }
+            state.send_next(cx, self.epoch);
+            self.input.to_pay.extend(state.owes().then_some(channel));
+            self.watch(id, channel, &mut shared.watched);
+        }
+    }
+}
+
+impl Gateway {
+    /// Closes a connection that keeps credit unused while others wait for it. A driver that has yet to read
+    /// it finds it `quiet_for` no time.
+    pub(super) fn judge_upload(&mut self, cx: &mut Context, id: ConnectionId, quiet_for: Duration) {
+        if self.connections.get(&id).is_some_and(|it| it.input.is_stalled(cx))
+            && self.shared.credit.least_refused.is_some()
+            && !quiet_for.is_zero()
+        {
+            let reason =
+                "this client hardly uses its credit, and its node has no room for more input";
+            let why = refusal(cx, Refused::Stalled, Code::Unavailable, reason);
+            self.fail(cx, id, why);
+        }
+    }
+
+    /// How many connections can be exported together without making one message of them too large.
+    pub(crate) fn most_to_export(&self, cx: &Context) -> usize {
+        if self.shared.credit.has_plenty_of_input(cx) { usize::MAX } else { SUBJECTS_TO_FILL_POOL }
+    }
+}
