@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
+use crate::api::tuning::credit::RUN_BYTES;
+
 /// `price` is the room that the next delivery takes, or 0 if that isn't known.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Download {
@@ -80,8 +82,6 @@ pub(super) struct Unconfirmed {
     full: VecDeque<(u64, usize)>,
     newest: (u64, usize),
 }
-
-const RUN_BYTES: usize = 16 << 10;
 
 impl Unconfirmed {
     pub(super) fn add(&mut self, seq: u64, weight: usize) {

@@ -17,10 +17,11 @@ use crate::world::{World, name};
 /// An actor none of whose deliveries replaces another.
 const ROOM: u32 = 3;
 
-/// A connection has credit for one delivery at a time.
+/// A connection has credit for one delivery at a time. Its client can send much without reading.
 pub(super) fn little_credit(plan: &mut Plan) {
     let credit = &mut plan.config.tuning.credit;
     (credit.allowance_bytes, credit.unwritten_bytes.0, credit.free_resend_bytes) = (0, 1, 0);
+    credit.input_window_bytes.0 = 1 << 20;
 }
 
 #[test]
@@ -424,6 +425,7 @@ fn ask_for_much_at_once(reads: bool) {
         // A second's answers are a third of the limit, as with answers of 3 KB at the defaults.
         plan.retain_only(96 << 10);
         plan.config.access.player.messages_per_second = 50;
+        plan.config.tuning.credit.input_window_bytes.0 = 1 << 20;
     };
     tell_with(adjust, |world| {
         let seat = world.sit(ROOM)?;

@@ -55,6 +55,8 @@ pub(crate) const PLAYER_WINDOW_BYTES: usize = 1 << 20;
 pub(crate) const BACKEND_WINDOW_BYTES: usize = 4 << 20;
 /// A smaller window could fill before a library is due to confirm anything.
 pub(crate) const LEAST_WINDOW_BYTES: u32 = 64 << 10;
+/// A gateway counts a channel's unconfirmed deliveries in runs of this weight.
+pub(crate) const RUN_BYTES: usize = LEAST_WINDOW_BYTES as usize / 4;
 /// So many of a connection's wants are looked at for each of its events.
 pub(crate) const WANTS_PER_LOOK: usize = 8;
 /// An ask waits while unconfirmed answers fill one part in this many of its channel's window.
