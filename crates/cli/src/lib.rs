@@ -12,8 +12,8 @@ use clap::{Parser, Subcommand};
 use crate::{
     cluster::Access,
     commands::{
-        actor, actors, backup, bans, connections, credentials, directory, doctor, drain, parked,
-        roll, salvage, status,
+        actor, actors, backup, bans, connections, credentials, directory, doctor, drain, forward,
+        parked, roll, salvage, status,
     },
     failure::{EXIT_CODES, Failure},
     output::Output,
@@ -73,6 +73,8 @@ enum Command {
     Credentials(credentials::Generate),
     /// Make a token with which a client can connect
     Token(credentials::Token),
+    /// Run a forwarder, which holds the public address. SIGTERM hands that to another
+    Forward(forward::Forward),
     /// Serve the development directory, or recover a lost one
     #[command(subcommand)]
     Directory(directory::Command),
@@ -110,6 +112,7 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::Salvage(it) => it.run(&access.connect().await?, output).await,
         Command::Credentials(it) => it.run(output),
         Command::Token(it) => it.run(access, output),
+        Command::Forward(it) => it.run(),
         Command::Directory(it) => it.run(access, output).await,
     }
 }

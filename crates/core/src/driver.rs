@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use decant_wire::{Address, Message};
 
-use crate::api::{backup, client, directory, disk, door, objects, operator, trust, work};
+use crate::api::{backup, client, directory, disk, door, front, objects, operator, trust, work};
 use crate::ids::{ActorId, ConnectionId, EffectId, NodeId, Range};
 pub use crate::jobs::{Done, Job};
 pub use crate::peer::{PEER_VERSIONS, PeerMessage};
@@ -57,6 +57,8 @@ pub enum Event {
     EntranceClosed,
     /// A door reports.
     Door(door::Ownership, door::DoorEvent),
+    /// The front's tunnel or address reports.
+    Front(front::FrontEvent),
     /// An effect finished, and `result` is the message for its actor. Its body has at most
     /// [`MAX_RESULT_BYTES`](crate::api::tuning::limits::MAX_RESULT_BYTES).
     EffectDone { actor: ActorId, effect: EffectId, result: Message },
@@ -103,6 +105,8 @@ pub enum Action {
     OpenEntrance,
     /// Use a door.
     Door(door::Ownership, door::DoorAction),
+    /// Use the front's tunnel or address.
+    Front(front::FrontAction),
     /// Start outside work, and report it with [`Event::EffectDone`]. `player` has set it off. It takes
     /// the place of an earlier start of the same effect.
     RunEffect {

@@ -20,6 +20,7 @@ mod doors;
 mod encoding;
 #[cfg(test)]
 mod formats;
+mod front;
 mod gateway;
 mod handoff;
 mod health;
@@ -41,4 +42,5 @@ mod requests;
 mod snapshots;
 mod stored;
 
+pub use front::{Ending as ForwarderEnding, Forwarder};
 pub use node::Node;

@@ -17,7 +17,7 @@ const LAYERS: &[&[&str]] = &[
     &["log"],
     &["host", "gateway"],
     &["handoff", "doors"],
-    &["placement"],
+    &["placement", "front"],
     &["recovery"],
     &["backup"],
     &["node"],

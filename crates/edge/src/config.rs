@@ -1,6 +1,12 @@
 //! The settings of an [`Edge`](crate::Edge), and why one may not start.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    time::Duration,
+};
+
+use decant_core::api::front::Layout;
 
 use crate::Proxies;
 
@@ -88,8 +94,32 @@ pub enum StartError {
 pub struct DoorConfig {
     /// Where the doors' packets come in.
     pub interface: String,
-    /// The command that points an address at this node. `None` uses ARP.
-    pub hook: Option<Hook>,
+    /// How the network learns that a door is here.
+    pub announcing: Announcing,
+}
+
+/// How the network learns where an address is.
+#[derive(Debug, Clone)]
+pub enum Announcing {
+    /// This process answers ARP for it.
+    Arp,
+    /// The operator's command points it here.
+    Hook(Hook),
+    /// It is in a front's tunnel, and the protocol tells the forwarders.
+    Tunnel,
+}
+
+/// How this machine takes part in a front.
+#[derive(Debug, Clone)]
+pub struct FrontConfig {
+    /// What all machines agree on.
+    pub layout: Layout,
+    /// This machine's end of the tunnel.
+    pub host: Ipv4Addr,
+    /// The largest packet that passes between any two machines.
+    pub mtu: u16,
+    /// On a forwarder, where clients' packets come in, and how it takes the public address.
+    pub outside: Option<DoorConfig>,
 }
 
 /// The operator's command that moves an address on a routed network.

@@ -11,6 +11,8 @@ mod connection;
 #[cfg_attr(not(linux), path = "portable/doors.rs")]
 mod doors;
 mod edge;
+#[cfg_attr(not(linux), path = "portable/front.rs")]
+mod front;
 #[cfg(linux)]
 mod kernel;
 mod listener;
@@ -19,7 +21,11 @@ mod origin;
 mod tls;
 mod websocket;
 
-pub use config::{DoorConfig, DoorsUnavailable, EdgeConfig, Hook, Limits, StartError, TlsIdentity};
+pub use config::{
+    Announcing, DoorConfig, DoorsUnavailable, EdgeConfig, FrontConfig, Hook, Limits, StartError,
+    TlsIdentity,
+};
 pub use edge::{Certificate, Edge, EdgeEvent};
+pub use front::Front;
 pub use origin::{Forwarding, Proxies};
 pub use websocket::Kind;

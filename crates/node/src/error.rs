@@ -23,6 +23,9 @@ pub enum Error {
          `linux` of decant, which is on by default"
     )]
     DevelopmentOnly,
+    /// A forwarder had to go before it was safe to switch off, for this reason.
+    #[error("it had to stop before it was done: {0}")]
+    StoppedEarly(String),
     /// The system refused a thread, a file or a timer.
     #[error(transparent)]
     System(#[from] std::io::Error),

@@ -35,6 +35,7 @@ mod error;
 mod event_loop;
 mod files;
 mod findings;
+mod forwarder;
 mod health;
 mod inbox;
 mod logging;
@@ -53,9 +54,10 @@ use std::{path::PathBuf, process::ExitCode};
 
 use clap::{ArgGroup, Parser};
 use config::Mode;
-pub use config::{Config, ConfigError};
+pub use config::{Config, ConfigError, ForwarderConfig};
 pub use effects::EffectRunner;
 pub use error::Error;
+pub use forwarder::forward;
 pub use start::App;
 use start::{Started, in_process};
 

@@ -12,7 +12,7 @@ const LAYERS: &[&[&str]] = &[
     &["admission", "checkup", "clients", "cordon", "effects", "shutdown"],
     &["services", "event_loop"],
     &["credentials", "relay"],
-    &["start"],
+    &["start", "forwarder"],
     &["development"],
 ];
 

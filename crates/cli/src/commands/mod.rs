@@ -9,6 +9,7 @@ pub(crate) mod credentials;
 pub(crate) mod directory;
 pub(crate) mod doctor;
 pub(crate) mod drain;
+pub(crate) mod forward;
 pub(crate) mod parked;
 pub(crate) mod roll;
 pub(crate) mod salvage;

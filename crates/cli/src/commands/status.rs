@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use decant_admin::{Fleet, Problem, Report};
+use decant_core::api::front::FrontStatus;
 use decant_core::api::operator::{DrainStatus, Health, MemberStatus, NodeStatus, Standing};
 use indicatif::HumanBytes;
 use serde::Serialize;
@@ -22,6 +23,8 @@ struct Summary {
     parked_inputs: u64,
     doors: usize,
     doors_without_owner: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    front: Option<FrontStatus>,
     moves: usize,
     /// By the node's name.
     drains: BTreeMap<String, DrainStatus>,
@@ -59,6 +62,7 @@ pub(crate) async fn summary(cluster: &Cluster, output: Output) -> Result<(), Fai
         parked_inputs: total(|node| node.parked_inputs),
         doors: fleet.cluster.doors.len(),
         doors_without_owner: fleet.cluster.doors.iter().filter(|door| door.owner.is_none()).count(),
+        front: fleet.cluster.front.clone(),
         moves: moves.len(),
         drains: statuses(&fleet).filter_map(drain).collect(),
         replicas: fleet.cluster.replicas,
@@ -92,6 +96,18 @@ fn statuses(fleet: &Fleet) -> impl Iterator<Item = &NodeStatus> {
     fleet.nodes.iter().filter_map(|report| report.status.as_ref())
 }
 
+fn describe_front(
+    FrontStatus { address, forwarders, holder, moving_from }: &FrontStatus,
+) -> String {
+    let place = match (holder, moving_from) {
+        (None, _) => "has no holder".into(),
+        (Some(holder), None) => format!("is at {holder}"),
+        (Some(holder), Some(source)) => format!("moves from {source} to {holder}"),
+    };
+    let forwarders = if forwarders.is_empty() { "none".into() } else { forwarders.join(", ") };
+    format!("front\t{address} {place}; forwarders: {forwarders}")
+}
+
 fn describe(summary: &Summary) -> String {
     let Standings { active, draining, drained, dead } = summary.nodes;
     let mut nodes = vec![format!("{active} active")];
@@ -117,6 +133,7 @@ fn describe(summary: &Summary) -> String {
         format!("logs\t{replicas}"),
         format!("directory\t{directory}"),
     ];
+    lines.extend(summary.front.as_ref().map(describe_front));
     let parked = summary.parked_inputs;
     lines.extend((parked > 0).then(|| format!("parked inputs\t{}", count(parked))));
     lines

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::access::AccessLimits;
 use super::door::DoorPool;
+use super::front::Layout;
 use super::tuning::Tuning;
 use super::tuning::credit::MEMORY_PARTS_FOR_RETENTION;
 use crate::ids::{AddressKey, BuildId, DiskId, NodeId};
@@ -93,13 +94,16 @@ pub struct Terms {
     pub lease_ms: u64,
     /// [`Config::session_timeout`], in milliseconds.
     pub session_timeout_ms: u64,
+    /// [`Config::front`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub front: Option<Layout>,
 }
 
 impl From<&Config> for Terms {
     fn from(config: &Config) -> Self {
         let ms = |time: Duration| u64::try_from(time.as_millis()).unwrap_or(u64::MAX);
         let (lease_ms, session_timeout_ms) = (ms(config.lease), ms(config.session_timeout));
-        Self { replicas: config.replicas, lease_ms, session_timeout_ms }
+        Self { replicas: config.replicas, lease_ms, session_timeout_ms, front: config.front }
     }
 }
 
@@ -189,6 +193,8 @@ pub struct Config {
     pub hold_points: bool,
     /// The cluster's doors.
     pub doors: DoorPool,
+    /// The public address that those doors are behind, if they are.
+    pub front: Option<Layout>,
     /// What one subject may use of this node.
     pub access: AccessLimits,
     /// The load balancer that clients come through, if there is one.
@@ -279,6 +285,7 @@ impl Default for Config {
             self_emptying: true,
             hold_points: false,
             doors: DoorPool::default(),
+            front: None,
             access: AccessLimits::default(),
             balancer: None,
             tuning: Tuning::DEFAULT,

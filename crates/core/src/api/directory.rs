@@ -8,6 +8,8 @@ pub const LIVE: &str = "live/";
 pub const MEMBER: &str = "member/";
 /// `shard/FIRST` holds a range of actor ids, its `owner` and its generation.
 pub const SHARD: &str = "shard/";
+/// Holds the front's `layout`, its seed, its `forwarders`, and which of them has the address.
+pub const FRONT: &str = "front";
 /// `quarantine/ADDRESS` holds a [`Quarantine`](super::work::Quarantine): what that actor once hung in.
 pub const QUARANTINE: &str = "quarantine/";
 /// `abort/ADDRESS` holds a list of [`Abort`](super::aborts::Abort)s: when that actor's code ended a process.

@@ -12,6 +12,7 @@ pub mod directory;
 pub mod disk;
 pub mod door;
 pub mod errors;
+pub mod front;
 pub mod game;
 pub mod objects;
 pub mod operator;

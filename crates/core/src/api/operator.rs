@@ -240,6 +240,9 @@ pub struct ClusterStatus {
     pub members: Vec<MemberStatus>,
     /// Every door.
     pub doors: Vec<DoorStatus>,
+    /// The front, if the doors are behind one.
+    #[serde(default)]
+    pub front: Option<super::front::FrontStatus>,
 }
 
 /// One door in [`ClusterStatus`].

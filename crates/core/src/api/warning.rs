@@ -44,12 +44,16 @@ pub enum Warning {
     #[error("door {door} is not served: {why}")]
     DoorNotServed { door: DoorId, why: String },
     #[error(
-        "another program deleted rules or routes that its doors need, and it has restored them; \
+        "another program deleted rules or routes that the doors need, and it has restored them; \
          players wait each time, so find that program"
     )]
     RoutingRestored,
-    #[error("its doors' rules or routes may be gone, and it can't restore them: {why}")]
+    #[error("it can't set or restore the rules and routes that the doors need: {why}")]
     RoutingLost { why: String },
+    #[error("can't take the public address: {why}")]
+    FrontNotTaken { why: String },
+    #[error("removing the forwarder {name}, which most nodes no longer hear")]
+    RemovingForwarder { name: String },
     #[error(
         "at this pace the drain misses its deadline: {actors} actors and {connections} connections are left"
     )]

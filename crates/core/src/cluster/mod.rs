@@ -3,6 +3,7 @@
 pub(crate) mod clocks;
 pub(crate) mod door_record;
 pub(crate) mod drains;
+pub(crate) mod front_record;
 pub(crate) mod lookups;
 pub(crate) mod paths;
 pub(crate) mod records;

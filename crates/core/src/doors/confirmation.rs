@@ -34,6 +34,10 @@ impl Confirmation {
         self.step == Step::Confirmed
     }
 
+    pub(super) fn is_probing(&self) -> bool {
+        matches!(self.step, Step::Probing { .. })
+    }
+
     pub(super) fn failure(&self) -> Option<&str> {
         self.failure.as_deref()
     }

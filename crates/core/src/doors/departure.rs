@@ -114,6 +114,10 @@ impl Departure {
         self.idle && self.has_released()
     }
 
+    pub(super) fn awaited_probe(&self) -> Option<Ownership> {
+        matches!(&self.stage, Stage::Confirming(it) if it.is_probing()).then_some(self.ownership)
+    }
+
     fn has_released(&self) -> bool {
         self.released != BatchNumber(0)
     }
@@ -150,6 +154,10 @@ impl Departure {
             }
             Stage::Announcing if slow => format!("{target} has not taken the address {door} yet"),
             Stage::Confirming(ref confirmation) if slow => match confirmation.failure() {
+                Some(why) if cx.config.front.is_some() => format!(
+                    "door {door} has gone to {target}, but {why}; see to the forwarders and the \
+                     firewalls, as docs/fronts.md describes"
+                ),
                 Some(why) => format!(
                     "door {door} has gone to {target}, but this node can't connect to it there \
                      ({why}); see to the firewalls and the routes, as docs/doors.md describes"
@@ -214,7 +222,9 @@ impl Departure {
     fn confirm(&mut self, cx: &mut Context) {
         let Stage::Confirming(confirmation) = &mut self.stage else { return };
         if confirmation.start_probe(cx.now.instant) {
-            self.act(cx, DoorAction::Probe);
+            if cx.config.front.is_none() {
+                self.act(cx, DoorAction::Probe);
+            }
         } else if confirmation.is_complete() {
             let door = self.ownership.door;
             cx.notice(Notice::Info(format!("door {door} has left, with {}", self.batches)));
@@ -347,7 +357,8 @@ impl Departure {
             (DoorEvent::Probed(result), Stage::Confirming(confirmation)) => {
                 // No connection reaches a target that this node is cut from. That the probe didn't
                 // come back here is then all that can be known.
-                let is_cut = cx.paths.has_detour(self.target, cx.now.instant);
+                let is_cut =
+                    cx.config.front.is_none() && cx.paths.has_detour(self.target, cx.now.instant);
                 confirmation.probed(if is_cut { Ok(()) } else { result }, cx.now.instant);
             }
             (DoorEvent::Packets(packets), stage) if *stage != Stage::Failed => {

@@ -25,7 +25,7 @@ use self::arrival::Arrival;
 use self::departure::{Departure, Ending};
 use self::planner::Planner;
 pub(crate) use self::planner::{are_settled, status};
-use self::repairs::Repairs;
+pub(crate) use self::repairs::Repairs;
 use crate::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use crate::api::operator::{MoveStatus, Notice};
 use crate::cluster::door_record::{DoorRecord, is_gone};
@@ -99,6 +99,17 @@ impl Doors {
         self.here.len()
     }
 
+    /// The doors whose packets the network should send here, without those that are leaving.
+    pub(crate) fn announced(&self) -> impl Iterator<Item = Ownership> {
+        let staying = self.here.values().filter(|door| !matches!(door.role, Role::Leaving(_)));
+        staying.filter(|door| door.address.is_announced()).map(|door| door.record.ownership())
+    }
+
+    /// The moves that wait for a [`DoorEvent::Probed`]. Behind a front, that comes from the forwarders.
+    pub(crate) fn awaiting_probes(&self) -> impl Iterator<Item = Ownership> {
+        self.departures().filter_map(Departure::awaited_probe)
+    }
+
     /// Whether some of this node's sockets may be between two nodes.
     pub(crate) fn moves_sockets(&self) -> bool {
         self.departures().next().is_some()
@@ -113,7 +124,7 @@ impl Doors {
     pub(crate) fn problems(&self, cx: &Context) -> impl Iterator<Item = String> {
         let unserved = self.here.values().filter_map(|door| door.address.failure.clone());
         let unreachable = self.departures().filter_map(|departure| departure.problem(cx));
-        unserved.chain(unreachable).chain(self.repairs.problem(cx))
+        unserved.chain(unreachable).chain(self.repairs.problem(cx.now.instant))
     }
 
     fn departures(&self) -> impl Iterator<Item = &Departure> {
@@ -209,7 +220,10 @@ impl Doors {
             DoorEvent::Counted(size) => {
                 return self.planner.sizes.note(ownership.door, *size as u64);
             }
-            DoorEvent::Repaired(result) => return self.repairs.note(cx, result.clone()),
+            DoorEvent::Repaired(result) => {
+                let warning = self.repairs.note(cx.now.instant, result.clone());
+                return warning.into_iter().for_each(|it| cx.warn(it));
+            }
             DoorEvent::Announced => address.announced(cx),
             DoorEvent::Failed(reason) if !is_restoring => {
                 address.failed(cx, ownership, reason.clone())

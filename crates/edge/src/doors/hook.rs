@@ -15,7 +15,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 impl Hook {
     /// Runs `command... VERB ADDRESS GENERATION` to its end.
-    pub(super) fn run(&self, verb: &str, ownership: Ownership) -> io::Result<()> {
+    pub(crate) fn run(&self, verb: &str, ownership: Ownership) -> io::Result<()> {
         let (program, arguments) =
             self.command.split_first().ok_or(io::Error::other("the hook is empty"))?;
         let failure =
@@ -36,6 +36,6 @@ impl Hook {
         }
         child.kill()?;
         child.wait()?;
-        Err(failure(format!("took more than {:?}; see doors.hook_timeout_s", self.timeout)))
+        Err(failure(format!("took more than {:?}; see the setting hook_timeout_s", self.timeout)))
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! This is the mechanism. When to do what is decided in `decant_core::doors`.
 
+mod announcer;
 mod diversion;
 mod door;
 mod handshakes;
@@ -15,17 +16,21 @@ use std::{collections::BTreeMap, io, mem, ops::Range, time::Instant};
 use decant_core::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use mio::{Interest, Token, unix::SourceFd};
 
+pub(crate) use self::{
+    announcer::Announcer,
+    packet::checksum,
+    worker::{REPAIR_EVERY, cannot, probe, spawn},
+};
 use self::{
     diversion::{Diversion, READ_EVERY},
     door::Door,
     steering::{Forwarding, Kernel},
-    worker::{Announcer, Job, Report, Worker},
+    worker::{Job, Report, Worker},
 };
 use crate::{
     DoorConfig, DoorsUnavailable, EdgeEvent,
     connection::Table,
     kernel::{
-        arp::Arp,
         netlink, repair,
         sockets::SocketFinder,
         tap::{Injector, Tap},
@@ -56,16 +61,13 @@ impl Doors {
         tokens: Range<usize>,
     ) -> Result<Self, DoorsUnavailable> {
         let cannot = |what| move |error| DoorsUnavailable { what, error };
-        let DoorConfig { interface, hook } = config;
+        let interface = config.interface.clone();
         repair::check_permission().map_err(cannot("repair TCP sockets"))?;
         Tap::open(&interface, [0; 4].into()).map_err(cannot("read packets from the interface"))?;
         netlink::add_rules(&interface).map_err(cannot("add routing rules"))?;
         let injector = Injector::open().map_err(cannot("send raw packets over loopback"))?;
         let finder = SocketFinder::open().map_err(cannot("look up sockets"))?;
-        let announcer = match hook {
-            Some(hook) => Announcer::Hook(hook),
-            None => Announcer::Arp(Arp::start(&interface).map_err(cannot("answer ARP"))?),
-        };
+        let announcer = Announcer::start(&config).map_err(cannot("answer ARP"))?;
         let worker =
             Worker::start(interface, announcer.clone(), &table.registry, Token(tokens.start));
         Ok(Self {

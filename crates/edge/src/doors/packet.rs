@@ -71,6 +71,11 @@ fn complete_checksum(header: &[u8; IP_HEADER_BYTES], segment: &mut [u8]) {
     }
 }
 
+/// The Internet checksum of bytes whose own checksum field is zero.
+pub(crate) fn checksum(bytes: &[u8]) -> [u8; 2] {
+    (!fold(sum(bytes))).to_be_bytes()
+}
+
 fn sum(bytes: &[u8]) -> u64 {
     let (words, odd) = bytes.as_chunks::<2>();
     let odd = odd.first().map_or(0, |&byte| u64::from(byte) << 8);

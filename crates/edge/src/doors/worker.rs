@@ -16,6 +16,7 @@ use decant_core::api::door::{DoorId, Ownership};
 use mio::{Interest, Registry, Token, unix::pipe};
 use socket2::SockRef;
 
+use super::Announcer;
 use crate::Hook;
 use crate::kernel::{
     self,
@@ -31,12 +32,6 @@ const REPEATS_AFTER: [Duration; 2] = [Duration::from_millis(50), Duration::from_
 const PROBE_TIMEOUT: Duration = Duration::from_millis(900);
 /// How often the rules and routes are checked, since other programs may delete them.
 pub(crate) const REPAIR_EVERY: Duration = Duration::from_secs(1);
-
-#[derive(Clone)]
-pub(super) enum Announcer {
-    Arp(Arc<Arp>),
-    Hook(Hook),
-}
 
 pub(super) enum Job {
     Deliver,
@@ -122,16 +117,19 @@ impl Drop for Worker {
 }
 
 /// The kernel's error alone would not tell an operator which step of a door's move failed.
-fn cannot(what: &'static str) -> impl Fn(io::Error) -> io::Error {
+pub(crate) fn cannot(what: &'static str) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::other(format!("can't {what}: {error}"))
 }
 
-fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+pub(crate) fn spawn(
+    name: &str,
+    work: impl FnOnce() + Send + 'static,
+) -> io::Result<JoinHandle<()>> {
     thread::Builder::new().name(name.into()).spawn(work)
 }
 
 /// Connects to the door through the network, as a client does, and hangs up.
-fn probe(door: SocketAddrV4) -> io::Result<()> {
+pub(crate) fn probe(door: SocketAddrV4) -> io::Result<()> {
     let socket = TcpStream::connect_timeout(&door.into(), PROBE_TIMEOUT)?;
     // A reset leaves nothing behind on either host.
     SockRef::from(&socket).set_linger(Some(Duration::ZERO))
@@ -222,6 +220,7 @@ impl State {
                     self.announce_by_arp(arp, ownership).map_err(cannot("announce it by ARP"))?
                 }
                 Announcer::Hook(hook) => self.run_hook(hook, ownership, true)?,
+                Announcer::Tunnel => self.reporter.report(ownership, Ok(Report::Announced)),
             },
             Job::Close => {
                 let discarded = self.route(ownership, Route::Discard);

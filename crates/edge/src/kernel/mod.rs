@@ -7,10 +7,12 @@
 
 pub(crate) mod arp;
 pub(crate) mod netlink;
+pub(crate) mod nftables;
 pub(crate) mod repair;
 pub(crate) mod sockets;
 mod syscalls;
 pub(crate) mod tap;
+pub(crate) mod tunnel;
 
 pub(crate) use syscalls::{
     busy_and_shut_time, grow_file_table, quiet_for, sending, unread_bytes,

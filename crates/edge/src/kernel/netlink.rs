@@ -34,11 +34,17 @@ pub(super) const HEADER_BYTES: usize = 16;
 type Attribute<'a> = (u16, &'a [u8]);
 
 /// What the kernel does with the packets that come for a door.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Route {
     Deliver,
     /// Only a tap sees them.
     Discard,
+    /// They go through the tunnel with this index, from one machine's address to another's.
+    Tunnel {
+        device: u32,
+        from: Ipv4Addr,
+        to: Ipv4Addr,
+    },
 }
 
 /// Adds those of the doors' rules that are missing, and says whether any were. They stay, and do
@@ -94,6 +100,10 @@ pub(super) fn write_route(
             (libc::RT_SCOPE_HOST, libc::RTN_LOCAL)
         }
         Route::Discard => (libc::RT_SCOPE_UNIVERSE, libc::RTN_BLACKHOLE),
+        Route::Tunnel { device, from, to } => {
+            body.extend(super::tunnel::next_hop(device, from, to));
+            (libc::RT_SCOPE_LINK, libc::RTN_UNICAST)
+        }
     };
     let body = [&[INET, prefix, 0, 0, 0, MAKER, scope, kind, 0, 0, 0, 0], &body[..]].concat();
     request(libc::NETLINK_ROUTE, libc::RTM_NEWROUTE, libc::NLM_F_CREATE | mode, &body, &[])

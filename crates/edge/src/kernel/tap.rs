@@ -13,6 +13,7 @@ use super::{netlink::INJECTED_MARK, syscalls};
 
 /// Enough for a second of a busy door, should the event loop stall.
 const TAP_BUFFER_BYTES: u32 = 16 << 20;
+const PACKET_IGNORE_OUTGOING: i32 = 23;
 
 /// The instructions of a socket filter.
 pub(super) mod filter {
@@ -43,6 +44,25 @@ pub(super) fn packet_socket(
         protocol,
         [0; 6],
     ))?;
+    Ok(socket)
+}
+
+/// A blocking socket that gets a copy of the IP packets of one protocol for one address.
+pub(crate) fn listen_for(interface: &str, address: Ipv4Addr, protocol: i32) -> io::Result<Socket> {
+    let (protocol_offset, destination_offset) = (9, 16);
+    let program = [
+        filter::load_word(destination_offset),
+        filter::skip_unless(address.to_bits(), 5),
+        SockFilter::new((BPF_LD | libc::BPF_B | BPF_ABS) as u16, 0, 0, protocol_offset),
+        filter::skip_unless(protocol as u32, 3),
+        filter::load_word(libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE),
+        filter::skip_unless(libc::PACKET_HOST.into(), 1),
+        filter::KEEP,
+        filter::IGNORE,
+    ];
+    // A socket for IP alone would get each packet only after nftables has changed its destination.
+    let socket = packet_socket(interface, libc::ETH_P_ALL, &program)?;
+    syscalls::set(&socket, libc::SOL_PACKET, PACKET_IGNORE_OUTGOING, &[1])?;
     Ok(socket)
 }
 

@@ -14,7 +14,7 @@ use decant_core::{
     api::door::{DoorAction, DoorEvent, DoorId, Ownership},
     ids::Generation,
 };
-use decant_edge::{DoorConfig, EdgeEvent, Hook, Limits};
+use decant_edge::{Announcing, DoorConfig, EdgeEvent, Hook, Limits};
 use nix::{
     sched::{CloneFlags, unshare},
     unistd::gettid,
@@ -77,7 +77,8 @@ impl Host {
             ));
             let server = Server::start(config(limits));
             let hook = hook.map(|command| Hook { command, timeout: PATIENCE });
-            let doors = DoorConfig { interface: "eth0".into(), hook };
+            let announcing = hook.map_or(Announcing::Arp, Announcing::Hook);
+            let doors = DoorConfig { interface: "eth0".into(), announcing };
             server.with(|edge| edge.enable_doors(doors)).unwrap();
             server
         };

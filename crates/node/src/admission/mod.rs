@@ -113,6 +113,7 @@ impl Admission {
         };
         members::require_enough_replicas(directory, me)?;
         zones::require_zone(directory, me)?;
+        members::require_the_same_front(directory, me)?;
         if !self.allows_rollback {
             release::require_readable_states(directory, me, data_dir)?;
         }

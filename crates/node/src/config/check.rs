@@ -1,6 +1,6 @@
 //! Checks the rules of the configuration that the types of its keys can't express.
 
-use super::{Config, ConfigError, Oidc};
+use super::{Config, ConfigError, Directory, Oidc};
 use crate::tuning::clients::LEAST_RETENTION_BYTES;
 use crate::tuning::settings::MAX_NAME_BYTES;
 
@@ -13,20 +13,35 @@ pub(super) fn check_url(key: &str, url: &str) -> Result<(), ConfigError> {
     require(websocket, key, "it must start with wss:// or ws://")
 }
 
+pub(super) fn check_names(name: &str, cluster: &str) -> Result<(), ConfigError> {
+    // Both end up in keys of the directory and in URLs.
+    for (key, name) in [("name", name), ("cluster", cluster)] {
+        let plain = name.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.".contains(&b));
+        let fits = (1..=MAX_NAME_BYTES).contains(&name.len());
+        require(plain && fits, key, "use 1 to 63 letters, digits, `-`, `_` and `.`")?;
+    }
+    Ok(())
+}
+
 impl Config {
     pub(super) fn check(&self) -> Result<(), ConfigError> {
-        // Both end up in keys of the directory and in URLs.
-        for (key, name) in [("name", &self.name), ("cluster", &self.cluster)] {
-            let plain = name.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.".contains(&b));
-            let fits = (1..=MAX_NAME_BYTES).contains(&name.len());
-            require(plain && fits, key, "use 1 to 63 letters, digits, `-`, `_` and `.`")?;
-        }
+        check_names(&self.name, &self.cluster)?;
         self.check_addresses()?;
         let alone = self.balancer.is_none() || self.doors.is_none();
         require(alone, "balancer", "sockets can't move behind a balancer, so leave [doors] out")?;
+        if let Some(front) = &self.front {
+            let alone = self.balancer.is_none() && self.doors.is_none();
+            require(
+                alone,
+                "front",
+                "it makes its own doors and takes the balancer's place, so leave [doors] and [balancer] out",
+            )?;
+            front.check(&self.peers)?;
+            front.check_beside(self.clients.listen)?;
+        }
         self.balancer.iter().try_for_each(|balancer| balancer.check())?;
         Oidc::check_all(&self.oidc)?;
-        self.check_directory()?;
+        self.directory.check()?;
         self.check_numbers()
     }
 
@@ -42,26 +57,6 @@ impl Config {
             None => require(!self.clients.listen.ip().is_unspecified(), "clients.url", wildcard),
             Some(url) => check_url("clients.url", url),
         }
-    }
-
-    fn check_directory(&self) -> Result<(), ConfigError> {
-        let directory = &self.directory;
-        let one = directory.etcd.is_empty() == directory.embedded.is_some();
-        require(one, "directory.etcd", "set either this or directory.embedded")?;
-
-        let files = [
-            ("directory.ca", &directory.ca),
-            ("directory.certificate", &directory.certificate),
-            ("directory.key", &directory.key),
-        ];
-        let tls = files.iter().any(|(_, file)| file.is_some());
-        for (key, file) in files {
-            let whole = !tls || file.as_ref().is_some_and(|file| file.is_file());
-            require(whole, key, "TLS to etcd needs this to name a file")?;
-        }
-        let scheme = if tls { "https://" } else { "http://" };
-        let urls = directory.etcd.iter().all(|url| url.starts_with(scheme));
-        require(urls, "directory.etcd", "use https:// URLs with directory.ca, else http:// URLs")
     }
 
     fn check_numbers(&self) -> Result<(), ConfigError> {
@@ -89,5 +84,26 @@ impl Config {
         let replicas = matches!(protocol.replicas, 1 | 3);
         require(replicas, "protocol.replicas", "use 3, or 1 for development")?;
         self.check_relations()
+    }
+}
+
+impl Directory {
+    pub(super) fn check(&self) -> Result<(), ConfigError> {
+        let one = self.etcd.is_empty() == self.embedded.is_some();
+        require(one, "directory.etcd", "set either this or directory.embedded")?;
+
+        let files = [
+            ("directory.ca", &self.ca),
+            ("directory.certificate", &self.certificate),
+            ("directory.key", &self.key),
+        ];
+        let tls = files.iter().any(|(_, file)| file.is_some());
+        for (key, file) in files {
+            let whole = !tls || file.as_ref().is_some_and(|file| file.is_file());
+            require(whole, key, "TLS to etcd needs this to name a file")?;
+        }
+        let scheme = if tls { "https://" } else { "http://" };
+        let urls = self.etcd.iter().all(|url| url.starts_with(scheme));
+        require(urls, "directory.etcd", "use https:// URLs with directory.ca, else http:// URLs")
     }
 }

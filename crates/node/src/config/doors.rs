@@ -8,7 +8,7 @@ use std::{
 };
 
 use decant_core::api::door::{DoorId, DoorPool};
-use decant_edge::Hook;
+use decant_edge::{Announcing, DoorConfig, Hook};
 use serde::Deserialize;
 
 use super::ConfigError;
@@ -17,7 +17,7 @@ use crate::tuning::settings::HOOK_TIMEOUT;
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Doors {
-    pub(crate) interface: String,
+    interface: String,
     port: NonZeroU16,
     addresses: BTreeSet<Ipv4Addr>,
     /// `HOST` or `HOST:PORT`, for the addresses that clients know by another.
@@ -28,12 +28,21 @@ pub(crate) struct Doors {
 }
 
 /// Whether this is a host's name or IPv4 address, with or without a port.
-fn is_public_name(name: &str) -> bool {
+pub(super) fn is_public_name(name: &str) -> bool {
     let (host, port) = name.split_once(':').unwrap_or((name, "1"));
     let is_label = |label: &str| {
         !label.is_empty() && label.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-')
     };
     host.split('.').all(is_label) && port.parse::<NonZeroU16>().is_ok()
+}
+
+pub(super) fn with_port(public_name: &str, port: u16) -> String {
+    if public_name.contains(':') { public_name.into() } else { format!("{public_name}:{port}") }
+}
+
+pub(super) fn announcing(hook: &Option<Vec<String>>, timeout_s: Option<NonZeroU32>) -> Announcing {
+    let timeout = timeout_s.map_or(HOOK_TIMEOUT, |it| Duration::from_secs(it.get().into()));
+    hook.clone().map_or(Announcing::Arp, |command| Announcing::Hook(Hook { command, timeout }))
 }
 
 impl Doors {
@@ -67,20 +76,18 @@ impl Doors {
         Ok(())
     }
 
-    pub(crate) fn hook(&self) -> Option<Hook> {
-        let timeout =
-            self.hook_timeout_s.map_or(HOOK_TIMEOUT, |it| Duration::from_secs(it.get().into()));
-        Some(Hook { command: self.hook.clone()?, timeout })
+    pub(crate) fn for_edge(&self) -> DoorConfig {
+        DoorConfig {
+            interface: self.interface.clone(),
+            announcing: announcing(&self.hook, self.hook_timeout_s),
+        }
     }
 
     pub(super) fn pool(&self, tls: bool) -> DoorPool {
         let door = |&address| DoorId(SocketAddrV4::new(address, self.port.get()));
-        let with_port = |(address, name): (_, &String)| {
-            let name =
-                if name.contains(':') { name.clone() } else { format!("{name}:{}", self.port) };
-            (door(address), name)
-        };
-        let public_names = self.public_names.iter().map(with_port).collect();
+        let named =
+            |(address, name): (_, &String)| (door(address), with_port(name, self.port.get()));
+        let public_names = self.public_names.iter().map(named).collect();
         DoorPool { doors: self.addresses.iter().map(door).collect(), tls, public_names }
     }
 }

@@ -3,6 +3,8 @@
 mod balancer;
 mod check;
 mod doors;
+mod forwarder;
+mod front;
 mod limits;
 mod memory;
 mod oidc;
@@ -17,6 +19,7 @@ use std::{
 };
 
 use decant_directory::{EtcdOptions, EtcdTls};
+pub use forwarder::ForwarderConfig;
 pub(crate) use oidc::{Oidc, is_safe_for_keys};
 pub(crate) use secrets::{Certificates, Part, Secrets};
 use serde::Deserialize;
@@ -47,6 +50,10 @@ pub enum ConfigError {
 }
 
 impl ConfigError {
+    pub(crate) fn front_unavailable(why: std::io::Error) -> Self {
+        Self::key("front", format!("{why}; see \"What a machine needs\" in docs/fronts.md"))
+    }
+
     pub(crate) fn key(key: &str, problem: impl ToString) -> Self {
         Self::Key(key.to_owned(), problem.to_string())
     }
@@ -94,6 +101,10 @@ pub struct Config {
     /// privileges. Turn it on wherever those can be had. A connection's move costs its two nodes 90
     /// to 120 µs together. See `journal/doors.md`.
     pub(crate) doors: Option<doors::Doors>,
+    /// Gains the same behind one public address. It is off by default because it needs forwarders,
+    /// an address that can move between those, and privileges. Turn it on where plain WebSockets must
+    /// outlast drains and doors can't be had. See `journal/fronts.md`.
+    pub(crate) front: Option<front::Front>,
     /// Has a drain wait until a load balancer has noticed it. Without that, a drain through HAProxy
     /// broke 2 of 100 connections. It is off by default because it makes drains longer, and takes
     /// the place of doors. Turn it on whenever clients come through a balancer. See
@@ -188,20 +199,12 @@ pub(crate) enum LogFormat {
 impl Config {
     /// Reads and checks a file.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text = decant_credentials::read_text(path)
-            .map_err(|why| ConfigError::Unreadable(path.into(), why))?;
-        Self::parse(&text, path.parent().unwrap_or(Path::new("")))
+        Self::parse(&read(path)?, path.parent().unwrap_or(Path::new("")))
     }
 
     /// Checks the text of a file. Its relative paths start at `folder`.
     pub fn parse(text: &str, folder: &Path) -> Result<Self, ConfigError> {
-        // The parser's own errors quote the line, which may hold a secret.
-        let document = toml::Deserializer::parse(text).map_err(|why| {
-            let before = why.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-            ConfigError::Syntax(before.matches('\n').count() + 1, why.message().to_owned())
-        })?;
-        let mut config: Self = serde_path_to_error::deserialize(document)
-            .map_err(|why| blame(&why.path().to_string(), why.inner().message()))?;
+        let mut config: Self = from_toml(text)?;
         config.anchor_paths(folder);
         config.check()?;
         config.doors.iter().try_for_each(|doors| doors.check(config.clients.listen))?;
@@ -210,14 +213,7 @@ impl Config {
 
     /// `None` with the embedded directory.
     pub(crate) fn etcd(&self) -> Option<EtcdOptions> {
-        let Directory { etcd, ca, certificate, key, embedded } = self.directory.clone();
-        let tls = ca.zip(certificate).zip(key);
-        let tls = tls.map(|((ca, certificate), key)| EtcdTls { ca, certificate, key });
-        embedded.is_none().then(|| EtcdOptions {
-            endpoints: etcd,
-            prefix: self.cluster.clone(),
-            tls,
-        })
+        self.directory.etcd(&self.cluster)
     }
 
     pub(crate) fn clients_use_tls(&self) -> bool {
@@ -225,8 +221,8 @@ impl Config {
     }
 
     pub(crate) fn settings(&self) -> decant_core::api::config::Config {
-        let doors =
-            self.doors.as_ref().map(|doors| doors.pool(self.clients_use_tls())).unwrap_or_default();
+        let (front, tls) = (self.front.as_ref(), self.clients_use_tls());
+        let doors = self.doors.as_ref().map(|it| it.pool(tls)).or(front.map(|it| it.pool(tls)));
         let protocol = self.protocol.settings();
         let memory_bytes = self
             .memory_bytes
@@ -234,7 +230,8 @@ impl Config {
             .or_else(|| memory::available(Path::new("/")))
             .unwrap_or(protocol.memory_bytes);
         decant_core::api::config::Config {
-            doors,
+            doors: doors.unwrap_or_default(),
+            front: front.map(front::Front::layout),
             workers: self
                 .cores
                 .or(std::thread::available_parallelism().ok())
@@ -260,6 +257,30 @@ impl Config {
             *path = folder.join(&path);
         }
     }
+}
+
+impl Directory {
+    /// `None` with the embedded directory.
+    pub(crate) fn etcd(&self, cluster: &str) -> Option<EtcdOptions> {
+        let Directory { etcd, ca, certificate, key, embedded } = self.clone();
+        let tls = ca.zip(certificate).zip(key);
+        let tls = tls.map(|((ca, certificate), key)| EtcdTls { ca, certificate, key });
+        embedded.is_none().then(|| EtcdOptions { endpoints: etcd, prefix: cluster.into(), tls })
+    }
+}
+
+fn read(path: &Path) -> Result<String, ConfigError> {
+    decant_credentials::read_text(path).map_err(|why| ConfigError::Unreadable(path.into(), why))
+}
+
+fn from_toml<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
+    // The parser's own errors quote the line, which may hold a secret.
+    let document = toml::Deserializer::parse(text).map_err(|why| {
+        let before = why.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+        ConfigError::Syntax(before.matches('\n').count() + 1, why.message().to_owned())
+    })?;
+    serde_path_to_error::deserialize(document)
+        .map_err(|why| blame(&why.path().to_string(), why.inner().message()))
 }
 
 /// For a missing key, serde's path stops at the table and its message has the rest.

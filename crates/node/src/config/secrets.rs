@@ -228,7 +228,7 @@ impl Files {
         ]
     }
 
-    fn certificates(&self) -> Result<Certificates, ConfigError> {
+    pub(super) fn certificates(&self) -> Result<Certificates, ConfigError> {
         let certificate = |key, path, default| self.pem(CERTIFICATE, key, path, default);
         let private = |key, path, default| self.pem(PRIVATE_KEY, key, path, default);
         let peer = &self.peer_certificate;

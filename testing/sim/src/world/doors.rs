@@ -31,6 +31,13 @@ pub(super) struct Doors {
     learned: BTreeMap<DoorId, NodeId>,
 }
 
+#[cfg(test)]
+impl Doors {
+    pub(super) fn is_open(&self, door: DoorId, node: NodeId) -> bool {
+        self.open.contains_key(&(door, node))
+    }
+}
+
 fn pack(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("numbers can be encoded").into()
 }
@@ -42,6 +49,10 @@ fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> T {
 impl World {
     /// Whoever the network thinks has the door, or else whoever answers for it.
     fn route_to(&mut self, id: DoorId) -> Option<(NodeId, Host)> {
+        #[cfg(test)]
+        if self.plan.config.front.is_some() {
+            return self.route_through_front(id);
+        }
         let serves =
             |node| self.host_of(node).filter(|_| self.doors.open.contains_key(&(id, node)));
         let learned = self.doors.learned.get(&id).and_then(|&node| Some((node, serves(node)?)));

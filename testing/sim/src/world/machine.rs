@@ -139,7 +139,11 @@ impl World {
             name: name(host),
             disk: disk.id,
             zone: host.checked_rem(self.plan.zones).map(|zone| format!("z{zone}")),
-            peer_address: name(host),
+            peer_address: self
+                .plan
+                .config
+                .front
+                .map_or(name(host), |_| format!("10.1.0.{host}:7400")),
             admin_address: name(host),
             client_url: name(host),
             max_actors: 1_000_000,
@@ -315,6 +319,14 @@ impl World {
     fn perform(&mut self, host: Host, id: NodeId, action: Action) -> Verdict {
         self.detail(|| format!("n{host} -> {action:?}"));
         match action {
+            #[cfg(test)]
+            Action::Send { to, message } if self.front.has(to) => {
+                self.send_to_forwarder(id, to, message)
+            }
+            #[cfg(test)]
+            Action::Front(action) => self.steer_node(id, action),
+            #[cfg(not(test))]
+            Action::Front(_) => unreachable!("only stories have a front"),
             Action::Send { to, message } => self.send(id, to, message),
             Action::Link { node, .. } => self.link(id, node),
             Action::Unlink(node) => self.unlink(id, node),

@@ -5,6 +5,8 @@ mod connections;
 mod directory;
 mod disk;
 mod doors;
+#[cfg(test)]
+pub(crate) mod front;
 mod machine;
 mod network;
 mod objects;
@@ -70,6 +72,9 @@ pub(crate) enum Happening {
     Land(Option<(NodeId, TxnId)>, Txn),
     Watch(NodeId),
     Announced(NodeId, Ownership),
+    /// A pass of every forwarder.
+    #[cfg(test)]
+    Forward,
     Upstream(FlowId),
     Downstream(FlowId),
     Play(usize),
@@ -120,6 +125,8 @@ pub(crate) struct World {
     refusing: BTreeSet<NodeId>,
     sockets: Vec<Socket>,
     doors: doors::Doors,
+    #[cfg(test)]
+    pub(crate) front: front::Front,
     /// The machine of every node that ever ran.
     hosts: FxHashMap<NodeId, Host>,
     history: Arc<Mutex<History>>,
@@ -153,6 +160,8 @@ impl World {
             refusing: BTreeSet::new(),
             sockets: Vec::new(),
             doors: Default::default(),
+            #[cfg(test)]
+            front: Default::default(),
             hosts: FxHashMap::default(),
             history,
         }
@@ -237,6 +246,8 @@ impl World {
             Happening::Land(asker, txn) => self.land(asker, txn)?,
             Happening::Watch(node) => self.watch(node),
             Happening::Announced(node, ownership) => self.announced(node, ownership),
+            #[cfg(test)]
+            Happening::Forward => self.forward()?,
             Happening::Upstream(flow) => self.upstream(flow)?,
             Happening::Downstream(flow) => self.downstream(flow)?,
             Happening::Play(player) => self.play(player)?,

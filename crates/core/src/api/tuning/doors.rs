@@ -63,3 +63,5 @@ pub(crate) const SLOW_STEP: Duration = secs(3);
 pub(crate) const NOTABLE_CHANGE: f64 = 0.05;
 /// For how long a node's status tells that it has restored its routing.
 pub(crate) const REPAIR_SHOWN_FOR: Duration = secs(600);
+/// How long no packet must have come to a forwarder that has given the front up, before it may go.
+pub(crate) const FRONT_QUIET_TIME: Duration = secs(1);

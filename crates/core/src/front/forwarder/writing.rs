@@ -1,0 +1,93 @@
+//! A forwarder's writes to the front's record: to join, to claim, to leave, and to remove the dead.
+//!
+//! No write is repeated. Each tick works out afresh what the record should say.
+
+use super::address::Ebb;
+use super::{Ending, Forwarder, Order};
+use crate::api::directory::{FRONT, Outcome, Txn, TxnId};
+use crate::api::warning::Warning;
+use crate::cluster::front_record::FrontRecord;
+use crate::cluster::records;
+use crate::driver::Action;
+use crate::time::Instant;
+
+#[derive(Debug, Default)]
+pub(super) struct Writing {
+    submitted: u64,
+    /// The last write, until its outcome comes.
+    open: Option<FrontRecord>,
+}
+
+impl Forwarder {
+    pub(super) fn write_record(&mut self, now: Instant) {
+        if self.writing.open.is_some() {
+            return;
+        }
+        if !self.is_listed() {
+            let has_left = (self.order != Order::Stay).then_some(Ending::Left);
+            self.ending = has_left.or_else(|| self.conflict().map(Ending::Refused));
+        }
+        if self.ending.is_some() || !self.nodes.view.reachable {
+            return;
+        }
+        let mut next = if self.is_listed() { self.reviewed(now) } else { self.joined() };
+        if next != self.record {
+            next.version += 1;
+            // This expects the view's value, and not a peer's, which a recovered directory may lack.
+            let (expect, write) =
+                (self.nodes.view.entry(FRONT), records::entry(FRONT.into(), &next));
+            self.writing = Writing { submitted: self.writing.submitted + 1, open: Some(next) };
+            let txn = Txn { expect: vec![expect], write: vec![write] };
+            self.actions.push_back(Action::Directory(TxnId(self.writing.submitted), txn));
+        }
+    }
+
+    pub(super) fn take_outcome(&mut self, id: TxnId, outcome: &Outcome) {
+        let written = self.writing.open.take_if(|_| id.0 == self.writing.submitted);
+        written.iter().filter(|_| *outcome == Outcome::Won).for_each(|record| self.learn(record));
+    }
+
+    /// The layout can change only while no running machine has another.
+    fn conflict(&self) -> Option<String> {
+        let forwarders = self.record.forwarders.iter().filter(|it| it.address != self.me.address);
+        let forwarders = forwarders.map(|it| (&it.name, self.record.layout));
+        let nodes = self.nodes.listed().filter_map(|it| Some((&it.name, it.terms.front?)));
+        forwarders.chain(nodes).find_map(|(name, theirs)| self.layout.conflict(name, &theirs))
+    }
+
+    fn joined(&self) -> FrontRecord {
+        let mut next = FrontRecord { layout: self.layout, ..self.record.clone() };
+        // This process has that port, so an earlier run with the same address has ended.
+        for earlier in self.record.forwarders.iter().filter(|it| it.address == self.me.address) {
+            next.remove(earlier.id);
+        }
+        next.forwarders.push(self.me.clone());
+        next
+    }
+
+    fn reviewed(&mut self, now: Instant) -> FrontRecord {
+        let (mut next, me) = (self.record.clone(), self.me.id);
+        for other in self.record.forwarders.clone() {
+            if other.id != me && self.nodes.have_lost(other.id) {
+                next.remove(other.id);
+                self.warn(Warning::RemovingForwarder { name: other.name });
+            }
+        }
+        let is_fit = self.kernel.applied.seed.is_some() && self.repairs.problem(now).is_none();
+        // A holder that has yet to announce can hand the address back to its source.
+        let is_needed = (next.holder == Some(me)
+            && (next.source.is_none() || self.may_have_announced()))
+            || (next.source == Some(me) && self.ebb != Ebb::Quiet);
+        match self.order {
+            Order::Stay if next.is_vacant() && is_fit && self.nodes.grant_a_lease(now) => {
+                next.claim(me)
+            }
+            Order::Stay => {}
+            Order::Leave if is_needed => {
+                next.forwarders.iter_mut().for_each(|it| it.is_leaving |= it.id == me)
+            }
+            Order::Leave | Order::Abandon => next.remove(me),
+        }
+        next
+    }
+}

@@ -1,0 +1,58 @@
+//! A front: one public address that a [`Forwarder`] holds, with the doors in a tunnel behind it.
+//!
+//! A door moves as it does anywhere. Its target announces it by telling the forwarders, and its
+//! source is done once every forwarder sends the door's packets there.
+//!
+//! The address moves by the front's record:
+//!
+//! ```text
+//! (holder A) ─▶ (holder A, leaving) ─▶ (holder B, source A) ─▶ (holder B)
+//!            A is told to stop      B claims               A hears no packet any more
+//! ```
+//!
+//! A cloud moves an address at a moment that nobody is told, and lets only its present machine send
+//! from it. So while the record names two forwarders, nodes send each reply to both, and B announces
+//! only once all nodes do. Between the last two writes a move needs no directory.
+//!
+//! A forwarder that most nodes no longer hear is removed by another. It announces only while most
+//! nodes have heard it within the lease, which is shorter than that. See `docs/fronts.md`.
+
+mod announcement;
+mod backend;
+mod forwarder;
+mod kernel;
+mod nodes;
+
+pub(crate) use self::backend::Backend;
+pub use self::forwarder::{Ending, Forwarder};
+use crate::api::config::Identity;
+use crate::api::directory::FRONT;
+use crate::api::front::FrontStatus;
+use crate::cluster::front_record::FrontRecord;
+use crate::context::Context;
+use crate::driver::Action;
+use crate::ids::NodeId;
+
+pub(crate) fn status(cx: &Context) -> Option<FrontStatus> {
+    let layout = cx.config.front?;
+    let record = cx.view.value(FRONT).unwrap_or(FrontRecord::new(layout, 0));
+    Some(FrontStatus {
+        address: layout.address,
+        forwarders: record.forwarders.iter().map(|it| it.name.clone()).collect(),
+        holder: record.name(record.holder),
+        moving_from: record.name(record.source),
+    })
+}
+
+/// A node's end of the tunnel.
+fn host_of(node: &Identity) -> Option<std::net::Ipv4Addr> {
+    node.peer_address.parse().ok().map(|address: std::net::SocketAddrV4| *address.ip())
+}
+
+/// Links to the forwarders that `new` adds, and drops the links to those that it removes.
+fn relink(me: NodeId, old: &FrontRecord, new: &FrontRecord) -> Vec<Action> {
+    let gone = old.forwarders.iter().filter(|it| it.id != me && new.listing(it.id).is_none());
+    let come = new.forwarders.iter().filter(|it| it.id != me && old.listing(it.id).is_none());
+    let links = come.map(|it| Action::Link { node: it.id, address: it.address.to_string() });
+    gone.map(|it| Action::Unlink(it.id)).chain(links).collect()
+}

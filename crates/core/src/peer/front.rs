@@ -1,0 +1,48 @@
+//! What nodes and forwarders say to each other. Reports are whole and are repeated, so any may be lost.
+
+use std::net::Ipv4Addr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::door::Ownership;
+use crate::cluster::front_record::FrontRecord;
+use crate::ids::{Generation, NodeId};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum FrontMessage {
+    FromNode(Box<NodeReport>),
+    FromForwarder(Box<ForwarderReport>),
+    /// From the source of a door's move: does the forwarder send the door's packets to the target?
+    Probe(Ownership),
+    /// With the reason why not, if it doesn't.
+    Probed(Ownership, Option<String>),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    /// The newest that the node knows, for a forwarder that lacks the directory.
+    pub(crate) record: FrontRecord,
+    /// Whether the node's kernel sends replies as that record says.
+    pub(crate) is_steered: bool,
+    /// The node's end of the tunnel.
+    pub(crate) host: Ipv4Addr,
+    /// The doors whose packets should come to it.
+    pub(crate) doors: Vec<Ownership>,
+    /// The forwarders that it hasn't heard for the failure timeout.
+    pub(crate) silent: Vec<NodeId>,
+    /// The receiver's last `sent_at`.
+    pub(crate) echo: Option<u64>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ForwarderReport {
+    /// The newest that the forwarder knows, for a peer that lacks the directory.
+    pub(crate) record: FrontRecord,
+    /// Microseconds by the sender's monotonic clock.
+    pub(crate) sent_at: u64,
+    /// The generation at which it has taken the address.
+    pub(crate) announced: Option<Generation>,
+    /// What an operator must know of it. A forwarder has no admin API, so a node shows these.
+    pub(crate) problem: Option<String>,
+    pub(crate) warning: Option<String>,
+}

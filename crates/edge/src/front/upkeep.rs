@@ -1,0 +1,119 @@
+//! Brings the kernel in line with a [`Steering`], and restores whatever goes missing afterwards.
+
+use std::{collections::BTreeMap, io, net::Ipv4Addr};
+
+use decant_core::api::front::{Layout, Steering};
+
+use super::{device_name, ruleset};
+use crate::{
+    FrontConfig,
+    doors::cannot,
+    kernel::{
+        netlink::Route,
+        nftables,
+        tunnel::{self, Network},
+    },
+};
+
+/// The rules that were loaded last.
+struct Loaded {
+    script: String,
+    /// How `nft` listed them then.
+    listing: String,
+    /// The device that they were loaded for.
+    device: u32,
+    /// When they were last seen to be whole.
+    generation: u32,
+}
+
+pub(super) struct Upkeep {
+    config: FrontConfig,
+    loaded: Option<Loaded>,
+    routes: BTreeMap<Network, Route>,
+}
+
+impl Upkeep {
+    pub(super) fn new(config: FrontConfig) -> Self {
+        Self { config, loaded: None, routes: BTreeMap::new() }
+    }
+
+    /// Changes what differs from the last steering.
+    pub(super) fn apply(&mut self, steering: &Steering) -> io::Result<()> {
+        let layout = &self.config.layout;
+        let device = tunnel::add_device(&device_name(layout), layout.tunnel_port)
+            .map_err(cannot("make the tunnel"))?;
+        let script = ruleset::script(&self.config, steering, tunnel::forwards("all")?);
+        if self.loaded.as_ref().is_none_or(|it| it.script != script || it.device != device) {
+            let has_tables = self.loaded.take().is_some_and(|it| it.device == device);
+            let reset = if has_tables { String::new() } else { ruleset::reset(layout) };
+            nftables::run(&(reset + &script))?;
+            let (generation, listing) = (nftables::generation()?, ruleset::listing()?);
+            self.loaded = Some(Loaded { script, listing, device, generation });
+        }
+        // The port opens only now that the rules guard it.
+        tunnel::set_up(device, self.config.mtu).map_err(cannot("open the tunnel's port"))?;
+        for (to, route) in self.wanted_routes(steering, device) {
+            if self.routes.get(&to) != Some(&route) {
+                tunnel::set_route(to, route).map_err(cannot("set a route"))?;
+                self.routes.insert(to, route);
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks every part of the steering, and says whether any was missing.
+    pub(super) fn repair(&mut self, steering: &Steering) -> io::Result<bool> {
+        let before = self.has_its_rules()?.then(|| self.device());
+        if before.is_none() {
+            self.loaded = None;
+        }
+        self.apply(steering)?;
+        let mut was_missing = before != Some(self.device());
+        was_missing |= self.restore_routing().map_err(cannot("route packets into the tunnel"))?;
+        for (&to, &route) in &self.routes {
+            was_missing |= tunnel::restore_route(to, route).map_err(cannot("set a route"))?;
+        }
+        Ok(was_missing)
+    }
+
+    fn device(&self) -> u32 {
+        self.loaded.as_ref().expect("the rules are loaded").device
+    }
+
+    fn has_its_rules(&mut self) -> io::Result<bool> {
+        let Some(loaded) = &mut self.loaded else { return Ok(false) };
+        let generation = nftables::generation()?;
+        Ok(std::mem::replace(&mut loaded.generation, generation) == generation
+            || ruleset::listing().is_ok_and(|listing| listing == loaded.listing))
+    }
+
+    fn restore_routing(&self) -> io::Result<bool> {
+        let layout = &self.config.layout;
+        let doors = (layout.network, Layout::PREFIX);
+        Ok(match &self.config.outside {
+            None => {
+                tunnel::route_packets_from(doors)?
+                    | tunnel::route_packets_to((layout.copy_hop(), 32))?
+            }
+            Some(outside) => {
+                tunnel::route_packets_to(doors)?
+                    | tunnel::add_address(self.device(), layout.prober())?
+                    | tunnel::enable_forwarding(&outside.interface)?
+                    | tunnel::enable_forwarding(&device_name(layout))?
+            }
+        })
+    }
+
+    fn wanted_routes(&self, steering: &Steering, device: u32) -> Vec<(Network, Route)> {
+        let from = self.config.host;
+        let route = |to: Option<Ipv4Addr>| {
+            to.map_or(Route::Discard, |to| Route::Tunnel { device, from, to })
+        };
+        let replies = [
+            ((self.config.layout.copy_hop(), 32), route(steering.second_exit)),
+            ((Ipv4Addr::UNSPECIFIED, 0), route(steering.exit)),
+        ];
+        let doors = steering.owners.iter().map(|(door, to)| ((*door.0.ip(), 32), route(Some(*to))));
+        replies.into_iter().chain(doors).collect()
+    }
+}

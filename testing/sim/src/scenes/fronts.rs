@@ -1,0 +1,228 @@
+//! Doors behind one public address, while nodes and forwarders come, go and fail.
+
+use decant_core::ForwarderEnding;
+use decant_core::api::front::{Hash, Layout};
+use decant_core::api::operator::{Command, Phase};
+
+use super::stage::{SAVED, tell_with};
+use crate::agenda::{Micros, SECOND};
+use crate::check::{Verdict, ensure};
+use crate::game::Deed;
+use crate::world::World;
+
+fn layout() -> Layout {
+    let (address, network) = ("203.0.113.1:443".parse().unwrap(), [198, 18, 0, 0].into());
+    Layout { address, network, doors: 10, tunnel_port: 7401, hash: Hash::Jhash }
+}
+
+/// Tells a story with two forwarders, the first of which holds the address. Unless the story says
+/// otherwise, no door may be out of reach at any moment.
+fn tell(story: fn(&mut World, [usize; 2]) -> Verdict) {
+    tell_with(
+        |plan| {
+            plan.config.front = Some(layout());
+            plan.config.doors.doors = layout().all_doors().collect();
+        },
+        |world| {
+            (0..2).for_each(|_| _ = world.add_forwarder(layout()));
+            world.run_for(2 * SECOND)?;
+            world.until_whole()?;
+            let holder = world.front.at.expect("the front is whole");
+            story(world, [holder, 1 - holder])?;
+            world.front.must_be_whole = false;
+            Ok(())
+        },
+    );
+}
+
+impl World {
+    fn until_whole(&mut self) -> Verdict {
+        self.front.must_be_whole = false;
+        self.until("a way to every door", |world| world.door_out_of_reach().is_none())?;
+        self.front.must_be_whole = true;
+        Ok(())
+    }
+
+    fn tell_to_leave(&mut self, forwarder: usize) {
+        self.front.machines[forwarder].process.as_mut().expect("it runs").leave();
+    }
+
+    fn until_left(&mut self, forwarder: usize) -> Verdict {
+        self.until("its end", |world| {
+            world.front.machines[forwarder].ending == Some(ForwarderEnding::Left)
+        })
+    }
+
+    fn expect_to_stay(&mut self, forwarder: usize, span: Micros, reason: &str) -> Verdict {
+        self.run_for(span)?;
+        let obstacle = self.front.machines[forwarder].process.as_ref().and_then(|it| it.obstacle());
+        ensure!(
+            obstacle.as_ref().is_some_and(|it| it.contains(reason)),
+            Progress,
+            "it says {obstacle:?}"
+        );
+        Ok(())
+    }
+
+    fn cut_all_from_the_directory(&mut self, span: Micros) {
+        let until = self.now() + span;
+        self.running().into_iter().for_each(|host| self.cut_directory(host, until));
+        self.front.machines.iter_mut().for_each(|it| it.no_directory_until = until);
+    }
+}
+
+#[test]
+fn no_door_is_ever_out_of_reach_while_nodes_drain_and_forwarders_are_replaced() {
+    tell(|world, _| {
+        let seat = world.sit(SAVED)?;
+        for node in [1, 2] {
+            let holder = world.front.at.expect("the front is whole");
+            world.order_drain(node, Command::Drain);
+            world.add_forwarder(layout());
+            let pause = world.rng.u64(..SECOND);
+            world.run_for(pause)?;
+            world.tell_to_leave(holder);
+            world.until_safe(node, 20 * SECOND)?;
+            world.until_left(holder)?;
+            world.ask(seat, Deed::Nothing)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_drain_is_not_safe_until_even_a_forwarder_in_reserve_has_the_new_owners() {
+    tell(|world, [_, reserve]| {
+        world.front.machines[reserve].slow_kernel_until = world.now() + 10 * SECOND;
+        world.order_drain(1, Command::Drain);
+        world.run_for(9 * SECOND)?;
+        let drain = world.drain_status(1)?;
+        let says_why = drain
+            .blocked
+            .as_ref()
+            .is_some_and(|it| it.contains(&format!("f{reserve} doesn't send")));
+        ensure!(says_why && !drain.safe, Undisturbed, "{drain:?}");
+        world.until_safe(1, 20 * SECOND).map(drop)
+    });
+}
+
+#[test]
+fn a_door_that_has_begun_to_move_arrives_without_the_directory() {
+    tell(|world, _| {
+        while world.status(1)?.connections == 0 {
+            world.sit(SAVED)?;
+        }
+        world.order(1, Command::Park(Phase::Sockets));
+        world.order_drain(1, Command::Drain);
+        world.wait_until("no batch is parked", |world| {
+            Ok(world.status(1)?.parked.is_none().then(String::new))
+        })?;
+        world.cut_all_from_the_directory(10 * SECOND);
+        world.order(1, Command::Unpark);
+        world.run_for(5 * SECOND)?;
+        let moves = world.status(1)?.moves;
+        ensure!(moves.iter().any(|it| it.step.ends_with("443 settling")), Progress, "{moves:?}");
+        world.until_safe(1, 40 * SECOND).map(drop)
+    });
+}
+
+#[test]
+fn a_forwarder_stays_while_the_cloud_still_sends_it_the_address() {
+    tell(|world, [holder, _]| {
+        world.front.cloud_lag = 10 * SECOND;
+        world.tell_to_leave(holder);
+        world.expect_to_stay(holder, 8 * SECOND, "the network still sends")?;
+        world.until_left(holder)
+    });
+}
+
+#[test]
+fn the_last_forwarder_waits_for_another() {
+    tell(|world, [holder, reserve]| {
+        world.tell_to_leave(reserve);
+        world.tell_to_leave(holder);
+        world.expect_to_stay(holder, 10 * SECOND, "no other forwarder")?;
+        world.add_forwarder(layout());
+        world.until_left(holder)
+    });
+}
+
+#[test]
+fn a_forwarder_that_is_stopped_while_it_takes_the_address_drops_no_packet() {
+    tell(|world, [holder, reserve]| {
+        world.tell_to_leave(holder);
+        let pause = world.rng.u64(..SECOND / 2);
+        world.run_for(pause)?;
+        world.tell_to_leave(reserve);
+        world.run_for(3 * SECOND)?;
+        world.add_forwarder(layout());
+        world.until_left(holder)?;
+        world.until_left(reserve)
+    });
+}
+
+#[test]
+fn an_outage_of_the_directory_at_any_step_of_the_addresses_move_only_delays_it() {
+    tell(|world, [holder, _]| {
+        world.tell_to_leave(holder);
+        let pause = world.rng.u64(..SECOND / 2);
+        world.run_for(pause)?;
+        world.cut_all_from_the_directory(10 * SECOND);
+        world.expect_to_stay(holder, 9 * SECOND, "the directory")?;
+        world.until_left(holder)
+    });
+}
+
+#[test]
+fn a_holder_that_dies_or_loses_the_nodes_is_replaced() {
+    tell(|world, [holder, reserve]| {
+        world.front.machines[holder].process = None;
+        world.until_whole()?;
+        world.add_forwarder(layout());
+        world.front.machines[reserve].no_links_until = Micros::MAX;
+        world.until_whole()
+    });
+}
+
+#[test]
+fn the_address_returns_to_its_source_if_its_taker_dies() {
+    tell(|world, [holder, reserve]| {
+        world.tell_to_leave(holder);
+        world.until("the address", |world| world.front.at == Some(reserve))?;
+        world.front.machines[reserve].process = None;
+        world.until_whole()
+    });
+}
+
+#[test]
+fn a_forwarder_that_hears_nobody_takes_nothing_and_holds_no_drain_up() {
+    tell(|world, [_, reserve]| {
+        world.front.machines[reserve].no_links_until = Micros::MAX;
+        world.order_drain(1, Command::Drain);
+        world.until_safe(1, 20 * SECOND).map(drop)
+    });
+}
+
+#[test]
+fn a_holder_that_was_frozen_does_not_take_the_address_back() {
+    tell(|world, [holder, _]| {
+        world.front.must_be_whole = false;
+        world.front.machines[holder].paused_until = world.now() + 40 * SECOND;
+        world.run_for(10 * SECOND)?;
+        world.front.must_be_whole = true;
+        world.run_for(35 * SECOND)?;
+        let ending = &world.front.machines[holder].ending;
+        ensure!(*ending == Some(ForwarderEnding::Removed), Progress, "it ends with {ending:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_forwarder_with_other_doors_is_refused() {
+    tell(|world, _| {
+        let stranger = world.add_forwarder(Layout { doors: 11, ..layout() });
+        world.until("its refusal", |world| {
+            matches!(world.front.machines[stranger].ending, Some(ForwarderEnding::Refused(_)))
+        })
+    });
+}
