@@ -49,6 +49,13 @@ pub fn play_part(game: fn(u32) -> decant::Game) -> Option<ExitCode> {
             let game = game::with_test_actors(game(argument(2)?.parse().ok()?));
             Some(exit_code(game.run(argument(4)?).map_err(Into::into)))
         }
+        "forward" => {
+            name(c"decant-forward");
+            let config = decant_node::ForwarderConfig::load(argument(3)?.as_ref());
+            Some(exit_code(
+                config.map_err(Into::into).and_then(|it| Ok(decant_node::forward(&it)?)),
+            ))
+        }
         load::GENERATOR_FLAG => {
             name(c"decant-load");
             Some(load::generate())

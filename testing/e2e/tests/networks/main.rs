@@ -4,6 +4,9 @@
 //! runs the tests that are ignored here because they are slow.
 
 mod addresses;
+mod aws;
+mod browser;
+mod fronts;
 mod link;
 mod players;
 mod real_links;

@@ -58,6 +58,11 @@ impl Players {
         Ok(Self(players))
     }
 
+    /// Forgets the players with these names.
+    pub(crate) fn dismiss(&mut self, names: &[String]) {
+        self.0.retain(|player| !names.contains(&player.name));
+    }
+
     /// Checks that every player is unharmed, and has moved this often or more.
     pub(crate) fn finish(mut self, least_moves: usize) -> Result<()> {
         self.0.iter_mut().for_each(|player| player.process.0.stdin = None);

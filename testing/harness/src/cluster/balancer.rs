@@ -55,7 +55,10 @@ impl Balancer {
         let ends_tls = match plan.network {
             NetworkKind::Haproxy => true,
             NetworkKind::HaproxyPassthrough => false,
-            NetworkKind::Best | NetworkKind::NoDoors | NetworkKind::Loopback => return Ok(None),
+            NetworkKind::Best
+            | NetworkKind::Front
+            | NetworkKind::NoDoors
+            | NetworkKind::Loopback => return Ok(None),
         };
         let notice_ms = plan.balancer_notice_s.map_or(NOTICE_MS, |notice| i64::from(notice) * 1000);
         let (quotas, processes) = Default::default();

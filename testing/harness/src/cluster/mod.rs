@@ -18,6 +18,7 @@ mod cores;
 mod delay;
 mod directory;
 mod disk;
+mod front;
 mod host;
 mod lag;
 mod machines;
@@ -35,7 +36,7 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
     process::Command,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
@@ -53,6 +54,7 @@ pub use self::{
     cores::go_before_the_nodes,
     directory::{Directory, etcd_command, etcd_endpoints},
     disk::{Disk, DiskImage, data_root, is_memory, used_bytes},
+    front::Forwarder,
     host::{Daemon, Host, Machines},
     lag::Lag,
     namespace::Namespace,
@@ -88,6 +90,10 @@ pub struct Plan {
     pub store_delay: Duration,
     /// What joins them.
     pub network: NetworkKind,
+    /// With a front, the program that has the command `forward`, if the game's binary hasn't.
+    pub decant: Option<PathBuf>,
+    /// With a front, how many forwarders start.
+    pub forwarders: usize,
     /// How many seconds a load balancer's health checks take to fail a node, if not as published.
     pub balancer_notice_s: Option<u16>,
     /// The round trip of clients that connect from a [`Cluster::client_address`].
@@ -129,6 +135,8 @@ pub enum NetworkKind {
     Best,
     /// The same without doors, as where addresses can't move. Clients get handovers.
     NoDoors,
+    /// One address that forwarders hold, behind a router that drops foreign sources. Sockets move.
+    Front,
     /// One URL, at which HAProxy ends TLS. Clients get handovers through it.
     Haproxy,
     /// The same with TLS passed through to the nodes.
@@ -155,6 +163,8 @@ impl Plan {
             store: StoreKind::Folder,
             store_delay: Duration::ZERO,
             network: NetworkKind::Best,
+            decant: None,
+            forwarders: 2,
             balancer_notice_s: None,
             client_round_trip: Duration::ZERO,
             streams: 0,
@@ -183,6 +193,8 @@ impl Plan {
 /// A running cluster. Dropping it ends every process and deletes every file.
 pub struct Cluster {
     machines: Mutex<Vec<Arc<Mutex<Machine>>>>,
+    forwarders: Mutex<Vec<Forwarder>>,
+    forwarders_made: AtomicUsize,
     directory: Directory,
     balancer: Option<Balancer>,
     store: Store,
@@ -214,6 +226,7 @@ impl Cluster {
         let names: Vec<_> = hosts
             .chain(doors.clone())
             .chain([network.balancer()])
+            .chain((plan.network == NetworkKind::Front).then(|| network.door(0)))
             .map(|ip| ip.to_string())
             .collect();
         let credentials = Credentials::generate(&names)?;
@@ -240,6 +253,8 @@ impl Cluster {
         let round_trip = plan.client_round_trip;
         let cluster = Self {
             machines: Mutex::default(),
+            forwarders: Mutex::default(),
+            forwarders_made: AtomicUsize::new(0),
             directory,
             balancer,
             store,
@@ -251,6 +266,9 @@ impl Cluster {
             site,
             born: std::time::Instant::now(),
         };
+        if cluster.front_address().is_some() {
+            cluster.start_front()?;
+        }
         cluster.add(cluster.plan.nodes)?;
         cluster.enter()?;
         Ok(cluster)
@@ -294,7 +312,7 @@ impl Cluster {
 
     /// Whether drains move sockets. If not, clients get handovers.
     pub fn moves_sockets(&self) -> bool {
-        !self.doors.is_empty()
+        !self.doors.is_empty() || self.front_address().is_some()
     }
 
     /// Whether the cluster runs without the network namespaces that cuts and socket moves need. If
@@ -314,8 +332,8 @@ impl Cluster {
 
     /// Where clients should connect: the load balancer or the doors, or else the running nodes.
     pub fn door_addresses(&self) -> Vec<SocketAddr> {
-        if let Some(balancer) = &self.balancer {
-            return vec![balancer.address()];
+        if let Some(only) = self.balancer.as_ref().map(Balancer::address).or(self.front_address()) {
+            return vec![only];
         }
         if self.moves_sockets() {
             return self.doors.iter().map(|door| (*door, DOOR_PORT).into()).collect();
@@ -339,7 +357,9 @@ impl Cluster {
     /// Behind a load balancer or with a round trip, one of a few dozen addresses that clients can
     /// connect from.
     pub fn client_address(&self, number: usize) -> Option<Ipv4Addr> {
-        let matters = self.balancer.is_some() || !self.plan.client_round_trip.is_zero();
+        let matters = self.balancer.is_some()
+            || self.front_address().is_some()
+            || !self.plan.client_round_trip.is_zero();
         matters.then(|| self.site.network.client(number))
     }
 

@@ -34,6 +34,9 @@ const CLIENT_ADDRESSES: usize = 32;
 /// On a bridged network, no packet leaves a client's socket that has this mark.
 pub const SILENCE_MARK: u32 = 0x0dec;
 
+/// The subnets of forwarders, to which the outside routes.
+const FORWARDERS: &str = "10.78.0.0/16";
+
 /// The bridge's port for the outside. A node's port has the node's name.
 const OUTSIDE: &str = "outside";
 const OUTSIDE_MAC: &str = "02:00:00:01:00:00";
@@ -153,6 +156,7 @@ impl Network {
         let (port, namespace) = (super::name(number), Namespace::create(1 << 15)?);
         let mut script = format!("addr add {}/16 dev eth0\n", self.node(number));
         script += "link set lo up\nlink set eth0 up\n";
+        script += &format!("route add {FORWARDERS} via {}\n", self.directory(0));
         for address in self.services() {
             script += &neighbour(address, OUTSIDE_MAC);
         }

@@ -121,6 +121,7 @@ impl Cluster {
         }
         let ready = statuses.iter().filter(|status| status.ready && status.drain.is_none());
         let ready: Vec<_> = ready.map(|status| status.name.as_str()).collect();
+        self.check_front()?;
         self.balancer.iter().try_for_each(|balancer| balancer.check_uses(&ready))
     }
 

@@ -42,6 +42,15 @@ impl Cluster {
         self.plan = self.plan.clone().with(settings);
     }
 
+    pub(super) fn directory_settings(&self) -> Table {
+        match self.plan.directory {
+            DirectoryKind::Etcd => toml! { directory.etcd = (self.directory.endpoints()) },
+            DirectoryKind::Embedded => {
+                toml! { directory.embedded = (self.directory.address(0).to_string()) }
+            }
+        }
+    }
+
     /// Writes the file for this node, and returns its path.
     pub(super) fn configure(&self, number: usize, own: &Table) -> Result<PathBuf> {
         let (name, host) = (name(number), self.site.network.node(number));
@@ -57,13 +66,7 @@ impl Cluster {
             protocol.replicas = (if self.plan.nodes < 3 { 1 } else { 3 })
             protocol.commit_interval_us = (commit_interval_us(self.plan.nodes))
         };
-        let directory = match self.plan.directory {
-            DirectoryKind::Etcd => toml! { directory.etcd = (self.directory.endpoints()) },
-            DirectoryKind::Embedded => {
-                toml! { directory.embedded = (self.directory.address(0).to_string()) }
-            }
-        };
-        merge(&mut settings, directory);
+        merge(&mut settings, self.directory_settings());
         merge(&mut settings, self.store.settings(&self.credentials_dir()));
         if let Some(zone) = number.checked_rem(self.plan.zones) {
             settings.insert("zone".into(), format!("z{zone}").into());
@@ -71,7 +74,9 @@ impl Cluster {
         if !self.plan.keeps_cordons {
             settings.insert("supervised".into(), false.into());
         }
-        if self.moves_sockets() {
+        if let Some(front) = self.front_settings() {
+            merge(&mut settings, front);
+        } else if self.moves_sockets() {
             let addresses: Vec<_> = self.doors.iter().map(ToString::to_string).collect();
             let doors = toml! {
                 doors.interface = "eth0"

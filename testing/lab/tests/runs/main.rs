@@ -145,6 +145,16 @@ fn actors_and_clients_that_come_and_go_cause_no_error() {
     assert!(report.streams.logins > 10, "{:?}", report.streams);
 }
 
+#[test]
+fn through_a_front_a_drain_hands_no_client_over() {
+    let report = run::run(small_with(DRAIN), &options(NetworkKind::Front)).unwrap();
+    assert!(report.passed, "{report}");
+    if decant_harness::cluster::Namespace::create(0).is_err() {
+        return decant_harness::say_skipped("a front needs network namespaces, so run it as root");
+    }
+    assert_eq!((report.streams.handovers, report.streams.resumes), (0, 0));
+}
+
 /// Returning clients hold nearly all of their block's players, so that each player has many.
 const RETURNING: &str = r#"
 [[actors]]
