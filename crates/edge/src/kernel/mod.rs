@@ -7,9 +7,11 @@
 
 pub(crate) mod arp;
 pub(crate) mod netlink;
+pub(crate) mod nftables;
 pub(crate) mod repair;
 pub(crate) mod sockets;
 mod syscalls;
 pub(crate) mod tap;
+pub(crate) mod tunnel;
 
 pub(crate) use syscalls::{grow_file_table, quiet_for, sending, wait_for_packets_in_flight};
