@@ -53,7 +53,8 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another. *Superseded.*
 - [Silence](silence.md): why a client asks the cluster before it leaves a silent node, and what a handover overlaps.
 - [Access](access.md): what strangers and subjects may cost, tokens that expire, and OIDC. *Partly superseded.*
-- [Credit](credit.md): paying for output before it is queued, and where a backlog waits.
+- [Credit](credit.md): paying for output before it is queued, and where a backlog waits. *Partly superseded.*
+- [Flow control](flow-control.md): windows, credit and retention, in place of guessing who is slow.
 - [How access ends](access-ends.md): expired tokens, passes for handovers, and revoked keys.
 - [Hung turns](hung-turns.md): how players are kept from using up a node's threads.
 - [The typed API](typed-api.md): the shape of the library that a game links. *Partly superseded.*

@@ -1,6 +1,6 @@
 # Letters waited eight seconds, since the call for them was lost
 
-**This is a known issue.** It is a delay, and nothing is lost.
+It was a delay, and nothing was lost.
 
 **How it showed.** The simulator found it: seed 51006511, at 4a739749, whose pool for mail has one byte. A letter ran only after the cluster had seemed at rest.
 
@@ -8,6 +8,6 @@
 The writer then repeats just its newest letter. While the pool is full, the waiting line keeps that out for `LONGEST_RESEND`, since it awaits an earlier one, and it doesn't call again. Here one repeat came 80 ms before that ended,
 and the next 4 s later. With two seconds more of patience, tried only to confirm this, the letter ran by itself, 7.9 s after it was first sent, and the seed passed.
 
-**Why it isn't fixed.** No fix was tried. The line could call again when a repeat comes from a sender that it has called.
+**The fix.** The line calls again when such a repeat comes.
 
-**The test** is `known_issue_letters_whose_call_back_was_lost_in_a_move_are_soon_sent_again`, in `testing/sim/tests/seeds.rs`. It replays that seed, so a change to the protocol may need a new one.
+**The test** is `a_writer_that_probes_after_its_call_is_called_again`, in `host/actors/credit.rs`.

@@ -1,5 +1,7 @@
 # The simulator's judge took a dropped spare for a connection that had ended
 
+*Superseded by [flow control](flow-control.md): no ping of a library waits behind a message any more.*
+
 **How it showed.** Seed 40002137 failed with "p0's connection through a door ended". The system had done nothing wrong.
 
 **The cause.** That seed allows a connection 150 bytes of waiting messages. A player's messages waited during an outage of the directory, so its door stopped reading, and its next ping had no answer. The library dialled a spare, heard there that its node

@@ -1,5 +1,7 @@
 # Credit
 
+*Partly superseded by [flow control](flow-control.md).*
+
 ## The problem
 
 One account, within every limit, took a node from 40 MB to 3.6 GB with a single resume of 64 channels, and four such resumes took a cluster down.

@@ -61,18 +61,6 @@ fn known_issue_a_client_whose_socket_waits_at_a_hold_point_is_not_taken_for_away
     may_show(50_006_285, "for away");
 }
 
-/// The call goes to the writer's former owner, and the next resend that gets in is eight seconds later.
-#[test]
-fn known_issue_letters_whose_call_back_was_lost_in_a_move_are_soon_sent_again() {
-    may_show(51_006_511, "only when it was woken");
-}
-
-/// The player keeps its connection. What it hangs up is the spare that it has dialled.
-#[test]
-fn known_issue_a_simulated_ping_does_not_wait_behind_a_message_that_found_no_room() {
-    may_show(51_009_078, "connection through a door ended");
-}
-
 #[test]
 fn the_first_shard_survives_a_trim_during_the_founding() {
     keeps_every_promise(100, |seed| {

@@ -71,6 +71,11 @@ impl<C: Clone> WaitingLine<C> {
         place.call = call;
     }
 
+    /// Notes that a sender has not heard its call.
+    pub(crate) fn call_again(&mut self, origin: Origin) {
+        self.places.entry(origin).and_modify(|it| it.called_at = None);
+    }
+
     /// Sets `room` aside for the first in line, but for no message above `largest`, and returns whom
     /// to call. One whose message isn't awaited leaves the line. It is called too, for those that followed.
     pub(crate) fn call(

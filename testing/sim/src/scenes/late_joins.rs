@@ -103,3 +103,27 @@ fn a_join_does_not_wait_behind_messages_for_another_actor() {
         Ok(())
     });
 }
+
+#[test]
+fn a_session_does_not_expire_while_the_repeat_of_its_join_is_behind_other_work() {
+    let adjust = |plan: &mut Plan| {
+        short_timeout(plan);
+        plan.turn_time = Some(SECOND / 20);
+    };
+    tell_with(adjust, |world| {
+        world.place(SAVED, 1)?;
+        let (busy, player) = (world.sit_at(1, SAVED)?, world.sit(SAVED)?.player);
+        world.stop_reading(player, true);
+        let (before, seat) = (joins(world), world.try_to_sit(player, SAVED)?);
+        world.until("the admission", |world| joins(world) > before)?;
+        world.cut_connections(player)?;
+        world.run_for(SECOND)?;
+        (0..500).try_for_each(|_| world.send_from(busy, Deed::Nothing))?;
+        world.run_for(SECOND)?;
+        world.player_returns(player)?;
+        world.run_for(4 * TIMEOUT)?;
+        let code = world.closing_code(seat);
+        ensure!(code.is_none(), Undisturbed, "the session was closed as {code:?}");
+        world.ask(seat, Deed::Nothing)
+    });
+}

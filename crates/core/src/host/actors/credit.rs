@@ -87,8 +87,11 @@ impl Credit {
             self.draw_mail(tuning, account);
         } else {
             self.listed.extend(account.lines.is_none().then_some(envelope.to));
-            account.lines.get_or_insert_default()[backlog]
-                .turn_away(message, Call::to(cx, envelope));
+            let line = &mut account.lines.get_or_insert_default()[backlog];
+            line.turn_away(message, Call::to(cx, envelope));
+            if matches!(envelope.mail, Mail::Letter { is_probe: true, .. }) {
+                line.call_again(message.origin);
+            }
         }
         admits
     }
@@ -259,5 +262,53 @@ impl Actors {
             let mut outputs = self.credit.call_back(cx, slot);
             log.hold(cx, slot.last_batch.max(shard.hold()), &mut outputs);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_wire::{Address, Message};
+
+    use super::*;
+    use crate::actor::Actor;
+    use crate::api::config::{Config, Identity};
+    use crate::ids::{Generation, Index, Life, NodeId};
+    use crate::mail::{Content, Letter};
+    use crate::time::{Instant, Now, WallTime};
+
+    /// The first call may have gone to the writer's former owner.
+    #[test]
+    fn a_writer_that_probes_after_its_call_is_called_again() {
+        let mut config = Config::default();
+        (config.tuning.credit.allowance_bytes, config.tuning.credit.mail_pool_bytes) = (0, 1);
+        let now = Now { instant: Instant(1), wall: WallTime(0) };
+        let cx = &Context::new(config, Identity::for_test(NodeId(1)), 0, now);
+        let to: Address = "hero/bob".parse().unwrap();
+        let (actor, snapshot) = Actor::new(to.clone());
+        let (mut credit, slot) = (Credit::default(), &mut Slot::newborn(actor, snapshot, Index(0)));
+        let mut is_called_after = |seq, is_probe| {
+            let message = Message { name: "gift".into(), body: Default::default() };
+            let letter = Letter {
+                from: "hero/ann".parse().unwrap(),
+                stream: StreamId(1),
+                seq,
+                acked: 0,
+                content: Content::Tell(message, Life::default()),
+                instigator: Default::default(),
+                salvaged_from: None,
+            };
+            let (mail, others) = (Mail::Letter { to: to.clone(), letter, is_probe }, &mut 0);
+            let envelope =
+                Envelope { to: ActorId(1), via: NodeId(2), generation: Generation(1), mail };
+            credit.mail.draw(others, 1000);
+            assert!(!credit.admits(cx, slot, &envelope));
+            credit.mail.draw(others, 0);
+            !credit.call_back(cx, slot).is_empty()
+        };
+        let letters = [(1, false), (2, false), (2, true)];
+        assert_eq!(
+            letters.map(|(seq, is_probe)| is_called_after(seq, is_probe)),
+            [true, false, true]
+        );
     }
 }
