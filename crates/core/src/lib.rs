@@ -9,7 +9,6 @@ pub mod api;
 pub mod driver;
 pub mod ids;
 pub mod time;
-mod uptime;
 
 mod actor;
 mod backup;

@@ -6,7 +6,7 @@ use decant_layers::{faults, sources};
 const LAYERS: &[&[&str]] = &[
     &["time", "encoding"],
     &["ids"],
-    &["range_map", "pool", "uptime"],
+    &["range_map", "pool"],
     &["api"],
     &["mail", "cluster", "stored"],
     &["load", "actor", "requests"],

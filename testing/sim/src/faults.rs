@@ -70,7 +70,7 @@ pub enum Fault {
     LoseManyDisks,
     /// The kernel refuses some of the work on doors.
     DoorFailure,
-    /// A wall clock jumps, either way.
+    /// A wall clock jumps, either way. Now and then all of them do.
     ClockJump,
     /// A player loses its connection, vanishes or stops reading.
     PlayerTrouble,
@@ -306,7 +306,10 @@ impl World {
                 }
             }
             Fault::ClockJump => {
-                self.machines[host].wall_offset = self.rng.i64(-5_000_000..5_000_000)
+                let offset = self.rng.i64(-5_000_000..5_000_000);
+                for host in all.filter(|it| *it == host || offset % 3 == 0) {
+                    self.machines[host].wall_offset = offset;
+                }
             }
             Fault::PlayerTrouble => {
                 let player = self.rng.usize(..self.players.len());

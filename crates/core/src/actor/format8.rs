@@ -74,7 +74,8 @@ impl<'a> Entry<'a> {
             Self::LinesCleared(action) => New::LinesCleared(action),
             Self::RetryOrdered(only) => New::RetryOrdered(only),
             Self::Refused(session, attempt, why) => New::Refused(session, attempt, why),
-            Self::Anchor(anchor) => New::Anchor(recode(&anchor)?),
+            // An anchor changed no due time.
+            Self::Anchor(_anchor) => New::Postponed(WallTime(0), Duration::ZERO),
         })
     }
 }
@@ -121,6 +122,8 @@ pub(crate) struct RuntimeState {
     timers: BTreeMap<TimerId, Timer>,
     schedule: BTreeMap<Due, TimerId>,
     scheduled: u64,
+    #[serde(skip_serializing)]
+    #[expect(dead_code, reason = "it is only read past")]
     anchor: Option<Anchor>,
     effects: BTreeMap<EffectId, Effect>,
     tabs: Tabs,

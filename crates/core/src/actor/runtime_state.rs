@@ -25,7 +25,6 @@ use crate::encoding::stored;
 use crate::ids::{AddressKey, AskId, EffectId, Life, SessionId, TimerId};
 use crate::mail::{Content, Instigator, Letter, News, Outgoing};
 use crate::time::WallTime;
-use crate::uptime::Anchor;
 
 /// MessagePack's nil, the answer of a handler that gave none.
 const NIL: Bytes = Bytes::from_static(&[0xc0]);
@@ -81,8 +80,6 @@ pub(crate) struct RuntimeState {
     schedule: BTreeMap<Due, TimerId>,
     /// How many places it has given out.
     scheduled: u64,
-    /// Of the time that those agree with.
-    pub(super) anchor: Option<Anchor>,
     pub(super) effects: BTreeMap<EffectId, Effect>,
     /// The weight of the timers and effects that players have set off.
     pub(super) tabs: Tabs,
@@ -157,7 +154,6 @@ impl RuntimeState {
             timers: BTreeMap::new(),
             schedule: BTreeMap::new(),
             scheduled: 0,
-            anchor: None,
             effects: BTreeMap::new(),
             tabs: Tabs::default(),
             is_interrupted: false,
@@ -499,13 +495,8 @@ impl RuntimeState {
         self.reschedule();
     }
 
-    pub(super) fn has_timers(&self) -> bool {
-        !self.schedule.is_empty()
-    }
-
     /// Has every timer, and the deadline of every deferred ask, come this much later.
     pub(super) fn postpone(&mut self, now: WallTime, by: Duration) {
-        // If the clocks are set back again, the timers mustn't wait for them.
         self.time = self.time.max(now);
         self.timers.values_mut().for_each(|timer| timer.due.time = timer.due.time + by);
         self.deferred.values_mut().for_each(|ask| ask.0.time = ask.0.time + by);

@@ -18,7 +18,6 @@ use crate::encoding::{stored, take_stored};
 use crate::ids::{ActorId, BuildId, EffectId, Generation, Life, ParkedId, SessionId, TimerId};
 use crate::mail::{Attempt, Bearer, Content, Instigator, Letter, Origin, message_weight};
 use crate::time::WallTime;
-use crate::uptime::Anchor;
 
 /// The input of a turn. The mailbox has already dropped duplicates and messages that came out of
 /// order.
@@ -116,7 +115,8 @@ pub(crate) enum Entry<'a> {
     Runtime(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Another token holds the session now.
     Bearer(SessionId, Arc<Bearer>),
-    /// The actor's time has jumped ahead to this time, by this much, and so have its timers.
+    /// The actor's time has jumped ahead to this time, by this much, and so have its timers. Only format 8
+    /// wrote this.
     Postponed(WallTime, Duration),
     /// Other actors haven't gone back with it, and may long have forgotten its letters.
     Salvaged,
@@ -128,8 +128,6 @@ pub(crate) enum Entry<'a> {
     RetryOrdered(Option<ParkedId>),
     /// A join was refused.
     Refused(SessionId, Attempt, Failure),
-    /// The actor's timers agree with this time now.
-    Anchor(Anchor),
 }
 
 stored!(Entry<'a>, mark: *b"9", format_8: super::format8::Entry);

@@ -170,7 +170,7 @@ impl Host {
             slot.chores.load |= self.setup.saves_all && !slot.is_logged;
             slot.chores.load |= self.setup.is_alone_in_build && slot.may_have_turns_to_replay();
             if !slot.is_asleep() {
-                self.actors.look_ahead(cx, &self.shards, id);
+                self.actors.look_ahead(&self.shards, id);
             }
         }
         cx.wake_now();

@@ -117,16 +117,11 @@ impl Host {
         refuse(cx, log, refusal.into_iter().collect());
     }
 
-    /// Has each actor visited whose alarm is set for this time or an earlier one.
-    pub(crate) fn ring_until(&mut self, time: Instant) {
-        while let Some(id) = self.actors.pop_alarm(time) {
+    pub(super) fn ring_alarms(&mut self, cx: &mut Context) {
+        while let Some(id) = self.actors.pop_alarm(cx.clock.time()) {
             self.ring(id);
         }
-    }
-
-    pub(super) fn ring_alarms(&mut self, cx: &mut Context) {
-        self.ring_until(cx.now.instant);
-        let due = self.next_alarm();
+        let due = self.next_alarm(cx);
         if due != Instant::NEVER {
             // What the turn does can't leave before the log's next batch anyway.
             let by_the_wall = cx.now.wall + due.since(cx.now.instant);

@@ -98,8 +98,8 @@ impl Host {
         &self.setup.quarantined
     }
 
-    pub(crate) fn next_alarm(&self) -> Instant {
-        self.actors.agenda.next_alarm()
+    pub(crate) fn next_alarm(&self, cx: &Context) -> Instant {
+        self.actors.agenda.next_alarm().map_or(Instant::NEVER, |it| cx.clock.when(it))
     }
 
     /// Whether more turns will be logged within a moment.

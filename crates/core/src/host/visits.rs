@@ -21,7 +21,7 @@ use crate::mail::Outgoing;
 impl Host {
     /// Hands out as many visits as the workers have room for.
     pub(super) fn dispatch(&mut self, cx: &mut Context, log: &Log) {
-        let may_run = log.has_lease(cx) && !log.is_over_its_limit(cx) && !cx.is_time_held_back;
+        let may_run = log.has_lease(cx) && !log.is_over_its_limit(cx) && cx.clock.is_set();
         if may_run {
             self.actors.unblock(Obstacle::Log, Range::ALL);
         }
@@ -68,7 +68,6 @@ impl Host {
     fn visit(&mut self, cx: &mut Context, log: &Log, id: ActorId, lane: Lane, runs_turns: bool) {
         let deadline = log.lease_until().min(cx.after(START_WITHIN));
         let shard = self.shards.get(id).filter(|_| runs_turns);
-        let clock = self.actors.agenda.clock_of_sleeper(id);
         let room_for_letters = self.actors.room_for_letters(cx);
         let room_to_linger = self.actors.room_to_linger();
         let room_to_retain = self.actors.room_to_retain(cx, id);
@@ -76,9 +75,8 @@ impl Host {
         let mut visit = Visit {
             setup: self.setup.clone(),
             now: cx.now,
-            uptime: cx.uptime,
+            time: cx.clock.time(),
             seed: cx.random.u64(..),
-            clock,
             unsaved: slot.unsaved.as_ref().filter(|_| slot.actor.is_none()).cloned(),
             may_run_ahead: shard.is_some_and(|shard| matches!(shard.gate(), Gate::Open)),
             was_taken_back: slot.was_taken_back,
@@ -191,7 +189,7 @@ impl Host {
         self.storage.take_snapshot(parts!(self, cx, log), &self.setup, id, report);
         self.actors.call_back(cx, log, &self.shards, id);
         self.resends.catch_up(parts!(self, cx, log), id);
-        self.actors.look_ahead(cx, &self.shards, id);
+        self.actors.look_ahead(&self.shards, id);
         self.storage.note_if_idle(parts!(self, cx, log), id);
     }
 

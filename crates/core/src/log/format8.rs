@@ -53,10 +53,28 @@ enum Wake {
 }
 
 #[derive(Serialize, Deserialize)]
+#[expect(dead_code, reason = "the last two fields are only read past")]
 struct Sleep {
     due: Option<WallTime>,
     parked: u32,
     own_time: WallTime,
+    #[serde(skip_serializing)]
     wall_time: WallTime,
+    #[serde(skip_serializing)]
     anchor: Option<Anchor>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stored;
+
+    #[test]
+    fn a_sleeper_keeps_its_due_time_and_its_own_time() {
+        // Due at 90, with 2 inputs parked. It fell asleep at 50 by its clock and 40 by the wall, and has an anchor.
+        let old: Sleep =
+            postcard::from_bytes(&[1, 90, 2, 50, 40, 1, 7, 0, 0, 0, 0, 0, 0, 0, 30]).unwrap();
+        let new = stored::Sleep { due: Some(WallTime(90)), parked: 2, time: WallTime(50) };
+        assert_eq!(recode(&old), Ok(new));
+    }
 }

@@ -2,10 +2,12 @@
 
 use super::Node;
 use crate::api::directory::DirectoryEvent;
+use crate::api::tuning::liveness::CLOCKS_COMPARED;
 use crate::cluster::view::{Changes, Member};
 use crate::context::Facts;
 use crate::driver::{Action, RestartReason};
 use crate::ids::NodeId;
+use crate::snapshots::Collector;
 
 impl Node {
     pub(super) fn handle_directory(&mut self, event: DirectoryEvent) {
@@ -30,6 +32,13 @@ impl Node {
         if changes.members {
             let Facts { drains, me, view, config, now, .. } = cx.facts_mut();
             drains.follow(me.id, view, config, now.instant);
+            let others = cx.view.ring_after(cx.me.id).filter(|it| !cx.view.is_dead(it.id()));
+            // The first node to start again is alone, but can't commit until others have come.
+            let neighbours = others.take(CLOCKS_COMPARED).count().max(cx.config.replicas / 2);
+            cx.clock.follow_members(neighbours, &changes.died);
+        }
+        if changes.is_snapshot {
+            cx.clock.witness(Collector::time_of_last_round(cx));
         }
         if changes.members || !changes.doors.is_empty() {
             self.doors.learn(cx, &mut self.gateway, &changes.doors);

@@ -6,7 +6,6 @@ use crate::ids::{ConnectionId, NodeId, SessionId};
 use crate::load::Vitals;
 use crate::stored::ObjectId;
 use crate::time::WallTime;
-use crate::uptime::Uptime;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
@@ -27,8 +26,8 @@ pub(crate) struct Bulletin {
     pub(crate) vitals: Option<Vitals>,
     /// A node that can't reach the directory doesn't learn of other nodes' deaths.
     pub(crate) reaches_directory: bool,
-    pub(crate) wall: WallTime,
-    pub(crate) uptime: Uptime,
+    /// Its machine's wall clock, and the cluster's time if it knows that.
+    pub(crate) times: (WallTime, Option<WallTime>),
     /// What it has last stored. A copy of the store that lacks it is stale.
     pub(crate) last_object: Option<ObjectId>,
     /// Whether a recovery that it coordinates is held up by something that others may not lack.

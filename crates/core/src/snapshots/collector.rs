@@ -30,7 +30,7 @@ use crate::ids::NodeId;
 use crate::peer::Traffic;
 use crate::peer::store::GarbageMessage;
 use crate::stored::{ObjectId, PREFIX};
-use crate::time::Instant;
+use crate::time::{Instant, WallTime};
 
 /// The directory's key for the [`RoundRecord`].
 const ROUND: &str = "garbage-round";
@@ -42,6 +42,9 @@ struct RoundRecord {
     /// For each dead member, the newest [`ObjectId::written`] in the first listing after its death.
     /// An object with a later one came later, whatever the clocks said.
     spared_until: BTreeMap<NodeId, u32>,
+    /// The cluster's time as it began.
+    #[serde(default)]
+    time: WallTime,
 }
 
 enum Outcome {
@@ -119,6 +122,11 @@ impl Collector {
         } else if is_first && cx.is_past(due) && cx.view.reachable && self.deleting.is_none() {
             self.round = Some(Round::new(cx));
         }
+    }
+
+    /// A time that the cluster's clock has reached, even if all nodes have stopped since.
+    pub(crate) fn time_of_last_round(cx: &Context) -> WallTime {
+        cx.view.value::<RoundRecord>(ROUND).unwrap_or_default().time
     }
 
     /// The first active node collects, and a sick one only if all are. A node stands in if those before it
@@ -233,7 +241,11 @@ impl Round {
         let dead = dead.map(|member| member.id()).collect();
         let step = Step::Listing(cx.request(ObjectRequest::List { prefix: PREFIX.into() }));
         let (listed, members, answered, in_use) = Default::default();
-        let record = RoundRecord { number: cx.random.u64(..), ..RoundRecord::default() };
+        let record = RoundRecord {
+            number: cx.random.u64(..),
+            time: cx.clock.time(),
+            ..RoundRecord::default()
+        };
         Self { record, step, deadline: Instant::NEVER, listed, dead, members, answered, in_use }
     }
 
@@ -338,9 +350,11 @@ impl Round {
     }
 
     fn worth_compacting(&self, cx: &Context) -> Vec<ObjectId> {
+        // An object that was dated by clocks which have been set back since may be of any age.
         let age = |object: ObjectId| {
-            Duration::from_micros(cx.now.wall.0)
-                .saturating_sub(Duration::from_secs(object.written.into()))
+            let written = WallTime(0) + Duration::from_secs(object.written.into());
+            let is_ahead = written.since(cx.now.wall) > cx.config.garbage_interval;
+            if is_ahead { Duration::MAX } else { cx.now.wall.since(written) }
         };
         let used = self.listed.iter().filter_map(|(&object, &len)| {
             let bytes = *self.in_use.get(&object).filter(|bytes| **bytes > 0)?;

@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::NodeId;
 use crate::time::WallTime;
-use crate::uptime::Anchor;
 
 /// The prefix of every object's key.
 pub(crate) const PREFIX: &str = "snapshots/";
@@ -89,13 +88,10 @@ pub(crate) enum Wake {
 /// What the owner of a sleeping actor must know of it, without loading it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sleep {
-    /// When it next has something to do, by its own clock.
+    /// When it next has something to do.
     pub(crate) due: Option<WallTime>,
     /// How many of its inputs are parked.
     pub(crate) parked: u32,
-    /// When it fell asleep, by its own clock and by the wall clock. Its own may be ahead.
-    pub(crate) own_time: WallTime,
-    pub(crate) wall_time: WallTime,
-    /// That of its timers, if it has any.
-    pub(crate) anchor: Option<Anchor>,
+    /// When it fell asleep. After a stop of all nodes, the cluster's clock goes on from the latest such time.
+    pub(crate) time: WallTime,
 }

@@ -131,7 +131,7 @@ impl Round {
         let farewell = self.world.ask(room, Goodbye { client: CLIENT }).unwrap();
         self.conversation.count(&farewell, &mut self.findings);
         self.conversation.close(self.ack, Some(farewell), &mut self.findings);
-        self.world.ask(room, Stop { now: true, postponed_us: 0 }).unwrap();
+        self.world.ask(room, Stop { now: true }).unwrap();
         let inspect = Inspect { end: false };
         let mut summaries = [
             (ROOM, self.world.ask(room, inspect.clone()).unwrap()),

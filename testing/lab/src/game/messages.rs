@@ -154,8 +154,6 @@ message!(ReportTo, "report_to" => bool);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Stop {
     pub(crate) now: bool,
-    /// The most by which jumps of the wall clock may have postponed it.
-    pub(crate) postponed_us: u64,
 }
 message!(Stop, "stop" => bool);
 

@@ -45,9 +45,9 @@ impl Timer {
         }
     }
 
-    fn firings_due(&self, postponed_us: u64, cx: &Context<impl Actor>) -> u64 {
+    fn firings_due(&self, cx: &Context<impl Actor>) -> u64 {
         let since_wound = |wound_at| clock::of_wall(cx.now()).since(wound_at).as_micros() as u64;
-        self.wound_at.map_or(0, since_wound).saturating_sub(postponed_us) / self.traits.period_us
+        self.wound_at.map_or(0, since_wound) / self.traits.period_us
     }
 
     fn finish_reports(
@@ -79,7 +79,7 @@ impl<const KIND: u8> Handle<Tick> for TestActor<KIND> {
     fn handle(&mut self, _: Tick, cx: &mut Context<Self>) {
         let Some(timer) = &mut self.timer else { return };
         timer.firings.count += 1;
-        timer.firings.early += u64::from(timer.firings.count > timer.firings_due(0, cx));
+        timer.firings.early += u64::from(timer.firings.count > timer.firings_due(cx));
         if let Some((to, number)) = timer.reports.last_mut() {
             *number += 1;
             tell(*to, Report { from: self.traits.key, to: *to, number: *number }, cx);
@@ -96,11 +96,9 @@ impl<const KIND: u8> Handle<Tick> for TestActor<KIND> {
 }
 
 impl<const KIND: u8> Handle<Stop> for TestActor<KIND> {
-    fn handle(&mut self, Stop { now, postponed_us }: Stop, cx: &mut Context<Self>) -> bool {
+    fn handle(&mut self, Stop { now }: Stop, cx: &mut Context<Self>) -> bool {
         let Some(timer) = &mut self.timer else { return true };
-        // A jump that came before the timer was wound has postponed nothing.
-        let (fewest, most) = (timer.firings_due(postponed_us, cx), timer.firings_due(0, cx));
-        let due = timer.firings.count.clamp(fewest, most);
+        let due = timer.firings_due(cx);
         if let Some(id) = timer.id.take_if(|_| now || timer.firings.count >= due) {
             cx.cancel(id);
             timer.firings.due = due;

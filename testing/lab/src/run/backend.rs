@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicU32, Ordering::SeqCst},
     },
-    time::{Duration, Instant, SystemTime},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -27,8 +27,6 @@ use crate::{
 /// How often a timer may be found behind before its missing firings count as skipped. It counts
 /// answers and not time, because an actor that doesn't run can't catch up.
 const CHANCES_TO_CATCH_UP: u32 = 300;
-/// How far the nodes' times may differ, and so their measures of a jump.
-const CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
 const ERRANDS_PER_CONNECTION: usize = 128;
 
 pub(crate) struct Backend {
@@ -37,7 +35,6 @@ pub(crate) struct Backend {
     share: Share,
     /// How long one errand may take.
     patience: Duration,
-    began: (Instant, SystemTime),
     connections: Mutex<Vec<Client>>,
     slots: Vec<Slot>,
     pub(crate) records: Mutex<Records>,
@@ -58,7 +55,6 @@ impl Backend {
             population,
             share,
             patience,
-            began: (Instant::now(), SystemTime::now()),
             connections: Mutex::default(),
             slots,
             records: Mutex::default(),
@@ -227,19 +223,8 @@ impl Backend {
         self.visit(actor, |channel| ask_until_done(channel, move |_| ReportTo(to))).await
     }
 
-    /// Nodes postpone timers when the wall clock jumps ahead, as it does when a virtual machine is
-    /// paused. The order of the readings sees to it that a mere stall between them excuses nothing.
-    fn postponement(&self) -> Duration {
-        let by_the_wall = self.began.1.elapsed().unwrap_or_default();
-        let jump = by_the_wall.saturating_sub(self.began.0.elapsed());
-        if jump > CLOCK_TOLERANCE / 2 { jump + CLOCK_TOLERANCE } else { Duration::ZERO }
-    }
-
     async fn stop(&self, actor: Key) -> Result<()> {
-        let stop = |asked| Stop {
-            now: asked >= CHANCES_TO_CATCH_UP,
-            postponed_us: self.postponement().as_micros() as u64,
-        };
+        let stop = |asked| Stop { now: asked >= CHANCES_TO_CATCH_UP };
         self.visit(actor, |channel| ask_until_done(channel, stop)).await
     }
 

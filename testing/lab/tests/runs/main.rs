@@ -401,7 +401,7 @@ fn the_floor_writes_its_report_and_its_page_into_a_new_folder() {
 }
 
 #[test]
-fn timers_that_a_jump_of_the_wall_clock_has_postponed_are_no_error() {
+fn repeating_timers_make_up_a_jump_of_the_wall_clock() {
     let folder = fresh_folder("jumped");
     let [file, library, flag] = ["workload.toml", "clock.so", "ahead"].map(|it| folder.join(it));
     fs::write(&file, SMALL.replace("state = 3000", "state = 3000\ntimer_ms = 500")).unwrap();

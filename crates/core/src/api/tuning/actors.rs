@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use super::{ms, secs};
 
-/// An actor's clock that is ahead of the wall clock runs slower by one part in this many, until the
-/// two agree.
-pub(crate) const SLEW: u32 = 16;
 /// In a delta, two states count as agreeing again where this many bytes in a row are equal. Fewer
 /// would match a record's field names.
 pub(crate) const ANCHOR: usize = 32;

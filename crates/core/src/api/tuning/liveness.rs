@@ -31,18 +31,13 @@ pub(crate) const TIMEOUTS_STARTING: u32 = 4;
 pub(crate) const ROUND_TRIPS_PER_TIMEOUT: u32 = 4;
 /// The most times as long that a timeout gets.
 pub(crate) const MOST_TIMEOUT_STRETCH: u32 = 10;
-/// A node goes by its peers' wall clocks if its own is ahead of them all, or behind them all, by more
-/// than this. A greater jump of the time postpones an actor's timers.
+/// How many neighbours' wall clocks a node compares its own with. Two wrong ones among the five are overruled.
+pub(crate) const CLOCKS_COMPARED: usize = WATCHERS + 1;
+/// Clocks agree if they differ by no more than this.
 pub(crate) const CLOCK_TOLERANCE: Duration = ms(100);
-/// After a jump of more than this, every actor that has a timer is woken to postpone it, while the cluster
-/// still knows by how much. Two nodes' readings of its uptime differ by less, so an actor that arrives
-/// postpones its timers for such a jump, however uncertain its node's reading is.
-pub(crate) const LARGE_JUMP: Duration = ms(1000);
-/// A peer that tells of a longer uptime is wrong, and sums with that could overflow.
-pub(crate) const LONGEST_UPTIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
-/// How many peers it takes to overrule a clock, since one alone may as well be the one that is wrong.
-pub(crate) const CLOCKS_TO_OVERRULE: usize = 2;
-/// How long a node ignores a jump of its own clock, unless each neighbour's pong comes sooner.
+/// While the cluster's clock is ahead of the wall clocks, it runs slower by one part in this many.
+pub(crate) const SLEW: u32 = 16;
+/// The longest that turns wait for pongs after a jump of their node's own clocks.
 pub(crate) const WAIT_AFTER_A_JUMP: Duration = ms(1000);
-/// How long a peer's reading of its wall clock counts.
+/// How long the wall clock of a peer counts that is no neighbour.
 pub(crate) const READING_COUNTS_FOR: Duration = ms(10_000);

@@ -4,22 +4,19 @@
 //! a shard that runs. So a move, a recovery or a restore has nothing to set again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use crate::actor::Clock;
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::ids::{ActorId, Range};
 use crate::stored::{Sleep, Wake};
-use crate::time::{Instant, Now, WallTime};
-use crate::uptime::Uptime;
+use crate::time::WallTime;
 
 #[derive(Default)]
 pub(in crate::host) struct Agenda {
-    alarms: BTreeSet<(Instant, ActorId)>,
+    alarms: BTreeSet<(WallTime, ActorId)>,
     /// The actors whose alarms rang while their shards ran no turns.
     overdue: BTreeSet<ActorId>,
-    /// The clock of each sleeper that has an alarm, and when that rings.
-    sleepers: BTreeMap<ActorId, (Clock, Instant)>,
+    /// When the alarm of each sleeper rings, if it has one.
+    sleepers: BTreeMap<ActorId, WallTime>,
     /// How many parked inputs each actor has, if it has any.
     parked: BTreeMap<ActorId, u32>,
 }
@@ -29,44 +26,35 @@ impl Agenda {
     pub(super) fn note(
         &mut self,
         id: ActorId,
-        alarm: &mut Option<(WallTime, Instant)>,
-        next: Option<(WallTime, Instant)>,
+        alarm: &mut Option<WallTime>,
+        next: Option<WallTime>,
     ) {
-        if alarm.map(|(due, _)| due) != next.map(|(due, _)| due) {
-            if let Some((_, old)) = std::mem::replace(alarm, next) {
+        if *alarm != next {
+            if let Some(old) = std::mem::replace(alarm, next) {
                 self.alarms.remove(&(old, id));
             }
-            self.alarms.extend(next.map(|(_, rings)| (rings, id)));
+            self.alarms.extend(next.map(|rings| (rings, id)));
         }
     }
 
     /// Replaces the alarm of an actor that has a new row in the catalog.
-    pub(in crate::host) fn note_row(&mut self, id: ActorId, wake: Wake, now: Now, uptime: Uptime) {
-        let before = self.clock_of_sleeper(id);
+    pub(in crate::host) fn note_row(&mut self, id: ActorId, wake: Wake) {
         self.forget_sleep(id);
         let sleep = if let Wake::Later(sleep) = wake { sleep } else { Sleep::default() };
         self.note_parked(id, sleep.parked);
         if let Some(due) = sleep.due {
-            let clock = Clock::of_sleeper(sleep, now, uptime, before);
-            // It must postpone its timers before a stop of all nodes ends this uptime.
-            let has_missed_it = !clock.missed_jump(sleep.anchor, now, uptime).is_zero();
-            let left = if has_missed_it {
-                Duration::ZERO
-            } else {
-                clock.when(due, now).since(now.instant)
-            };
-            let rings = now.instant + left.saturating_sub(WAKE_EARLY);
-            self.sleepers.insert(id, (clock, rings));
+            let rings = WallTime(due.0.saturating_sub(WAKE_EARLY.as_micros() as u64));
+            self.sleepers.insert(id, rings);
             self.alarms.insert((rings, id));
         }
     }
 
-    pub(in crate::host) fn next_alarm(&self) -> Instant {
-        self.alarms.first().map_or(Instant::NEVER, |(rings, _)| *rings)
+    pub(in crate::host) fn next_alarm(&self) -> Option<WallTime> {
+        self.alarms.first().map(|(rings, _)| *rings)
     }
 
-    pub(super) fn pop_due(&mut self, now: Instant) -> Option<(Instant, ActorId)> {
-        (self.next_alarm() <= now).then(|| self.alarms.pop_first())?
+    pub(super) fn pop_due(&mut self, now: WallTime) -> Option<(WallTime, ActorId)> {
+        (self.next_alarm()? <= now).then(|| self.alarms.pop_first())?
     }
 
     /// Keeps an alarm that rang while the actor's shard ran no turns.
@@ -90,18 +78,14 @@ impl Agenda {
         self.parked.range(range.ids()).map(|(id, count)| (*id, *count))
     }
 
-    pub(in crate::host) fn clock_of_sleeper(&self, id: ActorId) -> Option<Clock> {
-        self.sleepers.get(&id).map(|(clock, _)| *clock)
-    }
-
     pub(super) fn forget_sleep(&mut self, id: ActorId) {
-        if let Some((_, rings)) = self.sleepers.remove(&id) {
+        if let Some(rings) = self.sleepers.remove(&id) {
             self.alarms.remove(&(rings, id));
         }
     }
 
     pub(in crate::host) fn forget(&mut self, range: Range) {
-        for (id, (_, rings)) in self.sleepers.extract_if(range.ids(), |_, _| true) {
+        for (id, rings) in self.sleepers.extract_if(range.ids(), |_, _| true) {
             self.alarms.remove(&(rings, id));
         }
         self.take_overdue(range);

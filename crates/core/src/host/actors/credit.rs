@@ -226,7 +226,7 @@ impl Actors {
         let mut listed = std::mem::take(&mut self.credit.listed);
         listed.retain(|&id| {
             self.call_back(cx, log, shards, id);
-            self.look_ahead(cx, shards, id);
+            self.look_ahead(shards, id);
             let Some(Slot { account, .. }) = self.get_mut(id) else { return false };
             account.lines.take_if(|lines| lines.iter().all(WaitingLine::is_empty));
             account.has_turned_away()

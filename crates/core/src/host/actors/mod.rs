@@ -23,7 +23,7 @@ use crate::actor::Actor;
 use crate::api::errors::DataError;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
-use crate::time::Instant;
+use crate::time::WallTime;
 
 #[derive(Default)]
 pub(super) struct Actors {
@@ -151,12 +151,12 @@ impl Actors {
     }
 
     /// Puts the actor's next timer on the agenda, and has it visited if it has more to do.
-    pub(super) fn look_ahead(&mut self, cx: &Context, shards: &Shards, id: ActorId) {
+    pub(super) fn look_ahead(&mut self, shards: &Shards, id: ActorId) {
         let Some(slot) = self.by_id.get_mut(&id) else { return };
         let runs = shards.runs(id);
         if let Some(actor) = slot.actor.as_ref().filter(|_| runs) {
             self.agenda.forget_sleep(id);
-            self.agenda.note(id, &mut slot.alarm, actor.alarm(cx.now));
+            self.agenda.note(id, &mut slot.alarm, actor.alarm());
         }
         let follows = !slot.followed.is_empty() || slot.actor.is_none();
         if slot.has_work() && (runs || follows || slot.chores.export) {
@@ -165,10 +165,10 @@ impl Actors {
     }
 
     /// The next actor whose alarm has rung.
-    pub(super) fn pop_alarm(&mut self, now: Instant) -> Option<ActorId> {
+    pub(super) fn pop_alarm(&mut self, now: WallTime) -> Option<ActorId> {
         let (due, id) = self.agenda.pop_due(now)?;
         if let Some(slot) = self.get_mut(id) {
-            slot.alarm.take_if(|(_, rings)| *rings == due);
+            slot.alarm.take_if(|rings| *rings == due);
         }
         Some(id)
     }
@@ -181,6 +181,7 @@ impl Actors {
         actor: Box<Actor>,
         is_owner: bool,
     ) {
+        cx.clock.witness(actor.time());
         if actor.is_tombstone() {
             self.tombstones.insert(id);
         } else {

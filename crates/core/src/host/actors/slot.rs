@@ -51,8 +51,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) unsaved: Option<Vec<u8>>,
     /// Whether a turn of its own has had those taken back.
     pub(in crate::host) was_taken_back: bool,
-    /// When its next timer is due by its own clock, and when that is on the agenda.
-    pub(super) alarm: Option<(WallTime, Instant)>,
+    /// When its next timer is due, as the agenda has it.
+    pub(super) alarm: Option<WallTime>,
     /// The checkpoint that is to upload its changes.
     pub(in crate::host) dirty_for: Option<u32>,
     pub(in crate::host) is_in_catalog: bool,

@@ -120,7 +120,7 @@ impl Scheduler {
         for id in in_turn.take(most).copied().collect::<Vec<_>>() {
             self.postponed.remove(&id);
             actors.get_mut(id).into_iter().for_each(|slot| slot.chores.resume_postponed = true);
-            actors.look_ahead(cx, shards, id);
+            actors.look_ahead(shards, id);
         }
     }
 

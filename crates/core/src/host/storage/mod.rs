@@ -23,7 +23,7 @@ use crate::ids::{ActorId, Range};
 use crate::jobs::Errand;
 use crate::log::Record;
 use crate::snapshots::{Catalog, Fetcher, References};
-use crate::stored::Place;
+use crate::stored::{Place, Wake};
 
 pub(crate) struct Storage {
     catalog: Catalog,
@@ -104,7 +104,10 @@ impl Storage {
         id: ActorId,
         place: Place,
     ) {
-        actors.agenda.note_row(id, place.wake, cx.now, cx.uptime);
+        if let Wake::Later(sleep) = place.wake {
+            cx.clock.witness(sleep.time);
+        }
+        actors.agenda.note_row(id, place.wake);
         self.checkpoints.log_change(log, &Record::Stored(id, place.clone()));
         self.catalog.insert(id, place);
     }

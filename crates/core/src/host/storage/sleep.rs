@@ -16,8 +16,8 @@ impl Slot {
             return Some(wake);
         }
         let actor = self.idle_actor().filter(|it| it.is_at_rest() && !self.expects_work())?;
-        let too_soon = cx.after(cx.config.sleep_after / 4 + WAKE_EARLY);
-        actor.alarm(cx.now).is_none_or(|(_, rings)| rings > too_soon).then(|| actor.wake(cx.now))
+        let too_soon = cx.clock.time() + cx.config.sleep_after / 4 + WAKE_EARLY;
+        actor.alarm().is_none_or(|due| due > too_soon).then(|| actor.wake(cx.clock.time()))
     }
 
     /// The actor's place in the object store, if it could go to sleep without another upload.

@@ -1,0 +1,299 @@
+//! The cluster's clock, which turns and timers go by.
+//!
+//! Each pong carries its sender's own wall clock and its reading of the cluster's clock. From those a
+//! node derives two times:
+//!
+//! - The *wall time* is the median of its own clock and its neighbours'. Tokens and bans expire by it,
+//!   since they come from outside, so it goes back when the machines' clocks do.
+//! - The *cluster's time* is the wall time, unless some node or actor has seen a later one. It then runs
+//!   on from that, a little slowly, until the wall time has caught up. So it never goes back.
+
+use std::collections::BTreeMap;
+
+use crate::api::tuning::liveness::{
+    CLOCK_TOLERANCE, CLOCKS_COMPARED, READING_COUNTS_FOR, SLEW, TICK, WAIT_AFTER_A_JUMP,
+};
+use crate::ids::NodeId;
+use crate::time::{Instant, Now, WallTime};
+
+const TOLERANCE: i128 = CLOCK_TOLERANCE.as_micros() as i128;
+
+/// How many microseconds a peer's wall clock is ahead of this node's monotonic one.
+#[derive(Debug, Clone, Copy)]
+struct Reading {
+    least: i128,
+    most: i128,
+    heard: Instant,
+}
+
+#[derive(Debug)]
+pub(crate) struct Clock {
+    /// This machine's clocks as they were last read, right or wrong.
+    own: Now,
+    /// When those last jumped against each other, or the node started. No reading is older.
+    jumped_at: Instant,
+    needs_pongs: bool,
+    readings: BTreeMap<NodeId, Reading>,
+    /// How many readings it should have. That is unknown until it has read the directory.
+    neighbours: Option<usize>,
+    /// Bounds on the median of its own clock and the readings, if those are of a majority.
+    median: Option<Median>,
+    /// How many microseconds the wall time is ahead of the monotonic clock.
+    wall_lead: i128,
+    /// The cluster's time, once it is known.
+    time: Option<WallTime>,
+    /// The latest time that a peer or an actor has shown in this pass.
+    witnessed: Option<WallTime>,
+}
+
+/// The leads between which this node's own clock agrees with most others.
+#[derive(Debug, Clone, Copy)]
+struct Median {
+    /// Most clocks are ahead of one that is below this.
+    least: i128,
+    /// Half of the clocks, and most of them, are behind one that is above these.
+    half: Option<Reading>,
+    most: Option<Reading>,
+}
+
+impl Clock {
+    pub(crate) fn new(now: Now) -> Self {
+        Self {
+            own: now,
+            jumped_at: now.instant,
+            needs_pongs: false,
+            readings: BTreeMap::new(),
+            neighbours: None,
+            median: None,
+            wall_lead: lead(now.wall, now.instant),
+            time: None,
+            witnessed: None,
+        }
+    }
+
+    /// The cluster's time. It is 1970 until it is known, so no timer is due.
+    pub(crate) fn time(&self) -> WallTime {
+        self.time.unwrap_or_default()
+    }
+
+    /// When the cluster's time will be `time`, if it keeps the pace of the monotonic clock.
+    pub(crate) fn when(&self, time: WallTime) -> Instant {
+        self.own.instant + time.since(self.time())
+    }
+
+    /// Whether turns may start. A jump may be a pause of the machine, which the time still lacks.
+    pub(crate) fn is_set(&self) -> bool {
+        self.time.is_some() && !self.awaits_pongs()
+    }
+
+    /// Whether most of its neighbours have told the time since its start or its last jump.
+    pub(crate) fn has_majority(&self) -> bool {
+        self.median.is_some()
+    }
+
+    fn awaits_pongs(&self) -> bool {
+        !self.has_majority() && self.own.instant < self.jumped_at + WAIT_AFTER_A_JUMP
+    }
+
+    /// Whether its neighbours must be pinged at once.
+    pub(crate) fn take_need_for_pongs(&mut self) -> bool {
+        std::mem::take(&mut self.needs_pongs)
+    }
+
+    /// What a pong says: this machine's wall clock, and the cluster's time.
+    pub(crate) fn for_a_peer(&self) -> (WallTime, Option<WallTime>) {
+        (self.own.wall, self.time)
+    }
+
+    /// Takes in this machine's clocks, and returns them with the wall time corrected.
+    pub(crate) fn read(&mut self, now: Now) -> Now {
+        let (own, before) = (lead(now.wall, now.instant), self.own);
+        let mut passed = now.instant.since(before.instant);
+        // An event can be older than the last pass.
+        let instant = now.instant.max(before.instant);
+        self.own = Now { instant, wall: at(instant, own) };
+        if (own - lead(before.wall, before.instant)).abs() > TOLERANCE {
+            // Either clock may be the one that has jumped, so what was measured by them is void.
+            (self.jumped_at, self.needs_pongs, passed) = (instant, true, passed.min(TICK));
+            self.readings.clear();
+            self.find_median();
+        }
+        self.time = self.time.map(|time| time + (passed - passed / SLEW));
+        if let Some(Median { least, half, most }) = self.median {
+            let overruled_by = |upper: Option<Reading>| match upper {
+                Some(upper) if own > upper.most + TOLERANCE => upper.least,
+                _ if own + TOLERANCE < least => least,
+                _ => own,
+            };
+            self.wall_lead = overruled_by(most);
+            // A step ahead can't be taken back, so a tie goes to the earlier clocks.
+            self.time = self.time.max(Some(at(instant, overruled_by(half))));
+        } else if !self.awaits_pongs() {
+            self.wall_lead = own;
+        }
+        Now { wall: at(now.instant, self.wall_lead), ..now }
+    }
+
+    /// Notes that the cluster's time has reached `time`. That counts from the next pass.
+    pub(crate) fn witness(&mut self, time: WallTime) {
+        self.witnessed = self.witnessed.max(Some(time));
+    }
+
+    /// The same as [`read`](Self::read), and goes on from the latest time that was witnessed. An event may
+    /// be dated from before its pong was sent, so doing that at once would let nodes drive each other on.
+    pub(crate) fn begin_pass(&mut self, now: Now) -> Now {
+        let now = self.read(now);
+        if self.time.is_some() {
+            self.time = self.time.max(self.witnessed.take());
+        }
+        now
+    }
+
+    /// Takes in what a peer said at some moment since it was `asked`.
+    pub(crate) fn hear(
+        &mut self,
+        peer: NodeId,
+        (wall, time): (WallTime, Option<WallTime>),
+        asked: Instant,
+    ) {
+        time.into_iter().for_each(|time| self.witness(time));
+        if asked < self.jumped_at {
+            return;
+        }
+        let heard = self.own.instant;
+        let new = Reading { least: lead(wall, heard), most: lead(wall, asked), heard };
+        // A slow pong says little, so an earlier one counts too, unless they contradict each other.
+        let both = self.readings.get(&peer).map(|old| Reading {
+            least: old.least.max(new.least),
+            most: old.most.min(new.most),
+            heard,
+        });
+        self.readings.insert(peer, both.filter(|it| it.least <= it.most).unwrap_or(new));
+        if self.readings.len() > CLOCKS_COMPARED {
+            let is_old = |_: &_, it: &mut Reading| heard.since(it.heard) > READING_COUNTS_FOR;
+            let surplus = self.readings.len() - CLOCKS_COMPARED;
+            self.readings.extract_if(.., is_old).take(surplus).for_each(drop);
+        }
+        self.find_median();
+    }
+
+    /// Notes how many neighbours this node has, and which nodes have `died`.
+    pub(crate) fn follow_members(&mut self, neighbours: usize, died: &[NodeId]) {
+        self.neighbours = Some(neighbours);
+        self.readings.retain(|peer, _| !died.contains(peer));
+        self.find_median();
+        self.needs_pongs |= !self.has_majority();
+    }
+
+    fn find_median(&mut self) {
+        let sorted = |bound: fn(&Reading) -> i128| {
+            let mut all = Vec::from_iter(self.readings.values().map(bound));
+            all.sort_unstable();
+            all
+        };
+        let (least, most) = (sorted(|it| it.least), sorted(|it| it.most));
+        let count = least.len();
+        self.median = self.neighbours.and_then(|neighbours| {
+            let majority = neighbours.max(count).div_ceil(2) + 1;
+            // So many clocks, this node's among them, may be behind a time that the majority has reached.
+            let spare = (count + 1).checked_sub(majority)?;
+            let heard = self.own.instant;
+            let nth = |n: usize| Some(Reading { least: *least.get(n)?, most: most[n], heard });
+            let least = spare.checked_sub(1).map_or(i128::MIN, |n| least[n]);
+            Some(Median { least, half: nth(spare), most: nth(count.div_ceil(2)) })
+        });
+    }
+}
+
+fn lead(wall: WallTime, instant: Instant) -> i128 {
+    i128::from(wall.0) - i128::from(instant.0)
+}
+
+fn at(instant: Instant, lead: i128) -> WallTime {
+    WallTime((i128::from(instant.0) + lead).clamp(0, u64::MAX.into()) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: u64 = 1_000_000;
+    const NOON: u64 = 1_800_000_000 * SECOND;
+    const AHEAD: u64 = NOON + 3600 * SECOND;
+    const BEHIND: u64 = NOON - 3600 * SECOND;
+
+    fn now(instant: u64, wall: u64) -> Now {
+        Now { instant: Instant(instant), wall: WallTime(wall) }
+    }
+
+    /// The clock of a node whose own said `own` as it pinged its neighbours. Their pongs `took` so long.
+    fn after_pongs(own: u64, neighbours: usize, pongs: &[u64], took: u64) -> Clock {
+        let mut clock = Clock::new(now(0, own));
+        clock.follow_members(neighbours, &[]);
+        clock.read(now(took, own + took));
+        for (peer, wall) in (0..).zip(pongs) {
+            clock.hear(NodeId(peer), (WallTime(*wall), None), Instant(0));
+            clock.begin_pass(clock.own);
+        }
+        clock
+    }
+
+    /// The wall time and the cluster's time.
+    fn times(own: u64, pongs: &[u64]) -> (u64, u64) {
+        let mut clock = after_pongs(own, pongs.len(), pongs, 0);
+        (clock.read(clock.own).wall.0, clock.time().0)
+    }
+
+    #[test]
+    fn any_two_wrong_clocks_of_five_are_overruled_in_whatever_order_they_are_heard() {
+        for (first, second) in (0..5).flat_map(|first| (0..5).map(move |second| (first, second))) {
+            for wrong in [[AHEAD, AHEAD], [AHEAD, BEHIND], [BEHIND, BEHIND]] {
+                let mut all = [NOON; 5];
+                [all[first], all[second]] = wrong;
+                assert_eq!(times(all[0], &all[1..]), (NOON, NOON), "{all:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn in_a_tie_tokens_go_by_the_nodes_own_clock_and_timers_by_the_earlier() {
+        assert_eq!(times(NOON, &[]), (NOON, NOON));
+        assert_eq!(times(NOON, &[AHEAD]), (NOON, NOON));
+        assert_eq!(times(AHEAD, &[NOON]), (AHEAD, NOON));
+        assert_eq!(times(NOON, &[BEHIND, NOON, BEHIND]), (NOON, BEHIND));
+    }
+
+    #[test]
+    fn a_new_node_has_no_time_until_a_majority_has_told_it() {
+        assert!(!after_pongs(AHEAD, 4, &[AHEAD], 5 * SECOND).is_set());
+        assert!(after_pongs(AHEAD, 4, &[AHEAD, NOON], 0).is_set());
+    }
+
+    #[test]
+    fn slow_pongs_do_not_set_a_right_clock_back() {
+        assert_eq!(after_pongs(NOON, 2, &[NOON, NOON], 5 * SECOND).time().0, NOON + 5 * SECOND);
+    }
+
+    #[test]
+    fn a_node_that_hears_nobody_follows_no_jump_of_either_of_its_clocks() {
+        for (instant, wall) in [(0, AHEAD), (0, BEHIND), (AHEAD - NOON, NOON)] {
+            let mut clock = after_pongs(NOON, 2, &[NOON, NOON], 0);
+            clock.read(now(instant, wall));
+            assert!(!clock.is_set() && clock.take_need_for_pongs());
+            clock.read(now(instant + 16 * SECOND, wall + 16 * SECOND));
+            assert!(clock.is_set());
+            assert_eq!((clock.time().0 - NOON) / SECOND, 15);
+        }
+    }
+
+    #[test]
+    fn the_time_runs_on_from_a_later_one_until_the_wall_time_has_caught_up() {
+        let mut clock = after_pongs(NOON, 2, &[NOON, NOON], 0);
+        clock.witness(WallTime(NOON + 2 * SECOND));
+        for (second, time) in [(0, 2), (16, 17), (32, 32), (48, 48)] {
+            let now = now(second * SECOND, NOON + second * SECOND);
+            assert_eq!(clock.begin_pass(now).wall, now.wall);
+            assert_eq!(clock.time().0, NOON + time * SECOND);
+        }
+    }
+}

@@ -1,0 +1,642 @@
+//! Timers follow the cluster's clock, whatever the machines' clocks do, and nothing else depends on it.
+
+use std::time::Duration;
+
+use decant_core::api::operator::Command;
+
+use super::inputs::is_timer;
+use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
+use crate::agenda::{MILLISECOND, SECOND};
+use crate::check::{Input, Verdict, ensure};
+use crate::game::{Deed, REPEATS};
+use crate::world::World;
+
+/// By how many seconds all clocks jump ahead.
+const JUMP: u16 = 30;
+
+#[test]
+fn no_timer_fires_early_because_one_nodes_clock_is_ahead() {
+    for was_ahead_at_its_start in [false, true] {
+        tell_with(
+            |_| {},
+            |world| {
+                let seat = world.sit(SAVED)?;
+                world.place(SAVED, 1)?;
+                let began = world.now();
+                world.ask(seat, Deed::Timer { ms: 10_000, repeats: false })?;
+                let wrong = if was_ahead_at_its_start { world.add_machine() } else { 1 };
+                world.machines[wrong].wall_offset = 3600 * SECOND as i64;
+                world.start(wrong);
+                world.place(SAVED, wrong)?;
+                world.until("the timer", |world| world.has_run(is_timer))?;
+                let took = world.now() - began;
+                let on_time = 9900 * MILLISECOND..11 * SECOND;
+                ensure!(on_time.contains(&took), Timers, "it fired after {took} µs");
+                Ok(())
+            },
+        );
+    }
+}
+
+fn set_all_clocks_ahead(world: &mut World) {
+    set_all_clocks(world, JUMP.into());
+}
+
+/// Sets a timer on node 1, lets `meanwhile` happen, and expects the timer after its true time.
+fn expect_timer_on_time(
+    world: &mut World,
+    meanwhile: impl FnOnce(&mut World) -> Verdict,
+) -> Verdict {
+    expect_timer_after_20_s(world, 20_000, meanwhile)
+}
+
+/// The same if all clocks jump ahead `meanwhile`, which counts as time that has passed.
+fn expect_timer_by_the_clocks(
+    world: &mut World,
+    meanwhile: impl FnOnce(&mut World) -> Verdict,
+) -> Verdict {
+    expect_timer_after_20_s(world, 20_000 + JUMP * 1000, meanwhile)
+}
+
+fn expect_timer_after_20_s(
+    world: &mut World,
+    ms: u16,
+    meanwhile: impl FnOnce(&mut World) -> Verdict,
+) -> Verdict {
+    world.place(SAVED, 1)?;
+    let (seat, began) = (world.sit(SAVED)?, world.now());
+    world.ask(seat, Deed::Timer { ms, repeats: false })?;
+    world.stand_up(seat)?;
+    meanwhile(world)?;
+    world.until("the timer", |world| world.has_run(is_timer))?;
+    let took = world.now() - began;
+    ensure!(took > 19_800 * MILLISECOND, Timers, "it fired early, after {took} µs");
+    ensure!(took < 21 * SECOND, Timers, "it fired late, after {took} µs");
+    world.run_for(SECOND)
+}
+
+#[test]
+fn a_timer_follows_all_clocks_that_jump_ahead() {
+    for (sleeps, then) in [false, true].into_iter().flat_map(|it| [0, 1, 2].map(|then| (it, then)))
+    {
+        tell_with(
+            |_| {},
+            |world| {
+                expect_timer_by_the_clocks(world, |world| {
+                    if sleeps {
+                        world.until_asleep(SAVED)?;
+                    }
+                    set_all_clocks_ahead(world);
+                    world.run_for(2 * SECOND)?;
+                    match then {
+                        0 => {}
+                        1 => world.place(SAVED, 2)?,
+                        _ => world.crash(1, 60 * SECOND)?,
+                    }
+                    Ok(())
+                })
+            },
+        );
+    }
+}
+
+#[test]
+fn no_timer_fires_early_because_it_was_set_by_a_clock_that_is_behind() {
+    tell(|world| {
+        world.machines[1].wall_offset = -3600 * SECOND as i64;
+        world.run_for(SECOND)?;
+        expect_timer_on_time(world, |world| world.place(SAVED, 2))
+    });
+}
+
+#[test]
+fn a_timer_follows_all_clocks_that_jump_ahead_as_its_node_dies() {
+    for (sleeps, lives_on) in
+        [false, true].into_iter().flat_map(|it| [0, 150, 300].map(|ms| (it, ms)))
+    {
+        tell_with(
+            |plan| plan.config.sleep_after *= if sleeps { 1 } else { 300 },
+            |world| {
+                expect_timer_by_the_clocks(world, |world| {
+                    if sleeps {
+                        world.until_asleep(SAVED)?;
+                    }
+                    // The nodes have only just started, and have yet to compare their clocks.
+                    world.run_for(SECOND)?;
+                    set_all_clocks_ahead(world);
+                    world.run_for(lives_on * MILLISECOND)?;
+                    world.crash(1, 60 * SECOND)?;
+                    world.run_for(10 * SECOND)?;
+                    let next = if world.owner(SAVED)? == 2 { 3 } else { 2 };
+                    world.place(SAVED, next)
+                })
+            },
+        );
+    }
+}
+
+/// Its next owner has started since, and knows of the jump only from the others.
+#[test]
+fn a_timer_follows_all_clocks_that_jump_while_its_node_restarts() {
+    for pause in [0, SECOND / 2] {
+        tell_with(
+            |plan| plan.nodes = 4,
+            |world| {
+                expect_timer_by_the_clocks(world, |world| {
+                    world.run_for(SECOND)?;
+                    set_all_clocks_ahead(world);
+                    world.crash(1, pause)?;
+                    world.run_for(3 * SECOND)
+                })
+            },
+        );
+    }
+}
+
+/// The actor sleeps throughout, since the store is away, or its node has died.
+#[test]
+fn a_timer_follows_clocks_that_take_several_steps() {
+    let steps: [&[i64]; 4] = [&[28, 30], &[30, 28], &[15, 30], &[-10, 30]];
+    for (steps, dies) in steps.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        tell_with(
+            |_| {},
+            |world| {
+                expect_timer_by_the_clocks(world, |world| {
+                    world.until_asleep(SAVED)?;
+                    world.run_for(8 * SECOND)?;
+                    world.objects.down_until = world.now() + 3 * SECOND;
+                    if dies {
+                        world.crash(1, 60 * SECOND)?;
+                    }
+                    for step in steps {
+                        let offset = step * SECOND as i64;
+                        world.machines.iter_mut().for_each(|it| it.wall_offset = offset);
+                        world.run_for(SECOND)?;
+                    }
+                    Ok(())
+                })
+            },
+        );
+    }
+}
+
+#[test]
+fn no_timer_fires_early_because_it_moves_to_one_of_two_nodes_whose_clocks_have_jumped() {
+    tell(|world| {
+        expect_timer_on_time(world, |world| {
+            world.run_for(SECOND)?;
+            let ring = world.ring_after(1);
+            ring[..2].iter().for_each(|it| world.machines[*it].wall_offset = 3600 * SECOND as i64);
+            world.run_for(SECOND)?;
+            world.place(SAVED, ring[1])
+        })
+    });
+}
+
+#[test]
+fn no_timer_fires_early_because_it_comes_to_neighbours_whose_clocks_have_long_been_ahead() {
+    for (sleeps, dies) in [false, true].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        tell_with(
+            |plan| plan.config.sleep_after *= if sleeps { 1 } else { 300 },
+            |world| {
+                let ring = world.ring_after(1);
+                ring[..2].iter().for_each(|it| world.machines[*it].wall_offset = 5 * SECOND as i64);
+                world.run_for(15 * SECOND)?;
+                if dies {
+                    // Only those two are left to take it.
+                    ring[2..].iter().for_each(|it| world.order_drain(*it, Command::Drain));
+                }
+                expect_timer_on_time(world, |world| {
+                    if sleeps {
+                        world.until_asleep(SAVED)?;
+                    }
+                    if dies { world.crash(1, 60 * SECOND) } else { world.place(SAVED, ring[1]) }?;
+                    world.run_for(SECOND)
+                })?;
+                ring[2..].iter().for_each(|it| world.order(*it, Command::Uncordon));
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn a_timer_follows_the_clocks_of_a_cluster_of_two_that_jump_as_its_node_dies() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.replicas) = (2, 1),
+        |world| {
+            expect_timer_by_the_clocks(world, |world| {
+                world.run_for(SECOND)?;
+                world.crash(1, SECOND)?;
+                set_all_clocks_ahead(world);
+                world.run_for(3 * SECOND)
+            })
+        },
+    );
+}
+
+/// They agree with each other, and so see a jump when they are set. The actor has been idle for longer than that.
+#[test]
+fn no_timer_is_late_because_new_machines_have_booted_with_clocks_that_were_behind() {
+    tell(|world| {
+        expect_timer_on_time(world, |world| {
+            let new = Vec::from_iter((0..6).map(|_| world.add_machine()));
+            for &host in &new {
+                world.machines[host].wall_offset = -8 * SECOND as i64;
+                world.start(host);
+            }
+            world.run_for(8 * SECOND)?;
+            new.iter().for_each(|it| world.machines[*it].wall_offset = 0);
+            world.run_for(2 * SECOND)?;
+            new.into_iter().chain([2]).try_for_each(|host| world.place(SAVED, host))
+        })
+    });
+}
+
+#[test]
+fn no_timer_is_late_because_it_changed_nodes_while_all_clocks_were_set_back() {
+    for (sleeps, dies) in [false, true].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        tell_with(
+            |plan| plan.config.sleep_after *= if sleeps { 1 } else { 300 },
+            |world| {
+                world.run_for(2 * SECOND)?;
+                expect_timer_on_time(world, |world| {
+                    world.run_for(8 * SECOND)?;
+                    world.machines.iter_mut().for_each(|it| it.wall_offset = -700 * SECOND as i64);
+                    world.run_for(SECOND)?;
+                    if dies { world.crash(1, 60 * SECOND) } else { world.place(SAVED, 2) }?;
+                    world.run_for(4 * SECOND)?;
+                    world.machines.iter_mut().for_each(|it| it.wall_offset = 0);
+                    Ok(())
+                })
+            },
+        );
+    }
+}
+
+/// Its monotonic clock leaves the pauses out, as in the live migration of a virtual machine.
+#[test]
+fn no_timer_is_late_because_one_machine_was_paused() {
+    tell_with(
+        |plan| plan.config.sleep_after *= 300,
+        |world| {
+            expect_timer_on_time(world, |world| {
+                for _ in 0..4 {
+                    world.run_for(3 * SECOND)?;
+                    world.suspend(1, 800 * MILLISECOND);
+                }
+                Ok(())
+            })
+        },
+    );
+}
+
+/// One peer overrules no clock. The actor has a turn to run before the next pong comes.
+#[test]
+fn no_timer_is_late_because_one_of_two_machines_was_paused() {
+    tell_with(
+        |plan| {
+            (plan.nodes, plan.config.replicas) = (2, 1);
+            plan.config.sleep_after *= 300;
+        },
+        |world| {
+            expect_timer_on_time(world, |world| {
+                let seat = world.sit(SAVED)?;
+                for _ in 0..4 {
+                    world.run_for(3 * SECOND)?;
+                    world.ask(seat, Deed::Nothing)?;
+                    world.suspend(1, 800 * MILLISECOND);
+                    world.ask(seat, Deed::Nothing)?;
+                }
+                Ok(())
+            })
+        },
+    );
+}
+
+/// Pauses n1, which has the actor, together with so many of the nodes that it pings. Then the actor may move on.
+fn pause_with_neighbours(nodes: usize, neighbours: usize) {
+    for (ms, way) in [800, 1200].into_iter().flat_map(|ms| (0..3).map(move |way| (ms, way))) {
+        tell_with(
+            |plan| {
+                plan.nodes = nodes;
+                plan.config.sleep_after *= 300;
+            },
+            |world| {
+                world.run_for(2 * SECOND)?;
+                expect_timer_on_time(world, |world| {
+                    let ring = world.ring_after(1);
+                    let (running, paused) = ring.split_at(ring.len() - neighbours);
+                    let seat = world.sit_at(running[0], SAVED)?;
+                    for _ in 0..3 {
+                        world.place(SAVED, if way == 1 { running[0] } else { 1 })?;
+                        world.run_for(2 * SECOND)?;
+                        world.ask(seat, Deed::Nothing)?;
+                        paused
+                            .iter()
+                            .chain(&[1])
+                            .for_each(|it| world.suspend(*it, ms * MILLISECOND));
+                        world.run_for(ms * MILLISECOND)?;
+                        world.order_move(SAVED, if way == 2 { running[0] } else { 1 })?;
+                        let until = world.now() + SECOND / 2;
+                        while world.now() < until {
+                            world.ask(seat, Deed::Nothing)?;
+                        }
+                    }
+                    Ok(())
+                })
+            },
+        );
+    }
+}
+
+/// The first pong after that may be from the other one, whose time lacks the pause too.
+#[test]
+fn no_timer_is_late_because_two_of_three_or_four_machines_were_paused_together() {
+    pause_with_neighbours(3, 1);
+    pause_with_neighbours(4, 1);
+}
+
+#[test]
+fn nor_is_one_after_a_pause_of_three_in_four() {
+    pause_with_neighbours(4, 2);
+}
+
+/// Its message has waited through the pause, and is there before any pong.
+#[test]
+fn no_timer_fires_early_because_it_was_set_just_after_a_pause() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.run_for(2 * SECOND)?;
+        world.suspend(1, 800 * MILLISECOND);
+        let began = world.now() + 800 * MILLISECOND;
+        world.ask(seat, Deed::Timer { ms: 5000, repeats: false })?;
+        let waited = world.now() - began;
+        ensure!(waited < 50 * MILLISECOND, Progress, "its turn has waited for {waited} µs");
+        world.until("the timer", |world| world.has_run(is_timer))?;
+        let took = world.now() - began;
+        ensure!(took > 4900 * MILLISECOND, Timers, "it fired early, after {took} µs");
+        world.run_for(SECOND)
+    });
+}
+
+/// All that it hears is what it would hear after a jump of all clocks.
+#[test]
+fn no_timer_is_late_because_a_machine_was_paused_with_all_its_neighbours() {
+    pause_with_neighbours(5, 3);
+}
+
+fn set_all_clocks(world: &mut World, seconds: i64) {
+    world.machines.iter_mut().for_each(|it| it.wall_offset = seconds * SECOND as i64);
+}
+
+fn run_a_turn(world: &mut World) -> Verdict {
+    let seat = world.sit_at(0, SAVED)?;
+    world.ask(seat, Deed::Nothing)
+}
+
+/// The clocks go back by more than its idle time, or by less.
+#[test]
+fn no_timer_is_late_because_its_actor_moved_and_ran_while_all_clocks_were_set_back() {
+    for (back, way) in [700, 5].into_iter().flat_map(|back| (0..8).map(move |way| (back, way))) {
+        let (sleeps, dies, are_mended) = (way & 1 != 0, way & 2 != 0, way & 4 != 0);
+        tell_with(
+            |plan| plan.config.sleep_after *= if sleeps { 1 } else { 300 },
+            |world| {
+                world.run_for(2 * SECOND)?;
+                expect_timer_on_time(world, |world| {
+                    world.run_for(8 * SECOND)?;
+                    set_all_clocks(world, -back);
+                    world.run_for(SECOND)?;
+                    if dies { world.crash(1, 60 * SECOND) } else { world.place(SAVED, 2) }?;
+                    world.run_for(4 * SECOND)?;
+                    run_a_turn(world)?;
+                    set_all_clocks(world, if are_mended { 0 } else { -back });
+                    Ok(())
+                })
+            },
+        );
+    }
+}
+
+/// It fell asleep by a wall clock that was behind, so it seems to have slept for that much longer.
+#[test]
+fn no_timer_is_late_because_the_clocks_were_mended_as_its_sleepers_node_died() {
+    tell(|world| {
+        world.run_for(2 * SECOND)?;
+        world.place(SAVED, 1)?;
+        let seat = world.sit(SAVED)?;
+        world.ask(seat, Deed::Timer { ms: 65_000, repeats: false })?;
+        set_all_clocks(world, -700);
+        world.run_for(SECOND)?;
+        world.stand_up(seat)?;
+        world.until_asleep(SAVED)?;
+        world.run_for(SECOND)?;
+        world.crash(1, 5 * SECOND)?;
+        set_all_clocks(world, 0);
+        world.run_for(8 * SECOND)?;
+        expect_timer_on_time(world, |world| {
+            let seat = world.sit(SAVED)?;
+            world.run_for(8 * SECOND)?;
+            world.place(SAVED, 2)?;
+            world.stand_up(seat)?;
+            world.run_for(5 * SECOND)
+        })?;
+        // The first timer must fire too before the story ends.
+        world.run_for(40 * SECOND)
+    });
+}
+
+/// It knows only from its neighbours what the time has been.
+#[test]
+fn nor_is_one_if_its_new_node_has_started_since() {
+    tell(|world| {
+        world.run_for(2 * SECOND)?;
+        expect_timer_on_time(world, |world| {
+            world.run_for(8 * SECOND)?;
+            let new = world.add_machine();
+            set_all_clocks(world, -700);
+            world.start(new);
+            world.run_for(2 * SECOND)?;
+            world.place(SAVED, new)?;
+            run_a_turn(world)?;
+            set_all_clocks(world, 0);
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn no_timer_fires_early_because_another_machines_monotonic_clock_has_leapt() {
+    for (sleeps, to) in [false, true].into_iter().flat_map(|it| [(it, 2), (it, 3)]) {
+        tell_with(
+            |plan| plan.config.sleep_after *= if sleeps { 1 } else { 300 },
+            |world| {
+                world.run_for(2 * SECOND)?;
+                expect_timer_on_time(world, |world| {
+                    world.leap(3, 600 * SECOND);
+                    world.run_for(4 * SECOND)?;
+                    world.place(SAVED, to)?;
+                    run_a_turn(world)
+                })
+            },
+        );
+    }
+}
+
+/// No clock is left that knows how much time has passed, so the cluster's goes on from where it stopped.
+#[test]
+fn the_time_does_not_go_back_though_all_nodes_stop_and_the_clocks_are_set_back() {
+    tell_with(
+        |plan| plan.config.sleep_after *= 300,
+        |world| {
+            let (seat, began) = (world.sit(SAVED)?, world.now());
+            world.ask(seat, Deed::Timer { ms: 20_000, repeats: false })?;
+            world.stand_up(seat)?;
+            world.run_for(15 * SECOND)?;
+            let left = began + 20 * SECOND - world.now();
+            (0..5).try_for_each(|host| world.crash(host, SECOND))?;
+            set_all_clocks(world, -700);
+            world.run_for(SECOND)?;
+            world.sit(REPLAYED)?;
+            let restarted = world.now();
+            world.until("the timer", |world| world.has_run(is_timer))?;
+            let took = world.now() - restarted;
+            ensure!(
+                took.abs_diff(left) < SECOND,
+                Timers,
+                "{left} µs were left, and it took {took}"
+            );
+            world.run_for(SECOND)
+        },
+    );
+}
+
+#[test]
+fn no_timer_is_late_because_it_keeps_moving_to_nodes_that_have_just_started_or_been_paused() {
+    tell(|world| {
+        world.run_for(2 * SECOND)?;
+        expect_timer_on_time(world, |world| {
+            for _ in 0..3 {
+                let new = world.add_machine();
+                world.start(new);
+                world.run_for(SECOND)?;
+                world.place(SAVED, new)?;
+                world.suspend(2, 800 * MILLISECOND);
+                world.place(SAVED, 2)?;
+            }
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn no_timer_fires_early_on_neighbours_whose_clocks_are_under_a_second_ahead() {
+    tell(|world| {
+        let ring = world.ring_after(1);
+        ring[..2].iter().for_each(|it| world.machines[*it].wall_offset = 900 * MILLISECOND as i64);
+        world.run_for(2 * SECOND)?;
+        expect_timer_on_time(world, |world| world.place(SAVED, ring[1]))
+    });
+}
+
+#[test]
+fn a_timer_follows_clocks_that_jump_ahead_while_all_nodes_are_down() {
+    tell(|world| {
+        expect_timer_by_the_clocks(world, |world| {
+            (0..5).try_for_each(|host| world.crash(host, SECOND))?;
+            set_all_clocks_ahead(world);
+            world.run_for(SECOND)
+        })
+    });
+}
+
+/// A virtual machine's monotonic clock may leave a pause out, which then looks like clocks that were set.
+#[test]
+fn a_timer_is_on_time_though_all_machines_were_paused_together() {
+    const PAUSE: u64 = 15 * SECOND;
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let (seat, began) = (world.sit(SAVED)?, world.now());
+        world.ask(seat, Deed::Timer { ms: 20_000, repeats: false })?;
+        world.machines.iter_mut().for_each(|it| it.wall_offset = PAUSE as i64);
+        world.until("the timer", |world| world.has_run(is_timer))?;
+        let took = world.now() - began + PAUSE;
+        ensure!(took < 21 * SECOND, Timers, "it fired late, after {took} µs");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_sleepers_timer_fires_after_a_clock_that_was_an_hour_ahead() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        // One clock alone would be overruled, and the actor's time would never be ahead.
+        world.machines.iter_mut().for_each(|it| it.wall_offset = 3600 * SECOND as i64);
+        world.run_for(SECOND)?;
+        let (seat, began) = (world.sit(SAVED)?, world.now());
+        world.ask(seat, Deed::Timer { ms: 10_000, repeats: false })?;
+        world.machines.iter_mut().for_each(|it| it.wall_offset = 0);
+        world.stand_up(seat)?;
+        world.until_asleep(SAVED)?;
+        world.place(SAVED, 2)?;
+
+        world.until("the timer", |world| world.has_run(is_timer))?;
+        let took = world.now() - began;
+        ensure!((10 * SECOND..11 * SECOND).contains(&took), Timers, "it fired after {took} µs");
+        Ok(())
+    });
+}
+
+/// Ten years pass by the clocks, and are taken back, while an actor sleeps, one has ended, and a node is dead.
+#[test]
+fn a_jump_of_all_clocks_loses_nothing_and_ends_no_session() {
+    const ENDED: u32 = 3;
+    for years in [10, -10] {
+        tell_with(
+            |plan| plan.config.erase_within = Duration::from_secs(30),
+            |world| {
+                world.place(REPLAYED, 1)?;
+                world.put_to_bed(REPLAYED)?;
+                world.place(SAVED, 2)?;
+                let seat = world.sit_at(0, SAVED)?;
+                world.ask(seat, Deed::Tell(ENDED, Deed::End.into()))?;
+                world.ask(seat, Deed::Timer { ms: 2000, repeats: true })?;
+                world.crash(1, 60 * SECOND)?;
+                for seconds in [years * 365 * 24 * 3600, 0] {
+                    set_all_clocks(world, seconds);
+                    world.run_for(2 * A_ROUND)?;
+                    world.ask(seat, Deed::Tell(REPLAYED, Deed::Nothing.into()))?;
+                }
+                let firings = world.history().count_turns(|turn| is_timer(&turn.input));
+                ensure!(firings == usize::from(REPEATS), Timers, "it fired {firings} times");
+                let was_away = world.has_run(|input| matches!(input, Input::Away(_)));
+                ensure!(
+                    !was_away && world.closing_code(seat).is_none(),
+                    Undisturbed,
+                    "the client was dropped"
+                );
+                Ok(())
+            },
+        );
+    }
+}
+
+/// Its monotonic clock is right, so it keeps the time by itself.
+#[test]
+fn a_node_whose_clock_jumps_while_it_hears_nobody_takes_no_other_along() {
+    tell(|world| {
+        expect_timer_on_time(world, |world| {
+            world.run_for(SECOND)?;
+            world
+                .running()
+                .into_iter()
+                .for_each(|it| world.cut_directory(it, world.now() + 6 * SECOND));
+            world.mute(3, 3 * SECOND);
+            world.machines[3].wall_offset = 3600 * SECOND as i64;
+            world.run_for(8 * SECOND)?;
+            world.place(SAVED, 3)
+        })
+    });
+}
