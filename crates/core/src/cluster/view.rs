@@ -251,6 +251,11 @@ impl View {
         self.members.values()
     }
 
+    /// The members that it doesn't know to be dead.
+    pub(crate) fn living(&self) -> impl Iterator<Item = NodeId> {
+        self.members().filter(|it| it.standing != Standing::Dead).map(Member::id)
+    }
+
     pub(crate) fn member_count(&self) -> usize {
         self.members.len()
     }

@@ -14,6 +14,10 @@ pub(crate) enum LivenessMessage {
     Suspect(NodeId),
     /// Answers a suspicion: the sender still hears that node.
     Vouch(NodeId),
+    /// The nodes that the sender takes for alive, since the receiver's last pong has counted others.
+    Living(Vec<NodeId>),
+    /// The directory has declared these nodes dead.
+    Dead(Vec<NodeId>),
 }
 
 /// When a ping was sent, by its sender's clock. The pong brings it back.
@@ -26,6 +30,8 @@ pub(crate) struct Bulletin {
     pub(crate) vitals: Option<Vitals>,
     /// A node that can't reach the directory doesn't learn of other nodes' deaths.
     pub(crate) reaches_directory: bool,
+    /// A checksum of the nodes that it takes for alive.
+    pub(crate) living: u64,
     /// Its machine's wall clock, and the cluster's time if it knows that.
     pub(crate) times: (WallTime, Option<WallTime>),
     /// What it has last stored. A copy of the store that lacks it is stale.

@@ -370,30 +370,61 @@ fn the_first_shard_opens_though_its_founder_alone_has_lost_the_directory() {
     );
 }
 
-/// The owner is declared dead, and the directory goes out when only the client's node has heard that.
-/// So nobody seals the owner's log, and it goes on, while that one node refuses its link.
+/// Has a running node declared dead. The directory goes out when only the node before it on the ring has
+/// heard that. So nobody seals its log, while that one node refuses its link.
+fn declare_dead_unheard(world: &mut World, host: Host) -> Verdict {
+    let (node, others) = (world.node_on(host).expect("it runs"), world.ring_after(host));
+    let (&aware, unaware) = others.split_last().expect("there are other nodes");
+    world.cut_directory(host, world.now() + HOUR);
+    world.mute(host, HOUR);
+    world.until("the death", |world| world.directory.has_deposed(node))?;
+    unaware.iter().for_each(|host| world.cut_directory(*host, world.now() + HOUR));
+    world.network.heal();
+    world.run_for(SECOND / 20)?;
+    world.cut_directory(aware, world.now() + HOUR);
+    Ok(())
+}
+
 #[test]
-#[should_panic(expected = "a connected client was taken for away")]
-fn known_issue_an_owner_that_was_declared_dead_takes_no_connected_client_for_away() {
-    let adjust = |plan: &mut Plan| plan.nodes = 6;
-    tell_with(adjust, |world| {
-        let owner = world.owner(SAVED)?;
-        let (node, others) = (world.node_on(owner).expect("it runs"), world.ring_after(owner));
-        let (&gateway, unaware) = others.split_last().expect("there are other nodes");
-        world.sit_at(gateway, SAVED)?;
-        let witness = world.sit_at(unaware[3], SAVED)?;
-        world.cut_directory(owner, world.now() + HOUR);
-        world.mute(owner, HOUR);
-        world.until("the death", |world| world.directory.has_deposed(node))?;
-        unaware.iter().for_each(|host| world.cut_directory(*host, world.now() + HOUR));
-        world.network.heal();
-        world.run_for(SECOND / 20)?;
-        world.cut_directory(gateway, world.now() + HOUR);
-        world.run_for(70 * SECOND)?;
-        // An answer shows that all turns before it are committed.
-        world.ask(witness, Deed::Nothing)?;
-        let drops = world.history().count_turns(|turn| matches!(turn.input, Input::Away(_)));
-        ensure!(drops == 0, Undisturbed, "a connected client was taken for away");
-        Ok(())
-    });
+fn an_owner_that_was_declared_dead_takes_no_connected_client_for_away() {
+    tell_with(
+        |plan| plan.nodes = 6,
+        |world| {
+            let owner = world.owner(SAVED)?;
+            let (node, others) = (world.node_on(owner), world.ring_after(owner));
+            let seats = [world.sit_at(others[4], SAVED)?, world.sit_at(others[3], SAVED)?];
+            declare_dead_unheard(world, owner)?;
+            world.run_for(70 * SECOND)?;
+            let was_away = |world: &World| world.has_run(|it| matches!(it, Input::Away(_)));
+            ensure!(!was_away(world), Undisturbed, "a connected client was taken for away");
+            ensure!(world.node_on(owner) != node, Progress, "the dead node runs on");
+
+            (0..6).for_each(|host| world.cut_directory(host, 0));
+            seats.into_iter().try_for_each(|seat| world.ask(seat, Deed::Nothing))?;
+            ensure!(!was_away(world), Undisturbed, "the next owner took a client for away");
+            Ok(())
+        },
+    );
+}
+
+/// The actor's node has heard of the death, and the client's own node hasn't.
+#[test]
+fn a_client_of_a_node_that_was_declared_dead_keeps_its_session() {
+    tell_with(
+        |plan| plan.nodes = 6,
+        |world| {
+            let seat = world.sit(SAVED)?;
+            let gateway = world.gateway_of(seat.player).expect("it is connected");
+            let aware = *world.ring_after(gateway).last().expect("six run");
+            world.place(SAVED, aware)?;
+            declare_dead_unheard(world, gateway)?;
+            world.run_for(150 * SECOND)?;
+            ensure!(
+                !world.has_run(|it| matches!(it, Input::Leave(_))),
+                Undisturbed,
+                "its session expired"
+            );
+            world.ask(seat, Deed::Nothing)
+        },
+    );
 }
