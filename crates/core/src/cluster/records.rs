@@ -64,6 +64,9 @@ pub(crate) struct MemberRecord {
     pub(crate) segments: Vec<SegmentRecord>,
     /// The number of its next segment.
     pub(crate) next_segment: u32,
+    /// Whether it copies an index only once that checkpoint is committed, which nodes of format 8 didn't.
+    #[serde(default)]
+    pub(crate) copies_after_commit: bool,
 }
 
 /// The first batch that a recovery reads. A later start compares as greater, since it leaves less
@@ -93,7 +96,13 @@ impl MemberRecord {
     /// A node's record before it has a log.
     pub(crate) fn first(identity: Identity) -> Self {
         let log_start = LogStart::empty(Index(1));
-        Self { identity, log_start, segments: Vec::new(), next_segment: 0 }
+        Self {
+            identity,
+            log_start,
+            segments: Vec::new(),
+            next_segment: 0,
+            copies_after_commit: true,
+        }
     }
 
     pub(crate) fn entry(&self) -> Entry {

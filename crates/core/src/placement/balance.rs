@@ -204,6 +204,7 @@ mod tests {
         let live = records::live(&identity.name, owner);
         let segments = vec![SegmentRecord { number: 0, replicas: Vec::new() }];
         let member = MemberRecord {
+            copies_after_commit: true,
             identity,
             log_start: records::LogStart::empty(Index(1)),
             segments,

@@ -95,6 +95,22 @@ impl Sealing {
         Ok(self.sources(dead))
     }
 
+    /// Whether the verdict rests on disks that may be older ones.
+    pub(super) fn may_have_gone_back(&self, dead: &MemberRecord) -> bool {
+        !dead.segments.iter().all(|segment| self.has_enough_trusted(segment))
+    }
+
+    fn has_enough_trusted(&self, SegmentRecord { replicas, .. }: &SegmentRecord) -> bool {
+        replicas.iter().filter(|it| self.is_trusted(it)).count() >= replicas.len().div_ceil(2)
+    }
+
+    /// Whether the replica is known to have all that it has ever synced.
+    fn is_trusted(&self, replica: &ReplicaRecord) -> bool {
+        self.heard.get(&replica.name).is_some_and(|(run, it)| {
+            !it.unread && (*run == replica.id || it.earlier_runs.contains(&replica.id))
+        })
+    }
+
     /// The segments that the responding replicas have.
     pub(super) fn sources(&self, dead: &MemberRecord) -> Vec<Source> {
         let mut sources = Vec::new();
@@ -118,17 +134,12 @@ impl Sealing {
         let replicas = &segment.replicas;
         let heard =
             |replica: &ReplicaRecord| self.heard.get(&replica.name).filter(|it| !it.1.unread);
-        let is_trusted = |replica: &&ReplicaRecord| {
-            heard(replica).is_some_and(|(run, it)| {
-                *run == replica.id || it.earlier_runs.contains(&replica.id)
-            })
-        };
         let lost = |replica: &&ReplicaRecord| {
             let bad = |(_, it): &(NodeId, SealResponse)| it.damaged || it.disk != replica.disk;
-            !is_trusted(replica) && heard(replica).is_some_and(bad)
+            !self.is_trusted(replica) && heard(replica).is_some_and(bad)
         };
         let majority = replicas.len() / 2 + 1;
-        if replicas.iter().filter(is_trusted).count() > replicas.len() - majority {
+        if self.has_enough_trusted(segment) {
             return Ok(());
         }
         let silent = names(replicas.iter().filter(|replica| heard(replica).is_none()));

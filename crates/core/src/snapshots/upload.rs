@@ -2,31 +2,43 @@
 
 use std::collections::VecDeque;
 
-use crate::api::objects::{ObjectReply, RequestId};
+use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::context::Context;
 use crate::stored::Object;
 
 /// Objects that are being uploaded. Failed uploads are retried until they succeed.
 #[derive(Debug)]
 pub(crate) struct Upload {
-    waiting: VecDeque<Object>,
+    waiting: VecDeque<ObjectRequest>,
     putting: Vec<RequestId>,
+    /// The second copies of indexes, which wait for [`put_copies`](Self::put_copies).
+    copies: Vec<ObjectRequest>,
 }
 
 impl Upload {
     pub(crate) fn new(objects: Vec<Object>) -> Self {
-        Self { waiting: objects.into(), putting: Vec::new() }
+        let (mut waiting, mut copies) = (VecDeque::new(), Vec::new());
+        for mut puts in objects.into_iter().map(Object::into_requests) {
+            waiting.extend(puts.next());
+            copies.extend(puts);
+        }
+        Self { waiting, putting: Vec::new(), copies }
+    }
+
+    /// Lets the copies go, which tell a recovery that the log has committed their checkpoint.
+    pub(crate) fn put_copies(&mut self) {
+        self.waiting.extend(self.copies.drain(..));
     }
 
     /// Returns whether the store has them all.
     pub(crate) fn advance(&mut self, cx: &mut Context) -> bool {
         self.putting.retain(|put| !matches!(cx.store.reply(*put), Some(Some(ObjectReply::Stored))));
         while self.putting.len() < cx.config.tuning.objects.puts_at_once
-            && let Some(object) = self.waiting.pop_front()
+            && let Some(put) = self.waiting.pop_front()
         {
-            self.putting.extend(object.into_requests().map(|put| cx.request(put)));
+            self.putting.push(cx.request(put));
         }
-        self.putting.is_empty()
+        self.putting.is_empty() && self.copies.is_empty()
     }
 
     pub(crate) fn stop(&self, cx: &mut Context) {

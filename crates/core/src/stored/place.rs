@@ -43,6 +43,11 @@ impl ObjectId {
         let id = Self { writer, written: number()?, checkpoint: number()?, part: number()? };
         id.keys().any(|it| it == key).then_some(id)
     }
+
+    /// The index whose second copy has this key.
+    pub(crate) fn of_copy(key: &str) -> Option<Self> {
+        Self::of(key).filter(|_| key.ends_with(COPY))
+    }
 }
 
 /// Some bytes of an object, which begin with their checksum.

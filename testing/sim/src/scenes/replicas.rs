@@ -38,7 +38,7 @@ impl World {
     }
 
     /// Empties these machines' disks, and starts them again. Returns the nodes that ran on them.
-    fn lose_disks(&mut self, hosts: &[Host]) -> Result<Vec<NodeId>, Violation> {
+    pub(super) fn lose_disks(&mut self, hosts: &[Host]) -> Result<Vec<NodeId>, Violation> {
         let dead = hosts.iter().filter_map(|host| self.node_on(*host)).collect();
         self.operator.disk_lost = true;
         for &host in hosts {
@@ -60,7 +60,7 @@ impl World {
         Ok(Vec::from_iter(problems).join("; "))
     }
 
-    fn order_salvage(&mut self, dead: NodeId) {
+    pub(super) fn order_salvage(&mut self, dead: NodeId) {
         for host in self.running() {
             self.order(host, Command::Salvage { dead, start_empty: true });
         }

@@ -227,8 +227,10 @@ impl World {
                 self.note(|| format!("store: deletes {keys:?}"));
                 self.totals.count("objects deleted", keys.len() as u64);
             }
-            ObjectRequest::List { .. } => self.objects.last_lister = asker.map(|(node, _)| node),
-            ObjectRequest::Get { .. } => {}
+            ObjectRequest::List { prefix } if prefix.ends_with('/') => {
+                self.objects.last_lister = asker.map(|(node, _)| node)
+            }
+            ObjectRequest::List { .. } | ObjectRequest::Get { .. } => {}
         }
         let reply = self.objects.serve(request);
         if let Some((node, id)) = asker {

@@ -10,7 +10,8 @@
 //! An index is a list of the log's own records. It usually holds only what has changed since the
 //! last one, and all of the catalog once those have grown many. It begins with a copy of its
 //! `Checkpoint` record, so that it can be used even if the log is lost. It is uploaded under two
-//! keys, so that a recovery can do without either.
+//! keys, so that a recovery can do without either. The second copy waits until the cut is committed, so
+//! it also shows a recovery whether the log has gone back.
 
 use std::time::Duration;
 
@@ -233,6 +234,9 @@ impl Storage {
             }
             Step::Packing => return false,
             Step::Uploading(upload, places) => {
+                if log.committed() >= under_way.batch {
+                    upload.put_copies();
+                }
                 if !upload.advance(cx) || log.committed() < under_way.batch {
                     return false;
                 }
