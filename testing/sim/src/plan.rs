@@ -91,6 +91,9 @@ impl Plan {
         if rng.u8(..5) == 0 && !plan.is_ruinous() && plan.config.replicas > 1 {
             plan.add_lasting_faults(rng);
         }
+        if plan.faults.contains(&Fault::DamageObject) && Rng::with_seed(seed ^ 0x6572_6173).bool() {
+            plan.config.erase_within = plan.config.least_erase_within();
+        }
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds
             // two messages passes fewer than the players send, and no wait could be bounded.

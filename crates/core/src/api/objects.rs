@@ -1,4 +1,4 @@
-//! The object store, as the protocol sees it: immutable objects under keys.
+//! The object store, as the protocol sees it: objects under keys, which change only to lose their garbage.
 //!
 //! A key is relative to the cluster's prefix. It is made of names that are joined by `/`, and a
 //! name starts with a letter or a digit, and has only those and `-`, `_` and `.`.

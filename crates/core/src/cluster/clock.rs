@@ -16,8 +16,6 @@ use crate::api::tuning::liveness::{
 use crate::ids::NodeId;
 use crate::time::{Instant, Now, WallTime};
 
-const TOLERANCE: i128 = CLOCK_TOLERANCE.as_micros() as i128;
-
 /// How many microseconds a peer's wall clock is ahead of this node's monotonic one.
 #[derive(Debug, Clone, Copy)]
 struct Reading {
@@ -108,11 +106,12 @@ impl Clock {
     /// Takes in this machine's clocks, and returns them with the wall time corrected.
     pub(crate) fn read(&mut self, now: Now) -> Now {
         let (own, before) = (lead(now.wall, now.instant), self.own);
+        let tolerance = CLOCK_TOLERANCE.as_micros() as i128;
         let mut passed = now.instant.since(before.instant);
         // An event can be older than the last pass.
         let instant = now.instant.max(before.instant);
         self.own = Now { instant, wall: at(instant, own) };
-        if (own - lead(before.wall, before.instant)).abs() > TOLERANCE {
+        if (own - lead(before.wall, before.instant)).abs() > tolerance {
             // Either clock may be the one that has jumped, so what was measured by them is void.
             (self.jumped_at, self.needs_pongs, passed) = (instant, true, passed.min(TICK));
             self.readings.clear();
@@ -121,8 +120,8 @@ impl Clock {
         self.time = self.time.map(|time| time + (passed - passed / SLEW));
         if let Some(Median { least, half, most }) = self.median {
             let overruled_by = |upper: Option<Reading>| match upper {
-                Some(upper) if own > upper.most + TOLERANCE => upper.least,
-                _ if own + TOLERANCE < least => least,
+                Some(upper) if own > upper.most + tolerance => upper.least,
+                _ if own + tolerance < least => least,
                 _ => own,
             };
             self.wall_lead = overruled_by(most);

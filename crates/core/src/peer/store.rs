@@ -3,15 +3,16 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::stored::ObjectId;
+use crate::stored::{Extent, ObjectId};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum GarbageMessage {
     Pin(u64),
     Pinned(u64),
     Collect(u64),
-    /// All that the sender has referred to since the pin, with the bytes that it uses now.
-    InUse(u64, Vec<(ObjectId, u64)>),
+    /// All that the sender has referred to since the pin, with the bytes that it uses now. An object is
+    /// named with 0 as well if its log may need other bytes of it. Last come the extents of the actors that it can't load.
+    InUse(u64, Vec<(ObjectId, u64)>, Vec<Extent>),
     /// These objects are mostly garbage. Please upload again what you have in them.
     Compact(Vec<ObjectId>),
 }

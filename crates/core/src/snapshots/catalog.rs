@@ -1,7 +1,7 @@
 //! Where the store has each of a node's actors. This is all that a sleeping actor costs in memory:
 //! about 30 bytes, and an entry in a map if it has a timer or parked inputs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::api::tuning::snapshots::{ROWS_PER_GROWTH, ROWS_PER_PAGE};
@@ -39,7 +39,7 @@ struct Objects {
     in_use: BTreeMap<ObjectId, (u32, u64)>,
     by_number: Vec<ObjectId>,
     free_numbers: Vec<u32>,
-    released: Vec<ObjectId>,
+    released: BTreeSet<ObjectId>,
 }
 
 impl Catalog {
@@ -68,8 +68,8 @@ impl Catalog {
         self.objects.in_use.iter().map(|(object, (_, bytes))| (*object, *bytes))
     }
 
-    /// The objects that have lost their last row since the last call.
-    pub(crate) fn take_released(&mut self) -> Vec<ObjectId> {
+    /// The objects that have lost an extent since the last call.
+    pub(crate) fn take_released(&mut self) -> BTreeSet<ObjectId> {
         std::mem::take(&mut self.objects.released)
     }
 
@@ -177,8 +177,8 @@ impl Objects {
         if *bytes == 0 {
             self.free_numbers.push(*number);
             self.in_use.remove(&object);
-            self.released.push(object);
         }
+        self.released.insert(object);
     }
 }
 

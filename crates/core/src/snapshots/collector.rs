@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::blanking::Blanking;
 use crate::api::directory::Txn;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Standing;
@@ -29,7 +30,7 @@ use crate::context::Context;
 use crate::ids::NodeId;
 use crate::peer::Traffic;
 use crate::peer::store::GarbageMessage;
-use crate::stored::{ObjectId, PREFIX};
+use crate::stored::{Extent, ObjectId, PREFIX};
 use crate::time::{Instant, WallTime};
 
 /// The directory's key for the [`RoundRecord`].
@@ -72,6 +73,10 @@ struct Round {
     /// The members that have answered in this step.
     answered: BTreeSet<NodeId>,
     in_use: BTreeMap<ObjectId, u64>,
+    /// The objects of which some log may need other bytes than those in use.
+    retired: BTreeSet<ObjectId>,
+    /// The extents of the actors that can't be loaded.
+    unloadable: BTreeMap<ObjectId, Vec<Extent>>,
 }
 
 #[derive(Default)]
@@ -85,6 +90,8 @@ pub(crate) struct Collector {
     /// The dead members that the last round spared objects for.
     spared_for: BTreeSet<NodeId>,
     deleting: Option<RequestId>,
+    /// They are done one at a time, from the last.
+    blankings: Vec<Blanking>,
     /// Since when this node has been the collector without getting rid of the garbage.
     owes_since: Option<Instant>,
     /// What has lately kept it from that.
@@ -99,6 +106,7 @@ impl Collector {
         has_directory: impl Fn(NodeId) -> Option<bool>,
     ) {
         self.follow_deletion(cx);
+        self.blankings.pop_if(|it| it.advance(cx));
         let due = *self.rests_since.get_or_insert(cx.now.instant) + self.pause(cx);
         self.unserved_since =
             cx.view.reachable.then(|| self.unserved_since.unwrap_or(cx.now.instant));
@@ -116,6 +124,9 @@ impl Collector {
                 round.doubt_the_silent(cx);
             } else if self.deleting.is_none() {
                 (self.owes_since, self.obstacle) = (None, None);
+            }
+            if !self.was_dropped && self.blankings.is_empty() {
+                self.blankings = round.blankings(cx);
             }
             self.spared_for = std::mem::take(&mut round.dead);
             (self.round, self.rests_since) = (None, None);
@@ -211,12 +222,16 @@ impl Collector {
         };
         match (message, &round.step) {
             (GarbageMessage::Pinned(number), Step::Pinning) if number == round.record.number => {}
-            (GarbageMessage::InUse(number, objects), Step::Collecting)
+            (GarbageMessage::InUse(number, objects, unloadable), Step::Collecting)
                 if number == round.record.number =>
             {
                 for (object, bytes) in objects {
                     let sum = round.in_use.entry(object).or_default();
                     *sum = sum.saturating_add(bytes);
+                    round.retired.extend((bytes == 0).then_some(object));
+                }
+                for extent in unloadable {
+                    round.unloadable.entry(extent.object).or_default().push(extent);
                 }
             }
             _ => return,
@@ -230,6 +245,13 @@ fn rank(member: &Member) -> (bool, NodeId) {
     (!member.is_well(), member.id())
 }
 
+/// An object that was dated by clocks which have been set back since may be of any age.
+fn age(cx: &Context, object: ObjectId) -> Duration {
+    let written = WallTime(0) + Duration::from_secs(object.written.into());
+    let is_ahead = written.since(cx.now.wall) > cx.config.garbage_interval;
+    if is_ahead { Duration::MAX } else { cx.now.wall.since(written) }
+}
+
 /// The time that a few rounds may take.
 fn allowed_time(cx: &Context) -> Duration {
     (cx.config.garbage_interval + ANSWERS_WITHIN) * 2
@@ -240,13 +262,24 @@ impl Round {
         let dead = cx.view.members().filter(|it| it.standing == Standing::Dead);
         let dead = dead.map(|member| member.id()).collect();
         let step = Step::Listing(cx.request(ObjectRequest::List { prefix: PREFIX.into() }));
-        let (listed, members, answered, in_use) = Default::default();
+        let (listed, members, answered, in_use, retired, unloadable) = Default::default();
         let record = RoundRecord {
             number: cx.random.u64(..),
             time: cx.clock.time(),
             ..RoundRecord::default()
         };
-        Self { record, step, deadline: Instant::NEVER, listed, dead, members, answered, in_use }
+        Self {
+            record,
+            step,
+            deadline: Instant::NEVER,
+            listed,
+            dead,
+            members,
+            answered,
+            in_use,
+            retired,
+            unloadable,
+        }
     }
 
     fn advance(&mut self, cx: &mut Context, deleting: &mut Option<RequestId>) -> Outcome {
@@ -349,13 +382,20 @@ impl Round {
         (!keys.is_empty()).then(|| cx.request(ObjectRequest::Delete { keys }))
     }
 
-    fn worth_compacting(&self, cx: &Context) -> Vec<ObjectId> {
-        // An object that was dated by clocks which have been set back since may be of any age.
-        let age = |object: ObjectId| {
-            let written = WallTime(0) + Duration::from_secs(object.written.into());
-            let is_ahead = written.since(cx.now.wall) > cx.config.garbage_interval;
-            if is_ahead { Duration::MAX } else { cx.now.wall.since(written) }
+    /// For the objects whose garbage is due to be erased, and of which only unloadable actors need anything.
+    fn blankings(&mut self, cx: &Context) -> Vec<Blanking> {
+        let blanking = |(object, kept): (ObjectId, Vec<Extent>)| {
+            let (len, bytes) = (*self.listed.get(&object)?, *self.in_use.get(&object)?);
+            let keeps_all = kept.iter().map(|it| u64::from(it.len)).sum::<u64>() == bytes
+                && !self.retired.contains(&object);
+            let is_due = bytes != len && age(cx, object) > cx.config.garbage_life();
+            (keeps_all && is_due).then(|| Blanking::new(object, len, kept))
         };
+        std::mem::take(&mut self.unloadable).into_iter().filter_map(blanking).collect()
+    }
+
+    fn worth_compacting(&self, cx: &Context) -> Vec<ObjectId> {
+        let age = |object| age(cx, object);
         let used = self.listed.iter().filter_map(|(&object, &len)| {
             let bytes = *self.in_use.get(&object).filter(|bytes| **bytes > 0)?;
             (age(object) > cx.config.garbage_interval * cx.config.tuning.objects.rounds_to_settle)

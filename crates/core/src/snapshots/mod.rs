@@ -5,6 +5,7 @@
 //! memory. Objects never change, and count only once a log points to them. So the store needs no
 //! conditional write, and what a deposed node uploads is only garbage for the `collector`.
 
+mod blanking;
 mod borrowing;
 mod catalog;
 mod collector;

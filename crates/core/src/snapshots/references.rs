@@ -1,4 +1,4 @@
-//! The objects that a node no longer uses, but that its recovery still might.
+//! The objects of which a node no longer uses some bytes, or any, that its recovery still might.
 
 use std::collections::BTreeMap;
 

@@ -260,6 +260,16 @@ impl History {
         Ok(())
     }
 
+    /// Notes that an operator has deleted the actor, so that it may start empty.
+    #[cfg(test)]
+    pub(crate) fn note_deletion(&mut self, actor: &Address) {
+        let life =
+            self.actors.get_mut(actor).and_then(|it| it.lives.last_mut()).expect("it has lived");
+        life.may_have_ended = true;
+        let last = life.last_seen.and_then(|id| self.turns.get_mut(&id));
+        last.expect("a client has seen a turn").outputs.push(Output::End);
+    }
+
     /// Notes that a turn's output reached the world, and so did all that led to it.
     pub(crate) fn see(&mut self, stamp: Stamp) -> Verdict {
         let mut causes = if self.restored_from.is_some() { Vec::new() } else { vec![stamp] };

@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use decant_core::api::actors::{ActorName, Remedy};
 use decant_core::api::config::Config;
+use decant_core::api::operator::Command;
 use decant_wire::Code;
 
 use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
@@ -345,8 +347,11 @@ fn a_damaged_object_stops_only_its_own_actors_until_it_is_restored() {
 }
 
 /// Ends a match that sleeps in one object with an actor whose bytes are damaged. The object is repaired
-/// after `erase_within`, and then goes. Returns whether it had stayed until then.
-fn end_the_neighbour_of_a_damaged_actor(world: &mut World) -> Result<bool, Violation> {
+/// after `erase_within`, and then goes. Returns whether the match was in it until then.
+fn end_the_neighbour_of_a_damaged_actor(
+    world: &mut World,
+    has_a_copy: bool,
+) -> Result<bool, Violation> {
     const MATCH: u32 = 2;
     let find = |bytes: &[u8], actor| {
         let address = address(actor).to_string();
@@ -362,13 +367,19 @@ fn end_the_neighbour_of_a_damaged_actor(world: &mut World) -> Result<bool, Viola
     let mut damaged = sound.to_vec();
     damaged[find(&sound, SAVED).expect("it was found")] ^= 1;
     world.objects.damage(&key, &mut world.rng);
-    world.objects.stored.insert(key.clone(), damaged.into());
+    world.objects.replace_by_damaged(&key, damaged.into());
 
     let seat = world.sit(REPLAYED)?;
     world.ask(seat, Deed::Tell(MATCH, Deed::End.into()))?;
     let erase_within = world.plan.config.erase_within.as_micros() as u64;
     world.run_for(erase_within)?;
-    let has_stayed = world.objects.stored.contains_key(&key);
+    let has_stayed = find(&world.objects.stored[&key], MATCH).is_some();
+    if !has_a_copy {
+        // The one wrong bit is mended in what is left, which must be all of the damaged actor.
+        let mut mended = world.objects.stored[&key].to_vec();
+        mended[find(&sound, SAVED).expect("it was found")] ^= 1;
+        world.objects.damaged.insert(key.clone(), mended.into());
+    }
     world.objects.heal();
     world.run_for(erase_within)?;
     ensure!(!world.objects.stored.contains_key(&key), Progress, "the repaired object stays");
@@ -382,16 +393,47 @@ fn erase_soon(plan: &mut Plan) {
 
 #[test]
 fn deleted_data_leaves_a_damaged_object_once_that_is_repaired() {
-    tell_with(erase_soon, |world| end_the_neighbour_of_a_damaged_actor(world).map(drop));
+    tell_with(erase_soon, |world| end_the_neighbour_of_a_damaged_actor(world, true).map(drop));
 }
 
 #[test]
-#[should_panic(expected = "the deleted data is still there")]
-fn known_issue_deleted_data_leaves_an_object_that_has_another_actors_damaged_bytes() {
+fn deleted_data_leaves_an_object_that_has_another_actors_damaged_bytes() {
     tell_with(erase_soon, |world| {
-        let has_stayed = end_the_neighbour_of_a_damaged_actor(world)?;
+        let has_stayed = end_the_neighbour_of_a_damaged_actor(world, false)?;
         ensure!(!has_stayed, Progress, "the deleted data is still there");
         Ok(())
+    });
+}
+
+/// The release is undone before a sweep has erased the old life, and only the release reads the new one.
+#[test]
+fn an_ended_life_is_erased_though_the_next_one_waits_for_a_build() {
+    const LARGE: u32 = 50_000;
+    let adjust = |plan: &mut Plan| {
+        erase_soon(plan);
+        plan.config.sleep_after = Config::default().sleep_after;
+    };
+    tell_with(adjust, |world| {
+        let has_old_life =
+            |world: &World| world.objects.stored.values().any(|it| it.len() > LARGE as usize);
+        world.operator.upgraded = true;
+        world.stop_cleanly(1);
+        world.run_for(A_ROUND)?;
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.ask(seat, Deed::Resize(LARGE))?;
+        world.until("the upload", has_old_life)?;
+        world.order(1, Command::Treat(ActorName::Address(address(SAVED)), Remedy::Delete));
+        world.until("the deletion", |world| world.closing_code(seat).is_some())?;
+        world.history().note_deletion(&address(SAVED));
+        world.sit_at(0, SAVED)?;
+        world.go_back(SECOND)?;
+
+        world.run_for(world.plan.config.erase_within.as_micros() as u64)?;
+        let problems = world.all_problems()?;
+        ensure!(problems.contains("it waits for"), Contract, "the next life runs: {problems}");
+        ensure!(!has_old_life(world), Garbage, "the ended life is still in the store");
+        world.come_forward_again()
     });
 }
 

@@ -27,6 +27,8 @@ pub(crate) struct Objects {
     /// The objects that are damaged or missing, as they were.
     pub(crate) damaged: BTreeMap<String, Bytes>,
     pub(crate) was_damaged: bool,
+    /// Each damaged object as it was made.
+    damages: Vec<(String, Bytes)>,
     /// Puts and deletes that land only when the cluster has long forgotten them.
     pub(crate) limbo: Vec<ObjectRequest>,
     pub(crate) last_put: Micros,
@@ -45,6 +47,11 @@ pub(crate) struct Objects {
 /// Whether this is the key of either copy of an index, rather than of a pack of images.
 pub(crate) fn is_index(key: &str) -> bool {
     key.trim_end_matches("-copy").ends_with("-0")
+}
+
+/// Whether two writes of an object differ only where one has zeros. A late copy of either may land last.
+fn is_blanked(old: &[u8], new: &[u8]) -> bool {
+    old.len() == new.len() && old.iter().zip(new).all(|(old, new)| old == new || *old.min(new) == 0)
 }
 
 fn is_of_proof(request: &ObjectRequest) -> bool {
@@ -97,7 +104,12 @@ impl Objects {
             1 => bytes.truncate(at),
             _ => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1),
         }
-        self.stored.insert(key.into(), bytes.into());
+        self.replace_by_damaged(key, bytes.into());
+    }
+
+    pub(crate) fn replace_by_damaged(&mut self, key: &str, bytes: Bytes) {
+        self.damages.push((key.into(), bytes.clone()));
+        self.stored.insert(key.into(), bytes);
     }
 
     fn serve(&mut self, mut request: ObjectRequest) -> Result<ObjectReply, ObjectError> {
@@ -214,12 +226,28 @@ impl World {
         asker: Option<(NodeId, RequestId)>,
         request: ObjectRequest,
     ) -> Verdict {
+        let mut repair = None;
         match &request {
             _ if is_of_proof(&request) => {}
             ObjectRequest::Put { key, parts } => {
-                let old = self.objects.damaged.get(key).or(self.objects.stored.get(key));
-                let is_same = old.is_none_or(|old| *old == parts.concat());
-                ensure!(is_same, Contract, "the object {key} was written twice, differently");
+                let (new, objects) = (parts.concat(), &self.objects);
+                let fits = |old: &Bytes| is_blanked(old, &new);
+                let is_sound =
+                    objects.damaged.get(key).or(objects.stored.get(key)).is_none_or(fits);
+                let keeps_damage = objects.damages.iter().any(|it| it.0 == *key && fits(&it.1));
+                ensure!(
+                    is_sound || keeps_damage,
+                    Contract,
+                    "the object {key} was written twice, differently"
+                );
+                // An operator whose repair is overwritten puts the object back again.
+                repair = objects
+                    .stored
+                    .get(key)
+                    .filter(|_| !is_sound && !objects.damaged.contains_key(key))
+                    .map(|it| (key.clone(), it.clone()));
+                let is_changed = objects.stored.get(key).is_some_and(|old| *old != new);
+                self.totals.count("objects blanked", is_changed.into());
                 self.objects.last_put = self.now();
                 self.totals.count("objects put", 1);
             }
@@ -233,6 +261,7 @@ impl World {
             ObjectRequest::List { .. } | ObjectRequest::Get { .. } => {}
         }
         let reply = self.objects.serve(request);
+        self.objects.stored.extend(repair);
         if let Some((node, id)) = asker {
             let delay = self.store_delay() / 8;
             self.linger(delay, Happening::Post(node, Event::Object(id, reply)));

@@ -208,7 +208,7 @@ impl Actors {
         slot.usage.note_save_time(actor.save_time());
         slot.is_logged = actor.is_logged();
         slot.copy_unsaved(&actor);
-        slot.holds_ended_state = actor.holds_ended_state() && actor.halt().is_none();
+        slot.holds_ended_state = actor.holds_ended_state();
         slot.actor = Some(actor);
         self.credit.count(&cx.config.tuning.credit, self.by_id.get_mut(&id).expect("it is awake"));
     }

@@ -1,11 +1,13 @@
 //! A node's answers to the collector of garbage in the object store.
 
 use super::Storage;
+use crate::host::actors::{Actors, Obstacle};
 use crate::host::parts::Parts;
 use crate::ids::{Index, NodeId};
 use crate::log::Log;
 use crate::peer::Traffic;
 use crate::peer::store::GarbageMessage;
+use crate::stored::Extent;
 
 impl Storage {
     pub(in crate::host) fn answer_collector(
@@ -26,7 +28,8 @@ impl Storage {
             GarbageMessage::Collect(round) => {
                 let Some(retired) = self.references.unpin(round) else { return };
                 let unused = retired.chain(self.checkpoints.objects()).map(|object| (object, 0));
-                GarbageMessage::InUse(round, unused.chain(self.catalog.objects()).collect())
+                let objects = unused.chain(self.catalog.objects()).collect();
+                GarbageMessage::InUse(round, objects, self.unloadable_extents(parts.actors))
             }
             GarbageMessage::Compact(objects) => return self.compact(objects),
             GarbageMessage::Pinned(_) | GarbageMessage::InUse(..) => return,
@@ -39,7 +42,21 @@ impl Storage {
         self.forget_retired(parts);
     }
 
-    /// The log written so far may still refer to an object that the catalog no longer uses.
+    /// The extents that no compaction can upload anew, since some object of their actor is lost or unreadable.
+    fn unloadable_extents(&self, actors: &Actors) -> Vec<Extent> {
+        let fetching = [Obstacle::Fetching, Obstacle::Recovering]
+            .into_iter()
+            .flat_map(|it| actors.blocked_by(it));
+        let stuck = fetching
+            .filter(|id| self.fetches_in_vain(*id))
+            .chain(actors.blocked_by(Obstacle::Lost));
+        stuck
+            .filter_map(|id| self.catalog.get(id))
+            .flat_map(|it| Vec::from_iter(it.extents()))
+            .collect()
+    }
+
+    /// The log written so far may still refer to bytes that the catalog no longer uses.
     fn retire_released(&mut self, log: &Log) {
         self.references.retire(self.catalog.take_released(), log.open_batch());
     }

@@ -36,7 +36,7 @@ impl Storage {
             let saved = slot.actor.as_mut().filter(|_| report.covered_turns);
             return saved.into_iter().for_each(|actor| actor.disown_snapshot());
         }
-        let covered = slot.image.entry_bytes();
+        let covered = report.covered.unwrap_or(slot.image.entry_bytes());
         if let Some(snapshot) = report.snapshot.take() {
             slot.twin = if slot.twin == Twin::Failed { Twin::Failed } else { Twin::None };
             (slot.usage.restore_time, slot.holds_ended_state) = (Duration::ZERO, false);
