@@ -1,5 +1,7 @@
 # Timers fired early if the clocks jumped as their node died
 
+*Superseded by [one clock for the cluster](cluster-clock.md).*
+
 *The remembered jumps were later replaced by [the cluster's uptime](bug-timers-fired-early-where-no-jump-was-seen.md), which also serves small clusters, late recoveries and neighbours that have long been ahead.*
 
 **How it showed.** It was a known issue, which the author of [the fix for jumps](bug-clock-ahead.md) had named, and a tester had shown on real nodes. A timer of 20 s fired after 2 s, as soon as its actor was recovered.

@@ -1,5 +1,7 @@
 # An actor's next life kept its deleted data
 
+*This was [mended later](erasure-beside-stopped-actors.md).*
+
 **How it showed.** A tester of the operator's tools deleted a replayed actor, started it anew, and killed the last nodes of its build within seconds. The new life waited for that build, and the old one's state was still in the store
 at three times `erase_within_ms`.
 

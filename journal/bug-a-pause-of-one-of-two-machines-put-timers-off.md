@@ -1,5 +1,7 @@
 # In a cluster of two, one machine's pause put its timers off
 
+*Superseded by [one clock for the cluster](cluster-clock.md).*
+
 **How it showed.** The author of [the uptime](bug-timers-fired-early-where-no-jump-was-seen.md) saw it by reading, and a story then showed it.
 
 **The cause.** A paused virtual machine's monotonic clock may leave the pause out, which looks like a jump of its wall clock. The next pong tells them apart. Until then two neighbours overrule that clock, but one doesn't. So an actor that ran in between postponed its timers.

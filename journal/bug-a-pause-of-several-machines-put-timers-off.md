@@ -1,5 +1,7 @@
 # A pause of two machines in three or four put timers off
 
+*Superseded by [one clock for the cluster](cluster-clock.md).*
+
 **How it showed.** The README had it as a known issue without a test. A story now pauses two or three machines together, three times, while an actor on one of them is busy. Its timer was 1.6 s late. It doesn't have to move for that.
 
 **The cause.** After a pause that its monotonic clock has left out, a node sees its wall clock jump. Its neighbours' old readings overrule that until the next pong, which was meant to bring the [uptime](bug-timers-fired-early-where-no-jump-was-seen.md) up to date too.

@@ -1,5 +1,7 @@
 # A timer was late if its actor changed nodes and ran while all clocks were set back
 
+*Superseded by [one clock for the cluster](cluster-clock.md).*
+
 **How it showed.** It was a known issue, which [the uptime](bug-timers-fired-early-where-no-jump-was-seen.md) had left. An actor is idle for 8 s, all clocks go back, and its node dies. It runs a turn on the next, and its timer of 20 s fires after 30.
 
 **The cause.** A node that gets an actor goes on from the time of its last turn, or from the wall clock if that is later. With the clocks set back, neither has the time for which it was idle. The next turn anchored its timers to that.

@@ -1,5 +1,7 @@
 # A timer was early on neighbours whose clocks were under a second ahead
 
+*Superseded by [one clock for the cluster](cluster-clock.md).*
+
 **How it showed.** A check of the promises set two of four real nodes 0.9 s ahead, and moved an actor to one of them. Its timer of 3 s fired after 2.1 s.
 
 **The cause.** A node's reading of the [uptime](bug-timers-fired-early-where-no-jump-was-seen.md) is too low by the time that its pongs took, and that looks like a clock which is ahead. Nobody knew by how much, so an actor that arrived ignored any lead of under a second.

@@ -1,5 +1,7 @@
 # A timer that was set just after a pause fired early by its length
 
+*Superseded by [one clock for the cluster](cluster-clock.md).*
+
 **How it showed.** A tester of [the fix for pauses](bug-a-pause-of-several-machines-put-timers-off.md) set a hundred timers a second, and paused one of four nodes for a second, with a monotonic clock that left that out. After each pause some fired a second early. It was as old as the uptime.
 
 **The cause.** Until its next pong a node can't tell a pause from a jump of its clock, and goes by the time from before. All that had queued up in the pause ran by that. Then time and uptime went ahead together, which is no jump, so those timers lost the pause.

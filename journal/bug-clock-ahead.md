@@ -1,5 +1,7 @@
 # One wall clock that was ahead fired timers early
 
+*Superseded by [one clock for the cluster](cluster-clock.md).*
+
 **How it showed.** It was a documented limit. In the story, a timer of 10 s fired after 0.1 s, when its node's clock jumped an hour ahead. The
 actors' time then stayed ahead for sixteen hours.
 

@@ -1,5 +1,7 @@
 # Deleted data stays in an object that has another actor's damaged bytes
 
+*This was [mended later](erasure-beside-stopped-actors.md).*
+
 **This is open.** A tester of the operator's tools suspected it from the code, and a story confirmed it. Two actors sleep in one object, and one's bytes are damaged. The other
 ends, and its state is still in the store after `protocol.erase_within_ms`. It goes within that time once the object is put back. Status names the halted actor meanwhile.
 

@@ -1,5 +1,7 @@
 # The lab took a jump of the wall clock for skipped firings
 
+*Superseded by [one clock for the cluster](cluster-clock.md).*
+
 **How it showed.** In one run of CI, the five `cut_source` cases of `faults_in_moves` that ran side by side all failed with `timer_errors`. Each timer of 500 ms was 31 or 32 firings short.
 
 **The cause.** The machine's wall clock had jumped 15.5 s ahead of its monotonic clock, as it does when a virtual machine is paused: a drain that took 6.0 s by the lab's clock took 21.5 s by the nodes' logs.

@@ -1,5 +1,7 @@
 # A jump of the clocks fired timers early for some seconds after a move or a recovery
 
+*Superseded by [one clock for the cluster](cluster-clock.md).*
+
 **How it showed.** All clocks were set an hour ahead just after a drain had ended. Timers of 600 s fired at up to 37 of 300 actors. A tester of the fix that postpones timers found that on real nodes.
 
 **The cause.** A jump counts from an actor's last reading of the clock on its node, and only a visit that could run turns took one. An idle actor has its first such visit at the next sweep, up to 5 s after it arrives.

@@ -1,5 +1,7 @@
 # Timers fired early on a node that hadn't seen the jump, and late after a pause
 
+*Superseded by [one clock for the cluster](cluster-clock.md).*
+
 **How it showed.** It was a known issue, which [the last fix](bug-a-dead-node-missed-a-jump.md) had left. A timer fired early if the clocks jumped as its node died, in a cluster of under three or over an hour before the recovery. So it did if its actor came to
 two neighbours whose clocks had long been ahead. A tester of that fix also paused one virtual machine four times for 0.8 s, and its timers lost 32 of 303 firings for good.
 

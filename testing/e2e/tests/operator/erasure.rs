@@ -23,7 +23,7 @@ use decant_harness::{
 use crate::{
     HASTE,
     actors::{await_sleep, visit},
-    command::{Exits, decant, has},
+    command::{Exits, decant},
     plan,
 };
 
@@ -102,10 +102,9 @@ fn no_file_holds_a_deleted_actors_data_after_the_stated_time() -> Result<()> {
     Ok(())
 }
 
-/// It doesn't show if a checkpoint comes between the deletion and the crash.
+/// The next life doesn't wait if a checkpoint comes between the deletion and the crash.
 #[test]
-fn known_issue_a_deleted_actors_data_is_erased_though_its_next_life_waits_for_a_build() -> Result<()>
-{
+fn a_deleted_actors_data_is_erased_though_its_next_life_waits_for_a_build() -> Result<()> {
     let setting = format!("protocol.erase_within_ms={}", ERASE_WITHIN.as_millis());
     let plan = Plan { arguments: vec!["hazards-1".into()], ..plan(4) };
     let settings =
@@ -121,11 +120,5 @@ fn known_issue_a_deleted_actors_data_is_erased_though_its_next_life_waits_for_a_
     stage.kill_together(&nodes)?;
     nodes.iter().try_for_each(|node| stage.restart_with(node, program, &["hazards-2"]))?;
     stage.wait_settled()?;
-    match retry(ERASE_WITHIN, || check!(stored().is_empty(), "it is still in the store")) {
-        Ok(()) => println!("KNOWN ISSUE did not show: the deleted data was erased"),
-        Err(_) => {
-            has(&decant(&stage, "actor list --stopped").exits_with(0)?, "waits for version 1")?
-        }
-    }
-    Ok(())
+    retry(ERASE_WITHIN, || check!(stored().is_empty(), "it is still in the store"))
 }

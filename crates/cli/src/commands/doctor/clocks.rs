@@ -49,7 +49,8 @@ pub(super) fn check(nodes: &[Examined], findings: &mut Findings) {
         let at_least = ahead.abs() - node.clock.doubt - median.doubt;
         let way = if ahead > 0.0 { "ahead of" } else { "behind" };
         let what = format!("its clock is {:.1} s {way} the other nodes'", ahead.abs());
-        let advice = "Run NTP there. Tokens expire and timers fire by each node's own clock.";
+        let advice =
+            "Run NTP there. Tokens and timers go wrong if most of five neighbours' clocks do.";
         if at_least > FAULT_BEYOND_S {
             findings.fault(Area::Clocks, node.name(), what, advice);
         } else if at_least > WARN_BEYOND_S {
