@@ -54,6 +54,8 @@ namespace Decant.Protocol
         public long InWindow { get; private set; }
         /// <summary>Whether the actor may still deliver to the connection before.</summary>
         public bool Overlaps { get; set; }
+        /// <summary>The last message that went out on that one.</summary>
+        public long LastSentBefore { get; set; }
         /// <summary>The last message that went out on the present connection, or that needn't.</summary>
         public long LastSent => Ack + sent.Count;
         public long LastSeq => Ack + unacknowledged.Count;
@@ -69,6 +71,7 @@ namespace Decant.Protocol
         /// <summary>The first frame on a new connection. All that is unacknowledged goes out again after it.</summary>
         public ClientFrame Open(bool overlaps)
         {
+            LastSentBefore = LastSent;
             Overlaps = overlaps && Binding != null;
             sent.Clear();
             InWindow = wanted = credited = 0;

@@ -21,6 +21,7 @@ namespace Decant.Protocol
         /// <summary>What the present connection's welcome has granted.</summary>
         public long Window { get; set; }
         public IEnumerable<ChannelState> All => states.Values;
+        public long FreeRoom => Window - inWindow;
         public bool IsExpecting => expecting > 0;
         public bool HasUnreported => unreported > 0;
         public bool HasOverlap => overlapping > 0;
@@ -64,7 +65,7 @@ namespace Decant.Protocol
         /// <summary>The next message that has room or credit, a want for one that has neither, a leave, or null.</summary>
         public ClientFrame NextFrame()
         {
-            var free = Window - inWindow;
+            var free = FreeRoom;
             while (shortOfRoom.Count > 0)
             {
                 var state = shortOfRoom.Peek();

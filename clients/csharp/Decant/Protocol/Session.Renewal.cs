@@ -28,6 +28,8 @@ namespace Decant.Protocol
 
         void SendToken()
         {
+            // The old door would pass later messages on with the claims of the token before.
+            overlapRoom = 0;
             if (current != null) Renew(tokens.Earlier.LastOrDefault(), tokens.Newest, Purpose.New);
         }
 

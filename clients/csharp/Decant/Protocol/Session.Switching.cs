@@ -6,8 +6,8 @@ namespace Decant.Protocol
     // Going on over a new connection, while the old one may still be there.
     //
     // Beside a silent connection the new one is a spare at first. It only asks the cluster about the silent one's
-    // node, and is dropped if that speaks. After a handover the two overlap: both are read
-    // until the actors deliver to the new one.
+    // node, and is dropped if that speaks. After a handover the two overlap: both carry messages and are
+    // read, until the actors deliver to the new one.
     internal sealed partial class Session
     {
         /// <summary>A connection that has been silent this long is replaced, unless bytes flow to it.</summary>
@@ -43,6 +43,8 @@ namespace Decant.Protocol
         /// <summary>The connection that a handover has left, or null.</summary>
         long? overlapping;
         double overlapUntil;
+        /// <summary>The room that its window had left, less what has been sent on it since.</summary>
+        long overlapRoom;
 
         double SwitchingDeadline => Math.Min(
             spare == null ? Never : Math.Min(spare.ProbeAt, spare.SwitchAt), overlapping == null ? Never : overlapUntil);
@@ -179,6 +181,7 @@ namespace Decant.Protocol
             current = new Connection { Link = link, Node = welcome.Node, OpenedAt = now };
             wasConnected = true;
             heartbeat.Restart(now);
+            overlapRoom = tokens.CurrentHasNewest ? channels.FreeRoom : 0;
             channels.Window = welcome.Window;
             OpenChannels();
             if (!channels.HasOverlap) EndOverlap();
@@ -193,6 +196,17 @@ namespace Decant.Protocol
             var state = channels.Find(ofChannel.Channel);
             // The new door would take a message that it has never seen for a gap.
             if (state != null && state.Overlaps) HandleOnChannel(now, link, ofChannel, state.LastSent);
+        }
+
+        /// <summary>Queues a message for the old connection too, if its actor may still deliver there.</summary>
+        void RepeatOnOverlapping(ClientFrame.Message message)
+        {
+            var state = overlapping == null ? null : channels.Find(message.Channel);
+            if (state == null || !state.Overlaps || state.LastSentBefore + 1 != message.Seq || message.Cost > overlapRoom) return;
+            state.LastSentBefore++;
+            overlapRoom -= message.Cost;
+            // It acknowledges nothing, or the actor might forget what the new door has yet to get.
+            frames.Add(new Addressed { Link = overlapping.Value, Frame = message.WithoutReceived() });
         }
 
         void EndOverlap()

@@ -172,7 +172,11 @@ namespace Decant.Protocol
         {
             if (current != null)
             {
-                for (ClientFrame next; !tokens.IsReplaying && (next = channels.NextFrame()) != null;) Write(next);
+                for (ClientFrame next; !tokens.IsReplaying && (next = channels.NextFrame()) != null;)
+                {
+                    Write(next);
+                    if (next is ClientFrame.Message message) RepeatOnOverlapping(message);
+                }
                 heartbeat.Expect(now, channels.IsExpecting);
             }
             if (!channels.HasUnreported) ackAt = Never;

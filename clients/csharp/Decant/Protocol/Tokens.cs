@@ -50,6 +50,7 @@ namespace Decant.Protocol
         public Tokens(string first) => newest = first;
 
         public string Newest => newest;
+        public bool CurrentHasNewest => ofCurrent == newest;
 
         /// <summary>The oldest first.</summary>
         public List<EarlierToken> Earlier { get; } = new List<EarlierToken>();

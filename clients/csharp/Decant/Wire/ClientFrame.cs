@@ -56,6 +56,14 @@ namespace Decant.Wire
             /// <summary>What it takes of a window or of credit.</summary>
             public int Cost => 512 + Bytes;
 
+            /// <summary>A copy that acknowledges no delivery.</summary>
+            public Message WithoutReceived()
+            {
+                var copy = (Message)MemberwiseClone();
+                copy.Received = 0;
+                return copy;
+            }
+
             protected void WriteFields(FrameWriter output) =>
                 output.Number(Channel).Number(Seq).Number(Received).Text(Name).Bytes(Body.Bytes);
         }

@@ -21,6 +21,10 @@ export class Channels {
     return this.#overlapping > 0;
   }
 
+  get freeRoom(): number {
+    return this.window - this.#inWindow;
+  }
+
   get isExpecting(): boolean {
     return this.#expecting > 0;
   }
@@ -72,7 +76,7 @@ export class Channels {
 
   /** The next message that has room or credit, a want for one that has neither, or a leave. */
   nextFrame(): ClientFrame | undefined {
-    const free = this.window - this.#inWindow;
+    const free = this.freeRoom;
     for (const state of this.#shortOfRoom) {
       const room = state.roomNeeded(this.window);
       if (room !== undefined && room > free) break;

@@ -63,8 +63,8 @@ export class Session {
   #spare: Spare | undefined;
   /** A dial that has been welcomed with an older token than the one in force, and has been sent that one. */
   #catchingUp: { link: number; welcome: Welcome; token: string } | undefined;
-  /** The connection that a handover has left. It is read until the actors deliver to the new one. */
-  #overlap: { link: number; until: number } | undefined;
+  /** The connection that a handover has left. It is read, and carries messages while its window has `room`. */
+  #overlap: { link: number; until: number; room: number } | undefined;
   readonly #downloads = new Map<number, Download>();
   #wasConnected = false;
   #failed = false;
@@ -293,7 +293,7 @@ export class Session {
     }
     if (this.#current) {
       for (let next; !this.#tokens.isReplaying && (next = this.#channels.nextFrame());) {
-        frames.push([this.#current.link, next]);
+        frames.push([this.#current.link, next], ...this.#repeatOnOverlapping(next));
       }
       this.#heartbeat.expect(now, this.#channels.isExpecting);
     }
@@ -423,7 +423,8 @@ export class Session {
     this.#endOverlap();
     // An actor that can't be reached must not keep the old node from leaving.
     const until = now + this.options.timing.dialMs;
-    this.#overlap = this.#current && { link: this.#current.link, until };
+    const room = this.#tokens.currentHasNewest ? this.#channels.freeRoom : 0;
+    this.#overlap = this.#current && { link: this.#current.link, until, room };
     this.#current = { link, node, openedAt: now, mustHandOver: false };
     this.#wasConnected = true;
     this.#heartbeat.restart(now);
@@ -439,6 +440,19 @@ export class Session {
     const state = this.#channels.get(frame.channel);
     // The new door would take a message that it has never seen for a gap.
     if (state?.overlaps) this.#handleChannelFrame(now, link, frame, state.lastSent);
+  }
+
+  /** The message for the old connection too, if its actor may still deliver there. */
+  #repeatOnOverlapping(frame: ClientFrame): [link: number, frame: ClientFrame][] {
+    if (!this.#overlap || (frame.type !== "tell" && frame.type !== "ask")) return [];
+    const state = this.#channels.get(frame.channel);
+    const cost = MESSAGE_COST + byteLength(frame.name) + frame.body.length;
+    if (!state?.overlaps || state.lastSentBefore + 1 !== frame.seq || cost > this.#overlap.room)
+      return [];
+    state.lastSentBefore += 1;
+    this.#overlap.room -= cost;
+    // It acknowledges nothing, or the actor might forget what the new door has yet to get.
+    return [[this.#overlap.link, { ...frame, received: 0 }]];
   }
 
   #handleUnansweredJoin(frame: Extract<DoorFrame, { type: "again" | "joining" }>): void {
@@ -499,6 +513,8 @@ export class Session {
   }
 
   #sendToken(): void {
+    // The old door would pass later messages on with the claims of the token before.
+    if (this.#overlap) this.#overlap.room = 0;
     if (this.#current) this.#write(this.#renewal.sendToken());
   }
 

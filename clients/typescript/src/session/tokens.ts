@@ -56,6 +56,10 @@ export class Tokens {
     return this.#newest;
   }
 
+  get currentHasNewest(): boolean {
+    return this.#ofCurrent === this.#newest;
+  }
+
   notePass(pass: string | undefined): void {
     this.#pass = pass ? { pass, token: this.#ofCurrent } : undefined;
   }

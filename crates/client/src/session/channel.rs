@@ -57,6 +57,8 @@ pub(super) struct ChannelState {
     outflow: Outflow,
     /// Whether the actor may still deliver to the connection before.
     pub(super) overlaps: bool,
+    /// The last message that went out on that one.
+    last_sent_before: u64,
     /// The asks that have no answer yet. An actor may answer them in any order.
     unanswered: BTreeSet<u64>,
     /// The last message that the last rewind kept, and the later asks that had their answers by then.
@@ -86,6 +88,7 @@ impl ChannelState {
             ack: 0,
             outflow: Outflow::default(),
             overlaps: false,
+            last_sent_before: 0,
             unanswered: BTreeSet::new(),
             kept: 0,
             taken_back: Vec::new(),
@@ -118,9 +121,17 @@ impl ChannelState {
         self.outflow.in_window
     }
 
+    /// Whether this message is the next for the connection before. If so, it counts as sent there.
+    pub(super) fn repeats(&mut self, seq: u64) -> bool {
+        let is_next = self.overlaps && self.last_sent_before + 1 == seq;
+        self.last_sent_before += u64::from(is_next);
+        is_next
+    }
+
     /// The first frame on a new connection. All that is unacknowledged goes out again after it.
     /// `overlaps` says whether the connection before is kept for a while.
     pub(super) fn open(&mut self, overlaps: bool) -> ClientFrame {
+        self.last_sent_before = self.last_sent();
         (self.outflow, self.overlaps) = (Outflow::default(), overlaps && self.binding.is_some());
         self.unacknowledged.iter_mut().for_each(|it| it.is_in_window = false);
         if self.leave == Leave::Sent {

@@ -97,7 +97,7 @@ impl Channels {
 
     /// The next message that has room or credit, a `Want` for one that has neither, or a `Leave`.
     pub(super) fn next_frame(&mut self) -> Option<ClientFrame> {
-        let (window, free) = (self.window, self.window - self.totals.in_window);
+        let (window, free) = (self.window, self.free_room());
         while let Some(&channel) = self.short_of_room.front() {
             let room = self.get(channel).and_then(|state| state.room_needed(window));
             if room.is_some_and(|room| room > free) {
@@ -128,6 +128,10 @@ impl Channels {
             }
         }
         None
+    }
+
+    pub(super) fn free_room(&self) -> usize {
+        self.window - self.totals.in_window
     }
 
     pub(super) fn is_expecting(&self) -> bool {

@@ -69,6 +69,8 @@ pub struct Session {
     catching_up: Option<(Welcomed, String)>,
     /// The connection that a handover has left, and when it is closed at the latest.
     overlap: Option<(Link, Instant)>,
+    /// The room that its window had left, less what has been sent on it since.
+    overlap_room: usize,
     downloads: Vec<Download>,
     was_connected: bool,
     failed: bool,
@@ -102,6 +104,7 @@ impl Session {
             spare: None,
             catching_up: None,
             overlap: None,
+            overlap_room: 0,
             downloads: Vec::new(),
             was_connected: false,
             failed: false,
@@ -262,7 +265,9 @@ impl Session {
     pub fn poll_frame(&mut self, now: Instant) -> Option<(Link, ClientFrame)> {
         let mut frame = self.frames.pop_front().or_else(|| {
             let link = self.link().filter(|_| !self.tokens.is_replaying())?;
-            Some((link, self.channels.next_frame()?))
+            let frame = self.channels.next_frame()?;
+            self.repeat_on_overlapping(&frame);
+            Some((link, frame))
         });
         if let Some((_, ClientFrame::Join { channel, repeat, .. })) = &mut frame {
             *repeat = self.channels.update(*channel, |it| it.date_join(now + self.slept)).flatten();

@@ -23,6 +23,8 @@ impl Session {
 
     pub(super) fn send_token(&mut self) {
         let Some(link) = self.link() else { return };
+        // The old door would pass later messages on with the claims of the token before.
+        self.overlap_room = 0;
         let before = self.tokens.earlier.last().map(|it| it.last_messages.clone());
         self.renew(link, &before.unwrap_or_default(), self.tokens.newest.clone(), Purpose::New);
     }

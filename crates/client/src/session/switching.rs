@@ -1,8 +1,8 @@
 //! Going on over a new connection, while the old one may still be there.
 //!
 //! Beside a silent connection the new one is a *spare* at first. It only asks the cluster about the
-//! silent one's node, and is dropped if that speaks. After a handover the two *overlap*: both are read
-//! until the actors deliver to the new one.
+//! silent one's node, and is dropped if that speaks. After a handover the two *overlap*: both carry
+//! messages and are read, until the actors deliver to the new one.
 
 use std::time::{Duration, Instant};
 
@@ -198,6 +198,8 @@ impl Session {
         self.frames.retain(|(to, _)| self.overlap.is_some_and(|(old, _)| *to == old));
         self.was_connected = true;
         self.heartbeat.restart(now);
+        self.overlap_room =
+            if self.tokens.current_has_newest() { self.channels.free_room() } else { 0 };
         self.channels.window = window as usize;
         self.open_channels(link);
         self.end_overlap_if_needless();
@@ -220,6 +222,21 @@ impl Session {
             self.end_overlap();
         } else {
             self.advance(now, frame, most);
+        }
+    }
+
+    /// Queues a message for the old connection too, if its actor may still deliver there.
+    pub(super) fn repeat_on_overlapping(&mut self, frame: &ClientFrame) {
+        if let Some((old, _)) = self.overlap
+            && let &ClientFrame::Send { channel, seq: Some(seq), ask, ref message, .. } = frame
+            && message.cost() <= self.overlap_room
+            && self.channels.update(channel, |state| state.repeats(seq)) == Some(true)
+        {
+            self.overlap_room -= message.cost();
+            // It acknowledges nothing, or the actor might forget what the new door has yet to get.
+            let (seq, message) = (Some(seq), message.clone());
+            self.frames
+                .push_back((old, ClientFrame::Send { channel, seq, received: 0, ask, message }));
         }
     }
 

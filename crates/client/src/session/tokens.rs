@@ -118,6 +118,10 @@ impl Tokens {
         self.newest == token && self.accepted.replace(token.into()).as_deref() != Some(token)
     }
 
+    pub(super) fn current_has_newest(&self) -> bool {
+        self.of_current == self.newest
+    }
+
     pub(super) fn note_renewal(&mut self, token: String, purpose: Purpose) {
         self.in_renewals.push_back((token, purpose));
     }

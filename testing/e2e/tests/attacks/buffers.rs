@@ -33,12 +33,12 @@ use crate::{
     },
 };
 
-const ACCOUNTS: usize = 1000;
-const LARGE: usize = 1_000_000;
+pub(crate) const ACCOUNTS: usize = 1000;
+pub(crate) const LARGE: usize = 1_000_000;
 /// A message of this size fits into the kernel's buffer, and one of the other doesn't.
-const MEDIUM: usize = 50_000;
-const BEYOND_BUFFER: usize = 200_000;
-const BINARY: u8 = 0x82;
+pub(crate) const MEDIUM: usize = 50_000;
+pub(crate) const BEYOND_BUFFER: usize = 200_000;
+pub(crate) const BINARY: u8 = 0x82;
 const PING: u8 = 0x89;
 
 /// One connection of each account to this URL, with a channel to this actor.
@@ -54,14 +54,14 @@ fn mob(cluster: &Cluster, url: &str, actor: &str) -> Result<Vec<RawClient>> {
 }
 
 /// A counter on [`TARGET`] that is busy for a minute, and the client that keeps it so.
-fn slow_actor(cluster: &Cluster) -> Result<(String, RawClient)> {
+pub(crate) fn slow_actor(cluster: &Cluster) -> Result<(String, RawClient)> {
     let actor = counters_on(cluster, TARGET, 1)?.remove(0);
     let mut client = log_in(cluster, "n1", &token_for(cluster, "mallory", 600))?;
     client.join(&actor)?;
     Ok((actor, client))
 }
 
-fn keep_busy(client: &mut RawClient) {
+pub(crate) fn keep_busy(client: &mut RawClient) {
     send_all(client, (0..120).map(|_| frame(1, false, &Dawdle("/dev/null".into()))));
 }
 
@@ -77,7 +77,7 @@ fn talk(cluster: &Cluster, lines: usize, say: &Say) -> Result<()> {
 }
 
 /// A WebSocket frame, masked with zeros.
-fn masked(opcode: u8, payload: &[u8]) -> Vec<u8> {
+pub(crate) fn masked(opcode: u8, payload: &[u8]) -> Vec<u8> {
     let length = match payload.len() {
         short @ ..126 => vec![0x80 | short as u8],
         long => [&[0xff][..], &(long as u64).to_be_bytes()].concat(),
@@ -98,7 +98,7 @@ fn tells(tells: impl IntoIterator<Item = (Channel, usize)>) -> Vec<u8> {
 }
 
 /// Has all send these bytes at once, until the node has taken no more for a second.
-fn push(mob: &mut [RawClient], bytes: &[u8]) -> Result<()> {
+pub(crate) fn push(mob: &mut [RawClient], bytes: &[u8]) -> Result<()> {
     let mut streams = Vec::new();
     for client in mob {
         let MaybeTlsStream::Rustls(stream) = client.socket.get_mut() else { unreachable!() };

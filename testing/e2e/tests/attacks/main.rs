@@ -10,6 +10,7 @@ mod crashes;
 mod credit;
 mod delays;
 mod expired_tokens;
+mod grants;
 mod hung_turns;
 mod indirect;
 mod parking;

@@ -3,6 +3,7 @@
 mod actors;
 mod backlogs;
 mod channels;
+pub(crate) mod grants;
 mod history;
 mod letters;
 mod parked;
@@ -45,6 +46,8 @@ pub enum Promise {
     Undisturbed,
     /// Once faults end, all is answered, drains finish, and the cluster comes to rest.
     Progress,
+    /// Nobody sends more than was granted, and a client that keeps to that is always read.
+    Grants,
     /// The protocol keeps its side of the contract with its driver, and doesn't panic.
     Contract,
 }

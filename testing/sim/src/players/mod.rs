@@ -218,7 +218,7 @@ impl World {
         }
         while let Some((link, frame)) = self.players.all[number].client.poll_frame(now) {
             if let Some(&connection) = self.players.all[number].links.get(&link) {
-                self.write(connection, Some(frame));
+                self.write_frame(connection, frame)?;
             }
         }
         let player = &mut self.players.all[number];

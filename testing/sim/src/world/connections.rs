@@ -14,7 +14,7 @@ use decant_wire::{Channel, ClientFrame, DoorFrame};
 
 use super::{Death, Happening, Host, World};
 use crate::agenda::{MILLISECOND, Micros};
-use crate::check::{Verdict, ensure};
+use crate::check::{Verdict, ensure, grants::Grants};
 
 /// The URL that players start with. It leads to any door, or any machine that is meant to stay.
 pub(crate) const BALANCER: &str = "balancer";
@@ -56,6 +56,9 @@ pub(super) struct Flow {
     pub(super) written: u64,
     /// The last delivery of each channel. The client library would hide a repeat.
     delivered: BTreeMap<Channel, u64>,
+    grants: Grants,
+    /// Whether its player was asked to hand over.
+    hands_over: bool,
 }
 
 impl Flow {
@@ -144,10 +147,19 @@ impl World {
             down: Stream::new(),
             written: 0,
             delivered: BTreeMap::new(),
+            grants: Grants::default(),
+            hands_over: false,
         });
         let delay = 3 * self.delay();
         self.agenda.after(delay, Happening::Upstream(self.flows.len() - 1));
         self.flows.len() - 1
+    }
+
+    /// The player writes a frame, which must be within its grants.
+    pub(crate) fn write_frame(&mut self, id: FlowId, frame: ClientFrame) -> Verdict {
+        self.flows[id].grants.client_writes(&frame)?;
+        self.write(id, Some(frame));
+        Ok(())
     }
 
     /// The player writes a frame, or closes.
@@ -304,6 +316,7 @@ impl World {
                     let last = self.flows[flow].delivered.insert(channel, seq);
                     ensure!(last < Some(seq), OnceInOrder, "{id:?} skips to {seq} after {last:?}");
                 }
+                self.count_against_grants(flow, &frame)?;
                 self.flows[flow].written += 1;
                 self.send_down(flow, Some(frame));
             }
@@ -316,7 +329,10 @@ impl World {
                 let host = self.socket(id).host;
                 self.post(host, Event::Client(id, checked));
             }
-            ClientAction::PauseReading => self.socket(id).paused = true,
+            ClientAction::PauseReading => {
+                ensure!(!self.flows[flow].resumes, Grants, "the library at {id:?} is left unread");
+                self.socket(id).paused = true;
+            }
             ClientAction::ResumeReading => {
                 self.socket(id).paused = false;
                 self.agenda.after(0, Happening::Upstream(flow));
@@ -339,6 +355,16 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    fn count_against_grants(&mut self, id: FlowId, frame: &DoorFrame) -> Verdict {
+        let (flow, later) = self.flows[id..].split_first_mut().expect("it exists");
+        flow.hands_over |= matches!(frame, DoorFrame::Handover { .. });
+        if flow.hands_over {
+            let successors = later.iter_mut().filter(|it| it.player == flow.player);
+            successors.for_each(|it| it.grants.note_acknowledgement(frame));
+        }
+        flow.grants.door_writes(frame)
     }
 
     pub(super) fn send_down(&mut self, id: FlowId, frame: Option<DoorFrame>) {
