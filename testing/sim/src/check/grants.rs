@@ -98,7 +98,7 @@ impl Grants {
             DoorFrame::Ack { channel, ack } | DoorFrame::Deliver { channel, ack, .. } => {
                 self.of(channel).unacknowledged.settle(ack);
             }
-            DoorFrame::Closed { channel, .. } => _ = self.channels.remove(&channel),
+            DoorFrame::Closed { channel, .. } => self.of(channel).unacknowledged.settle(u64::MAX),
             _ => {}
         }
     }
