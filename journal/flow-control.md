@@ -24,6 +24,7 @@ a slow node, asked the gateway, and weighed the answer with excuses, graces, pat
 - **Large messages go up in pieces,** which the gateway gathers. They are within its credit, and so move with the socket as the rest of the connection does.
 - **A renewal has a place among each channel's messages.** The channel keeps the older claims until the earlier messages have run, and holds the later ones back. `queued` names
   those that are still in the library. If another holder changes the claims, the actor drops that session's queued messages, which come again.
+  A renewal no longer overtakes frames that wait for room: only a library that had to resume with an expired token needed that, and none waits there now.
 - **The repeat of an admitted join skips the mailbox,** as an attach does.
 
 ## Options that lost

@@ -72,9 +72,7 @@ impl Gateway {
         let is_second = is_repeat || connection.put_off_upto >= Some(channel);
         let awaits_renewal = connection.standing != Standing::Admitted
             || (is_second && connection.grant.has_expired(cx.now.wall));
-        // An expired token opens nothing, but its resumes hold though a narrower one has overtaken them.
-        let grant = if binding.is_some() { connection.grant_for(actor) } else { &connection.grant };
-        let verdict = if grant.covers(actor) {
+        let verdict = if connection.grant.covers(actor) {
             check_room(cx, connection)
         } else {
             Err(not_covered(cx, actor))

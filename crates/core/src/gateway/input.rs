@@ -233,14 +233,16 @@ impl Connection {
         true
     }
 
-    /// A backlog stays at its client, whether that is over a rate or its actor is slow.
+    /// A backlog stays at its client, whether that is over a rate or its actor is slow. Half of the pool is for
+    /// those who have nothing yet.
     fn may_want(&self, cx: &Context, credit: &Credit, state: &ChannelState) -> bool {
-        let is_modest =
-            state.unacked_bytes <= 2 * self.input.window && credit.has_plenty_of_input(cx);
         let share = credit.input_of.beside(self.payer(cx), None);
-        (state.unacked.is_empty() || (is_modest && state.unpaid == 0))
-            && cx.is_past(self.input.in_debt_until)
+        let may_have_more = credit.has_plenty_of_input(cx)
             && share <= pool_bytes(cx) / SUBJECTS_TO_FILL_POOL
+            && state.unacked_bytes <= 2 * self.input.window
+            && state.unpaid == 0;
+        cx.is_past(self.input.in_debt_until)
+            && (may_have_more || (share == 0 && state.unacked.is_empty()))
     }
 
     fn draw_input(&mut self, cx: &Context, credit: &mut Credit) {

@@ -26,18 +26,13 @@ pub(super) enum Waited {
     Renewal(Renewal),
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) enum Renewal {
-    Checked(Result<Grant, Failure>),
-    /// Its token has gone ahead. What is left is to close the channels that it doesn't cover.
-    Narrowing,
-}
+/// What came of checking its token.
+type Renewal = Result<Grant, Failure>;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Overflow {
     older: Bytes,
     newer: Vec<u8>,
-    renewals: usize,
 }
 
 impl Overflow {
@@ -49,10 +44,6 @@ impl Overflow {
         self.len() == 0
     }
 
-    pub(super) fn has_renewal(&self) -> bool {
-        self.renewals > 0
-    }
-
     pub(super) fn push(&mut self, frame: &ClientFrame) {
         binary::encode_client(frame, &mut self.newer);
     }
@@ -61,7 +52,6 @@ impl Overflow {
     pub(super) fn push_renewal(&mut self, renewal: &Renewal) {
         self.push(&ClientFrame::Renew { token: String::new() });
         encode_into(&mut self.newer, renewal);
-        self.renewals += 1;
     }
 
     pub(super) fn pop(&mut self) -> Option<Waited> {
@@ -74,7 +64,6 @@ impl Overflow {
                 let mut rest = &self.older[..];
                 let renewal = take(&mut rest).expect("it was encoded behind its frame");
                 self.older.advance(self.older.len() - rest.len());
-                self.renewals -= 1;
                 Waited::Renewal(renewal)
             }
             frame => Waited::Frame(frame),

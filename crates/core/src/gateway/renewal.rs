@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use super::admission::{expired, refusal};
 use super::channel::{ChannelState, Stage};
 use super::expiry::Standing;
-use super::overflow::Renewal;
 use super::watchlist::Watchlist;
 use super::{Connection, Gateway, send};
 use crate::api::access::Refused;
@@ -37,53 +36,18 @@ pub(super) struct OlderBearer {
 }
 
 impl Gateway {
-    /// Handles a renewal that no frame is ahead of.
-    pub(super) fn renew(&mut self, cx: &mut Context, id: ConnectionId, renewal: Renewal) {
-        if let Renewal::Checked(checked) = renewal
-            && self.replace_grant(cx, id, checked).is_none()
-        {
-            return;
-        }
-        let connection = self.connections.get_mut(&id).expect("its caller has found it");
-        connection.leave_what_is_not_covered(cx, id, &mut self.shared.watched);
-    }
-
-    /// The frames that wait were meant for the old token, so a renewal waits behind them. But what has
-    /// begun under an expired token may keep its credit until a renewal, and ends if none comes. Then the
-    /// token goes ahead, and only what it takes away waits.
-    pub(super) fn renew_behind_overflow(
+    /// Answers a renewal that no frame is ahead of.
+    pub(super) fn renew(
         &mut self,
         cx: &mut Context,
         id: ConnectionId,
         checked: Result<Grant, Failure>,
     ) {
-        let connection = self.connections.get_mut(&id).expect("its caller has found it");
-        if !connection.grant.has_expired(cx.now.wall) || connection.input.overflow.has_renewal() {
-            connection.input.overflow.push_renewal(&Renewal::Checked(checked));
-            return connection.spend(cx, id, &mut self.shared);
-        }
-        let Some(old) = self.replace_grant(cx, id, checked) else { return };
-        let connection = self.connections.get_mut(&id).expect("it was just found");
-        connection.overtaken = Some(Box::new(old));
-        connection.input.overflow.push_renewal(&Renewal::Narrowing);
-        connection.spend(cx, id, &mut self.shared);
-    }
-
-    /// Answers a renewal. Returns the old grant, if the new one is good.
-    fn replace_grant(
-        &mut self,
-        cx: &mut Context,
-        id: ConnectionId,
-        checked: Result<Grant, Failure>,
-    ) -> Option<Grant> {
         let checked = checked.and_then(|new| self.check_grant(cx, &new).map(|()| new));
-        let connection = self.connections.get_mut(&id)?;
+        let Some(connection) = self.connections.get_mut(&id) else { return };
         let old = match checked.and_then(|new| check_successor(cx, &connection.grant, new)) {
             Ok(new) => std::mem::replace(&mut connection.grant, new),
-            Err(why) => {
-                send(cx, id, DoorFrame::RenewFailed { why });
-                return None;
-            }
+            Err(why) => return send(cx, id, DoorFrame::RenewFailed { why }),
         };
         connection.standing = Standing::Admitted;
         cx.act(Action::Client(id, ClientAction::ChangePayer(connection.grant.payer())));
@@ -96,7 +60,8 @@ impl Gateway {
             self.plan_reminder(cx, id);
         }
         self.judge_waiting_joins(cx, id);
-        Some(old)
+        let connection = self.connections.get_mut(&id).expect("it was just found");
+        connection.leave_what_is_not_covered(cx, id, &mut self.shared.watched);
     }
 
     /// Sets the first reminder for the connection's present token.
@@ -189,7 +154,6 @@ impl Connection {
         id: ConnectionId,
         watched: &mut Watchlist,
     ) {
-        self.overtaken = None;
         let mut withdrawn = Vec::new();
         for (channel, state) in &mut self.channels {
             state.is_withdrawn |= !self.grant.covers(&state.address);
