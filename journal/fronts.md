@@ -34,6 +34,12 @@ The held front costs more than the shared one, but asks least of the network, so
   the kernel for the rules' generation, and starts `nft` only if that has changed.
 - **The tunnel's MTU is a setting,** since a connection that moves keeps the size of its segments. All machines need the same.
 
+## The shared front
+
+It has the same routes and rules, on every node. Reports from all to all would cost 400 nodes half a million messages a second. So a node speaks only when it
+needs something of the others: a new one until all take its packets, and a door's source until all have the new route. The prototype's one disaster, the
+balancer that pins flows, is caught as a forwarder catches a slow cloud: the machine listens until the address's packets cease.
+
 ## What failed
 
 - A forwarder that was stopped while it took the address wrote itself out of the record and ran its hook, in the same tick. It was then called safe while the cloud moved
@@ -55,6 +61,4 @@ Both columns vary with the machine's load too much to say what a front costs. A 
 
 ## What can follow
 
-- **A shared front.** `Steering` already has both halves: doors' owners, and where replies go. Each node would fill in both, and send its replies directly. A draining node
-  must then wait until its packets cease, as a forwarder does.
 - **A front behind a proxy** needs the PROXY protocol at doors, and the client's address in a moved socket.

@@ -105,7 +105,7 @@ pub enum Announcing {
     Arp,
     /// The operator's command points it here.
     Hook(Hook),
-    /// It is in a front's tunnel, and the protocol tells the forwarders.
+    /// It needn't. The address is in a front's tunnel, or a balancer spreads its packets.
     Tunnel,
 }
 
@@ -118,7 +118,7 @@ pub struct FrontConfig {
     pub host: Ipv4Addr,
     /// The largest packet that passes between any two machines.
     pub mtu: u16,
-    /// On a forwarder, where clients' packets come in, and how it takes the public address.
+    /// On a machine that steers, where clients' packets come in, and how it takes the public address.
     pub outside: Option<DoorConfig>,
 }
 

@@ -97,8 +97,11 @@ fn statuses(fleet: &Fleet) -> impl Iterator<Item = &NodeStatus> {
 }
 
 fn describe_front(
-    FrontStatus { address, forwarders, holder, moving_from }: &FrontStatus,
+    FrontStatus { address, is_shared, forwarders, holder, moving_from }: &FrontStatus,
 ) -> String {
+    if *is_shared {
+        return format!("front\t{address} is shared by all nodes");
+    }
     let place = match (holder, moving_from) {
         (None, _) => "has no holder".into(),
         (Some(holder), None) => format!("is at {holder}"),

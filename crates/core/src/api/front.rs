@@ -1,7 +1,8 @@
 //! A front: one public address, with the cluster's doors in a tunnel behind it.
 //!
 //! A forwarder hashes each client to a door, and sends its packets through the tunnel to that door's
-//! node. Nothing is kept for a connection, so any forwarder can stand in for another.
+//! node. Nothing is kept for a connection, so any forwarder can stand in for another. A shared front
+//! has no forwarders, since every node does their work.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -26,6 +27,8 @@ pub struct Layout {
     pub tunnel_port: u16,
     /// How a client's door is chosen.
     pub hash: Hash,
+    /// Whether the network spreads the packets over all nodes, in place of sending them to a forwarder.
+    pub is_shared: bool,
 }
 
 /// A function from a client's address and port, and a secret seed, to a door.
@@ -80,8 +83,12 @@ impl Layout {
 
 impl fmt::Display for Layout {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { address, network, doors, tunnel_port, hash: Hash::Jhash } = self;
-        write!(f, "{address} with {doors} doors in {network} and the tunnel on port {tunnel_port}")
+        let Self { address, network, doors, tunnel_port, hash: Hash::Jhash, is_shared } = self;
+        let sort = if *is_shared { "shared" } else { "held" };
+        write!(
+            f,
+            "{address}, {sort}, with {doors} doors in {network} and tunnel port {tunnel_port}"
+        )
     }
 }
 
@@ -94,13 +101,13 @@ pub struct Steering {
     pub seed: Option<u32>,
     /// The machine that gets each door's packets.
     pub owners: BTreeMap<DoorId, Ipv4Addr>,
-    /// The machine through which its own doors' replies leave.
+    /// The machine through which its own doors' replies leave. With a shared front they leave directly.
     pub exit: Option<Ipv4Addr>,
     /// While the front moves, a second machine, which gets a copy of each reply.
     pub second_exit: Option<Ipv4Addr>,
 }
 
-/// What to do for the front. A node only ever asks for `Steer`.
+/// What to do for the front. A node asks only for `Steer` and `Listen`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum FrontAction {
     /// Make the kernel steer so, and keep it so. Reports `Steered`, unless a later one replaces it.
@@ -138,6 +145,8 @@ pub enum FrontEvent {
 pub struct FrontStatus {
     /// The public address.
     pub address: SocketAddrV4,
+    /// Whether all nodes share it, so that it has no forwarders.
+    pub is_shared: bool,
     /// The names of the forwarders.
     pub forwarders: Vec<String>,
     /// The one that has the address, or that it is moving to.

@@ -114,6 +114,11 @@ impl Departure {
         self.idle && self.has_released()
     }
 
+    pub(super) fn handed_on(&self) -> Option<(Ownership, NodeId)> {
+        matches!(self.stage, Stage::Confirming(_) | Stage::Finished)
+            .then_some((self.ownership, self.target))
+    }
+
     pub(super) fn awaited_probe(&self) -> Option<Ownership> {
         matches!(&self.stage, Stage::Confirming(it) if it.is_probing()).then_some(self.ownership)
     }
@@ -155,7 +160,7 @@ impl Departure {
             Stage::Announcing if slow => format!("{target} has not taken the address {door} yet"),
             Stage::Confirming(ref confirmation) if slow => match confirmation.failure() {
                 Some(why) if cx.config.front.is_some() => format!(
-                    "door {door} has gone to {target}, but {why}; see to the forwarders and the \
+                    "door {door} has gone to {target}, but {why}; see to that machine and the \
                      firewalls, as docs/fronts.md describes"
                 ),
                 Some(why) => format!(

@@ -105,7 +105,12 @@ impl Doors {
         staying.filter(|door| door.address.is_announced()).map(|door| door.record.ownership())
     }
 
-    /// The moves that wait for a [`DoorEvent::Probed`]. Behind a front, that comes from the forwarders.
+    /// The leaving doors that their targets have announced, each with that target.
+    pub(crate) fn handed_on(&self) -> impl Iterator<Item = (Ownership, NodeId)> {
+        self.departures().filter_map(Departure::handed_on)
+    }
+
+    /// The moves that wait for a [`DoorEvent::Probed`]. Behind a front, that comes from the machines that steer.
     pub(crate) fn awaiting_probes(&self) -> impl Iterator<Item = Ownership> {
         self.departures().filter_map(Departure::awaited_probe)
     }

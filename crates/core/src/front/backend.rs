@@ -1,4 +1,4 @@
-//! A node's side of a front: where its replies go, and what it tells and asks the forwarders.
+//! A node's side of a held front: where its replies go, and what it tells and asks the forwarders.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,7 +6,7 @@ use super::kernel::Kernel;
 use super::{host_of, relink};
 use crate::api::directory::FRONT;
 use crate::api::door::{DoorEvent, Ownership};
-use crate::api::front::{FrontEvent, Layout, Steering};
+use crate::api::front::{Layout, Steering};
 use crate::api::tuning::doors::SILENCE_TIMEOUT;
 use crate::api::tuning::liveness::{PING_INTERVAL, TICK, TIMEOUTS_STARTING};
 use crate::cluster::front_record::FrontRecord;
@@ -48,7 +48,7 @@ pub(crate) struct Backend {
 }
 
 impl Backend {
-    pub(crate) fn new(layout: Layout) -> Self {
+    pub(super) fn new(layout: Layout) -> Self {
         let (kernel, watches, reported_doors, report_at, probes) = Default::default();
         Self {
             record: FrontRecord::new(layout, 0),
@@ -60,7 +60,7 @@ impl Backend {
         }
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
+    pub(super) fn tick(&mut self, cx: &mut Context) {
         self.watches.values_mut().for_each(|watch| watch.silent_ticks += 1);
         self.read_directory(cx);
     }
@@ -86,19 +86,11 @@ impl Backend {
         (self.record, self.report_at) = (record, cx.now.instant);
     }
 
-    pub(crate) fn handle(&mut self, cx: &mut Context, doors: &mut Doors, event: FrontEvent) {
-        match event {
-            FrontEvent::Steered(steering) => {
-                (self.kernel.applied, self.report_at) = (*steering, cx.now.instant)
-            }
-            FrontEvent::Repaired(result) => {
-                doors.repairs.note(cx.now.instant, result).into_iter().for_each(|it| cx.warn(it))
-            }
-            other => unreachable!("a node asks for nothing that reports {other:?}"),
-        }
+    pub(super) fn steered(&mut self, cx: &Context, steering: Steering) {
+        (self.kernel.applied, self.report_at) = (steering, cx.now.instant);
     }
 
-    pub(crate) fn hear(&mut self, cx: &mut Context, from: NodeId, message: FrontMessage) {
+    pub(super) fn hear(&mut self, cx: &mut Context, from: NodeId, message: FrontMessage) {
         match message {
             FrontMessage::FromForwarder(report) => {
                 self.learn(cx, report.record.clone());
@@ -112,11 +104,11 @@ impl Backend {
                     }
                 }
             }
-            FrontMessage::FromNode(_) | FrontMessage::Probe(_) => {}
+            _ => {}
         }
     }
 
-    pub(crate) fn advance(&mut self, cx: &mut Context, doors: &mut Doors, gateway: &mut Gateway) {
+    pub(super) fn advance(&mut self, cx: &mut Context, doors: &mut Doors, gateway: &mut Gateway) {
         if cx.is_past(self.report_at) || !doors.announced().eq(self.reported_doors.iter().copied())
         {
             (self.report_at, self.reported_doors) =
@@ -177,7 +169,7 @@ impl Backend {
         self.watches.iter().filter(move |(_, watch)| is_silent(watch)).map(|(id, _)| *id)
     }
 
-    pub(crate) fn problems(&self, cx: &Context) -> Vec<String> {
+    pub(super) fn problems(&self, cx: &Context) -> Vec<String> {
         let names = self.silent(cx).filter_map(|id| self.record.name(Some(id)));
         let mut problems = Vec::from_iter(names.map(|name| {
             format!(
@@ -197,7 +189,7 @@ impl Backend {
         problems
     }
 
-    pub(crate) fn warnings(&self, cx: &Context) -> Vec<String> {
+    pub(super) fn warnings(&self, cx: &Context) -> Vec<String> {
         let alone = (self.watches.len() == 1).then(|| {
             "the front has one forwarder, and all players wait if that fails; start another".into()
         });

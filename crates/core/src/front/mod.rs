@@ -1,4 +1,5 @@
 //! A front: one public address that a [`Forwarder`] holds, with the doors in a tunnel behind it.
+//! A front may also be shared by all nodes, as `sharer` describes.
 //!
 //! A door moves as it does anywhere. Its target announces it by telling the forwarders, and its
 //! source is done once every forwarder sends the door's packets there.
@@ -19,16 +20,22 @@
 
 mod announcement;
 mod backend;
+mod ebb;
 mod forwarder;
 mod kernel;
+mod node_side;
 mod nodes;
+mod routes;
+mod sharer;
 
-pub(crate) use self::backend::Backend;
 pub use self::forwarder::{Ending, Forwarder};
+pub(crate) use self::node_side::Front;
 use crate::api::config::Identity;
 use crate::api::directory::FRONT;
 use crate::api::front::FrontStatus;
+use crate::api::operator::Standing;
 use crate::cluster::front_record::FrontRecord;
+use crate::cluster::view::View;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::ids::NodeId;
@@ -38,10 +45,17 @@ pub(crate) fn status(cx: &Context) -> Option<FrontStatus> {
     let record = cx.view.value(FRONT).unwrap_or(FrontRecord::new(layout, 0));
     Some(FrontStatus {
         address: layout.address,
+        is_shared: layout.is_shared,
         forwarders: record.forwarders.iter().map(|it| it.name.clone()).collect(),
         holder: record.name(record.holder),
         moving_from: record.name(record.source),
     })
+}
+
+/// The live nodes that are behind a front.
+fn listed(view: &View) -> impl Iterator<Item = &Identity> {
+    let live = view.members().filter(|it| it.standing != Standing::Dead);
+    live.map(|it| it.identity()).filter(|it| it.terms.front.is_some())
 }
 
 /// A node's end of the tunnel.

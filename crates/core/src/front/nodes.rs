@@ -4,76 +4,41 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use super::host_of;
+use super::routes::Routes;
+use super::{host_of, listed};
 use crate::api::config::Identity;
-use crate::api::door::{DoorId, Ownership};
-use crate::api::operator::Standing;
+use crate::api::door::DoorId;
 use crate::cluster::view::View;
 use crate::ids::{Generation, NodeId};
 use crate::peer::front::NodeReport;
 use crate::time::Instant;
 
-/// Of two routes for a door, the greater is the newer.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Route {
-    generation: Generation,
-    /// A moving door's packets go to its source, until its owner announces it.
-    is_to_owner: bool,
-    host: Ipv4Addr,
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Nodes {
     pub(super) view: View,
     reports: BTreeMap<NodeId, Box<NodeReport>>,
-    routes: BTreeMap<DoorId, Route>,
+    pub(super) routes: Routes,
 }
 
 impl Nodes {
     /// Follows the view, in which these doors' records have changed.
     pub(super) fn follow(&mut self, doors: &[DoorId]) {
         self.reports.retain(|node, _| !self.view.is_dead(*node));
-        for &door in doors {
-            let Some(record) = self.view.door(door) else { continue };
-            let node = self.view.member(record.source.unwrap_or(record.owner));
-            if let Some(host) = node.and_then(|it| host_of(it.identity())) {
-                let (generation, is_to_owner) = (record.generation, record.source.is_none());
-                self.learn(door, Route { generation, is_to_owner, host });
-            }
-        }
+        self.routes.follow(&self.view, doors);
     }
 
     /// Returns whether the report changes where packets go, or who may send them.
     pub(super) fn hear(&mut self, node: NodeId, report: Box<NodeReport>) -> bool {
         let mut is_news = false;
-        for &Ownership { door, generation } in &report.doors {
-            is_news |= self.learn(door, Route { generation, is_to_owner: true, host: report.host });
+        for &ownership in &report.doors {
+            is_news |= self.routes.announced(ownership, report.host);
         }
         self.reports.insert(node, report).is_none() || is_news
     }
 
-    fn learn(&mut self, door: DoorId, route: Route) -> bool {
-        let is_newer = self.routes.get(&door).is_none_or(|known| *known < route);
-        if is_newer {
-            self.routes.insert(door, route);
-        }
-        is_newer
-    }
-
-    pub(super) fn owners(&self) -> BTreeMap<DoorId, Ipv4Addr> {
-        self.routes.iter().map(|(door, route)| (*door, route.host)).collect()
-    }
-
-    /// Where the door's packets must go, if that is no longer to the source of this move.
-    pub(super) fn host_after(&self, Ownership { door, generation }: Ownership) -> Option<Ipv4Addr> {
-        let route = self.routes.get(&door)?;
-        ((route.generation, route.is_to_owner) >= (generation, true)).then_some(route.host)
-    }
-
     /// The live nodes that are behind a front.
     pub(super) fn listed(&self) -> impl Iterator<Item = &Identity> {
-        let live = self.view.members().filter(|it| it.standing != Standing::Dead);
-        live.map(|it| it.identity()).filter(|it| it.terms.front.is_some())
+        listed(&self.view)
     }
 
     /// Those, and the nodes that have joined since this forwarder last saw the directory.

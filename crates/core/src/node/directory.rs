@@ -42,6 +42,7 @@ impl Node {
         }
         if changes.members || !changes.doors.is_empty() {
             self.doors.learn(cx, &mut self.gateway, &changes.doors);
+            self.front.learn(cx, &changes.doors);
         }
         changes.bans.iter().for_each(|subject| self.gateway.enforce_ban(cx, subject));
         if !changes.joined.is_empty() || !changes.died.is_empty() {

@@ -124,11 +124,7 @@ impl Node {
             Traffic::Door(ownership, message) => {
                 self.doors.hear(cx, &mut self.gateway, from, ownership, message)
             }
-            Traffic::Front(message) => {
-                if let Some(front) = &mut self.front {
-                    front.hear(cx, from, message);
-                }
-            }
+            Traffic::Front(message) => self.front.hear(cx, from, message),
             Traffic::Detour(message) => {
                 if let Some((sender, traffic)) = detours::handle(cx, from, message) {
                     self.handle_traffic(sender, traffic);

@@ -16,6 +16,19 @@ pub(crate) enum FrontMessage {
     Probe(Ownership),
     /// With the reason why not, if it doesn't.
     Probed(Ownership, Option<String>),
+    /// Between the nodes of a shared front. It is repeated until it is `Confirmed`.
+    Heed(Fact),
+    /// The sender's kernel steers by it.
+    Confirmed(Fact),
+}
+
+/// What every node of a shared front must know before one of them can go on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Fact {
+    /// The node that says so sends into the tunnel from this address.
+    Sender(Ipv4Addr),
+    /// This door's packets must go to that address.
+    Route(Ownership, Ipv4Addr),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -202,7 +202,7 @@ fn announce(announcer: &Announcer, door: DoorId, action: &FrontAction) -> Option
 
 /// Fails if a TCP packet comes for the public address within `span`.
 fn expect_quiet(config: &FrontConfig, span: Duration) -> io::Result<()> {
-    let outside = config.outside.as_ref().expect("only a forwarder listens");
+    let outside = config.outside.as_ref().expect("only a machine that steers listens");
     let mut socket =
         tap::listen_for(&outside.interface, *config.layout.address.ip(), libc::IPPROTO_TCP)?;
     socket.set_read_timeout(Some(span))?;

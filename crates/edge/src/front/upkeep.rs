@@ -42,7 +42,7 @@ impl Upkeep {
         let layout = &self.config.layout;
         let device = tunnel::add_device(&device_name(layout), layout.tunnel_port)
             .map_err(cannot("make the tunnel"))?;
-        let script = ruleset::script(&self.config, steering, tunnel::forwards("all")?);
+        let script = ruleset::script(&self.config, steering, tunnel::is_set("ip_forward", "1")?);
         if self.loaded.as_ref().is_none_or(|it| it.script != script || it.device != device) {
             let has_tables = self.loaded.take().is_some_and(|it| it.device == device);
             let reset = if has_tables { String::new() } else { ruleset::reset(layout) };
@@ -96,10 +96,16 @@ impl Upkeep {
                     | tunnel::route_packets_to((layout.copy_hop(), 32))?
             }
             Some(outside) => {
-                tunnel::route_packets_to(doors)?
-                    | tunnel::add_address(self.device(), layout.prober())?
-                    | tunnel::enable_forwarding(&outside.interface)?
-                    | tunnel::enable_forwarding(&device_name(layout))?
+                let device = device_name(layout);
+                // Replies leave by another interface than the tunnel. And the kernel forwards no
+                // packet whose socket it has found early, as it would for this node's own doors.
+                let own = layout.is_shared
+                    && tunnel::set(&format!("conf/{device}/rp_filter"), "2")?
+                        | tunnel::set("tcp_early_demux", "0")?;
+                own | tunnel::add_address(self.device(), layout.prober())?
+                    | tunnel::route_packets_to(doors)?
+                    | tunnel::set(&format!("conf/{}/forwarding", outside.interface), "1")?
+                    | tunnel::set(&format!("conf/{device}/forwarding"), "1")?
             }
         })
     }

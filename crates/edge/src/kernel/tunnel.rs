@@ -16,7 +16,7 @@ const RULE_PRIORITY: u32 = 101;
 const MAC: [u8; 6] = [2, 0, 0, 0, 0xde, 0xca];
 const NETWORK_ID: u64 = 1;
 /// The outer IP, UDP and VXLAN headers, and the inner Ethernet header.
-const OVERHEAD_BYTES: u16 = 50;
+pub(crate) const OVERHEAD_BYTES: u16 = 50;
 
 const FRA_DST: u16 = 1;
 const FRA_SRC: u16 = 2;
@@ -108,20 +108,17 @@ pub(super) fn next_hop(device: u32, from: Ipv4Addr, to: Ipv4Addr) -> Vec<u8> {
     ])
 }
 
-fn forwarding_switch(interface: &str) -> String {
-    format!("/proc/sys/net/ipv4/conf/{interface}/forwarding")
+/// Whether a setting under `net.ipv4` has this value.
+pub(crate) fn is_set(key: &str, value: &str) -> io::Result<bool> {
+    Ok(fs::read_to_string(format!("/proc/sys/net/ipv4/{key}"))?.trim() == value)
 }
 
-/// Whether the kernel forwards what comes in at this interface, which may be `all`.
-pub(crate) fn forwards(interface: &str) -> io::Result<bool> {
-    Ok(fs::read(forwarding_switch(interface))?.starts_with(b"1"))
-}
-
-/// Says whether forwarding was off. It writes only then, since a container may not be allowed to.
-pub(crate) fn enable_forwarding(interface: &str) -> io::Result<bool> {
-    let is_off = !forwards(interface)?;
-    if is_off {
-        fs::write(forwarding_switch(interface), "1")?;
+/// Says whether the setting had another value. It writes only then, since a container may not be allowed to.
+pub(crate) fn set(key: &str, value: &str) -> io::Result<bool> {
+    let differs = !is_set(key, value)?;
+    if differs {
+        fs::write(format!("/proc/sys/net/ipv4/{key}"), value)
+            .map_err(|why| io::Error::other(format!("net/ipv4/{key} must be {value} ({why})")))?;
     }
-    Ok(is_off)
+    Ok(differs)
 }

@@ -78,8 +78,10 @@ impl Balancer {
         )
     }
 
-    pub(super) fn settings(&self) -> config::Balancer {
-        config::Balancer { url: self.url.clone(), notice: Duration::from_millis(self.notice_ms) }
+    /// One that doesn't choose among the nodes, because its one target is a held front, needn't notice a drain.
+    pub(super) fn settings(&self, chooses_nodes: bool) -> config::Balancer {
+        let notice = Duration::from_millis(if chooses_nodes { self.notice_ms } else { 0 });
+        config::Balancer { url: self.url.clone(), notice }
     }
 
     pub(crate) fn describe(&self) -> BalancerSettings {

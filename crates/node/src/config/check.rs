@@ -30,14 +30,9 @@ impl Config {
         let alone = self.balancer.is_none() || self.doors.is_none();
         require(alone, "balancer", "sockets can't move behind a balancer, so leave [doors] out")?;
         if let Some(front) = &self.front {
-            let alone = self.balancer.is_none() && self.doors.is_none();
-            require(
-                alone,
-                "front",
-                "it makes its own doors and takes the balancer's place, so leave [doors] and [balancer] out",
-            )?;
+            require(self.doors.is_none(), "front", "it makes its own doors, so leave [doors] out")?;
             front.check(&self.peers)?;
-            front.check_beside(self.clients.listen)?;
+            front.check_beside(self.clients.listen, self.balancer.is_some())?;
         }
         self.balancer.iter().try_for_each(|balancer| balancer.check())?;
         Oidc::check_all(&self.oidc)?;

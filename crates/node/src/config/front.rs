@@ -9,7 +9,7 @@ use decant_core::api::{
     door::DoorPool,
     front::{Hash, Layout},
 };
-use decant_edge::{DoorConfig, FrontConfig};
+use decant_edge::{Announcing, DoorConfig, FrontConfig};
 use serde::Deserialize;
 
 use super::{ConfigError, Endpoint, check::require, doors};
@@ -19,6 +19,11 @@ use super::{ConfigError, Endpoint, check::require, doors};
 pub(crate) struct Front {
     address: SocketAddrV4,
     doors: u16,
+    /// Has every node steer, which needs no forwarders and took a third less CPU time for a packet.
+    /// It is off by default because it needs a balancer that moves open connections off a failed node,
+    /// and nodes that may send from its address. Turn it on with ECMP. See `journal/fronts.md`.
+    #[serde(default)]
+    shared: bool,
     /// `HOST` or `HOST:PORT`, if clients know the address by another.
     public_name: Option<String>,
     #[serde(default = "default_network")]
@@ -94,7 +99,16 @@ impl Front {
     }
 
     /// What only a node must fulfil.
-    pub(super) fn check_beside(&self, clients: SocketAddr) -> Result<(), ConfigError> {
+    pub(super) fn check_beside(
+        &self,
+        clients: SocketAddr,
+        has_balancer: bool,
+    ) -> Result<(), ConfigError> {
+        require(
+            has_balancer || !self.shared,
+            "balancer",
+            "a shared front needs this table, to say how soon a drain is noticed",
+        )?;
         let clashes = clients.ip().is_unspecified() && clients.port() == self.address.port();
         require(
             !clashes,
@@ -105,7 +119,14 @@ impl Front {
 
     pub(crate) fn layout(&self) -> Layout {
         let Self { address, network, doors, tunnel_port, .. } = *self;
-        Layout { address, network, doors, tunnel_port: tunnel_port.get(), hash: Hash::Jhash }
+        Layout {
+            address,
+            network,
+            doors,
+            tunnel_port: tunnel_port.get(),
+            hash: Hash::Jhash,
+            is_shared: self.shared,
+        }
     }
 
     pub(super) fn pool(&self, tls: bool) -> DoorPool {
@@ -120,26 +141,36 @@ impl Front {
     }
 
     pub(crate) fn for_node(&self, peers: &Endpoint) -> Result<FrontConfig, ConfigError> {
+        self.for_edge(peers, self.shared.then_some(Announcing::Tunnel))
+    }
+
+    pub(crate) fn for_forwarder(&self, peers: &Endpoint) -> Result<FrontConfig, ConfigError> {
+        require(!self.shared, "front.shared", "a shared front has no forwarders")?;
+        self.for_edge(peers, Some(doors::announcing(&self.hook, self.hook_timeout_s)))
+    }
+
+    /// `announcing` is `None` on a machine that doesn't steer.
+    fn for_edge(
+        &self,
+        peers: &Endpoint,
+        announcing: Option<Announcing>,
+    ) -> Result<FrontConfig, ConfigError> {
+        let is_named = announcing.is_none() || self.interface.is_some();
+        require(
+            is_named,
+            "front.interface",
+            "name the interface at which clients' packets come in",
+        )?;
+        let outside = self
+            .interface
+            .clone()
+            .zip(announcing)
+            .map(|(interface, announcing)| DoorConfig { interface, announcing });
         Ok(FrontConfig {
             layout: self.layout(),
             host: *tunnel_end(peers)?.ip(),
             mtu: self.mtu,
-            outside: None,
-        })
-    }
-
-    pub(crate) fn for_forwarder(&self, peers: &Endpoint) -> Result<FrontConfig, ConfigError> {
-        let missing = || {
-            ConfigError::key(
-                "front.interface",
-                "name the interface at which clients' packets come in",
-            )
-        };
-        let interface = self.interface.clone().ok_or_else(missing)?;
-        let announcing = doors::announcing(&self.hook, self.hook_timeout_s);
-        Ok(FrontConfig {
-            outside: Some(DoorConfig { interface, announcing }),
-            ..self.for_node(peers)?
+            outside,
         })
     }
 }

@@ -240,7 +240,10 @@ impl Config {
             // An awake actor is in memory both as saved bytes and as the game's structs.
             max_state_bytes: self.max_state_bytes.map_or(memory_bytes / 3, u64::from),
             access: self.limits.access(),
-            balancer: self.balancer.as_ref().map(balancer::Balancer::settings),
+            balancer: self
+                .balancer
+                .as_ref()
+                .map(|it| it.settings(front.is_none_or(|it| it.layout().is_shared))),
             ..protocol
         }
     }

@@ -22,27 +22,27 @@ use crate::{
 };
 
 /// The tunnel is wider than the players' link, so that large answers need ICMP.
-fn plan(setup: &str) -> Plan {
+pub(crate) fn plan(setup: &str) -> Plan {
     let decant = Some(env!("CARGO_BIN_EXE_decant-under-test").into());
     Plan { network: NetworkKind::Front, decant, ..crate::plan(setup) }.with(&["front.mtu=1500"])
 }
 
 /// Go, Python and Chromium, on a slow, lossy and narrow link.
-struct StockClients {
+pub(crate) struct StockClients {
     programs: Players,
     browser: Browser,
     _link: Link,
 }
 
 impl StockClients {
-    fn connect(cluster: &Cluster) -> Result<Self> {
+    pub(crate) fn connect(cluster: &Cluster) -> Result<Self> {
         let (link, url) = (Link::new(cluster, Quality::ORDINARY)?, &cluster.doors()[0]);
         let (programs, browser) =
             (Players::connect(cluster, &link, url)?, Browser::connect(cluster, &link, url)?);
         Ok(Self { programs, browser, _link: link })
     }
 
-    fn finish(self, least_moves: usize) -> Result<()> {
+    pub(crate) fn finish(self, least_moves: usize) -> Result<()> {
         ensure!(
             self.browser.moves()? >= least_moves,
             "the browser's connection has moved too seldom"
@@ -295,4 +295,42 @@ fn a_node_or_forwarder_with_other_doors_is_refused() -> Result<()> {
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn a_frozen_holder_is_replaced_and_joins_again_when_it_wakes() -> Result<()> {
+    let Some(cluster) = start(plan(""))? else { return Ok(()) };
+    let (crowd, frozen) = (
+        Crowd::plain(&cluster, &cluster.doors(), 40)?,
+        cluster.take_forwarder(&holder(&cluster)?)?,
+    );
+    frozen.set_paused(true)?;
+    cluster.drain("n1")?;
+    cluster.switch_off("n1", Disk::Empty)?;
+    cluster.wait_settled()?;
+    frozen.set_paused(false)?;
+    eventually(|| {
+        check!(cluster.front()?.forwarders.contains(&frozen.name), "it hasn't joined again")
+    })?;
+    cluster.take_forwarder(&holder(&cluster)?)?.retire()?;
+    crowd.finish_undisturbed()
+}
+
+#[test]
+fn connections_outlast_a_time_without_any_forwarder() -> Result<()> {
+    let Some(cluster) = start(Plan { forwarders: 0, ..plan("") })? else { return Ok(()) };
+    let name = cluster.add_forwarder(&["stop_within_ms=1000"])?;
+    cluster.wait_settled()?;
+    let (crowd, mut last) =
+        (Crowd::plain(&cluster, &cluster.doors(), 40)?, cluster.take_forwarder(&name)?);
+    last.tell_to_stop()?;
+    assert_eq!(eventually(|| last.exit_status().context("it doesn't exit"))?.code(), Some(7));
+    ensure!(
+        cluster.log(&name).contains("before it was done: no other forwarder"),
+        "{}",
+        cluster.log(&name)
+    );
+    cluster.drain("n1")?;
+    cluster.add_forwarder(&[])?;
+    crowd.finish_undisturbed()
 }

@@ -10,6 +10,7 @@ mod fronts;
 mod link;
 mod players;
 mod real_links;
+mod shared_front;
 mod strangers;
 
 use std::{fs, path::Path, process::Command};

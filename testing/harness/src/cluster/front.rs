@@ -12,7 +12,7 @@ use nix::sys::signal::Signal;
 use toml::{Table, toml};
 
 use super::{
-    Cluster, DOORS_PER_NODE, Namespace, NetworkKind, Process, merge,
+    Cluster, DOORS_PER_NODE, Namespace, Process, ecmp, merge,
     network::{DOOR_PORT, PEER_PORT},
     process::{log_to, tethered},
     set,
@@ -68,7 +68,7 @@ impl Drop for Forwarder {
 impl Cluster {
     /// The one address that clients connect to, if the cluster has a front.
     pub(super) fn front_address(&self) -> Option<SocketAddr> {
-        let has_one = self.plan.network == NetworkKind::Front && self.site.network.is_bridged();
+        let has_one = self.plan.network.has_front() && self.site.network.is_bridged();
         has_one.then(|| (self.site.network.door(0), DOOR_PORT).into())
     }
 
@@ -82,18 +82,30 @@ impl Cluster {
                 .and_then(|it| it.as_table().cloned())
                 .unwrap_or_default(),
         );
-        Some(toml! { front = front })
+        let (mut settings, url) = (toml! { front = front }, self.url(self.front_address()?));
+        if self.ecmp.is_some() {
+            let shared = toml! {
+                front.shared = true
+                front.interface = "eth0"
+                balancer.url = url
+                balancer.notice_ms = (ecmp::NOTICE_MS)
+            };
+            merge(&mut settings, shared);
+        }
+        Some(settings)
     }
 
     /// Sets the router up, and starts the plan's forwarders.
     pub(super) fn start_front(&self) -> Result<()> {
         let router = &self.site.network.outside;
         router.tune("ipv4/ip_forward", "1")?;
+        router.tune("ipv4/fib_multipath_hash_policy", "1")?;
         let check = "iif != lo fib saddr . iif oif missing drop";
         let chain =
             format!("chain sources {{ type filter hook prerouting priority raw; {check}; }}");
         router.run("nft", &format!("table ip cloud {{ {chain}; }}"))?;
-        (0..self.plan.forwarders).try_for_each(|_| self.add_forwarder(&[]).map(drop))
+        let forwarders = if self.ecmp.is_some() { 0 } else { self.plan.forwarders };
+        (0..forwarders).try_for_each(|_| self.add_forwarder(&[]).map(drop))
     }
 
     /// Starts a forwarder on a new machine in the cloud, with these further settings. Returns its name.
@@ -166,6 +178,10 @@ impl Cluster {
     /// Fails unless all forwarders that the cluster keeps have joined, and one has taken the address.
     pub(super) fn check_front(&self) -> Result<()> {
         let names = Vec::from_iter(self.forwarders.lock().iter().map(|it| it.name.clone()));
+        if self.ecmp.is_some() {
+            let routes = self.site.network.outside.ask("ip", "route show\n")?;
+            ensure!(routes.contains(" via "), "the router has found no node ready");
+        }
         if names.is_empty() {
             return Ok(());
         }

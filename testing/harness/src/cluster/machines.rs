@@ -75,6 +75,11 @@ impl Cluster {
         // All cables first, so that the nodes start together.
         names.iter().try_for_each(|node| self.plug(node).map(drop))?;
         names.iter().try_for_each(|node| self.restart(node))?;
+        if let Some(router) = &self.ecmp {
+            names.iter().try_for_each(|node| {
+                anyhow::Ok(router.send(self.site.network.node(number(node)?))?)
+            })?;
+        }
         if let Some(balancer) = &self.balancer {
             names.iter().try_for_each(|node| balancer.enrol(node))?;
         }

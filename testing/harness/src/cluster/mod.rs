@@ -18,6 +18,7 @@ mod cores;
 mod delay;
 mod directory;
 mod disk;
+mod ecmp;
 mod front;
 mod host;
 mod lag;
@@ -137,12 +138,20 @@ pub enum NetworkKind {
     NoDoors,
     /// One address that forwarders hold, behind a router that drops foreign sources. Sockets move.
     Front,
+    /// One address whose packets a router spreads over the nodes. Sockets move.
+    SharedFront,
     /// One URL, at which HAProxy ends TLS. Clients get handovers through it.
     Haproxy,
     /// The same with TLS passed through to the nodes.
     HaproxyPassthrough,
     /// The host's loopback. Clients get handovers, and nothing can be cut.
     Loopback,
+}
+
+impl NetworkKind {
+    fn has_front(self) -> bool {
+        matches!(self, Self::Front | Self::SharedFront)
+    }
 }
 
 impl Plan {
@@ -195,6 +204,8 @@ pub struct Cluster {
     machines: Mutex<Vec<Arc<Mutex<Machine>>>>,
     forwarders: Mutex<Vec<Forwarder>>,
     forwarders_made: AtomicUsize,
+    /// With a shared front, takes the nodes whose health the router checks.
+    ecmp: Option<std::sync::mpsc::Sender<Ipv4Addr>>,
     directory: Directory,
     balancer: Option<Balancer>,
     store: Store,
@@ -226,7 +237,7 @@ impl Cluster {
         let names: Vec<_> = hosts
             .chain(doors.clone())
             .chain([network.balancer()])
-            .chain((plan.network == NetworkKind::Front).then(|| network.door(0)))
+            .chain(plan.network.has_front().then(|| network.door(0)))
             .map(|ip| ip.to_string())
             .collect();
         let credentials = Credentials::generate(&names)?;
@@ -255,6 +266,8 @@ impl Cluster {
             machines: Mutex::default(),
             forwarders: Mutex::default(),
             forwarders_made: AtomicUsize::new(0),
+            ecmp: (plan.network == NetworkKind::SharedFront && network.is_bridged())
+                .then(|| ecmp::start(network.outside.clone(), network.door(0))),
             directory,
             balancer,
             store,

@@ -10,9 +10,9 @@ use crate::check::{Verdict, ensure};
 use crate::game::Deed;
 use crate::world::World;
 
-fn layout() -> Layout {
+pub(super) fn layout() -> Layout {
     let (address, network) = ("203.0.113.1:443".parse().unwrap(), [198, 18, 0, 0].into());
-    Layout { address, network, doors: 10, tunnel_port: 7401, hash: Hash::Jhash }
+    Layout { address, network, doors: 10, tunnel_port: 7401, hash: Hash::Jhash, is_shared: false }
 }
 
 /// Tells a story with two forwarders, the first of which holds the address. Unless the story says
@@ -36,7 +36,7 @@ fn tell(story: fn(&mut World, [usize; 2]) -> Verdict) {
 }
 
 impl World {
-    fn until_whole(&mut self) -> Verdict {
+    pub(super) fn until_whole(&mut self) -> Verdict {
         self.front.must_be_whole = false;
         self.until("a way to every door", |world| world.door_out_of_reach().is_none())?;
         self.front.must_be_whole = true;

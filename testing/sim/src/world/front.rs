@@ -45,6 +45,10 @@ pub(crate) struct Front {
     flips: Vec<(Micros, usize)>,
     /// How long after a hook has returned the cloud moves the address, if not before.
     pub(crate) cloud_lag: Micros,
+    /// With a shared front, the machines that the balancer sends packets to.
+    pub(crate) targets: Vec<Host>,
+    /// A node whose kernel takes no new steering.
+    pub(crate) stuck_kernel: Option<NodeId>,
     /// Whether it is a violation if any door is out of reach for a moment.
     pub(crate) must_be_whole: bool,
 }
@@ -60,11 +64,14 @@ fn address_of(number: usize) -> Ipv4Addr {
 }
 
 impl World {
-    pub(crate) fn add_forwarder(&mut self, layout: Layout) -> usize {
-        let (number, id) = (self.front.machines.len(), NodeId(self.rng.u64(..)));
-        if number == 0 {
+    pub(crate) fn start_front(&mut self) {
+        if self.plan.config.front.is_some() {
             self.agenda.after(0, Happening::Forward);
         }
+    }
+
+    pub(crate) fn add_forwarder(&mut self, layout: Layout) -> usize {
+        let (number, id) = (self.front.machines.len(), NodeId(self.rng.u64(..)));
         let address = SocketAddrV4::new(address_of(number), 7400);
         self.front.machines.push(Machine {
             id,
@@ -89,7 +96,17 @@ impl World {
 
     /// The node that a client's packets for this door come to, if its replies get back too.
     pub(super) fn route_through_front(&self, door: DoorId) -> Option<(NodeId, Host)> {
-        self.route_from(self.front.at?, door)
+        let shared = self.front.targets.iter().map(|host| self.route_from_node(*host, door));
+        shared.reduce(Option::and).unwrap_or_else(|| self.route_from(self.front.at?, door))
+    }
+
+    fn route_from_node(&self, first: Host, door: DoorId) -> Option<(NodeId, Host)> {
+        let host = Host::from(
+            self.front.kernels.get(&self.node_on(first)?)?.owners.get(&door)?.octets()[3],
+        );
+        let node = self.node_on(host).filter(|node| self.doors.is_open(door, *node))?;
+        let mut senders = self.front.kernels.get(&node)?.senders.iter();
+        senders.any(|it| Host::from(it.octets()[3]) == first).then_some((node, host))
     }
 
     fn route_from(&self, number: usize, door: DoorId) -> Option<(NodeId, Host)> {
@@ -123,6 +140,11 @@ impl World {
     }
 
     pub(super) fn steer_node(&mut self, node: NodeId, action: FrontAction) {
+        if let FrontAction::Listen(span) = action {
+            let was_quiet = !self.front.targets.contains(&self.hosts[&node]);
+            let event = Event::Front(FrontEvent::Listened { was_quiet });
+            return self.agenda.after(span.as_micros() as Micros, Happening::Post(node, event));
+        }
         let FrontAction::Steer(steering) = action else { panic!("a node asks for {action:?}") };
         let after = self.front.steerings.last().map_or(0, |it| it.0).max(self.now());
         self.front.steerings.push((after + self.rng.u64(..30 * MILLISECOND), node, steering));
@@ -131,9 +153,11 @@ impl World {
     pub(super) fn forward(&mut self) -> Verdict {
         let now = self.now();
         self.agenda.after(PASS_EVERY, Happening::Forward);
-        for (_, node, steering) in
-            Vec::from_iter(self.front.steerings.extract_if(.., |it| it.0 <= now))
-        {
+        for (_, node, steering) in Vec::from_iter(
+            self.front
+                .steerings
+                .extract_if(.., |it| it.0 <= now && Some(it.1) != self.front.stuck_kernel),
+        ) {
             self.front.kernels.insert(node, *steering.clone());
             self.agenda
                 .after(0, Happening::Post(node, Event::Front(FrontEvent::Steered(steering))));

@@ -79,7 +79,7 @@ fn entrances(cluster: &ClusterStatus, nodes: &[Examined]) -> BTreeSet<(Entrance,
         }
         None => None,
     });
-    doors.chain(others).collect()
+    doors.filter(|_| balancers(nodes).next().is_none()).chain(others).collect()
 }
 
 fn check_settings(cluster: &ClusterStatus, nodes: &[Examined], findings: &mut Findings) {
@@ -94,7 +94,8 @@ fn check_settings(cluster: &ClusterStatus, nodes: &[Examined], findings: &mut Fi
             findings.fault(Area::Clients, node.name(), what, "Give every node the same one.");
         }
     }
-    for (node, balancer) in balancers(nodes) {
+    let is_held = cluster.front.as_ref().is_some_and(|front| !front.is_shared);
+    for (node, balancer) in balancers(nodes).filter(|_| !is_held) {
         if node.checkup.unprobed_ms > balancer.notice_ms {
             findings.fault(
                 Area::Clients,

@@ -65,3 +65,6 @@ pub(crate) const NOTABLE_CHANGE: f64 = 0.05;
 pub(crate) const REPAIR_SHOWN_FOR: Duration = secs(600);
 /// How long no packet must have come to a forwarder that has given the front up, before it may go.
 pub(crate) const FRONT_QUIET_TIME: Duration = secs(1);
+/// The same for a node of a shared front, where only silence shows that the balancer pins no client
+/// to it. A client library pings within this time.
+pub(crate) const SHARED_QUIET_TIME: Duration = secs(4);

@@ -8,24 +8,9 @@ use crate::api::tuning::liveness::PING_INTERVAL;
 use crate::api::warning::Warning;
 use crate::driver::Action;
 use crate::front::announcement::Announcement;
+use crate::front::ebb::Ebb;
 use crate::ids::Generation;
 use crate::time::Instant;
-
-/// Whether clients' packets have stopped coming, after another forwarder has taken the address.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Ebb {
-    Unknown,
-    Listening,
-    Quiet,
-}
-
-impl Ebb {
-    pub(super) fn listened(&mut self, was_quiet: bool) {
-        if *self == Self::Listening {
-            *self = if was_quiet { Self::Quiet } else { Self::Unknown };
-        }
-    }
-}
 
 impl Forwarder {
     /// Why it can't go yet, if it was told to.

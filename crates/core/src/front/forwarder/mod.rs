@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::net::SocketAddrV4;
 
-use self::address::Ebb;
 use self::writing::Writing;
 use super::announcement::Announcement;
+use super::ebb::Ebb;
 use super::kernel::Kernel;
 use super::nodes::Nodes;
 use super::relink;
@@ -146,7 +146,7 @@ impl Forwarder {
             return self.withdraw();
         }
         if self.is_listed() && mem::take(&mut self.resteer) {
-            let (senders, owners) = (self.nodes.hosts(), self.nodes.owners());
+            let (senders, owners) = (self.nodes.hosts(), self.nodes.routes.owners());
             let steering =
                 Steering { senders, owners, seed: Some(self.record.seed), ..Steering::default() };
             self.actions.extend(self.kernel.want(steering));
@@ -209,14 +209,13 @@ impl Forwarder {
                 self.taken_by_another = self.taken_by_another.max(report.announced);
             }
             FrontMessage::Probe(ownership) => self.probe(from, ownership),
-            FrontMessage::Probed(..) => {}
+            _ => {}
         }
     }
 
     /// Every forwarder checks its route. Only the holder gets replies, so only it can also connect.
     fn probe(&mut self, asker: NodeId, ownership: Ownership) {
-        let applied = self.kernel.applied.owners.get(&ownership.door).copied();
-        if applied.is_none() || applied != self.nodes.host_after(ownership) {
+        if !self.nodes.routes.has_moved(ownership, &self.kernel.applied) {
             self.answer_probe(asker, ownership, Err("doesn't send its packets there yet".into()));
         } else if self.record.holder == Some(self.me.id) {
             self.askers.insert(ownership.door, asker);

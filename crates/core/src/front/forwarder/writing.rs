@@ -2,13 +2,13 @@
 //!
 //! No write is repeated. Each tick works out afresh what the record should say.
 
-use super::address::Ebb;
 use super::{Ending, Forwarder, Order};
 use crate::api::directory::{FRONT, Outcome, Txn, TxnId};
 use crate::api::warning::Warning;
 use crate::cluster::front_record::FrontRecord;
 use crate::cluster::records;
 use crate::driver::Action;
+use crate::front::ebb::Ebb;
 use crate::time::Instant;
 
 #[derive(Debug, Default)]
