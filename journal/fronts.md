@@ -58,7 +58,3 @@ All runs passed, with no handover and no reconnect.
 | a front | 127, 84, 202 | 748, 3,550, 224 |
 
 Both columns vary with the machine's load too much to say what a front costs. A comparison on quiet cores is still to be made.
-
-## What can follow
-
-- **A front behind a proxy** needs the PROXY protocol at doors, and the client's address in a moved socket.

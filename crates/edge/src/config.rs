@@ -17,7 +17,7 @@ pub struct EdgeConfig {
     pub listen: SocketAddr,
     /// `None` serves plain `ws://`.
     pub tls: Option<TlsIdentity>,
-    /// The proxies that are trusted to report a client's address, on connections to `listen`.
+    /// The proxies that are trusted to report a client's address.
     pub proxies: Proxies,
     /// The limits on the resources that clients may use.
     pub limits: Limits,

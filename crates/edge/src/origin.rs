@@ -9,6 +9,7 @@ use decant_wire::ADDRESS_HEADER;
 use httparse::Header;
 use ipnet::IpNet;
 use proxy_header::{ParseConfig, ProxyHeader};
+use serde::{Deserialize, Serialize};
 
 /// The proxies that are trusted to report a client's address. By default there is none.
 #[derive(Debug, Clone, Default)]
@@ -68,7 +69,7 @@ fn parse_hop(entry: &str) -> Option<IpAddr> {
 pub(crate) struct NoProxyHeader;
 
 /// What is known of a connection's far end.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Origin {
     /// The socket comes from this trusted proxy, which has yet to name the client.
     Awaited(IpAddr),

@@ -1,12 +1,17 @@
 //! One public address, behind a router that drops foreign sources.
 
-use std::{net::UdpSocket, sync::Arc, thread, time::Duration};
+use std::{
+    net::{TcpStream, UdpSocket},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use decant_core::api::operator::{Command, Phase, Reply};
 use decant_harness::{
     PATIENCE, check,
-    cluster::{Cluster, DirectoryKind, Disk, Namespace, NetworkKind, Plan},
+    cluster::{Cluster, DirectoryKind, Disk, Namespace, NetworkKind, Plan, tethered},
     crowd::Crowd,
     eventually, raw,
 };
@@ -21,9 +26,11 @@ use crate::{
     shell, start,
 };
 
+const DECANT: &str = env!("CARGO_BIN_EXE_decant-under-test");
+
 /// The tunnel is wider than the players' link, so that large answers need ICMP.
 pub(crate) fn plan(setup: &str) -> Plan {
-    let decant = Some(env!("CARGO_BIN_EXE_decant-under-test").into());
+    let decant = Some(DECANT.into());
     Plan { network: NetworkKind::Front, decant, ..crate::plan(setup) }.with(&["front.mtu=1500"])
 }
 
@@ -36,7 +43,11 @@ pub(crate) struct StockClients {
 
 impl StockClients {
     pub(crate) fn connect(cluster: &Cluster) -> Result<Self> {
-        let (link, url) = (Link::new(cluster, Quality::ORDINARY)?, &cluster.doors()[0]);
+        Self::connect_to(cluster, &cluster.doors()[0])
+    }
+
+    fn connect_to(cluster: &Cluster, url: &str) -> Result<Self> {
+        let link = Link::new(cluster, Quality::ORDINARY)?;
         let (programs, browser) =
             (Players::connect(cluster, &link, url)?, Browser::connect(cluster, &link, url)?);
         Ok(Self { programs, browser, _link: link })
@@ -62,6 +73,25 @@ fn subjects_at(cluster: &Cluster, node: &str) -> Result<Vec<String>> {
         anyhow::bail!("{node} doesn't list its connections")
     };
     Ok(list.connections.into_iter().map(|it| it.subject).collect())
+}
+
+/// Upgrades the socket to a WebSocket, and returns what the node takes for its client's address.
+fn address_seen(cluster: &Cluster, socket: TcpStream) -> Result<String> {
+    let (url, tls) =
+        (cluster.url(socket.peer_addr()?), raw::trusting(cluster).with_no_client_auth());
+    let (_, answer) = tungstenite::client_tls_with_config(
+        url,
+        socket,
+        None,
+        Some(Connector::Rustls(Arc::new(tls))),
+    )?;
+    Ok(answer.headers()["decant-client-address"].to_str()?.into())
+}
+
+fn run_doctor(cluster: &Cluster) -> Result<()> {
+    let (admin, keys) = (cluster.admin_address("n4"), cluster.credentials_dir());
+    shell(&format!("{DECANT} --admin {admin} --credentials {} doctor >&2", keys.display()))
+        .map(drop)
 }
 
 fn wait_for_complaint(cluster: &Cluster, words: &str) -> Result<()> {
@@ -178,19 +208,12 @@ fn a_node_sees_the_clients_own_address_through_a_strict_firewall() -> Result<()>
     forwarder.network.inside(|| shell(&format!("nft -f {rules}; {strict}")))?;
     let clients = StockClients::connect(&cluster)?;
     cluster.drain("n1")?;
-    let (url, tls) = (&cluster.doors()[0], raw::trusting(&cluster).with_no_client_auth());
-    let socket = raw::dial(url);
-    let own = socket.local_addr()?.ip().to_string();
-    let (_, answer) = tungstenite::client_tls_with_config(
-        url,
-        socket,
-        None,
-        Some(Connector::Rustls(Arc::new(tls))),
-    )?;
+    let socket = raw::dial(&cluster.doors()[0]);
     assert_eq!(
-        answer.headers()["decant-client-address"].to_str()?.split(';').next(),
-        Some(own.as_str())
+        format!("{}; from=socket", socket.local_addr()?.ip()),
+        address_seen(&cluster, socket)?
     );
+    run_doctor(&cluster)?;
     forwarder.retire()?;
     clients.finish(0)
 }
@@ -333,4 +356,43 @@ fn connections_outlast_a_time_without_any_forwarder() -> Result<()> {
     cluster.drain("n1")?;
     cluster.add_forwarder(&[])?;
     crowd.finish_undisturbed()
+}
+
+#[test]
+fn behind_haproxy_clients_keep_their_connections_and_their_addresses() -> Result<()> {
+    let url = "wss://10.77.0.16:7443/";
+    let proxy = [
+        &format!("balancer.url={url}"),
+        "balancer.trusted=['10.77.0.17']",
+        "balancer.proxy_protocol=true",
+    ];
+    let Some(cluster) = start(plan("").with(&proxy))? else { return Ok(()) };
+    let target = format!("{} source 10.77.0.17", cluster.door_addresses()[0]);
+    let changes = [
+        ("maxconn 100000", "maxconn 500"),
+        ("bind :443", "bind 10.77.0.16:7443"),
+        ("10.0.9.1:443", &target),
+    ];
+    let folder = tempfile::tempdir()?;
+    let mut haproxy = tethered("/usr/sbin/haproxy");
+    haproxy.arg("-f").arg(adapt("haproxy/front.cfg", &changes, folder.path())?);
+    let _haproxy = cluster.spawn(haproxy)?;
+    eventually(|| Ok(TcpStream::connect("10.77.0.16:7443")?))?;
+    run_doctor(&cluster)?;
+
+    let (clients, crowd) =
+        (StockClients::connect_to(&cluster, url)?, Crowd::plain(&cluster, &[url], 40)?);
+    // HAProxy names these clients at once, and a quarter of them move before they send a byte.
+    let idle = Vec::from_iter((0..40).map(|_| raw::dial(url)));
+    cluster.drain("n1")?;
+    cluster.switch_off("n1", Disk::Empty)?;
+    for socket in idle {
+        assert_eq!(
+            format!("{}; from=proxy", socket.local_addr()?.ip()),
+            address_seen(&cluster, socket)?
+        );
+    }
+    cluster.take_forwarder(&holder(&cluster)?)?.retire()?;
+    crowd.finish_undisturbed()?;
+    clients.finish(0)
 }

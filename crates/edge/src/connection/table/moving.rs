@@ -24,6 +24,7 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 struct Image {
     flow: Flow,
+    origin: Origin,
     tcp: TcpImage,
     input: BytesMut,
     output: BytesMut,
@@ -39,6 +40,7 @@ pub(crate) struct Dormant {
     socket: SilentSocket,
     stream: Stream,
     flow: Flow,
+    origin: Origin,
     tag: u32,
     silence: Option<Silence>,
 }
@@ -126,7 +128,7 @@ impl Table {
     }
 
     pub(crate) fn restore(&self, image: &[u8]) -> io::Result<Dormant> {
-        let Image { flow, tcp, input, output, set_aside, tls, websocket, tag, silence } =
+        let Image { flow, origin, tcp, input, output, set_aside, tls, websocket, tag, silence } =
             postcard::from_bytes(image).map_err(io::Error::other)?;
         let tls = match (tls, &self.reader.acceptor) {
             (Some(secrets), Some(acceptor)) => {
@@ -140,6 +142,7 @@ impl Table {
             socket,
             stream: Stream { input, output, written: 0, set_aside, websocket, tls },
             flow,
+            origin,
             tag,
             silence,
         })
@@ -147,10 +150,9 @@ impl Table {
 
     /// Puts a restored connection in its reserved slot.
     pub(crate) fn wake(&mut self, id: ConnectionId, dormant: Dormant) {
-        let Dormant { socket, stream, flow, tag, silence } = dormant;
+        let Dormant { socket, stream, flow, origin, tag, silence } = dormant;
         let woken = socket.wake().and_then(|socket| {
             listener::tune(&socket)?;
-            let origin = Origin::Socket((*flow.client.ip()).into());
             let mut connection = Connection::new(
                 TcpStream::from_std(socket.into()),
                 stream,
@@ -188,13 +190,13 @@ impl Table {
 }
 
 fn pack(connection: Connection) -> io::Result<Bytes> {
-    let Connection { socket, mut stream, flow, tag, presence, .. } = connection;
+    let Connection { socket, mut stream, flow, origin, tag, presence, .. } = connection;
     let flow = flow.expect("only a door's connections are picked");
     let tls = stream.tls.take().map(|tls| tls.save()).transpose().map_err(io::Error::other)?;
     let (tcp, mut output) = repair::freeze(socket)?;
     output.extend_from_slice(&stream.output);
     let (input, websocket) = (mem::take(&mut stream.input), stream.websocket);
     let (set_aside, silence) = (stream.set_aside, presence.save());
-    let image = Image { flow, tcp, input, output, set_aside, tls, websocket, tag, silence };
+    let image = Image { flow, origin, tcp, input, output, set_aside, tls, websocket, tag, silence };
     Ok(postcard::to_stdvec(&image).map_err(io::Error::other)?.into())
 }
