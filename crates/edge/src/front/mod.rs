@@ -41,7 +41,7 @@ pub struct Front {
     config: FrontConfig,
     report: Report,
     steerings: mpsc::Sender<Steering>,
-    announcements: mpsc::Sender<FrontAction>,
+    errands: mpsc::Sender<FrontAction>,
     announcer: Announcer,
     /// For the thread that passes ICMP on.
     seed: Arc<Mutex<Option<u32>>>,
@@ -83,26 +83,15 @@ impl Front {
         let mut upkeep = Upkeep::new(config.clone());
         upkeep.repair(&Steering::default())?;
 
-        let ((steerings, to_apply), (announcements, to_announce)) =
-            (mpsc::channel(), mpsc::channel());
+        let ((steerings, to_apply), (errands, to_run)) = (mpsc::channel(), mpsc::channel());
         let reports = report.clone();
         let steering = spawn("decant-tunnel", move || steer(upkeep, &to_apply, &reports))?;
-        let (reports, by, address) =
-            (report.clone(), announcer.clone(), DoorId(config.layout.address));
+        let (reports, by, settings) = (report.clone(), announcer.clone(), config.clone());
         let announcing = spawn("decant-front", move || {
-            to_announce.iter().filter_map(|it| announce(&by, address, &it)).for_each(&*reports)
+            to_run.iter().filter_map(|it| run_errand(&settings, &by, &it)).for_each(&*reports)
         })?;
         let _threads = [steering, announcing].map(|thread| Joined(Some(thread)));
-        Ok(Self {
-            config,
-            report,
-            steerings,
-            announcements,
-            announcer,
-            seed,
-            _threads,
-            _lock: lock,
-        })
+        Ok(Self { config, report, steerings, errands, announcer, seed, _threads, _lock: lock })
     }
 
     /// How a node holds the doors behind this front.
@@ -123,31 +112,20 @@ impl Front {
             }
             (FrontAction::AnswerArp(_), _) => {}
             (FrontAction::Withdraw(_), Announcer::Arp(arp)) => arp.release(address),
-            (action @ (FrontAction::Announce(_) | FrontAction::Withdraw(_)), _) => {
-                self.announcements.send(action).expect("the thread lives as long as the front")
-            }
-            (FrontAction::Probe(ownership), _) => self.aside(
-                move || probe(ownership.door.0),
-                move |result| FrontEvent::Probed(ownership, result.map_err(|why| why.to_string())),
-            ),
-            (FrontAction::Listen(span), _) => {
-                let config = self.config.clone();
-                self.aside(
-                    move || expect_quiet(&config, span),
-                    |result| FrontEvent::Listened { was_quiet: result.is_ok() },
-                )
+            (FrontAction::Probe(ownership), _) => self.probe(ownership),
+            // A node's event loop has no capabilities, and nor would a thread that it starts.
+            (action, _) => {
+                self.errands.send(action).expect("the thread lives as long as the front")
             }
         }
     }
 
-    /// Does `work` on a new thread, and reports its result.
-    fn aside(
-        &self,
-        work: impl FnOnce() -> io::Result<()> + Send + 'static,
-        event: impl Fn(io::Result<()>) -> FrontEvent + Copy + Send + 'static,
-    ) {
+    fn probe(&self, ownership: Ownership) {
+        let event = move |result: io::Result<()>| {
+            FrontEvent::Probed(ownership, result.map_err(|why| why.to_string()))
+        };
         let report = self.report.clone();
-        if let Err(error) = spawn("decant-probe", move || report(event(work()))) {
+        if let Err(error) = spawn("decant-probe", move || report(event(probe(ownership.door.0)))) {
             (self.report)(event(Err(error)));
         }
     }
@@ -179,7 +157,13 @@ fn steer(mut upkeep: Upkeep, steerings: &mpsc::Receiver<Steering>, report: &Repo
     }
 }
 
-fn announce(announcer: &Announcer, door: DoorId, action: &FrontAction) -> Option<FrontEvent> {
+/// Does what takes long with the public address.
+fn run_errand(
+    config: &FrontConfig,
+    announcer: &Announcer,
+    action: &FrontAction,
+) -> Option<FrontEvent> {
+    let door = DoorId(config.layout.address);
     let address = *door.0.ip();
     let (generation, result) = match (action, announcer) {
         (&FrontAction::Announce(generation), Announcer::Arp(arp)) => {
@@ -195,19 +179,24 @@ fn announce(announcer: &Announcer, door: DoorId, action: &FrontAction) -> Option
             }
             return None;
         }
-        _ => unreachable!("only a forwarder announces, and {action:?} is no announcement"),
+        (&FrontAction::Listen(span), _) => {
+            let was_quiet = is_quiet(config, span)
+                .inspect_err(|why| tracing::warn!("can't listen for the front's packets: {why}"));
+            return Some(FrontEvent::Listened { was_quiet: was_quiet.unwrap_or(false) });
+        }
+        _ => unreachable!("this machine has no errand such as {action:?}"),
     };
     Some(FrontEvent::Announced(generation, result.map_err(|why| why.to_string())))
 }
 
-/// Fails if a TCP packet comes for the public address within `span`.
-fn expect_quiet(config: &FrontConfig, span: Duration) -> io::Result<()> {
+/// Whether no TCP packet comes for the public address within `span`.
+fn is_quiet(config: &FrontConfig, span: Duration) -> io::Result<bool> {
     let outside = config.outside.as_ref().expect("only a machine that steers listens");
     let mut socket =
         tap::listen_for(&outside.interface, *config.layout.address.ip(), libc::IPPROTO_TCP)?;
     socket.set_read_timeout(Some(span))?;
     match socket.read(&mut [0]) {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
-        other => other.and(Err(io::Error::other("a packet came"))),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(true),
+        other => other.map(|_| false),
     }
 }
