@@ -44,6 +44,8 @@ balancer that pins flows, is caught as a forwarder catches a slow cloud: the mac
 
 - A forwarder that was stopped while it took the address wrote itself out of the record and ran its hook, in the same tick. It was then called safe while the cloud moved
   the address to it. A story found that with its seventh seed. One that is told to go now begins no announcement while it has a source.
+- A drain broke connections while no forwarder held the address. Replies had a blackhole for a route, and without a route a frozen socket can be restored
+  neither at its target nor at its source. Replies now always have a route.
 - `nft` 1.0.6 can't list two tables in one script.
 - The first tests hung whenever a forwarder went. Their clients ran on the router, and had taken their source address from that forwarder's cable.
 

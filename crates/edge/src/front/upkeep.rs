@@ -115,9 +115,12 @@ impl Upkeep {
         let route = |to: Option<Ipv4Addr>| {
             to.map_or(Route::Discard, |to| Route::Tunnel { device, from, to })
         };
+        // A socket that has no route can't be restored, not even where it was frozen. So while no
+        // forwarder takes a node's replies, it sends them to itself, and its guard drops them.
+        let exit = steering.exit.or(self.config.outside.is_none().then_some(from));
         let replies = [
             ((self.config.layout.copy_hop(), 32), route(steering.second_exit)),
-            ((Ipv4Addr::UNSPECIFIED, 0), route(steering.exit)),
+            ((Ipv4Addr::UNSPECIFIED, 0), route(exit)),
         ];
         let doors = steering.owners.iter().map(|(door, to)| ((*door.0.ip(), 32), route(Some(*to))));
         replies.into_iter().chain(doors).collect()
