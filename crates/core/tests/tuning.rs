@@ -15,6 +15,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("actor/inspection.rs", &["ADDRESS_BYTES"]),
     ("actor/interruption.rs", &["AWAY_FOR_GOOD"]),
     ("api/disk.rs", &["LOG_FORMAT", "READ_FORMATS"]),
+    ("api/front.rs", &["MAX_DOORS", "PREFIX"]),
     ("peer/mod.rs", &["PEER_VERSIONS"]),
     ("placement/canary.rs", &["NOTHING"]),
     ("snapshots/catalog.rs", &["AWAKE"]),
