@@ -60,3 +60,5 @@ All runs passed, with no handover and no reconnect.
 | a front | 127, 84, 202 | 748, 3,550, 224 |
 
 Both columns vary with the machine's load too much to say what a front costs. A comparison on quiet cores is still to be made.
+
+With 1,600 doors on four nodes and no clients, a drain moved 400 doors in 34 s. With 64, it moved 16 in 1.7 s. In both runs, nodes and forwarders had only the three capabilities, and no root.
