@@ -49,6 +49,21 @@ fn players_finish_once_the_node_whose_disk_had_failed_is_uncordoned() {
 }
 
 #[test]
+fn objects_are_blanked_beside_damaged_actors_while_shards_move_and_nodes_die() {
+    let totals = keeps_every_promise(100, |seed| {
+        use Fault::{ClockJump, Crash, DamageObject, Move};
+        let mut plan =
+            family(seed, &[DamageObject, DamageObject, DamageObject, Move, Crash, ClockJump]);
+        let config = &mut plan.config;
+        [config.sleep_after, config.garbage_interval, config.checkpoint_interval] =
+            [200, 200, 500].map(std::time::Duration::from_millis);
+        config.erase_within = config.least_erase_within();
+        Plan { storm: 12_000_000, actors: 30, ..plan }
+    });
+    assert!(totals.covered["objects blanked"] > 0, "no object was blanked");
+}
+
+#[test]
 fn a_seed_always_gives_the_same_run() {
     for seed in 0..10 {
         assert_eq!(run(Plan::of(seed), Trace::Off), run(Plan::of(seed), Trace::Off));
