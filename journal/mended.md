@@ -55,6 +55,7 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [A drain waited without a word for a target that had lost the directory](bug-unsettled-move.md)
 - [A few accounts held up every large message on a node](bug-stalled-uploads.md)
 - [A flood on the admin port failed health checks, and cut the node from the directory](bug-flood-on-the-admin-port.md)
+- [A coordinator with an old view called a recovered log lost](bug-a-stale-coordinator-called-a-log-lost.md)
 - [A game that seeded its dice lost timers and results](bug-seeded-dice.md)
 - [A half-written object outlasted the erasure of its actors](bug-a-draft-outlasted-its-erasure.md)
 - [A halted actor kept the letter that was to be discarded](bug-a-halted-actor-kept-a-discarded-letter.md)

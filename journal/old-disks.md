@@ -21,3 +21,4 @@ node that had lost its replicas. So only the index's second copy waits for the c
 **What stays.** Turns since the last checkpoint are known only to the log's disks. If those forget them together, every byte that the cluster can read is as after a loss of power at that earlier moment.
 
 **Tests.** `sim/src/scenes/old_disks.rs`, with trims as rare as among 400 nodes. At b810d9e1 its judge finds an actor running without an acknowledged turn.
+On four real nodes, all disks were set back by 1, 3 and 5 s, once each, and all 100 counters stopped. In the first two runs only this check noticed it. With two disks set back, all answers were right.

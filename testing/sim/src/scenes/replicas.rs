@@ -1067,3 +1067,17 @@ fn a_node_that_never_saw_a_removed_replica_does_not_count_it() {
         },
     );
 }
+
+/// Its stand-in ends the recovery, so the replicas are freed and the index is deleted.
+#[test]
+fn a_coordinator_whose_view_is_old_does_not_call_a_recovered_log_lost() {
+    tell(|world| {
+        let (dead, coordinator) = (world.writer()?.id, world.ring_after(1)[0]);
+        world.machines[coordinator].no_gets_until = world.now() + 20 * SECOND;
+        world.power_off(1)?;
+        world.until("the death", |world| world.directory.has_deposed(dead))?;
+        world.run_for(SECOND / 2)?;
+        world.machines[coordinator].watch_lags_until = world.now() + 40 * SECOND;
+        world.resist_salvage(dead, 30 * SECOND)
+    });
+}
