@@ -197,8 +197,7 @@ fn hundreds_of_accounts_that_keep_their_last_byte_back_hold_up_no_large_message(
 }
 
 #[test]
-#[should_panic(expected = "a large message was held up")]
-fn known_issue_hundreds_of_accounts_that_stall_hold_up_no_message_beyond_the_kernels_buffer() {
+fn hundreds_of_accounts_that_stall_hold_up_no_message_beyond_the_kernels_buffer() {
     stall_uploads(300, 1, &start_of_large(), &[BEYOND_BUFFER]).unwrap();
 }
 
