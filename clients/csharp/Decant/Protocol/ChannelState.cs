@@ -26,6 +26,8 @@ namespace Decant.Protocol
         readonly Queue<int> sent = new Queue<int>();
         /// <summary>The last message for which that connection was asked for credit, and the last for which it gave some.</summary>
         long wanted, credited;
+        /// <summary>The room of messages that are acknowledged, perhaps only by the connection before.</summary>
+        long toFree;
         Leaving leaving;
         /// <summary>The asks that have no answer yet. An actor may answer them in any order.</summary>
         readonly HashSet<long> unanswered = new HashSet<long>();
@@ -74,7 +76,7 @@ namespace Decant.Protocol
             LastSentBefore = LastSent;
             Overlaps = overlaps && Binding != null;
             sent.Clear();
-            InWindow = wanted = credited = 0;
+            InWindow = toFree = wanted = credited = 0;
             if (leaving == Leaving.Sent) leaving = Leaving.Wanted;
             isRepeat = isOpened;
             isOpened = true;
@@ -163,9 +165,18 @@ namespace Decant.Protocol
             while (Ack < ack)
             {
                 Ack++;
-                if (sent.Count > 0) InWindow -= sent.Dequeue();
+                if (sent.Count > 0) toFree += sent.Dequeue();
                 unacknowledged.Remove(Ack);
             }
+            if (!Overlaps) EndOverlap();
+        }
+
+        /// <summary>The door knows of all acknowledgements, so the room of their messages is free.</summary>
+        public void EndOverlap()
+        {
+            Overlaps = false;
+            InWindow -= toFree;
+            toFree = 0;
         }
 
         /// <summary>Counts the next delivery. Returns whether it is for an ask that has had its answer.</summary>

@@ -64,7 +64,7 @@ namespace Decant.Protocol
             if (frame is DoorFrame.Acknowledging acknowledging) Advance(now, link, state, acknowledging, most);
             else if (frame is DoorFrame.Skip skip) channels.Change(state, () => state.Skip(skip.Seq));
             else if (frame is DoorFrame.Credit credit) channels.Change(state, () => state.Credit(credit.Upto));
-            else if (frame is DoorFrame.Resumed) channels.Change(state, () => state.Overlaps = false);
+            else if (frame is DoorFrame.Resumed) channels.Change(state, state.EndOverlap);
             else if (frame is DoorFrame.Again && state.Binding == null) Write(state.Join());
             else if (frame is DoorFrame.Joining joining) state.JoinWaitedMs += joining.Waited;
             else if (frame is DoorFrame.Joined joined && state.Binding == null)

@@ -474,7 +474,7 @@ export class Session {
     }
     if (frame.type === "again" || frame.type === "joining") return;
     if (frame.type === "resumed") {
-      return void this.#channels.update(state, () => (state.overlaps = false));
+      return this.#channels.update(state, () => state.endOverlap());
     }
     if (frame.type === "credit") {
       this.#channels.update(state, () => (state.credited = Math.max(state.credited, frame.upto)));

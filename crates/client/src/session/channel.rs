@@ -26,6 +26,8 @@ struct Outflow {
     sent: usize,
     /// What those cost that are in the window.
     in_window: usize,
+    /// The part of that which is acknowledged, perhaps only by the connection before. The door may hold it still.
+    to_free: usize,
     /// The last message for which credit was asked, and the last for which it was given.
     wanted: u64,
     credited: u64,
@@ -119,6 +121,12 @@ impl ChannelState {
 
     pub(super) fn in_window(&self) -> usize {
         self.outflow.in_window
+    }
+
+    /// The door knows of all acknowledgements, so the room of their messages is free.
+    pub(super) fn end_overlap(&mut self) {
+        self.overlaps = false;
+        self.outflow.in_window -= std::mem::take(&mut self.outflow.to_free);
     }
 
     /// Whether this message is the next for the connection before. If so, it counts as sent there.
@@ -256,7 +264,10 @@ impl ChannelState {
     pub(super) fn acknowledge(&mut self, ack: u64) -> bool {
         let count = ack.saturating_sub(self.ack) as usize;
         let in_window = self.unacknowledged.drain(..count).filter(|it| it.is_in_window);
-        self.outflow.in_window -= in_window.map(|it| it.message.cost()).sum::<usize>();
+        self.outflow.to_free += in_window.map(|it| it.message.cost()).sum::<usize>();
+        if !self.overlaps {
+            self.end_overlap();
+        }
         self.outflow.sent = self.outflow.sent.saturating_sub(count);
         self.ack += count as u64;
         count > 0

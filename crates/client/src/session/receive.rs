@@ -56,7 +56,7 @@ impl Session {
                 self.channels.update(channel, |state| state.note_wait_of_join(waited));
             }
             DoorFrame::Resumed { channel } => {
-                _ = self.channels.update(channel, |state| state.overlaps = false)
+                _ = self.channels.update(channel, ChannelState::end_overlap)
             }
             DoorFrame::Credit { channel, upto } => {
                 self.channels.update(channel, |state| state.credit(upto));
