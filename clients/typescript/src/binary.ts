@@ -15,6 +15,9 @@ const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 /** What a piece's tag, flag and length take. */
 const PIECE_HEAD_BYTES = 4;
 
+/** The most bytes that a number of 53 bits takes. */
+const LONGEST_NUMBER = 8;
+
 /** A number, a text or a body. A tag or a flag is a number below 128. */
 type Field = number | string | Uint8Array;
 
@@ -56,13 +59,6 @@ function fieldsOf(frame: ClientFrame): Field[] {
   }
 }
 
-function varint(value: number): number[] {
-  const bytes = [];
-  // Not shifts, which would cut the number to 32 bits.
-  for (; value >= 128; value = Math.floor(value / 128)) bytes.push((value % 128) + 128);
-  return [...bytes, value];
-}
-
 export function concat(parts: ArrayLike<number>[]): Uint8Array<ArrayBuffer> {
   const whole = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
   let at = 0;
@@ -78,12 +74,22 @@ export function byteLength(text: string): number {
 }
 
 export function encodeFrame(frame: ClientFrame): Uint8Array {
-  const parts = fieldsOf(frame).flatMap<ArrayLike<number>>((field) => {
-    if (typeof field === "number") return [varint(field)];
-    const bytes = typeof field === "string" ? encoder.encode(field) : field;
-    return [varint(bytes.length), bytes];
-  });
-  return concat(parts);
+  const fields = fieldsOf(frame).map((it) => (typeof it === "string" ? encoder.encode(it) : it));
+  let most = 0;
+  for (const field of fields)
+    most += LONGEST_NUMBER + (typeof field === "number" ? 0 : field.length);
+  const out = new Uint8Array(most);
+  let at = 0;
+  for (const field of fields) {
+    let value = typeof field === "number" ? field : field.length;
+    // Not shifts, which would cut the number to 32 bits.
+    for (; value >= 128; value = Math.floor(value / 128)) out[at++] = (value % 128) + 128;
+    out[at++] = value;
+    if (typeof field === "number") continue;
+    out.set(field, at);
+    at += field.length;
+  }
+  return out.subarray(0, at);
 }
 
 /** Puts frames into small WebSocket messages, and cuts a large tell or ask into pieces for that. */
