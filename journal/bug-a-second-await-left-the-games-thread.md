@@ -1,5 +1,7 @@
 # A second `await` left the game's thread
 
+*Partly superseded: calls now return [an awaitable of their own](exact-values.md).*
+
 **How it showed.** A tester of the clients suspected it from reading. On .NET Core 3.1, with no synchronization context, two methods awaited `WhenConnected`. The first went on inside `Poll`, and the
 second on the thread pool. Mono runs both inside.
 

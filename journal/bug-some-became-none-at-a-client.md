@@ -1,5 +1,7 @@
 # `Some(())` and `Some(None)` became `None` between a Rust client and an actor
 
+*Partly superseded: every client now [tells the two apart](exact-values.md).*
+
 **How it showed.** A handler took a sword away and answered `Some(())`, and its Rust client read `None`. A patch with `Some(None)` was acknowledged, and cleared nothing.
 A tester of the clients found both on real nodes.
 

@@ -1,5 +1,7 @@
 # A few accounts held up every large message on a node
 
+*Partly superseded: permits now [count bytes](client-grants.md), and the libraries need none.*
+
 **How it showed.** Ten accounts began a large message on each of their 16 connections, and sent no more. An honest message of 50 KB then took 49 s.
 Looking for more of the kind showed that one account could stop all large messages too, by sending its own to an actor that it kept busy.
 
