@@ -180,9 +180,15 @@ impl Mailbox {
             else {
                 return Some(input);
             };
-            // News of a client's presence waits only behind other such news.
-            let earlier = self.postponed.get_mut(&Origin::Session(session));
-            match earlier.filter(|it| !is_news(&input) || it.all.iter().any(is_news)) {
+            let waits = |earlier: &&mut Inputs| match input {
+                Input::Away(_) | Input::Back(_) => earlier.all.iter().any(is_news),
+                // An ask may wait for a client that has gone for good. One that is there leaves only after it.
+                Input::Leave { .. } => {
+                    !matches!(earlier.all.front(), Some(Input::Send { ask: true, .. }))
+                }
+                _ => true,
+            };
+            match self.postponed.get_mut(&Origin::Session(session)).filter(waits) {
                 Some(earlier) => earlier.push_back(input),
                 None => return Some(input),
             }

@@ -95,6 +95,30 @@ fn asks_wait_for_a_player_who_does_not_read_and_all_are_answered_once_it_does() 
 }
 
 #[test]
+fn asks_wait_for_a_player_who_is_away_and_do_not_keep_one_that_has_gone() {
+    for is_plain in [false, true] {
+        tell_with(little_retention, |world| {
+            let player = world.add_player(is_plain);
+            let seat = subscribe(world, player, ROOM)?;
+            world.stop_reading(player, true);
+            (0..10).try_for_each(|_| world.send_from(seat, Deed::Fetch(100_000)))?;
+            world.run_for(SECOND / 2)?;
+            world.cut_connections(player)?;
+            world.run_for(3 * SECOND)?;
+            let ran = world.history().count_turns(|it| matches!(it.input, Input::Client { .. }));
+            let left = world.history().count_turns(|it| matches!(it.input, Input::Leave(_)));
+            ensure!(
+                ran <= 5 && left == usize::from(is_plain),
+                Progress,
+                "{ran} asks and {left} leaves have run"
+            );
+            world.player_returns(player)?;
+            if is_plain { Ok(()) } else { until_answered(world, &[seat]) }
+        });
+    }
+}
+
+#[test]
 fn players_on_slow_links_who_fetch_more_from_one_actor_than_it_retains_are_not_closed() {
     tell_with(little_retention, |world| {
         let seats = (0..20).map(|_| world.sit(ROOM)).collect::<Result<Vec<_>, _>>()?;
