@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use decant_wire::{Address, Failure, Message, typed::Digest};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::parking::Unrun;
 use super::runtime_state::RuntimeState;
@@ -129,6 +130,24 @@ pub(crate) enum Entry<'a> {
     Refused(SessionId, Attempt, Failure),
     /// The actor's timers agree with this time now.
     Anchor(Anchor),
+    /// The game's whole state after the turns so far.
+    Whole(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// What those turns have changed in the game's state. It fits only the state that has this hash.
+    Patch(StateHash, #[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+/// Names a logged state by a hash that is chained through its last whole form and each patch since.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StateHash(#[serde(with = "postcard::fixint::le")] u32);
+
+impl StateHash {
+    pub(super) fn of_whole(state: &[u8]) -> Self {
+        Self::default().after(state)
+    }
+
+    pub(super) fn after(self, patch: &[u8]) -> Self {
+        Self(xxh3_64_with_seed(patch, self.0.into()) as u32)
+    }
 }
 
 /// Whether these encoded entries are one [`Entry::Aged`] and nothing else.

@@ -1,13 +1,12 @@
 //! The game, as the protocol sees it: actors without their types.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_wire::typed::{Digest, Summary};
 use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::tuning::limits::{MAX_BODY_BYTES, PANIC_CHARS};
 use crate::api::work::Caller;
@@ -15,12 +14,21 @@ use crate::ids::{AskId, EffectId, Generation, SessionId, TimerId};
 use crate::time::WallTime;
 
 /// Makes and loads the game's actors.
+///
+/// A state has two forms as bytes: *whole*, which is never empty, and as a *patch* against an earlier
+/// state. The protocol looks into neither.
 pub trait Game {
     /// The actor as it is before its first message. Fails if the game has no such kind.
     fn create(&self, address: &Address) -> Result<Box<dyn Instance>, Failure>;
 
-    /// The actor whose state [`Instance::save`] wrote, in this or an older version of the game.
-    fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String>;
+    /// The actor with this whole state, which any build of the game may have written.
+    fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError>;
+
+    /// Whether [`load`](Self::load) would run a migration. The state's patches are then folded into it
+    /// first, and the next turn logs it whole. It must be cheap.
+    fn migrates(&self, _address: &Address, _state: &[u8]) -> bool {
+        false
+    }
 
     /// The version of a state that only another build of the game can load, because it is newer
     /// than this one's or of a kind that this one lacks. It must be cheap.
@@ -28,22 +36,17 @@ pub trait Game {
         None
     }
 
-    /// Whether the actor's kind is recovered by running its turns again. If not, its state is saved
-    /// after each turn, and no handler ever runs twice.
-    fn replays(&self, address: &Address) -> bool;
+    /// The whole state that results from applying `patches` in order. It runs none of the game's
+    /// own code, so it also works on a state that can't be loaded.
+    fn fold(&self, state: &[u8], patches: &[&[u8]]) -> Result<Vec<u8>, String>;
 
-    /// While the state of such a kind has fewer bytes than this, it is saved after each turn anyway.
-    fn replays_from_bytes(&self, _address: &Address) -> usize {
-        0
-    }
-
-    /// Whether the actor's kind shows its turns before they are saved. It then doesn't replay.
+    /// Whether the actor's kind shows its turns before they are saved.
     fn is_real_time(&self, _address: &Address) -> bool {
         false
     }
 
-    /// The MessagePack within a state that [`Instance::save`] wrote, to show to an operator. It
-    /// must also work on a state that can't be loaded.
+    /// The MessagePack within a whole state, to show to an operator. It must also work on a state
+    /// that can't be loaded.
     fn fields<'a>(&self, state: &'a [u8]) -> &'a [u8] {
         state
     }
@@ -54,38 +57,70 @@ pub trait Game {
     }
 }
 
+/// Why a state can't be loaded.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum LoadError {
+    /// It uses a field, a variant or a number that only a newer build knows. The actor waits for one.
+    #[error("{0}")]
+    Foreign(String),
+    /// Anything else, such as a migration that fails. The actor halts.
+    #[error("{0}")]
+    Broken(String),
+}
+
 /// The state and the handlers of one actor.
+///
+/// Beside the *live* state, which handlers change, it has two clones: the last *good* state, and the
+/// last *logged* one. All three are equal at first. The two clones differ only after a
+/// [`keep`](Self::keep), so one clone serves for both unless the kind is real-time.
+///
+/// A turn that succeeds is followed by one of these:
+/// - `write_patch`, `write_whole` or both, and then `commit`;
+/// - `keep`;
+/// - `undo`, also after a write or a `keep` that has failed or panicked.
 pub trait Instance: Send {
     /// Runs a turn, and returns the answer as MessagePack if the call asks for one, unless the turn
     /// [defers](Output::Defer) it.
     ///
-    /// An `Err` promises that the state is untouched. After a panic the runtime rebuilds it. Either
-    /// way the turn's outputs are dropped.
+    /// An `Err` promises that the state is untouched. A panic is followed by [`undo`](Self::undo).
+    /// Either way the turn's outputs are dropped.
     ///
     /// [`Code::Unknown`] and [`Code::Malformed`] say that this build can't read the call, so a
     /// letter is parked for another build. After any other failure it goes back to its sender.
     fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure>;
 
-    /// Appends the state to `out`.
-    fn save(&self, out: &mut Vec<u8>) -> Result<(), String>;
+    /// Appends the patch from the last logged state to the live one, or nothing if they are equal.
+    /// It fails if the live state could not be loaded again, or once `out` is over
+    /// [`MAX_STATE_BYTES`](crate::api::tuning::limits::MAX_STATE_BYTES).
+    fn write_patch(&mut self, out: &mut Vec<u8>) -> Result<(), String>;
 
-    /// Whether its load has made another state of the bytes, which the next load may not make again.
-    fn is_migrated(&self) -> bool {
-        false
-    }
+    /// Appends the whole live state. It fails as [`write_patch`](Self::write_patch) does.
+    fn write_whole(&mut self, out: &mut Vec<u8>) -> Result<(), String>;
 
-    /// Fails if [`save`](Self::save) would. A replayed actor's turns are acknowledged only after this, and
-    /// a replay of them must give the same digest.
-    fn check(&mut self) -> Result<Summary, String> {
-        let mut state = Vec::new();
-        self.save(&mut state)?;
-        Ok(Summary { digest: Digest { contents: xxh3_64(&state), order: 0 }, bytes: state.len() })
-    }
+    /// Takes the live state, which was just written, as the last good and the last logged one. It also
+    /// follows an empty patch, and should then cost nothing.
+    fn commit(&mut self);
 
-    /// The digest that [`check`](Self::check) would give. A replay needs no more, and a move waits for it.
-    fn digest(&mut self) -> Result<Digest, String> {
-        self.check().map(|it| it.digest)
-    }
+    /// Takes the live state as the last good one, without writing it. A real-time actor does so between
+    /// saves. It fails if the state is too deep to clone.
+    fn keep(&mut self) -> Result<(), String>;
+
+    /// Sets the live state back to the last good one.
+    fn undo(&mut self);
+
+    /// Applies patches, which another build may have written, to the live state and to both clones.
+    /// After an `Err` the instance is dropped, and the [folded](Game::fold) state is loaded.
+    fn apply(&mut self, patches: &[&[u8]]) -> Result<(), String>;
+
+    /// The last good state, which later turns leave as it is. A real-time actor is frozen after each
+    /// visit, so this should share that clone and not copy it.
+    fn freeze(&self) -> Arc<dyn Frozen>;
+}
+
+/// A state that another thread can write while its actor goes on.
+pub trait Frozen: Send + Sync {
+    /// Appends the whole state.
+    fn write_whole(&self, out: &mut Vec<u8>) -> Result<(), String>;
 }
 
 /// The client behind a session.
@@ -291,11 +326,11 @@ impl Game for NoGame {
         unreachable!()
     }
 
-    fn load(&self, _: &Address, _: &[u8]) -> Result<Box<dyn Instance>, String> {
+    fn load(&self, _: &Address, _: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
         unreachable!()
     }
 
-    fn replays(&self, _: &Address) -> bool {
-        false
+    fn fold(&self, _: &[u8], _: &[&[u8]]) -> Result<Vec<u8>, String> {
+        unreachable!()
     }
 }
