@@ -35,7 +35,7 @@ pub struct Done {
 /// The large ones are boxed, because every event is as large as the largest.
 pub(crate) enum JobResult {
     Visit(Box<Report>),
-    Twin(Box<TwinSaved>),
+    Snapshot(Box<Written>),
     Fetch(Errand, Fetched),
     Inspection(Ticket, Box<Result<Inspection, DataError>>),
     Checkpoint(Packed),
@@ -46,8 +46,8 @@ pub(crate) enum JobResult {
     Nothing,
 }
 
-/// The snapshot that a twin has made of a large replayed actor.
-pub(crate) struct TwinSaved {
+/// A large snapshot, which was written while its actor went on.
+pub(crate) struct Written {
     pub(crate) actor: ActorId,
     pub(crate) runtime: Bytes,
     /// How many bytes of the actor's entries it covers.

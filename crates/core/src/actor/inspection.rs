@@ -2,18 +2,18 @@
 
 use bytes::Bytes;
 use decant_wire::{Address, json};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::parking::{Parked, Unrun};
+use super::saved::Draft;
 use super::state::GameRunner;
-use super::{Actor, Replay, Setup};
+use super::{Actor, Setup, UnsavedTurns};
 use crate::api::actors::{ActorContents, ParkedInput, ParkedSort};
-use crate::api::errors::{DataError, Halt};
+use crate::api::errors::DataError;
 use crate::api::tuning::operator::{MAX_SHOWN_BYTES, MAX_SHOWN_INPUTS};
 use crate::api::warning::Warning;
 use crate::api::work::Worker;
 use crate::encoding::{Rope, take};
-use crate::ids::{ParkedId, ReplayId};
+use crate::ids::ParkedId;
 use crate::mail::Content;
 use crate::stored::Snapshot;
 
@@ -28,47 +28,37 @@ pub(crate) fn address_in(mut runtime: &[u8]) -> Result<Address, DataError> {
 pub(crate) fn parked_in(
     setup: &Setup,
     worker: &mut dyn Worker,
-    (snapshot, entries): &(Snapshot, Rope),
+    image: &(Snapshot, Rope),
 ) -> Result<u32, DataError> {
     let runner = &mut GameRunner { setup, worker };
-    Ok(Actor::restore(runner, snapshot, &entries.joined(), Replay::Nothing)?.parked())
+    Ok(Actor::restore(runner, image)?.parked())
 }
 
 pub(crate) struct Inspection {
     pub(crate) actor: Address,
     pub(crate) contents: ActorContents,
-    /// Set if the state that is shown is what a replay gave which differs from the first run.
-    pub(crate) replay: Option<ReplayId>,
 }
 
-/// The state that results from applying an image. The last turns of a replayed or a real-time actor
-/// run again for that, on a copy. If they turn out otherwise than at first, a state that was `kept` from an
-/// earlier such replay is shown.
+/// What results from applying an image, and then a real-time actor's `unsaved` turns.
 pub(crate) fn inspect(
     setup: &Setup,
     worker: &mut dyn Worker,
-    (snapshot, entries): &(Snapshot, Rope),
-    kept: Option<Bytes>,
+    image: &(Snapshot, Rope),
+    unsaved: UnsavedTurns,
 ) -> Result<Inspection, DataError> {
-    let (runner, entries) = (&mut GameRunner { setup, worker }, entries.joined());
-    let mut copy = Actor::restore(runner, snapshot, &entries, Replay::OwnBuild)?;
-    let (address, mut caveat) = (copy.address().clone(), None);
-    let differs = matches!(copy.halt(), Some(Halt::Unreadable(_) | Halt::Broken(_)));
-    if differs && kept.is_none() {
-        copy.free_copy(runner);
-        copy = Actor::restore(runner, snapshot, &entries, Replay::Unchecked)?;
-    }
-    let saved = kept.filter(|_| differs).map_or_else(|| copy.state.bytes(runner, &address), Ok);
-    let replay = saved.as_ref().ok().filter(|_| differs).map(|it| ReplayId(xxh3_64(it)));
-    if differs {
-        caveat = Some("this is what a replay gives, though it differs from the first run".into());
-    }
-    let saved = saved.unwrap_or_else(|failure| {
-        let why = copy.halt().map_or(failure.reason, ToString::to_string);
-        caveat = Some(format!("this is the last saved state, without the turns since: {why}"));
-        copy.state.saved.clone()
+    let runner = &mut GameRunner { setup, worker };
+    let mut copy = Actor::restore(runner, image)?;
+    copy.follow(runner, &Bytes::from(unsaved.entries).into())?;
+    let (address, most_bytes) = (copy.address().clone(), copy.state.most_bytes);
+    let draft = match unsaved.state {
+        Some(state) => Draft::Frozen { address: address.clone(), state, most_bytes },
+        None => Draft::Saved(copy.state.saved().expect("it was just restored").clone()),
+    };
+    let mut caveat = copy.halt().map(|why| format!("this state lacks the last turns: {why}"));
+    let saved = draft.write(setup, worker).unwrap_or_else(|why| {
+        caveat = Some(why.to_string());
+        Bytes::new()
     });
-    copy.free_copy(runner);
     let state = if saved.len() > MAX_SHOWN_BYTES {
         let first = caveat.map_or(String::new(), |it| it + "; ");
         caveat = Some(format!("{first}a state of over {MAX_SHOWN_BYTES} bytes is not shown"));
@@ -80,7 +70,6 @@ pub(crate) fn inspect(
     let contents = ActorContents {
         state: state.unwrap_or_default(),
         caveat,
-        replay: None,
         state_bytes: saved.len(),
         saved,
         sessions: runtime.sessions.all.values().filter(|it| it.is_open()).count(),
@@ -88,7 +77,7 @@ pub(crate) fn inspect(
         effects: runtime.effects.len(),
         parked: show_parked(&copy),
     };
-    Ok(Inspection { actor: address, contents, replay })
+    Ok(Inspection { actor: address, contents })
 }
 
 /// The oldest parked inputs, with as many of their bodies as fit into [`MAX_SHOWN_BYTES`].

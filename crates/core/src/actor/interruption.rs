@@ -31,10 +31,13 @@ pub(crate) fn salvage() -> Bytes {
     [interruption(), encode(&Entry::Salvaged)].concat().into()
 }
 
-/// When these entries' first turn ran, if they begin with one.
+/// When these entries' first turn ran.
 pub(crate) fn time_of(mut entries: &[u8]) -> Option<WallTime> {
-    let Ok(Entry::Turn(turn)) = take(&mut entries) else { return None };
-    Some(turn.time)
+    loop {
+        if let Entry::Turn(turn) = take(&mut entries).ok()? {
+            return Some(turn.time);
+        }
+    }
 }
 
 pub(super) fn went_back() -> Failure {

@@ -14,14 +14,15 @@ use super::interruption::{VOID, went_back};
 use super::rights::{outdated_claims, revoked, shut_out, withdrawn};
 use super::session::{Attachment, Holder};
 use super::sessions::{expired, left_unread};
-use super::turn::{Entry, Input, TurnRecord};
+use super::turn::{Entry, Input};
 use super::waiting_line::WaitingLine;
 use super::{Actor, Report, Setup};
+use crate::api::errors::Halt;
 use crate::api::tuning::credit::RESENDS_PER_VISIT;
 use crate::encoding::encode_into;
 use crate::ids::{ActorId, Generation, NodeId, SessionId};
 use crate::mail::{
-    Bearer, Envelope, Expiry, Letter, Mail, News, Numbered, Origin, Outgoing, SessionMail, Wanted,
+    Bearer, Envelope, Expiry, Mail, News, Numbered, Origin, Outgoing, SessionMail, Wanted,
     message_weight,
 };
 use crate::time::WallTime;
@@ -224,7 +225,7 @@ impl Mailbox {
 
 impl Actor {
     pub(super) fn receive(&mut self, setup: &Setup, envelope: Envelope, report: &mut Report) {
-        if !self.takes(&envelope, report) {
+        if !self.takes(setup, &envelope, report) {
             return;
         }
         let Envelope { via, mail, .. } = envelope;
@@ -262,7 +263,7 @@ impl Actor {
 
     /// Whether the actor can take this mail. If not, a gateway is told why, unless waiting may
     /// help.
-    fn takes(&self, envelope: &Envelope, report: &mut Report) -> bool {
+    fn takes(&self, setup: &Setup, envelope: &Envelope, report: &mut Report) -> bool {
         let Some((id, binding)) = envelope.session() else {
             let is_for_writer =
                 matches!(envelope.mail, Mail::LettersRan { .. } | Mail::LettersWanted { .. });
@@ -270,7 +271,8 @@ impl Actor {
         };
         let known = self.runtime.sessions.get(id).filter(|it| Some(it.binding) == binding);
         let why = match self.halt() {
-            Some(halt) if halt.is_wait() => return false,
+            Some(Halt::WaitsForReader(_)) => return false,
+            Some(Halt::WaitsForRelease(_)) if setup.knows_newer_release => return false,
             Some(halt) => Failure::new(Code::Halted, format!("{}: {halt}", self.runtime.address)),
             None if binding.is_some() && known.is_none() => match self.runtime.sessions.get(id) {
                 Some(session) if session.binding == VOID => went_back(),
@@ -492,37 +494,6 @@ impl Actor {
                 return Some(input);
             }
         }
-    }
-
-    /// The next message, if it can run before the turns in `group` are applied to the runtime
-    /// state. No session knows yet of the bytes that those have `answered`.
-    pub(super) fn next_in_group(
-        &mut self,
-        setup: &Setup,
-        group: &[TurnRecord],
-        answered: usize,
-    ) -> Option<Input> {
-        let Mailbox { from_clients, from_within, postponed, .. } = &mut self.mailbox;
-        let can_run = |input: &Input| match *input {
-            Input::Send { session: id, seq, ask, .. } => {
-                let last_in_group = group.iter().rev().find_map(|turn| match turn.input {
-                    Input::Send { session, seq, .. } if session == id => Some(seq),
-                    _ => None,
-                });
-                let session = self.runtime.sessions.get(id).filter(|it| it.is_open());
-                session.is_some_and(|it| {
-                    last_in_group.unwrap_or(it.ran) + 1 == seq
-                        && !(ask && it.may_have_to_read_first(answered, setup.answer_backlog_bytes))
-                })
-            }
-            Input::Letter(Letter { ref content, stream, .. }) => {
-                content.can_go_back() && !postponed.contains_key(&Origin::Stream(stream))
-            }
-            _ => false,
-        };
-        let mut queues = [from_clients, from_within];
-        queues.rotate_left(group.len() % 2);
-        queues.into_iter().find(|queue| queue.all.front().is_some_and(can_run))?.pop_front()
     }
 
     /// Whether an input is still worth a turn, after those that ran since it was queued.

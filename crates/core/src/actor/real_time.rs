@@ -1,7 +1,8 @@
 //! Real-time actors, whose answers and pushes leave before their turns are in the log.
 //!
 //! 1. Such an actor first runs as a saved one, and logs that it *runs ahead*.
-//! 2. From then on it keeps its turns to itself. Their deliveries leave at once, without acknowledgements.
+//! 2. From then on it keeps its turns to itself, and writes no patch. Their deliveries leave at once,
+//!    without acknowledgements.
 //! 3. A few times a second it is *saved*: the changes to its state go to the log, with its runtime state
 //!    or else its turns, and the acknowledgements leave once that is committed. A visit with any
 //!    other output, such as a letter, is saved at once, and all of its outputs wait.
@@ -12,6 +13,7 @@
 //! client learns of the rewind before any later push, and then drops what a frozen node still sends.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use decant_wire::Delivery;
@@ -19,20 +21,23 @@ use decant_wire::Delivery;
 use super::run::Run;
 use super::runtime_state::RuntimeState;
 use super::state::GameRunner;
-use super::turn::Entry;
-use super::{Actor, Replay, Report};
-use crate::api::errors::{DataError, Halt};
-use crate::encoding::{Rope, encode_into, take};
+use super::turn::{Entry, TurnRecord};
+use super::{Actor, Report};
+use crate::api::errors::Halt;
+use crate::api::game::Frozen;
+use crate::encoding::encode_into;
 use crate::ids::SessionId;
 use crate::mail::{Dispatch, News, Outgoing};
-use crate::stored::Snapshot;
 use crate::time::WallTime;
 
 /// What an actor that runs ahead has done since its last save.
 #[derive(Default)]
 pub(super) struct Unsaved {
-    /// These can be replayed, which undoes a turn that has left the state half changed.
-    entries: Vec<u8>,
+    turns: UnsavedTurns,
+    /// Whether those have run handlers on the state.
+    has_changes: bool,
+    /// The weight of their inputs, which their senders keep until the save.
+    input_bytes: usize,
     pub(super) save_at: Option<WallTime>,
     /// The sessions whose acknowledgements were withheld.
     owed: BTreeSet<SessionId>,
@@ -40,6 +45,27 @@ pub(super) struct Unsaved {
     bytes_until_next_try: usize,
     /// Whether a sweep has passed, and no handler has run since.
     is_idle: bool,
+}
+
+/// The turns that a real-time actor has yet to save. Its host keeps a copy, in case a later turn hangs.
+#[derive(Clone, Default)]
+pub(crate) struct UnsavedTurns {
+    pub(super) entries: Vec<u8>,
+    /// The state that they had left at the end of the last visit, if they ran handlers.
+    pub(super) state: Option<Arc<dyn Frozen>>,
+}
+
+impl UnsavedTurns {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+}
+
+impl Unsaved {
+    pub(super) fn note(&mut self, turn: &TurnRecord) {
+        self.has_changes = (self.has_changes || turn.ran_handler()) && !turn.ends_actor();
+        self.input_bytes += turn.input.weight();
+    }
 }
 
 impl RuntimeState {
@@ -51,9 +77,21 @@ impl RuntimeState {
 }
 
 impl Actor {
-    /// The entries that it has kept to itself, if it runs ahead.
-    pub(crate) fn unsaved(&self) -> Option<&[u8]> {
-        self.unsaved.as_ref().map(|it| &it.entries[..])
+    /// Brings the host's `copy` up to date. It is present while the actor runs ahead.
+    pub(crate) fn copy_unsaved(&mut self, copy: &mut Option<UnsavedTurns>) {
+        // The event loop must not be the one to drop a state.
+        copy.iter_mut().flat_map(|it| it.state.take()).for_each(|old| self.state.retire(old));
+        let Some(Unsaved { turns, .. }) = self.unsaved.as_deref() else { return *copy = None };
+        let UnsavedTurns { entries, state } = copy.get_or_insert_default();
+        // They only grow, until a save ends a visit with none.
+        entries.truncate(turns.entries.len());
+        entries.extend_from_slice(&turns.entries[entries.len()..]);
+        state.clone_from(&turns.state);
+    }
+
+    /// Whether its instance is gone, with changes that the log lacks.
+    pub(super) fn has_lost_unsaved_turns(&self) -> bool {
+        self.unsaved.as_ref().is_some_and(|it| it.has_changes) && !self.is_loaded()
     }
 
     /// Step 1, after a visit in which it ran as a saved actor.
@@ -67,18 +105,22 @@ impl Actor {
         &mut self,
         runner: &mut GameRunner,
         report: &mut Report,
-        (now, image): (WallTime, &(Snapshot, Rope)),
+        now: WallTime,
         must_save: bool,
     ) -> Result<(), Halt> {
-        let (tuning, has_failed) = (&runner.setup.tuning.turns, self.needs_replay());
+        if self.has_lost_unsaved_turns() {
+            let failed = || Halt::Broken("a turn could not be undone".into());
+            return Err(self.halt().cloned().unwrap_or_else(failed));
+        }
+        let tuning = &runner.setup.tuning.turns;
         let unsaved = self.unsaved.as_mut().expect("it runs ahead");
-        unsaved.entries.append(&mut report.entries);
+        unsaved.turns.entries.append(&mut report.entries);
         unsaved.is_idle &= report.handlers == 0;
-        if !unsaved.entries.is_empty() {
+        if !unsaved.turns.entries.is_empty() {
             unsaved.save_at.get_or_insert(now + tuning.real_time_save);
         }
         let is_due = unsaved.save_at.is_some_and(|at| at <= now)
-            || unsaved.entries.len() >= tuning.unsaved_bytes
+            || unsaved.turns.entries.len() + unsaved.input_bytes >= tuning.unsaved_bytes
             || report.is_ack_awaited;
         report.leaves_early = !report.wrote_letter
             && report.refusals.is_empty()
@@ -86,11 +128,12 @@ impl Actor {
         if report.leaves_early {
             withhold_acknowledgements(&mut report.outputs, &mut unsaved.owed);
         }
-        if has_failed {
-            self.undo_failed_turn(runner, image)?;
-        }
-        if is_due || must_save || has_failed || !report.leaves_early {
+        if is_due || must_save || !report.leaves_early {
             self.save_unsaved(runner, report)?;
+        } else if report.handlers > 0 {
+            let frozen =
+                unsaved.has_changes.then(|| self.state.freeze(runner, &self.runtime.address));
+            unsaved.turns.state = frozen.transpose()?;
         }
         Ok(())
     }
@@ -101,16 +144,15 @@ impl Actor {
         let unsaved = self.unsaved.as_mut().expect("it runs ahead");
         match runtime {
             Some(bytes) => encode_into(&mut report.entries, &Entry::Runtime(&bytes)),
-            None => log_without_inputs(&unsaved.entries, &mut report.entries)?,
+            None => report.entries.extend_from_slice(&unsaved.turns.entries),
         }
-        unsaved.entries.clear();
-        unsaved.save_at = None;
+        unsaved.turns.entries.clear();
+        (unsaved.save_at, unsaved.turns.state, unsaved.input_bytes) = (None, None, 0);
         let owed = std::mem::take(&mut unsaved.owed);
-        if self.state.is_ahead {
-            let state = self.state.bytes(runner, &self.runtime.address);
-            let state = state.map_err(|why| Halt::Broken(why.reason))?;
-            encode_into(&mut report.entries, &Entry::State(&self.change_to(state)));
-            report.restore_time += self.state.save_time;
+        if std::mem::take(&mut unsaved.has_changes) {
+            let RuntimeState { address, state_hash, .. } = &mut self.runtime;
+            let logged = self.state.log(runner, (address, state_hash), &mut report.entries);
+            logged.map_err(|why| Halt::Broken(why.reason))?;
         }
         for id in owed {
             self.runtime.sessions.with(id, |it, feed| it.tell(feed, News::Ack, &mut report.acks));
@@ -122,7 +164,7 @@ impl Actor {
     /// encoded so seldom that this costs no more than the turns do.
     fn runtime_state_if_smaller(&mut self) -> Option<Bytes> {
         let unsaved = self.unsaved.as_mut()?;
-        let turns = unsaved.entries.len();
+        let turns = unsaved.turns.entries.len();
         unsaved.bytes_until_next_try = unsaved.bytes_until_next_try.saturating_sub(turns);
         // Only its turn says that the state was emptied by an end.
         if turns == 0 || unsaved.bytes_until_next_try > 0 || self.runtime.holds_ended_state {
@@ -154,33 +196,20 @@ impl Actor {
         self.unsaved.as_mut().is_some_and(|it| std::mem::replace(&mut it.is_idle, true))
     }
 
-    /// Goes on with the unsaved entries that the host has kept, after a visit was given up.
+    /// Goes on with the unsaved turns that the host has kept, after a visit was given up.
     pub(super) fn take_up_unsaved(
         &mut self,
         runner: &mut GameRunner,
-        entries: Vec<u8>,
+        turns: UnsavedTurns,
     ) -> Result<(), Halt> {
-        self.replay_unsaved(runner, &entries)?;
-        let save_at = Some(self.runtime.time);
-        self.unsaved = Some(Box::new(Unsaved { entries, save_at, ..Unsaved::default() }));
+        self.follow(runner, &Bytes::from(turns.entries.clone()).into())?;
+        if let Some(state) = turns.state.clone() {
+            self.state.thaw(runner, &self.runtime.address, state)?;
+        }
+        let (save_at, has_changes) = (Some(self.runtime.time), turns.state.is_some());
+        self.unsaved =
+            Some(Box::new(Unsaved { turns, has_changes, save_at, ..Unsaved::default() }));
         Ok(())
-    }
-
-    fn undo_failed_turn(
-        &mut self,
-        runner: &mut GameRunner,
-        (snapshot, entries): &(Snapshot, Rope),
-    ) -> Result<(), Halt> {
-        let mut copy = Self::restore(runner, snapshot, &entries.joined(), Replay::OwnBuild)?;
-        let replayed = copy.replay_unsaved(runner, self.unsaved().expect("it runs ahead"));
-        self.state.replace(copy.state);
-        replayed
-    }
-
-    fn replay_unsaved(&mut self, runner: &mut GameRunner, entries: &[u8]) -> Result<(), Halt> {
-        self.follow(runner, entries, Replay::OwnBuild)?;
-        let why = "a turn had to be undone, and the turns before it gave other outputs when they ran again";
-        self.halt().map_or(Ok(()), |_| Err(Halt::Broken(why.into())))
     }
 
     /// Rewinds the actor, if it ran ahead with turns that are lost.
@@ -209,17 +238,4 @@ fn withhold_acknowledgements(outputs: &mut Vec<Outgoing>, owed: &mut BTreeSet<Se
         to.iter_mut().for_each(|receipt| receipt.ack = 0);
         !matches!(news, News::Ack)
     });
-}
-
-/// Copies entries into the `log` as those of a saved actor.
-fn log_without_inputs(mut entries: &[u8], log: &mut Vec<u8>) -> Result<(), DataError> {
-    while !entries.is_empty() {
-        let mut entry = take(&mut entries)?;
-        if let Entry::Turn(turn) = &mut entry {
-            turn.replay = None;
-            turn.strip();
-        }
-        encode_into(log, &entry);
-    }
-    Ok(())
 }

@@ -71,8 +71,7 @@ mod tests {
             let (input, turn) =
                 (Input::Reset, TurnResult { outputs: vec![output], ..<_>::default() });
             room.take(&runtime, &input, &turn).ok()?;
-            let turn =
-                TurnRecord { time: WallTime(0), seed: 0, input, result: Ok(turn), replay: None };
+            let turn = TurnRecord { time: WallTime(0), seed: 0, input, result: Ok(turn) };
             runtime.apply(turn, &mut Sink::new(AddressKey(1), &mut Vec::new(), true));
             Some(encoded_len(&runtime))
         };

@@ -18,7 +18,7 @@ use super::rights::{Rights, withdrawn};
 use super::session::{Contact, Session};
 use super::sessions::Sessions;
 use super::tabs::{Tabs, kept_weight};
-use super::turn::{Input, TurnRecord, TurnResult};
+use super::turn::{Input, StateHash, TurnRecord, TurnResult};
 use crate::api::game::{Output, ended_unanswered, never_answered};
 use crate::api::tuning::limits::SHORTEST_PERIOD;
 use crate::ids::{AddressKey, AskId, EffectId, Life, SessionId, TimerId};
@@ -88,9 +88,8 @@ pub(crate) struct RuntimeState {
     pub(super) is_interrupted: bool,
     /// Whether its clients may have seen turns that the log lacks. See [`real_time`](super::real_time).
     pub(super) runs_ahead: bool,
-    /// Whether a turn was logged for a replay since the state was last logged. The log, the image
-    /// and the actor may then each have another saved state, since snapshots aren't logged.
-    pub(super) has_turns_to_replay: bool,
+    /// Names the game's state as the log has it.
+    pub(super) state_hash: StateHash,
     /// Whether the actor has ended since its image's snapshot.
     #[serde(skip)]
     pub(super) holds_ended_state: bool,
@@ -157,7 +156,7 @@ impl RuntimeState {
             tabs: Tabs::default(),
             is_interrupted: false,
             runs_ahead: false,
-            has_turns_to_replay: false,
+            state_hash: StateHash::NONE,
             holds_ended_state: false,
             deferred: BTreeMap::new(),
             parking: Parking::default(),
@@ -208,9 +207,7 @@ impl RuntimeState {
     /// Applies a turn: first it consumes the input, then it applies the outputs, among which
     /// it answers the sender.
     pub(super) fn apply(&mut self, turn: TurnRecord, sink: &mut Sink) {
-        let TurnRecord { time, seed, input, result, replay } = turn;
-        // The turns of an actor that runs ahead reach the log as saved ones.
-        self.has_turns_to_replay |= replay.is_some() && !self.runs_ahead;
+        let TurnRecord { time, seed, input, result } = turn;
         self.time = self.time.max(time);
         self.letters.note_turn(self.time);
         sink.random.seed(!seed);
@@ -557,7 +554,7 @@ mod tests {
 
     fn run(runtime: &mut RuntimeState, input: Input, result: Result<Vec<Output>, Failure>) {
         let result = result.map(|outputs| TurnResult { handled: true, answer: None, outputs });
-        let turn = TurnRecord { time: WallTime(0), seed: 0, input, result, replay: None };
+        let turn = TurnRecord { time: WallTime(0), seed: 0, input, result };
         runtime.apply(turn, &mut Sink::new(AddressKey(1), &mut Vec::new(), true));
     }
 

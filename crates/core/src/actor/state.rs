@@ -1,17 +1,18 @@
 //! The game's part of an actor. Every call of the game's code goes through here.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use decant_wire::{Address, Code, Failure, typed::Digest};
+use decant_wire::{Address, Code, Failure};
 
-use super::turn::{Setting, TurnResult};
-use super::{Setup, delta};
-use crate::api::errors::{DataError, Halt};
-use crate::api::game::{Call, Instance, Turn, catching, check_size};
+use super::Setup;
+use super::saved::{Draft, Saved};
+use super::turn::{Entry, StateHash, TurnResult};
+use crate::api::errors::Halt;
+use crate::api::game::{Call, Frozen, Instance, LoadError, Turn, catching};
 use crate::api::tuning::limits::{MAX_BODY_BYTES, MAX_STATE_BYTES, PANIC_CHARS};
 use crate::api::work::{Admission, Caller, DROP, LOAD, SAVE, Worker};
-use crate::time::WallTime;
+use crate::encoding::encode_into;
 
 /// A worker, and the game as this node has it.
 pub(super) struct GameRunner<'a> {
@@ -64,7 +65,7 @@ impl GameRunner<'_> {
     }
 
     /// Runs the game's code under the watchdog, unless it is in quarantine.
-    fn run<T>(
+    pub(super) fn run<T>(
         &mut self,
         actor: &Address,
         task: &str,
@@ -87,56 +88,71 @@ fn shorten(mut why: Failure) -> Failure {
     why
 }
 
-/// The instances that were given up. Dropping one runs the game's code, which may overflow the stack
-/// with a long chain, or fail for a state that is half changed. So that waits for the watchdog.
+/// The instances and clones that were given up. Dropping one runs the game's code, which may overflow
+/// the stack with a long chain, or fail for a state that is half changed. So that waits for the watchdog.
 #[derive(Default)]
 struct Unloaded {
-    instances: Vec<Box<dyn Instance>>,
+    states: Vec<Box<dyn Send>>,
     /// Whether [`DROP`] was in quarantine at the last visit.
     leaks: bool,
 }
 
 impl Unloaded {
     fn drop_all(&mut self, worker: &mut dyn Worker, address: &Address) {
-        for instance in std::mem::take(&mut self.instances) {
+        for state in std::mem::take(&mut self.states) {
             match self.leaks {
-                true => std::mem::forget(instance),
-                false => drop_watched(worker, address, instance),
+                true => std::mem::forget(state),
+                false => _ = dropping(worker, address, || drop(state)),
             }
         }
     }
 }
 
-fn drop_watched(worker: &mut dyn Worker, address: &Address, instance: Box<dyn Instance>) {
+/// Runs code that drops a state, under the watchdog. Returns whether it ended without a panic.
+fn dropping(worker: &mut dyn Worker, address: &Address, code: impl FnOnce()) -> bool {
     worker.enter(address, DROP);
-    // Nothing needs that state any more, so a panic fails nothing.
-    _ = catching(|| drop(instance));
+    let result = catching(code);
     worker.leave();
+    result.is_ok()
 }
 
-#[derive(Default)]
+/// A turn's actor, and the handler and the caller that answer for the state which it leaves.
+#[derive(Clone, Copy)]
+pub(super) struct Culprit<'a> {
+    pub(super) address: &'a Address,
+    pub(super) handler: &'a str,
+    pub(super) caller: Caller<'a>,
+}
+
 pub(super) struct State {
-    /// The state as it was last saved. It is empty if there is none, or no use for it.
-    pub(super) saved: Bytes,
-    /// Whether turns have run since then. If so, and there is no instance, only a replay of the
-    /// actor's image gives the state.
-    pub(super) is_ahead: bool,
-    /// Whether a load has changed it since then. A `migrate` needn't be deterministic, so no turn that
-    /// is to be replayed may build on that.
-    pub(super) is_migrated: bool,
+    /// The logged state. It is absent once a turn or a snapshot has outdated it. If there is no instance
+    /// either, only the actor's image has the state.
+    saved: Option<Saved>,
     instance: Option<Box<dyn Instance>>,
+    /// Whether the instance's last logged state is the one that the log has, so that its patches fit.
+    /// That isn't so for a new or a migrated state, which another build or another try may make otherwise.
+    is_in_step: bool,
+    /// The state has no more bytes than this as a whole.
+    pub(super) most_bytes: usize,
     unloaded: Unloaded,
     halt: Option<Box<Halt>>,
-    /// The CPU time of the last save, or else of the load. By the wall clock, a busy node would take
-    /// small actors for large ones, and add their twins to its load.
-    pub(super) save_time: Duration,
-    /// How long its last check took.
-    pub(super) check_time: Duration,
+}
+
+impl Default for State {
+    fn default() -> Self {
+        Self::from_whole(Bytes::new())
+    }
 }
 
 impl State {
-    pub(super) fn from_saved(saved: Bytes) -> Self {
-        Self { saved, ..Self::default() }
+    pub(super) fn from_whole(whole: Bytes) -> Self {
+        let (most_bytes, saved) = (whole.len(), Some(Saved::new(whole)));
+        let unloaded = Unloaded::default();
+        Self { saved, instance: None, is_in_step: false, most_bytes, unloaded, halt: None }
+    }
+
+    pub(super) fn saved(&self) -> Option<&Saved> {
+        self.saved.as_ref()
     }
 
     pub(super) fn halt(&self) -> Option<&Halt> {
@@ -148,41 +164,35 @@ impl State {
         self.halt.get_or_insert(Box::new(why));
     }
 
-    pub(super) fn wait_if_broken(&mut self, wait: Halt) {
-        if let Some(halt @ Halt::Broken(_)) = self.halt.as_deref_mut() {
-            *halt = wait;
-        }
-    }
-
     pub(super) fn is_loaded(&self) -> bool {
         self.instance.is_some()
     }
 
-    pub(super) fn needs_replay(&self) -> bool {
-        self.is_ahead && self.instance.is_none() && self.halt.is_none()
+    pub(super) fn needs_image(&self) -> bool {
+        self.instance.is_none() && self.saved.is_none() && self.halt.is_none()
     }
 
-    /// Gives the instance up, and with it all that was not saved.
+    /// Gives the instance up, and with it all that was not logged.
     pub(super) fn unload(&mut self) {
-        self.unloaded.instances.extend(self.instance.take());
+        self.unloaded.states.extend(self.instance.take().map(|it| it as Box<dyn Send>));
+    }
+
+    /// Has a clone dropped by the next visit.
+    pub(super) fn retire(&mut self, frozen: Arc<dyn Frozen>) {
+        self.unloaded.states.push(Box::new(frozen));
     }
 
     pub(super) fn replace(&mut self, mut new: Self) {
         self.unload();
-        new.unloaded.instances.append(&mut self.unloaded.instances);
+        new.unloaded.states.append(&mut self.unloaded.states);
         *self = new;
     }
 
-    /// Drops the instances that a turn has left, and holds its handler and its caller to account for that.
-    pub(super) fn drop_unloaded_for(
-        &mut self,
-        worker: &mut dyn Worker,
-        (address, handler): (&Address, &str),
-        caller: Caller,
-    ) {
-        for instance in std::mem::take(&mut self.unloaded.instances) {
-            worker.blame(handler, caller);
-            drop_watched(worker, address, instance);
+    /// Drops the instances that a turn has left, and holds that turn to account for it.
+    pub(super) fn drop_unloaded_for(&mut self, worker: &mut dyn Worker, culprit: Culprit) {
+        for state in std::mem::take(&mut self.unloaded.states) {
+            worker.blame(culprit.handler, culprit.caller);
+            dropping(worker, culprit.address, || drop(state));
         }
     }
 
@@ -198,148 +208,229 @@ impl State {
         self.unloaded.drop_all(worker, address);
     }
 
-    fn is_yet_to_load(&self) -> bool {
-        !(self.is_loaded() || self.saved.is_empty() || self.is_ahead || self.halt.is_some())
+    /// The logged state, if there is one and it is yet to be loaded.
+    fn to_load(&self) -> Option<&Saved> {
+        let is_due = self.instance.is_none() && self.halt.is_none();
+        self.saved.as_ref().filter(|saved| is_due && !saved.whole.is_empty())
     }
 
-    /// Stops the actor if only another build can read its saved state.
+    /// Stops the actor if only another build can read its version of the state.
     pub(super) fn stop_if_foreign(&mut self, setup: &Setup, address: &Address) {
-        if self.is_yet_to_load()
-            && let Some(version) = setup.game.foreign_version(address, &self.saved)
-        {
-            self.stop(Halt::WaitsForReader(version));
-        }
+        let foreign = self.to_load().and_then(|it| setup.game.foreign_version(address, &it.whole));
+        foreign.into_iter().for_each(|version| self.stop(Halt::WaitsForReader(version)));
     }
 
-    /// Reads the saved state, if there is one and that is yet to be done. A failure halts.
+    /// Reads the logged state, if there is one and that is yet to be done. A failure halts.
     pub(super) fn load(&mut self, runner: &mut GameRunner, address: &Address) {
         self.stop_if_foreign(runner.setup, address);
-        if !self.is_yet_to_load() {
-            return;
+        if let Err(why) = self.try_to_load(runner, address) {
+            self.stop(why);
         }
-        let (game, began) = (&runner.setup.game, runner.worker.cpu_time());
-        runner.worker.expect_state(self.saved.len());
-        let loaded = runner.run(address, LOAD, || game.load(address, &self.saved));
-        match loaded.map_err(|why| why.reason).flatten() {
-            Ok(instance) => self.is_migrated = self.instance.insert(instance).is_migrated(),
-            Err(why) => self.stop(Halt::Broken(format!("its state can't be loaded: {why}"))),
-        }
-        self.save_time = runner.worker.cpu_time().since(began);
     }
 
-    /// Runs a handler on the loaded state, or on a new one. If the handler may have left the state
-    /// half changed, it is unloaded.
+    fn try_to_load(&mut self, runner: &mut GameRunner, address: &Address) -> Result<(), Halt> {
+        let Some(saved) = self.to_load() else { return Ok(()) };
+        let migrates = runner.setup.game.migrates(address, &saved.whole);
+        // Applying patches is quicker than folding them. But this build may be unable to read a state
+        // on the way, though it can read the last.
+        if !migrates && !saved.patches.is_empty() {
+            self.instance = load_whole(runner, address, &saved.whole).ok();
+            self.is_in_step = true;
+            self.apply_from(runner, address, 0);
+        }
+        let Some(saved) = self.to_load() else { return Ok(()) };
+        let saved = self.saved.insert(Saved::new(saved.fold(&*runner.setup.game)?));
+        self.instance = Some(load_whole(runner, address, &saved.whole)?);
+        self.is_in_step = !migrates;
+        Ok(())
+    }
+
+    /// Goes on from a clone that has turns which the log lacks.
+    pub(super) fn thaw(
+        &mut self,
+        runner: &mut GameRunner,
+        address: &Address,
+        state: Arc<dyn Frozen>,
+    ) -> Result<(), Halt> {
+        let draft = Draft::Frozen { address: address.clone(), state, most_bytes: self.most_bytes };
+        let whole = draft.write(runner.setup, runner.worker)?;
+        self.unload();
+        (self.instance, self.is_in_step) = (Some(load_whole(runner, address, &whole)?), false);
+        Ok(())
+    }
+
+    /// Takes in patches that were logged here or elsewhere. An instance stays loaded if it can apply them.
+    pub(super) fn follow(&mut self, runner: &mut GameRunner, address: &Address, new: Vec<Bytes>) {
+        if new.is_empty() {
+            return;
+        }
+        self.most_bytes += new.iter().map(Bytes::len).sum::<usize>();
+        let Some(Saved { patches, .. }) = &mut self.saved else { return self.unload() };
+        let first = patches.len();
+        patches.extend(new);
+        self.apply_from(runner, address, first);
+    }
+
+    /// Applies the saved patches from `first` on to the instance, or else gives that up.
+    fn apply_from(&mut self, runner: &mut GameRunner, address: &Address, first: usize) {
+        let (Some(instance), Some(saved)) = (&mut self.instance, &self.saved) else { return };
+        if self.is_in_step {
+            let patches = saved.patches_from(first);
+            runner.worker.expect_state(patches.iter().map(|patch| patch.len()).sum());
+            if let Ok(Ok(())) = runner.run(address, LOAD, || instance.apply(&patches)) {
+                return;
+            }
+        }
+        self.unload();
+    }
+
+    /// Runs a handler on the loaded state, or on a new one. A panic is undone.
     pub(super) fn run_handler(
         &mut self,
         runner: &mut GameRunner,
-        (address, task): (&Address, &str),
+        culprit: Culprit,
         call: Call,
-        (time, seed, setting): (WallTime, u64, &Setting),
+        mut turn: Turn,
     ) -> Result<TurnResult, Failure> {
-        assert!(
-            self.is_loaded() || (self.saved.is_empty() && !self.is_ahead),
-            "{address} is not loaded"
-        );
-        let mut turn = Turn {
-            address,
-            time,
-            node: &setting.node,
-            generation: setting.generation,
-            backlogged: &setting.backlogged,
-            random: fastrand::Rng::with_seed(seed),
-            outputs: Vec::new(),
-        };
-        let game = &runner.setup.game;
-        let ran = runner.run(address, task, || match &mut self.instance {
+        let (Culprit { address, handler, caller }, game) = (culprit, &runner.setup.game);
+        let is_new = self.saved.as_ref().is_some_and(|saved| saved.whole.is_empty());
+        assert!(self.is_loaded() || is_new, "{address} is not loaded");
+        runner.worker.blame(handler, caller);
+        let ran = runner.run(address, handler, || match &mut self.instance {
             Some(instance) => instance.turn(call, &mut turn),
             none => none.insert(game.create(address)?).turn(call, &mut turn),
         });
-        let answer = match ran {
-            Ok(answer) => answer.map_err(shorten)?,
-            Err(why) => {
-                if why.code == Code::Panicked {
-                    self.unload();
-                }
-                return Err(why);
-            }
-        };
-        check_size(answer.as_ref(), &turn.outputs).inspect_err(|_| self.unload())?;
+        let answer = ran.inspect_err(|_| self.undo(runner.worker, culprit))?.map_err(shorten)?;
         Ok(TurnResult { handled: true, answer, outputs: turn.outputs })
     }
 
-    /// The state as bytes. It runs the game's code only if turns have run since the last save.
-    pub(super) fn bytes(
-        &mut self,
-        runner: &mut GameRunner,
-        address: &Address,
-    ) -> Result<Bytes, Failure> {
-        if !self.is_ahead {
-            return Ok(self.saved.clone());
+    /// Takes back what the last handler did. If even that panics, the instance is given up.
+    pub(super) fn undo(&mut self, worker: &mut dyn Worker, culprit: Culprit) {
+        let Some(instance) = &mut self.instance else { return };
+        worker.blame(culprit.handler, culprit.caller);
+        if !dropping(worker, culprit.address, || instance.undo()) {
+            self.unload();
         }
-        let instance = self.instance.as_ref().ok_or_else(not_loaded)?;
-        let mut bytes = Vec::with_capacity(self.saved.len() + self.saved.len() / 32 + 16);
-        let began = runner.worker.cpu_time();
-        let result = runner.run(address, SAVE, || instance.save(&mut bytes));
-        self.save_time = runner.worker.cpu_time().since(began);
-        result.map_err(|why| why.reason).flatten().map_err(|why| unsaved(Code::Panicked, why))?;
-        require_fit(bytes.len())?;
-        if bytes.capacity() - bytes.len() > bytes.len() / 8 {
-            bytes.shrink_to_fit();
+    }
+
+    /// Takes what the last handler did as good, without logging it.
+    pub(super) fn keep(
+        &mut self,
+        runner: &mut GameRunner,
+        address: &Address,
+    ) -> Result<(), Failure> {
+        let instance = self.instance.as_mut().ok_or_else(not_loaded)?;
+        let kept = runner.run(address, SAVE, || instance.keep());
+        // A panic may have left the last good state half changed.
+        kept.inspect_err(|_| self.unload())?.map_err(|why| unsaved(Code::Panicked, why))
+    }
+
+    /// Appends what has changed since the last call to `entries`, and takes it as good. `hash` names the
+    /// logged state, and is advanced with it.
+    pub(super) fn log(
+        &mut self,
+        runner: &mut GameRunner,
+        (address, hash): (&Address, &mut StateHash),
+        entries: &mut Vec<u8>,
+    ) -> Result<(), Failure> {
+        let instance = self.instance.as_mut().ok_or_else(not_loaded)?;
+        let is_patch = self.is_in_step && *hash != StateHash::NONE;
+        let (mut bytes, mut is_written) = (Vec::new(), false);
+        let committed = runner.run(address, SAVE, || {
+            let base = is_patch.then_some(self.most_bytes);
+            let most_bytes = write_change(&mut **instance, base, &mut bytes)?;
+            is_written = true;
+            instance.commit();
+            Ok(most_bytes)
+        });
+        let committed = committed.map_err(|why| unsaved(Code::Panicked, why.reason)).flatten();
+        if committed.is_err() && is_written {
+            // The panic may have left the last good state half changed.
+            self.unload();
         }
-        Ok(bytes.into())
-    }
-
-    /// The digest of the state. It fails if a save would.
-    pub(super) fn check(
-        &mut self,
-        runner: &mut GameRunner,
-        address: &Address,
-    ) -> Result<Digest, Failure> {
-        let instance = self.instance.as_mut().ok_or_else(not_loaded)?;
-        let began = runner.worker.now();
-        let result = runner.run(address, SAVE, || instance.check());
-        self.check_time = runner.worker.now().since(began);
-        let summary = result.map_err(|why| why.reason).flatten();
-        let summary = summary.map_err(|why| unsaved(Code::Panicked, why))?;
-        require_fit(summary.bytes).map(|()| summary.digest)
-    }
-
-    /// The digest alone, of a state that was rebuilt. Nothing says how much its replay has added, so it
-    /// gets the time of the largest load.
-    pub(super) fn digest(
-        &mut self,
-        runner: &mut GameRunner,
-        address: &Address,
-    ) -> Result<Digest, Failure> {
-        let instance = self.instance.as_mut().ok_or_else(not_loaded)?;
-        let began = runner.worker.now();
-        runner.worker.expect_state(MAX_STATE_BYTES);
-        let result = runner.run(address, LOAD, || instance.digest());
-        self.check_time = runner.worker.now().since(began);
-        result.map_err(|why| why.reason).flatten().map_err(|why| unsaved(Code::Panicked, why))
-    }
-
-    /// Notes that `bytes` are the state now.
-    pub(super) fn set_saved(&mut self, bytes: Bytes) {
-        // Without a turn since the last save, these are the same bytes.
-        self.is_migrated &= !self.is_ahead;
-        (self.saved, self.is_ahead) = (bytes, false);
-    }
-
-    /// Takes in a logged change. It also makes the turns before it needless to replay.
-    pub(super) fn apply_delta(&mut self, change: &[u8]) -> Result<(), DataError> {
-        let saved = delta::apply(&self.saved, change)?.into();
-        self.replace(Self { save_time: self.save_time, ..Self::from_saved(saved) });
+        self.most_bytes = committed?;
+        let (entry, next) = match is_patch {
+            true if bytes.is_empty() => return Ok(()),
+            true => (Entry::Patch(*hash, &bytes), hash.after(&bytes)),
+            false => (Entry::Whole(&bytes), StateHash::of_whole(&bytes)),
+        };
+        encode_into(entries, &entry);
+        (*hash, self.saved, self.is_in_step) = (next, None, true);
         Ok(())
+    }
+
+    /// The last good state.
+    pub(super) fn freeze(
+        &self,
+        runner: &mut GameRunner,
+        address: &Address,
+    ) -> Result<Arc<dyn Frozen>, Halt> {
+        let instance = self.instance.as_ref().ok_or_else(not_loaded);
+        let frozen = instance.and_then(|it| runner.run(address, SAVE, || it.freeze()));
+        frozen.map_err(|why| Halt::Broken(why.reason))
+    }
+
+    /// The logged state, for a snapshot. Every turn must be logged.
+    pub(super) fn draft(
+        &mut self,
+        runner: &mut GameRunner,
+        address: &Address,
+    ) -> Result<Draft, Halt> {
+        if !self.is_in_step {
+            // Snapshots aren't logged, so one of a migrated state would give later patches two bases.
+            self.unload();
+        }
+        // Kept here, it would hold on to the buffers of the old image.
+        match self.saved.take().filter(|it| it.patches.is_empty() || !self.is_loaded()) {
+            Some(saved) => Ok(Draft::Saved(saved)),
+            None => {
+                let (state, most_bytes) = (self.freeze(runner, address)?, self.most_bytes);
+                Ok(Draft::Frozen { address: address.clone(), state, most_bytes })
+            }
+        }
+    }
+
+    /// Notes that a snapshot has the logged state as this `whole`.
+    pub(super) fn set_saved(&mut self, whole: Bytes) {
+        (self.most_bytes, self.saved) = (whole.len(), Some(Saved::new(whole)));
     }
 }
 
-fn require_fit(bytes: usize) -> Result<(), Failure> {
-    if bytes > MAX_STATE_BYTES {
-        let why = format!("it has {bytes} bytes, and {MAX_STATE_BYTES} is the limit");
-        return Err(unsaved(Code::TooLarge, why));
+fn load_whole(
+    runner: &mut GameRunner,
+    address: &Address,
+    whole: &[u8],
+) -> Result<Box<dyn Instance>, Halt> {
+    let game = &runner.setup.game;
+    runner.worker.expect_state(whole.len());
+    let loaded = runner.run(address, LOAD, || game.load(address, whole));
+    loaded.map_err(|why| LoadError::Broken(why.reason)).flatten().map_err(|why| match why {
+        LoadError::Foreign(why) => Halt::WaitsForRelease(why),
+        LoadError::Broken(why) => Halt::Broken(format!("its state can't be loaded: {why}")),
+    })
+}
+
+/// Writes a patch against a `base` of at most so many bytes, or else the whole state. Returns how many
+/// bytes the state has at most now. Only near the limit does it measure them.
+fn write_change(
+    instance: &mut dyn Instance,
+    base: Option<usize>,
+    out: &mut Vec<u8>,
+) -> Result<usize, Failure> {
+    let fit = |written: Result<(), String>, bytes: usize| match written {
+        _ if bytes > MAX_STATE_BYTES => {
+            Err(unsaved(Code::TooLarge, format!("it is over the limit of {MAX_STATE_BYTES} bytes")))
+        }
+        Ok(()) => Ok(bytes),
+        Err(why) => Err(unsaved(Code::Panicked, why)),
+    };
+    let Some(base) = base else { return fit(instance.write_whole(out), out.len()) };
+    let most_bytes = base + fit(instance.write_patch(out), out.len())?;
+    if most_bytes <= MAX_STATE_BYTES || out.is_empty() {
+        return Ok(most_bytes);
     }
-    Ok(())
+    let whole = &mut Vec::new();
+    fit(instance.write_whole(whole), whole.len())
 }
 
 fn not_loaded() -> Failure {

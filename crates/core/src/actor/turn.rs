@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_wire::{Address, Failure, Message, typed::Digest};
+use decant_wire::{Address, Failure, Message};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -16,7 +16,7 @@ use crate::api::game::{Call, Client, Output, Sender};
 use crate::api::trust::KeyName;
 use crate::api::work::Caller;
 use crate::encoding::take;
-use crate::ids::{ActorId, BuildId, EffectId, Generation, Life, ParkedId, SessionId, TimerId};
+use crate::ids::{ActorId, EffectId, Life, ParkedId, SessionId, TimerId};
 use crate::mail::{Attempt, Bearer, Content, Instigator, Letter, Origin, message_weight};
 use crate::time::WallTime;
 use crate::uptime::Anchor;
@@ -96,8 +96,6 @@ impl Input {
 #[allow(clippy::large_enum_variant, reason = "an entry lives only while it is written or read")]
 pub(crate) enum Entry<'a> {
     Turn(TurnRecord),
-    /// The game's state after the turns so far, as a delta from the last one that was saved.
-    State(#[serde(with = "serde_bytes")] &'a [u8]),
     /// The session's connection is on another node now.
     Holder(SessionId, Holder),
     /// The sessions that are away have been so for one more sweep, of so many milliseconds.
@@ -120,8 +118,6 @@ pub(crate) enum Entry<'a> {
     Postponed(WallTime, Duration),
     /// Other actors haven't gone back with it, and may long have forgotten its letters.
     Salvaged,
-    /// The digest of the game's state after the turns so far, which a replay of them must give too.
-    Digest(Digest),
     /// An operator wants this done with the letters that are in line, which may take many visits.
     LinesCleared(ParkedAction),
     /// An operator wants the parked inputs tried again, or only this one. That may take as many.
@@ -130,19 +126,31 @@ pub(crate) enum Entry<'a> {
     Refused(SessionId, Attempt, Failure),
     /// The actor's timers agree with this time now.
     Anchor(Anchor),
-    /// The game's whole state after the turns so far.
+    /// The game's whole state.
     Whole(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// What those turns have changed in the game's state. It fits only the state that has this hash.
+    /// A change to the game's state. It fits only the state that has this hash.
     Patch(StateHash, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Only from format 8: a change to the state, as a [`delta`](super::delta).
+    #[serde(skip)]
+    Delta(&'a [u8]),
+    /// Only from format 8: a turn whose state was not logged. It halts its actor, unless a delta follows.
+    #[serde(skip)]
+    TurnToReplay(TurnRecord),
+    /// Only from format 8: an entry that has no meaning any more.
+    #[serde(skip)]
+    Obsolete,
 }
 
 /// Names a logged state by a hash that is chained through its last whole form and each patch since.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StateHash(#[serde(with = "postcard::fixint::le")] u32);
 
 impl StateHash {
+    /// No patch builds on this. A state from format 8 has it, until its next turn logs it whole.
+    pub(super) const NONE: Self = Self(0);
+
     pub(super) fn of_whole(state: &[u8]) -> Self {
-        Self::default().after(state)
+        Self::NONE.after(state)
     }
 
     pub(super) fn after(self, patch: &[u8]) -> Self {
@@ -164,18 +172,6 @@ pub(crate) struct TurnRecord {
     pub(super) seed: u64,
     pub(super) input: Input,
     pub(super) result: Result<TurnResult, Failure>,
-    /// Present if no [`Entry::State`] follows, so that only a replay gives the turn's state.
-    pub(super) replay: Option<Setting>,
-}
-
-/// What a handler could see besides its input, its time and its seed.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Setting {
-    pub(super) game_version: u32,
-    pub(super) build: BuildId,
-    pub(super) node: Arc<str>,
-    pub(super) generation: Generation,
-    pub(super) backlogged: Vec<Address>,
 }
 
 /// What a handler did, apart from changing its state.
@@ -192,18 +188,6 @@ impl TurnRecord {
         self.result.as_ref().is_ok_and(|result| result.handled)
     }
 
-    pub(super) fn answer_bytes(&self) -> usize {
-        self.result.iter().flat_map(|result| &result.answer).map(Bytes::len).sum()
-    }
-
-    /// The turn as the log gets it. One whose handler didn't run has nothing to replay.
-    pub(super) fn replayed_if(mut self, replays: bool) -> Self {
-        if !(replays && self.ran_handler()) {
-            self.replay = None;
-        }
-        self
-    }
-
     pub(super) fn outputs(&self) -> &[Output] {
         self.result.as_ref().map_or(&[], |result| &result.outputs)
     }
@@ -212,11 +196,9 @@ impl TurnRecord {
         self.outputs().contains(&Output::End)
     }
 
-    /// Drops what only a handler needs, unless the turn is to be replayed, or its input is kept
-    /// because it failed.
+    /// Drops what only a handler needs, unless the input is kept because its turn failed.
     pub(super) fn strip(&mut self) {
         match &mut self.input {
-            _ if self.replay.is_some() => {}
             Input::Send { message, .. } => *message = empty(),
             _ if self.result.is_err() => {}
             Input::EffectDone { result, .. } => *result = empty(),

@@ -6,7 +6,7 @@
 //! operator lifts those quarantines.
 //!
 //! No kind can do without loading and saving, and an abort there is nobody's if the state came from
-//! several turns. So that kind becomes *wary* instead: each turn is saved and read back by itself, and
+//! several turns. So that kind becomes *wary* instead: each turn is saved by itself, and
 //! the next such abort names a handler and a player.
 
 use std::collections::{BTreeMap, BTreeSet};

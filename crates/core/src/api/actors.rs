@@ -7,7 +7,7 @@ use bytes::Bytes;
 use decant_wire::{Address, AddressError};
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{ActorId, ParkedId, ReplayId};
+use crate::ids::{ActorId, ParkedId};
 use crate::time::WallTime;
 
 /// Ends the problem of a node that has parked inputs.
@@ -54,12 +54,8 @@ impl fmt::Display for ActorName {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Remedy {
-    /// Rebuilds a halted actor as its turns left it. A replay that differs halts it again.
+    /// Rebuilds a halted actor as its turns left it.
     Resume,
-    /// Lets a halted actor go on in the state that was shown under this id.
-    ResumeWith(ReplayId),
-    /// Lets this version of the game replay the turns for which an actor waits.
-    AcceptReplay,
     /// Ends the actor as `cx.end()` would, so that its next message starts it anew.
     Reset,
     /// The same, and also drops what its clients haven't read, and who they were.
@@ -151,10 +147,6 @@ impl fmt::Display for ParkedInput {
 }
 
 impl Remedy {
-    pub(crate) fn resumes_actor(self) -> bool {
-        matches!(self, Self::Resume | Self::ResumeWith(_) | Self::AcceptReplay)
-    }
-
     pub(crate) fn ends_actor(self) -> bool {
         matches!(self, Self::Reset | Self::Delete)
     }
@@ -245,9 +237,6 @@ pub struct ActorContents {
     pub state: serde_json::Value,
     /// Why `state` is missing, or may differ from what the last turn left.
     pub caveat: Option<String>,
-    /// Set if the actor is halted and its replay differs from the first run. A resume that names it accepts
-    /// this very state.
-    pub replay: Option<ReplayId>,
     /// The size of the state, as saved.
     pub state_bytes: usize,
     /// The state as it is saved. It doesn't leave the node's process.

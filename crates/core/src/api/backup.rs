@@ -117,7 +117,7 @@ pub struct Part {
     pub checksums: Vec<u64>,
     /// How many actors are in them.
     pub actors: u64,
-    /// Some of the actors whose last turns could not be replayed, each with the reason. They are
+    /// Some of the actors whose entries could not be applied, each with the reason. They are
     /// kept as they were, and will be halted after a restore too.
     pub halted: Vec<String>,
     /// How many more such actors there are.

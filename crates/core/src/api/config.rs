@@ -31,7 +31,7 @@ pub struct Identity {
     pub max_actors: u64,
     /// The version of the game.
     pub game_version: u32,
-    /// Only the same build replays a turn.
+    /// A move's target of another build loads every state, to see that it can.
     #[serde(default)]
     pub build: BuildId,
     /// The game's kinds of actor, each with the version of its state.

@@ -119,7 +119,7 @@ pub trait Instance: Send {
 
 /// A state that another thread can write while its actor goes on.
 pub trait Frozen: Send + Sync {
-    /// Appends the whole state.
+    /// Appends the whole state, however large it is.
     fn write_whole(&self, out: &mut Vec<u8>) -> Result<(), String>;
 }
 
@@ -216,9 +216,9 @@ pub struct Turn<'a> {
     pub address: &'a Address,
     /// The time of the turn. It never goes back for one actor.
     pub time: WallTime,
-    /// The name of the node that first ran the turn.
+    /// The name of the node that runs the turn.
     pub node: &'a str,
-    /// The generation at which it first ran.
+    /// The generation at which it runs.
     pub generation: Generation,
     /// The receivers that have left so much unacknowledged that no more may be sent to them.
     pub backlogged: &'a [Address],

@@ -37,14 +37,10 @@ pub enum Command {
     /// The same for a node that will be killed in this many milliseconds. A drain that is under way
     /// takes this deadline if it is the earlier.
     DrainWithin { ms: u64 },
-    /// Saves every actor after each turn from now on, also those that chose replay, so that the
+    /// Saves every actor after each turn from now on, real-time ones too, so that the
     /// node can stop without a drain. See [`NodeStatus::all_saved`]. So do the nodes whose logs can't
     /// commit without it.
     SaveAll,
-    /// Lets this node's version of the game replay the turns that its actors wait for this other
-    /// version to replay. Their states may come out otherwise than they were. Replies with
-    /// [`Reply::Resumed`], once that is committed.
-    AcceptReplay(u32),
     /// Replies with an [`ActorPage`] of one shard. If that is another node's, the page names it.
     ListActors(ListRequest),
     /// Replies with [`ActorDetails`]. It neither creates nor wakes the actor.
@@ -107,8 +103,6 @@ pub enum Reply {
     Actors(ActorPage),
     Actor(Box<ActorDetails>),
     Connections(ConnectionList),
-    /// So many actors that waited run again.
-    Resumed(u64),
     /// How many milliseconds ago this node sent the last ping that the other has answered, if any.
     LastAlive(Option<u64>),
 }
@@ -128,11 +122,6 @@ pub enum Refusal {
     NoSuchActor,
     #[error("the actor is not halted")]
     NotHalted,
-    #[error(
-        "the actor's node has shown no such replay, and forgets one at a move or a restart; see \
-         `decant actor show` again, and accept the state that it gives now"
-    )]
-    NotShown,
     #[error("still stopped: {0}")]
     StillStopped(String),
     #[error("not finished in time, because {0}")]
@@ -417,7 +406,7 @@ pub struct Parked {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Counters {
-    /// Turns run, replays aside.
+    /// Turns run.
     pub turns: u64,
     /// Actors handed to other nodes.
     pub actors_moved: u64,
@@ -452,12 +441,8 @@ pub struct Counters {
     pub compactions: u64,
     /// Logs that were copied to new replicas, because no checkpoint came in time.
     pub backfills: u64,
-    /// Snapshots that a twin of the actor made.
-    pub twin_saves: u64,
     /// Times that a real-time actor went back to its last save.
     pub rewinds: u64,
-    /// States that were saved for the target of a move, so that it replays nothing.
-    pub exports: u64,
 }
 
 /// Something for the logs and the metrics.

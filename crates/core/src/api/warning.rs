@@ -25,11 +25,6 @@ pub enum Warning {
     #[error("parked at {actor}: {input}")]
     Parked { actor: Address, input: String },
     #[error(
-        "saving {actor} takes {time:.1?} after each turn; make its state smaller, \
-         or give its kind `const REPLAY: bool = true` if its handlers are deterministic"
-    )]
-    SlowSave { actor: Address, time: Duration },
-    #[error(
         "{:?} never ended, and is in quarantine at {actor}{}; fix the handler, and then \
          run `decant quarantine lift {actor}`", quarantine.task(), quarantine.for_whom()
     )]

@@ -20,7 +20,7 @@ pub struct JobId(pub u64);
 pub enum Lane {
     /// About a millisecond at most.
     Quick,
-    /// Slow turns and replays.
+    /// Slow turns.
     Slow,
     /// Saving, loading and packing large states.
     Bulk,
@@ -42,7 +42,7 @@ pub trait Worker {
     }
 
     /// The game's code is about to run `task` for `actor`. The task is the name of a handler, or
-    /// one of [`LOAD`], [`SAVE`], [`REPLAY`] and [`DROP`].
+    /// one of [`LOAD`], [`SAVE`] and [`DROP`].
     fn enter(&mut self, actor: &Address, task: &str);
 
     /// Whether this handler may run for this caller, in view of the calls that haven't ended.
@@ -125,20 +125,16 @@ pub enum Admission {
 pub const LOAD: &str = "(load)";
 /// The task of writing a state.
 pub const SAVE: &str = "(save)";
-/// The task of running a logged turn again.
-pub const REPLAY: &str = "(replay)";
 /// The task of freeing a state. While it is in quarantine, that memory is leaked.
 pub const DROP: &str = "(drop)";
-/// What is blamed for a check that several turns share. While it is in quarantine, none is shared.
-pub(crate) const SHARED_CHECK: &str = "(shared check)";
 /// How the task of running an effect begins.
 const EFFECT: &str = "(effect ";
 /// In a quarantine, this stands for every task of the actor.
 pub const EVERY_TASK: &str = "*";
 
-/// Whether this is [`LOAD`], [`SAVE`], [`REPLAY`] or [`DROP`].
+/// Whether this is [`LOAD`], [`SAVE`] or [`DROP`].
 pub fn is_state_task(task: &str) -> bool {
-    [LOAD, SAVE, REPLAY, DROP].contains(&task)
+    [LOAD, SAVE, DROP].contains(&task)
 }
 
 /// The task of running the effect with this name.
@@ -226,15 +222,15 @@ impl Quarantine {
         }
     }
 
-    /// The narrowest quarantine that covers both, since an actor has only one. That of [`DROP`] or
-    /// [`SHARED_CHECK`] stops no turn, so it gives way to one that names the turn behind it. Nor does a
+    /// The narrowest quarantine that covers both, since an actor has only one. That of [`DROP`]
+    /// stops no turn, so it gives way to one that names the turn behind it. Nor does a
     /// later one stop any.
     pub(crate) fn and(&self, other: &Self) -> Self {
         let leaking = |besides| Self::Leaking { besides: Box::new(besides) };
         match (self, other.task()) {
-            (Self::Leaking { .. }, DROP) | (_, SHARED_CHECK) => return self.clone(),
+            (Self::Leaking { .. }, DROP) => return self.clone(),
             (Self::Leaking { besides }, _) => return leaking(besides.and(other)),
-            _ if [DROP, SHARED_CHECK].contains(&self.task()) => return other.clone(),
+            _ if self.task() == DROP => return other.clone(),
             (_, DROP) => return leaking(self.clone()),
             _ => {}
         }

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::restore::WAS_AWAKE;
-use crate::actor::{Setup, address_in, interruption, parked_in, save_twin};
+use crate::actor::{Setup, address_in, fold_image, interruption, parked_in};
 use crate::api::actors::ActorName;
 use crate::api::backup::{Export, Part, checksum};
 use crate::api::errors::DataError;
 use crate::api::tuning::backups::{BATCH_ACTORS, BATCH_BYTES};
 use crate::api::tuning::operator::ACTORS_NAMED;
-use crate::api::work::{JobId, Lane, Worker};
+use crate::api::work::{Lane, Worker};
 use crate::context::{Budget, Context};
 use crate::driver::Action;
 use crate::encoding::{Rope, encode_into};
@@ -29,9 +29,8 @@ pub(super) struct Writer {
     batch: BTreeMap<ActorId, Parcel>,
     batch_bytes: usize,
     fetcher: Fetcher,
-    /// Absent while the `job` has it.
+    /// Absent while a worker has it.
     packed: Option<BackupSoFar>,
-    job: Option<JobId>,
     is_last_batch: bool,
     is_exporting: bool,
     actors: u64,
@@ -56,7 +55,6 @@ impl Writer {
                 packer: Packer::after(index),
                 part,
             }),
-            job: None,
             is_last_batch: false,
             is_exporting: false,
             actors: 0,
@@ -95,7 +93,7 @@ impl Writer {
             let pack = move |worker: &mut dyn Worker| {
                 JobResult::Backup(Box::new(packed.add(&setup, worker, batch, is_last)))
             };
-            self.job = Some(cx.spawn(Lane::Bulk, pack));
+            cx.spawn(Lane::Bulk, pack);
             cx.wake_now();
         }
         None
@@ -123,7 +121,7 @@ impl Writer {
     }
 
     pub(super) fn take_packed(&mut self, packed: BackupSoFar) {
-        (self.job, self.actors) = (None, self.packed.insert(packed).part.actors);
+        self.actors = self.packed.insert(packed).part.actors;
     }
 
     pub(super) fn take_fetched(&mut self, fetched: Fetched) -> Result<(), DataError> {
@@ -137,10 +135,6 @@ impl Writer {
 
     pub(super) fn is_fetching(&self) -> bool {
         self.fetcher.waiting() > 0
-    }
-
-    pub(super) fn waits_for(&self, job: JobId) -> bool {
-        self.job == Some(job)
     }
 
     pub(super) fn note_exported(&mut self) {
@@ -165,10 +159,10 @@ impl BackupSoFar {
             let (mut bytes, mut wake) =
                 (image.unwrap_or_default(), place.map_or(Wake::Now, |it| it.wake));
             bytes.append(entries);
-            // The image of a sleeping actor needs no replay as it is.
+            // The image of a sleeping actor is fit for a backup as it is.
             if wake == Wake::Now {
                 let mut image = Image::decode(bytes.joined())?.contents().expect("it is in memory");
-                match save_twin(setup, worker, &image) {
+                match fold_image(setup, worker, &image) {
                     Ok(snapshot) => {
                         bytes = snapshot.clone().encode(Rope::default());
                         image = (snapshot, Rope::default());

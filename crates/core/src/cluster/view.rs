@@ -260,18 +260,6 @@ impl View {
         self.members().filter(|member| member.takes_actors())
     }
 
-    /// Those of them that run this build of the game.
-    pub(crate) fn active_of(&self, build: BuildId) -> impl Iterator<Item = &Member> {
-        self.active().filter(move |member| member.identity().build == build)
-    }
-
-    /// The draining nodes whose builds no active node has, so that only they can replay its turns.
-    pub(crate) fn heirs(&self) -> impl Iterator<Item = &Identity> {
-        let is_draining = |it: &&Member| it.is_working() && it.standing == Standing::Draining;
-        let draining = self.members().filter(is_draining).map(Member::identity);
-        draining.filter(|it| self.active_of(it.build).next().is_none())
-    }
-
     /// The other members in the order of their ids, beginning after `node` and wrapping around.
     pub(crate) fn ring_after(&self, node: NodeId) -> impl DoubleEndedIterator<Item = &Member> {
         let after = self.members.range((Excluded(node), Unbounded));

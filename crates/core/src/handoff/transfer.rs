@@ -93,13 +93,6 @@ impl Transfer {
         self.unfollowed.front().map_or(Duration::ZERO, |(_, sent)| cx.now.instant.since(*sent))
     }
 
-    /// How much of that is in chunks that it has logged, and its actors have yet to follow.
-    pub(crate) fn lag_of_actors(&self, cx: &Context) -> Duration {
-        let Progress { logged, followed } = self.progress.unwrap_or_default();
-        let unlogged = self.unfollowed.get((logged - followed) as usize);
-        self.lag(cx) - unlogged.map_or(Duration::ZERO, |(_, sent)| cx.now.instant.since(*sent))
-    }
-
     pub(crate) fn is_lost(&self, cx: &Context) -> bool {
         let silence = cx.pressure.stretch(LONGEST_TARGET_SILENCE, Duration::ZERO);
         cx.view.is_dead(self.target) || cx.is_past(self.heard + silence)

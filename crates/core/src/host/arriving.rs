@@ -4,11 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
-use decant_wire::Address;
-
 use super::Host;
-use super::actors::Obstacle;
-use super::moves::Rebuild;
+use super::actors::{Obstacle, Stopped};
 use super::shard::{Queue, Shard};
 use super::writes::Then;
 use crate::api::errors::DataError;
@@ -27,13 +24,13 @@ impl Host {
         cx: &mut Context,
         log: &mut Log,
         range: Range,
-        rebuild: Rebuild,
+        checks_states: bool,
     ) {
         let mut known = self.shards().map(|it| it.record().range).chain(self.moves.arriving());
         assert!(!known.any(|other| other.overlaps(range)), "{range:?} is here already");
         drop(known);
         self.clear(cx, log, range);
-        self.moves.begin_arrival(range, rebuild);
+        self.moves.begin_arrival(range, checks_states);
     }
 
     pub(crate) fn expect_load(&mut self, range: Range, load: Load) {
@@ -93,10 +90,10 @@ impl Host {
                 let slot = self.actors.get_mut(id).filter(|slot| !slot.image.is_loaded());
                 slot.ok_or(DataError::Inconsistent(why))?.image.fill(vec![bytes])?;
                 self.actors.note_loaded(id);
-                self.follow(id, &[]);
+                self.follow(id, Bytes::new());
             }
             Payload::Entries if self.storage.wake(&mut self.actors, id) => {
-                self.write_entries(cx, log, id, bytes.into(), Then::Follow);
+                self.write_entries(cx, log, id, bytes.clone(), Then::Follow(bytes));
             }
             Payload::Entries => {
                 return Err(DataError::Inconsistent("a turn arrived before its actor's image"));
@@ -105,7 +102,7 @@ impl Host {
         Ok(())
     }
 
-    pub(super) fn follow(&mut self, id: ActorId, entries: &[u8]) {
+    pub(super) fn follow(&mut self, id: ActorId, entries: Bytes) {
         let arrival = self.moves.arrival_mut(id).expect("a shard opens only when all is logged");
         arrival.follow(&mut self.actors, id, entries);
     }
@@ -130,7 +127,7 @@ impl Host {
         &self,
         range: Range,
         excused: &BTreeSet<ActorId>,
-        may_wait: impl Fn(&Address) -> bool,
+        may_wait: impl Fn(&Stopped) -> bool,
     ) -> Option<Warning> {
         self.moves.arrival(range.first)?.unfit(&self.actors, excused, may_wait)
     }
@@ -166,9 +163,6 @@ impl Host {
         for id in self.actors.ids(record.range).collect::<Vec<_>>() {
             let slot = self.actors.get_mut(id).expect("it was just listed");
             slot.chores.resend |= slot.actor.as_ref().is_none_or(|it| it.has_unfinished_outputs());
-            slot.chores.export = false;
-            slot.chores.load |= self.setup.saves_all && !slot.is_logged;
-            slot.chores.load |= self.setup.is_alone_in_build && slot.may_have_turns_to_replay();
             if !slot.is_asleep() {
                 self.actors.look_ahead(cx, &self.shards, id);
             }

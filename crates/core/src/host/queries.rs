@@ -8,7 +8,6 @@ use super::shard::Gate;
 use super::shard::Shard;
 use crate::actor::Setup;
 use crate::api::aborts::Closure;
-use crate::api::tuning::drains::USUAL_LOAD;
 use crate::api::work::Quarantined;
 use crate::context::Context;
 use crate::ids::{ActorId, Generation, Range};
@@ -78,17 +77,6 @@ impl Host {
         self.actors.stopped(actor).is_some()
     }
 
-    /// An actor that was awake on another node, and is slow to be loaded here. Only that shows whether it can run.
-    pub(crate) fn first_unloaded(&self, cx: &Context) -> Option<ActorId> {
-        let shards = self.shards().filter(|it| cx.is_past(it.changed_at() + USUAL_LOAD));
-        let mut slots = shards.flat_map(|it| self.actors.within(it.record().range));
-        let is_unloaded = |(id, slot): &(ActorId, &Slot)| {
-            slot.awaits_first_visit()
-                && (slot.image.entry_bytes() > 0 || self.storage.was_awake_when_stored(*id))
-        };
-        slots.find(is_unloaded).map(|(id, _)| id)
-    }
-
     pub(crate) fn closures(&self) -> &[Closure] {
         &self.setup.closures
     }
@@ -110,9 +98,9 @@ impl Host {
     /// Whether [`save_all`](Self::save_all) has reached every actor, and the log has committed
     /// that.
     pub(crate) fn has_saved_all(&self, log: &Log) -> bool {
-        let is_saved = |slot: &Slot| slot.is_logged && slot.last_batch <= log.committed();
+        let is_saved = |slot: &Slot| slot.has_caught_up() && slot.last_batch <= log.committed();
         let mut slots = self.actors.within(Range::ALL);
-        self.setup.saves_all
+        self.saves_all
             && self.last_turned_away <= log.committed()
             && slots.all(|(id, slot)| is_saved(slot) || self.actors.stopped(id).is_some())
     }

@@ -22,8 +22,6 @@ pub(crate) struct Shard {
     /// Whether a move, a split or a merge may still change the shard's record.
     busy: bool,
     changed_at: Instant,
-    /// Whether a target has failed to replay it, so that the next gets saved states instead.
-    replay_failed: bool,
     /// How many of its moves were called off because its actors had been stopped for too long.
     pub(crate) overlong_pauses: u32,
     /// How many were undone because a live target was late with its claim.
@@ -78,18 +76,8 @@ impl Queue {
 impl Shard {
     pub(super) fn new(record: ShardRecord, hold: Index, changed_at: Instant) -> Self {
         let (gate, copier) = (Gate::Open, None);
-        let (busy, replay_failed, overlong_pauses, late_claims) = Default::default();
-        Self {
-            record,
-            gate,
-            hold,
-            copier,
-            busy,
-            changed_at,
-            replay_failed,
-            overlong_pauses,
-            late_claims,
-        }
+        let (busy, overlong_pauses, late_claims) = Default::default();
+        Self { record, gate, hold, copier, busy, changed_at, overlong_pauses, late_claims }
     }
 
     pub(crate) fn record(&self) -> ShardRecord {
@@ -117,14 +105,6 @@ impl Shard {
     /// Notes that the shard's directory record no longer refers to the node that it came from.
     pub(crate) fn settle(&mut self) {
         (self.record.source, self.busy) = (None, false);
-    }
-
-    pub(crate) fn replay_failed(&self) -> bool {
-        self.replay_failed
-    }
-
-    pub(crate) fn note_failed_replay(&mut self) {
-        self.replay_failed = true;
     }
 
     pub(super) fn takes_turns(&self) -> bool {

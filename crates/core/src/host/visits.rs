@@ -3,12 +3,12 @@
 use decant_wire::Address;
 
 use super::Host;
-use super::actors::{Obstacle, State, Twin};
+use super::actors::{Obstacle, SnapshotJob, State};
+use super::moves::Moves;
 use super::scheduler::Running;
 use super::shard::Gate;
 use super::writes::Then;
-use crate::actor::{Chores, Replay, Report, Visit};
-use crate::api::actors::Remedy;
+use crate::actor::{Chores, Report, Visit};
 use crate::api::errors::Halt;
 use crate::api::tuning::turns::{LONG_SLICE, SLICE, START_WITHIN};
 use crate::api::warning::Warning;
@@ -33,10 +33,10 @@ impl Host {
             while log.has_room()
                 && let Some(id) = self.scheduler.next(&mut self.actors, lane, cx.config.workers)
             {
-                // An export is no turn, so a move gets it even from an actor that can't run.
-                let exports = || self.actors.get(id).is_some_and(|slot| slot.chores.export);
+                // Catching up is no turn, so a move gets it even from an actor that can't run.
+                let catches_up = || self.actors.get(id).is_some_and(|slot| slot.chores.catch_up);
                 match self.obstacle(cx, id, lane, may_run) {
-                    Some(obstacle) if !exports() => {
+                    Some(obstacle) if !catches_up() => {
                         if obstacle == Obstacle::Outflow {
                             self.outflow.note_shortage(cx);
                         }
@@ -52,7 +52,7 @@ impl Host {
     /// which nothing hinders.
     fn obstacle(&self, cx: &Context, id: ActorId, lane: Lane, may_run: bool) -> Option<Obstacle> {
         let (shard, slot) = (self.shards.get(id)?, self.actors.get(id)?);
-        if self.moves.stops(shard, (id, slot), lane) {
+        if Moves::stops(shard, slot, lane) {
             Some(Obstacle::Move)
         } else if !may_run {
             Some(Obstacle::Log)
@@ -79,12 +79,14 @@ impl Host {
             seed: cx.random.u64(..),
             clock,
             unsaved: slot.unsaved.as_ref().filter(|_| slot.actor.is_none()).cloned(),
-            may_run_ahead: shard.is_some_and(|shard| matches!(shard.gate(), Gate::Open)),
+            may_run_ahead: shard.is_some_and(|shard| matches!(shard.gate(), Gate::Open))
+                && !self.saves_all,
             was_taken_back: slot.was_taken_back,
             actor: slot.actor.take(),
             image: None,
+            image_bytes: slot.image.bytes(),
             followed: std::mem::take(&mut slot.followed),
-            replay: Replay::OwnBuild,
+            may_draft: slot.snapshot_job != SnapshotJob::Failed,
             mail: Vec::new(),
             room_for_letters,
             room_to_linger,
@@ -98,15 +100,12 @@ impl Host {
             awaits_holders: false,
             chores: Chores::default(),
             remedy: None,
-            accepted: None,
-            mirror: None,
         };
         if visit.lease.is_some() {
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
             visit.remedy = slot.remedy;
-            if let Some(Remedy::ResumeWith(replay)) = slot.remedy {
-                visit.accepted = slot.shown_state(replay).cloned();
-            }
+            visit.chores.snapshot &=
+                !matches!(slot.snapshot_job, SnapshotJob::Running(_)) || slot.holds_ended_state;
             // The last visit was discarded with its mail.
             if visit.chores.reattach {
                 slot.note_dropped_mail(cx.now.instant);
@@ -114,9 +113,9 @@ impl Host {
             visit.awaits_holders =
                 !cx.is_past(slot.awaits_holders_until) || self.newcomers.contains(id);
         } else {
-            visit.chores.export = std::mem::take(&mut slot.chores.export);
+            visit.chores.catch_up = std::mem::take(&mut slot.chores.catch_up);
         }
-        self.moves.equip(id, slot, &mut visit);
+        self.moves.arrival_mut(id).into_iter().for_each(|it| it.equip(id, slot, &mut visit));
         if visit.needs_image() {
             visit.image = slot.image.contents();
         }
@@ -148,7 +147,6 @@ impl Host {
         cx.meter.turn_cpu += report.cpu_time;
         cx.counters.turns += u64::from(report.turns);
         let slot = self.actors.get_mut(id).expect("it is visited");
-        slot.was_taken_back &= !report.has_failed_a_check;
         slot.usage.note_visit(&report, lane, self.shards.is_closing(id));
         self.storage.note_use(cx, slot, &report);
         let entries = std::mem::take(&mut report.entries);
@@ -177,17 +175,14 @@ impl Host {
         if actor.halt().is_some() {
             self.actors.get_mut(id).expect("it was visited").note_dropped_mail(cx.now.instant);
         }
-        if actor.halt().is_none() || report.handlers > 0 || !actor.has_turns_to_replay() {
-            self.actors.get_mut(id).expect("it was visited").shown = None;
-        }
         self.actors.take_back(cx, id, actor, self.shards.get(id).is_some());
         if report.was_treated {
             let slot = self.actors.get_mut(id).expect("it was visited");
-            // The turns that halted it must not be replayed again by whoever restores it next.
+            // A snapshot erases the state that a reset has ended.
             (slot.remedy, slot.chores.snapshot) = (None, true);
         }
         self.hold_outputs(cx, log, id, report);
-        self.moves.take_report(cx, &mut self.shards, id, report);
+        self.moves.arrival_mut(id).into_iter().for_each(|it| it.note_followed(id));
         self.storage.take_snapshot(parts!(self, cx, log), &self.setup, id, report);
         self.actors.call_back(cx, log, &self.shards, id);
         self.hoards.review(cx, &mut self.actors, id);
@@ -230,8 +225,10 @@ impl Host {
     /// Gives up a job whose thread hangs. The actor is restored from its image.
     pub(crate) fn handle_hung(&mut self, job: JobId, actor: &Address) {
         let id = self.setup.key.id_of(actor);
-        if let Some(slot) = self.actors.get_mut(id).filter(|it| it.twin == Twin::Saving(job)) {
-            slot.twin = Twin::Failed;
+        if let Some(slot) =
+            self.actors.get_mut(id).filter(|it| it.snapshot_job == SnapshotJob::Running(job))
+        {
+            slot.snapshot_job = SnapshotJob::Failed;
         }
         self.give_up(job);
     }
@@ -253,11 +250,11 @@ impl Host {
     /// Drops a real-time actor's unsaved turns, so that its next visit rewinds it.
     fn take_back_unsaved(&mut self, cx: &mut Context, id: ActorId, why: Halt, report: Box<Report>) {
         let slot = self.actors.get_mut(id).expect("it is visited");
-        (slot.unsaved, slot.was_taken_back) = (None, true);
+        slot.was_taken_back = true;
         slot.address.iter().for_each(|actor| {
             cx.warn(Warning::TakenBack { actor: actor.clone(), why: why.clone() })
         });
-        cx.discard(report);
+        cx.discard((slot.unsaved.take(), report));
         self.restore(id);
     }
 
@@ -265,7 +262,8 @@ impl Host {
     fn restore(&mut self, id: ActorId) {
         let slot = self.actors.enter(id, State::Ready);
         (slot.chores.resend, slot.chores.reattach) = (true, true);
-        self.moves.exports.ask(&mut self.actors, id);
+        // The lost visit may have had that to do.
+        slot.chores.catch_up |= slot.unsaved.is_some();
     }
 
     /// Gives up all visits in `range`.

@@ -4,6 +4,7 @@
 //! piece, here just as in a recovery, so an actor's image always agrees with the log.
 
 use std::collections::VecDeque;
+use std::ops::Deref;
 
 use bytes::Bytes;
 
@@ -21,7 +22,7 @@ pub(super) enum Then {
     /// The visit that made these entries is finished.
     Report(Box<Report>),
     /// These entries came from the source of a move, and the actor must follow them.
-    Follow,
+    Follow(Bytes),
     /// This image came from the source of a move.
     Arrive(Box<Image>),
 }
@@ -77,7 +78,7 @@ impl Host {
         cx: &mut Context,
         log: &mut Log,
         id: ActorId,
-        entries: Vec<u8>,
+        entries: impl Deref<Target = [u8]> + Into<Bytes>,
         then: Then,
     ) {
         if entries.len() > PIECE_BYTES {
@@ -87,7 +88,7 @@ impl Host {
             log.append(&Piece::whole(id, Payload::Entries, &entries));
             self.add_entries(log, id, &entries).append(&entries);
         }
-        self.after_write(cx, log, id, &entries, then);
+        self.after_write(cx, log, id, then);
     }
 
     pub(super) fn write(
@@ -130,7 +131,7 @@ impl Host {
         if payload == Payload::Entries {
             self.add_entries(log, id, &bytes).append_whole(bytes.clone());
         }
-        self.after_write(cx, log, id, &bytes, then);
+        self.after_write(cx, log, id, then);
     }
 
     /// Notes that entries were logged, and returns the image that they must be added to.
@@ -144,20 +145,13 @@ impl Host {
         &mut slot.image
     }
 
-    fn after_write(
-        &mut self,
-        cx: &mut Context,
-        log: &mut Log,
-        id: ActorId,
-        entries: &[u8],
-        then: Then,
-    ) {
+    fn after_write(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, then: Then) {
         match then {
             Then::Report(mut report) => self.finish_visit(cx, log, id, &mut report),
-            Then::Follow => self.follow(id, entries),
+            Then::Follow(entries) => self.follow(id, entries),
             Then::Arrive(image) => {
                 self.storage.add_slot(&mut self.actors, id, Slot::new(*image));
-                self.follow(id, &[]);
+                self.follow(id, Bytes::new());
             }
         }
     }
@@ -172,7 +166,13 @@ mod tests {
         let (payload, bytes) = (Payload::Entries, Bytes::from(vec![0; 2 * PIECE_BYTES]));
         let pieces = Pieces::new(ActorId(1), payload, bytes.clone().into());
         let number = writes.begun;
-        writes.queue.push_back(Write { number, payload, bytes, pieces, then: Then::Follow });
+        writes.queue.push_back(Write {
+            number,
+            payload,
+            bytes,
+            pieces,
+            then: Then::Follow(Bytes::new()),
+        });
     }
 
     #[test]

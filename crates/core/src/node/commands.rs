@@ -41,10 +41,6 @@ impl Node {
             Command::Unpark => self.set_hold_point(None),
             _ if !self.membership.is_joined() => return Err(Refusal::NotReady),
             Command::Where(actors) => return Ok(Some(cx.locate(actors))),
-            Command::AcceptReplay(version) => {
-                self.host.accept_replay(cx, ticket, version);
-                return Ok(None);
-            }
             Command::ListActors(request) => {
                 self.host.list(cx, ticket, request);
                 return Ok(None);

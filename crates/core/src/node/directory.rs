@@ -52,7 +52,7 @@ impl Node {
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));
         self.update_links(changes.joined, changes.died);
         if changes.members {
-            self.host.follow_builds(&self.cx);
+            self.host.follow_releases(&self.cx);
             self.review_sick_nodes();
         }
         self.answer_drain_orders();

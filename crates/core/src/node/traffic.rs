@@ -79,7 +79,6 @@ impl Node {
                 log.handle(cx, from, segment, message);
             }
             Traffic::Stopping => self.chain.note_stopping(from),
-            Traffic::MayWait(actor) => self.placement.drain.expect_replay(cx, from, actor),
             Traffic::Sealed(writer, response) => {
                 self.recovery.take_seal_response(cx, from, writer, response)
             }
@@ -102,13 +101,7 @@ impl Node {
                 self.handoffs.handle_at_source(&mut Parts { cx, log, host }, from, id, &message);
             }
             Traffic::ToTarget(id, message) => {
-                let mut ready =
-                    self.membership.is_joined() && log.is_open() && self.chain.stays_open();
-                if let ToTarget::Offer(offer) = &message
-                    && offer.purpose == Purpose::Replay
-                {
-                    ready &= self.placement.drain.note_replay(cx, offer.record.range.first);
-                }
+                let ready = self.membership.is_joined() && log.is_open() && self.chain.stays_open();
                 let is_offer = matches!(message, ToTarget::Offer(_));
                 self.handoffs.handle_at_target(
                     &mut Parts { cx, log, host },

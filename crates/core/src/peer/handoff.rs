@@ -52,8 +52,6 @@ pub(crate) struct Offer {
     pub(crate) load: Load,
     /// Actors that can't run on the source either, and so are no reason to refuse.
     pub(crate) halted: BTreeSet<ActorId>,
-    /// Whether the target gets the states that turns have led to, and so replays none.
-    pub(crate) exports: bool,
     /// Whether the target must have read from the object store before it claims. A dead node's actors
     /// come as pointers into it. In an outage of the whole store, any node is better than none.
     pub(crate) needs_store: bool,
@@ -70,8 +68,6 @@ pub(crate) enum Purpose {
     /// To take load off a node that drains or is too full. The target declines if that would make
     /// it fuller than this, since the source has then chosen it by an old report.
     Unload(f64),
-    /// The actor waits for the target's build. So that takes it though it drains, and hands it on as a state.
-    Replay,
 }
 
 /// Why a move didn't happen.

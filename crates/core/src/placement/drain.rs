@@ -11,9 +11,7 @@ use super::headway::{Headway, Reading};
 use super::takes_from;
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{DrainStatus, Health, Notice, Refusal, Standing};
-use crate::api::tuning::drains::{
-    TIME_FOR_REPLAYS, TIMEOUTS_FOR_THE_LAST_OF_A_BUILD, WAIT_FOR_REPLAYS, WRITERS_LAG,
-};
+use crate::api::tuning::drains::WRITERS_LAG;
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::operator::SUBJECTS_NAMED;
 use crate::api::tuning::placement::LONGEST_IN_VAIN;
@@ -25,7 +23,6 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::driver::Action;
 use crate::health;
-use crate::ids::{ActorId, NodeId};
 use crate::load::{Cargo, Deadline};
 use crate::time::{Instant, TrueSince};
 
@@ -60,13 +57,6 @@ struct Run {
     safe_at: Option<Instant>,
     /// Whether it began before the node restarted itself.
     is_inherited: bool,
-    /// Until when it may be offered an actor that only its build can replay, and since when it could have taken such.
-    replays_until: Instant,
-    replaying: TrueSince,
-    /// Those that it has been offered. That time begins again with each new one.
-    replays: BTreeSet<ActorId>,
-    /// The node that has last told of one that is yet to be offered.
-    awaited_owner: Option<NodeId>,
 }
 
 /// Whether new clients are accepted. An empty node waits for the last handshakes and goodbyes before
@@ -88,8 +78,6 @@ pub(crate) struct Drain {
     pub(crate) health: Health,
     pub(crate) lacks_the_store: bool,
     pub(crate) knows_old_checkpoint: bool,
-    /// When it last knew of another node of its build that had shards, if that may have been dead.
-    lost_a_sibling_at: Option<Instant>,
     /// This node's standing as the directory records it.
     record: Option<StandingRecord>,
     writing: Option<(Write, StandingRecord)>,
@@ -115,10 +103,6 @@ impl Drain {
                 awaited_backup: false,
                 safe_at: None,
                 is_inherited: false,
-                replays_until: cx.now.instant,
-                replaying: TrueSince::default(),
-                replays: BTreeSet::new(),
-                awaited_owner: None,
             });
             cx.notice(Notice::Info("the drain begins".into()));
         }
@@ -261,87 +245,6 @@ impl Drain {
     /// Whether the node was found empty, so that nothing new may come to it.
     pub(crate) fn is_over(&self) -> bool {
         self.run.as_ref().is_some_and(|run| run.empty || run.safe_at.is_some())
-    }
-
-    /// A node whose turns only this one could replay, so that the drain must wait for it. One that seems
-    /// alive gets time to be declared dead, or else to save its actors, as the last of a build does.
-    pub(crate) fn dependant<'a>(&self, cx: &'a Context) -> Option<&'a Member> {
-        let age = self.age(cx).filter(|_| !self.is_over())?;
-        let is_young = age < cx.config.failure_timeout * TIMEOUTS_FOR_THE_LAST_OF_A_BUILD;
-        let is_alike = |it: &Member| it.identity().build == cx.me.build;
-        let others = || cx.view.active_of(cx.me.build).filter(|it| it.id() != cx.me.id);
-        if others().nth(1).is_some() || cx.view.active().all(is_alike) {
-            return None;
-        }
-        let staying = others().next().map(Member::id);
-        let owners = cx.view.members().filter(|it| cx.view.holding(it.id()).owned > 0);
-        owners
-            .filter(|it| it.id() != cx.me.id && is_alike(it))
-            .find(|it| staying.is_none_or(|id| id == it.id()) && (is_young || may_be_dead(cx, it)))
-    }
-
-    /// Notes the offer of an actor that waits for this build. Returns whether the node still takes such.
-    pub(crate) fn note_replay(&mut self, cx: &Context, actor: ActorId) -> bool {
-        let Some(run) = &mut self.run else { return true };
-        run.replays_until = cx.after(WAIT_FOR_REPLAYS);
-        if run.replays.insert(actor) {
-            (run.replaying, run.awaited_owner) = (TrueSince::default(), None);
-        }
-        self.awaits_replays(cx)
-    }
-
-    /// A live node hands its actors to other builds as states. So only a death can leave some there that wait for this one.
-    pub(crate) fn watch_siblings(&mut self, cx: &Context) {
-        let alike = cx.view.members().filter(|it| it.identity().build == cx.me.build);
-        let owners = alike.filter(|it| it.id() != cx.me.id && cx.view.holding(it.id()).owned > 0);
-        if let Some(any_is_dead) = owners.map(|it| may_be_dead(cx, it)).max() {
-            self.lost_a_sibling_at = any_is_dead.then_some(cx.now.instant);
-        }
-    }
-
-    /// Notes that `owner` may yet offer this actor. One that has never been offered is awaited without a limit.
-    pub(crate) fn expect_replay(&mut self, cx: &Context, owner: NodeId, actor: ActorId) {
-        let is_recent = |at: Instant| !cx.is_past(at + TIME_FOR_REPLAYS);
-        let is_likely = self.lost_a_sibling_at.is_some_and(is_recent) || self.awaits_replays(cx);
-        let Some(run) = self.run.as_mut().filter(|_| is_likely) else { return };
-        run.replays_until = cx.after(WAIT_FOR_REPLAYS);
-        if !run.replays.contains(&actor) {
-            (run.replaying, run.awaited_owner) = (TrueSince::default(), Some(owner));
-        }
-    }
-
-    /// What to tell an operator while it [awaits replays](Self::awaits_replays).
-    pub(crate) fn why_it_awaits_replays(&self, cx: &Context) -> Option<String> {
-        let run = self.run.as_ref().filter(|_| self.awaits_replays(cx))?;
-        Some(match run.awaited_owner {
-            None => "it replays the actors that wait for its build".into(),
-            Some(owner) => format!(
-                "{} has yet to load or send actors that may need this node's build; if that lasts, \
-                 look at its links to the object store and the directory",
-                cx.view.name(owner)
-            ),
-        })
-    }
-
-    /// A recovery may give its dependant's actors to other builds, which know that they wait only once they are loaded.
-    pub(crate) fn expect_replays(&mut self, cx: &Context) {
-        // The new owner of such actors may die too, and is then silent until the next has them.
-        let is_lost = |it: &Member| cx.view.is_dead(it.id()) && cx.view.holding(it.id()).owned > 0;
-        let is_recovered = self.dependant(cx).is_some_and(|it| may_be_dead(cx, it))
-            || (self.awaits_replays(cx) && cx.view.members().any(is_lost));
-        let Some(run) = &mut self.run else { return };
-        if is_recovered {
-            run.replays_until = cx.after(WAIT_FOR_REPLAYS);
-        }
-        let is_able = cx.view.reachable && !is_recovered;
-        run.replaying.note(cx.now.instant, is_able && !cx.is_past(run.replays_until));
-    }
-
-    pub(crate) fn awaits_replays(&self, cx: &Context) -> bool {
-        self.run.as_ref().filter(|_| !self.is_over()).is_some_and(|run| {
-            !cx.is_past(run.replays_until)
-                && !run.replaying.has_lasted(TIME_FOR_REPLAYS, cx.now.instant)
-        })
     }
 
     /// Whether the directory lets this node empty itself.
@@ -540,11 +443,6 @@ fn why_nobody_takes(cx: &Context) -> String {
     format!("{why}; start a node of version {version} or a newer one, without `canary_share`")
 }
 
-/// A node without the directory hears of no death.
-fn may_be_dead(cx: &Context, node: &Member) -> bool {
-    node.standing == Standing::Dead || !cx.view.reachable
-}
-
 fn replicas_kept(cx: &Context) -> u64 {
     cx.view.writers_kept_by(&cx.me.name).count() as u64
 }
@@ -570,33 +468,4 @@ fn late_writers(cx: &Context, run: &Run) -> Option<String> {
              if that lasts, look at their links to the directory and to all other nodes"
         )
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::api::config::{Config, Identity};
-    use crate::time::{Now, WallTime};
-
-    /// The first second of two minutes in which a drain refuses that second's actor.
-    fn first_refusal(actor: fn(u64) -> u64) -> Option<u64> {
-        let now = Now { instant: Instant(0), wall: WallTime(0) };
-        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
-        cx.facts_mut().view.reachable = true;
-        let (mut drain, deadline) =
-            (Drain::default(), Deadline::none(&cx.config.tuning, now.instant));
-        drain.begin(cx, Remains::default(), deadline);
-        (0..120).find(|second| {
-            cx.facts_mut().now.instant = Instant(second * 1_000_000);
-            let is_taken = drain.note_replay(cx, ActorId(actor(*second).into()));
-            drain.expect_replays(cx);
-            !is_taken
-        })
-    }
-
-    #[test]
-    fn a_drain_replays_waiting_actors_for_as_long_as_new_ones_come() {
-        assert_eq!(first_refusal(|second| second), None);
-        assert_eq!(first_refusal(|second| second.min(50)), Some(80));
-    }
 }

@@ -7,14 +7,6 @@ use super::{ms, secs};
 /// An actor's clock that is ahead of the wall clock runs slower by one part in this many, until the
 /// two agree.
 pub(crate) const SLEW: u32 = 16;
-/// In a delta, two states count as agreeing again where this many bytes in a row are equal. Fewer
-/// would match a record's field names.
-pub(crate) const ANCHOR: usize = 32;
-/// How far an anchor may have shifted, beyond what the lengths of the states explain.
-pub(crate) const SHIFT: usize = 256;
-/// If a state has shrunk, one delta's searches for a match further on may pass over the old state
-/// this many times in vain. After that the delta may be larger than it need be.
-pub(crate) const FAR_SEARCHES: usize = 8;
 /// What one stream of letters may have on its way, and so in its receiver's mailbox.
 pub(crate) const LETTER_WINDOW_BYTES: usize = 256 << 10;
 /// What an ask that waits for its answer counts as, with what the game is likely to keep for it.
@@ -50,10 +42,6 @@ pub(crate) const SPARE_MARKS: usize = 16;
 pub(crate) const LONGEST_SWEEP: Duration = secs(5);
 /// Sweeps are shorter if a session would otherwise expire after fewer than this many.
 pub(crate) const LEAST_SWEEPS_TO_EXPIRE: u32 = 8;
-/// An actor that is saved after each turn is named in a warning if a save takes longer than this.
-pub(crate) const SAVE_TO_WARN_OF: Duration = ms(1);
-/// That takes this many turns, since one slow save may only mean that its thread waited for a core.
-pub(crate) const TURNS_TO_JUDGE: u32 = 3;
 /// A rewind is delivered under a multiple of this, so that two numbers show whether one lies between
 /// them. It skips at least half as many, which is far more than fit between two saves.
 pub(crate) const REWIND_NUMBERS: u64 = 1 << 32;

@@ -46,14 +46,3 @@ pub(crate) const WRITERS_LAG: Duration = secs(1);
 pub(crate) const RELOAD_GAP: Duration = secs(1);
 /// How many commit intervals a lull lasts longer.
 pub(crate) const LULL_COMMITS: u32 = 10;
-/// A drain that leaves one node of its build lasts this many failure timeouts at least. That node may
-/// have just died, with turns that no other could replay.
-pub(crate) const TIMEOUTS_FOR_THE_LAST_OF_A_BUILD: u32 = 2;
-/// The last node of a build waits this long for the offer of an actor that only it can replay: after the
-/// recovery that may have left one elsewhere, and after each such offer or word of one. That is longer than it is passed over.
-pub(crate) const WAIT_FOR_REPLAYS: Duration = secs(3);
-/// An owner sends that word for an actor that it hasn't loaded this long after its shard came. An ordinary move takes less.
-pub(crate) const USUAL_LOAD: Duration = secs(1);
-/// It gives up this long after the last new one, since one whose replay fails would come again and again.
-/// Nor does it begin to wait later than this after the recovery.
-pub(crate) const TIME_FOR_REPLAYS: Duration = secs(30);

@@ -40,9 +40,8 @@ pub(crate) const LONGEST_SOURCE_SILENCE: Duration = SOURCE_SIGN_OF_LIFE.saturati
 pub(crate) const TARGET_SIGN_OF_LIFE: Duration = ms(500);
 /// The deadline on each step before the fence: a target that is silent for this long is given up.
 pub(crate) const LONGEST_TARGET_SILENCE: Duration = TARGET_SIGN_OF_LIFE.saturating_mul(4);
-/// A target that is still behind after this long can't replay as fast as the actors run. The move
-/// begins again, and sends their states instead. If what waits to go out hasn't shrunk by a quarter in
-/// this time, the actors write about as fast as the link carries, or faster.
+/// If what waits to go out hasn't shrunk by a quarter in this time, the actors write about as fast as
+/// the link carries, or faster.
 pub(crate) const CATCH_UP: Duration = secs(4);
 /// A turn that goes on for this long behind the fence has the fence lifted, so that only its own
 /// actor's players wait for it.

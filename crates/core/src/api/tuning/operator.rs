@@ -6,10 +6,7 @@ use super::{ms, secs, variable};
 
 variable! {
     Operator:
-    /// A command works on at most this many actors at once, since each pass of the loop checks
-    /// them.
-    treated_at_once: usize = 64, drawn from 1 => 64;
-    /// How often it is tried meanwhile.
+    /// How often a requested move is tried while its target is busy.
     move_request_retry: Duration = ms(10), drawn from ms(1) => ms(100);
 }
 

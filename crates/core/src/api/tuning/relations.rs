@@ -158,10 +158,6 @@ const _: () = {
     assert!(fits(1, doors::BATCH_TIMEOUTS.0, doors::BATCH_TIMEOUTS.1), "its timeout only grows");
     assert!(doors::RECENT_BATCHES <= doors::REMEMBERED_BATCHES, "recent batches are remembered");
     assert!(snapshots::LEAST_ENTRY_BYTES <= snapshots::MOST_ENTRY_BYTES, "these are bounds");
-    assert!(
-        fits(1, snapshots::RESTORE_TIME.1, snapshots::LONGEST_REPLAY),
-        "a long replay causes a snapshot before it causes a checkpoint"
-    );
     let (at_first, when_behind) = objects::GETS_AHEAD;
     assert!(
         at_first <= when_behind && when_behind < objects::GETS_AT_ONCE,

@@ -25,14 +25,14 @@ pub(crate) const VISITS_TO_FALL_BEHIND: u32 = 3;
 pub(crate) const LONG_SLICE: Duration = SLICE.saturating_mul(4);
 /// A turn that takes longer than this counts as slow.
 pub(crate) const SLOW_TURN: Duration = SLICE.saturating_mul(2);
-/// From this time on, a replayed actor's check is worth sharing among turns of any sort.
-pub(crate) const DEAR_CHECK: Duration = us(200);
 /// One slow turn may only mean that its thread had to wait for a core, so a move stops an actor
 /// early only after this many. While a shard closes, they needn't be in a row.
 pub(crate) const SLOW_VISITS_TO_STOP: u32 = 2;
 /// Loading or saving this much may take long, and gets a thread of its own.
 pub(crate) const LARGE_BYTES: usize = 1 << 20;
-/// Replaying more than this many bytes of entries may be slow.
+/// A state of up to this size is loaded or saved within a slice.
+pub(crate) const SMALL_BYTES: usize = 64 << 10;
+/// Applying more than this many bytes of entries may be slow.
 pub(crate) const FEW_ENTRY_BYTES: usize = 4 << 10;
 /// A visit starts no turn later than this after it was handed out. So one that has long waited for a
 /// worker doesn't keep a fenced shard waiting for its turns too.

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use self::agenda::Agenda;
 use self::credit::Credit;
-pub(super) use self::slot::{Slot, Stay, Twin};
+pub(super) use self::slot::{Slot, SnapshotJob, Stay};
 pub(super) use self::state::{Obstacle, State};
 pub(crate) use self::stopped::Stopped;
 pub(super) use self::usage::Usage;
@@ -131,6 +131,11 @@ impl Actors {
         }
     }
 
+    pub(super) fn ask_to_catch_up(&mut self, id: ActorId) {
+        self.get_mut(id).into_iter().for_each(|slot| slot.chores.catch_up = true);
+        self.make_ready(id);
+    }
+
     /// Has the scheduler look again at those in `range` that `obstacle` held. Returns whether it held any.
     pub(super) fn unblock(&mut self, obstacle: Obstacle, range: Range) -> bool {
         let held = self.blocked.range((obstacle, range.first)..=(obstacle, range.last));
@@ -159,7 +164,7 @@ impl Actors {
             self.agenda.note(id, &mut slot.alarm, actor.alarm(cx.now));
         }
         let follows = !slot.followed.is_empty() || slot.actor.is_none();
-        if slot.has_work() && (runs || follows || slot.chores.export) {
+        if slot.has_work() && (runs || follows || slot.chores.catch_up) {
             self.make_ready(id);
         }
     }
@@ -178,7 +183,7 @@ impl Actors {
         &mut self,
         cx: &mut Context,
         id: ActorId,
-        actor: Box<Actor>,
+        mut actor: Box<Actor>,
         is_owner: bool,
     ) {
         if actor.is_tombstone() {
@@ -204,9 +209,7 @@ impl Actors {
         let state = actor.halt().map_or(State::Idle, |_| State::Blocked(Obstacle::Halted));
         let slot = self.enter(id, state);
         slot.address.get_or_insert_with(|| actor.address().clone());
-        slot.usage.note_save_time(actor.save_time());
-        slot.is_logged = actor.is_logged();
-        slot.copy_unsaved(&actor);
+        actor.copy_unsaved(&mut slot.unsaved);
         slot.holds_ended_state = actor.holds_ended_state() && actor.halt().is_none();
         slot.actor = Some(actor);
         self.credit.count(&cx.config.tuning.credit, self.by_id.get_mut(&id).expect("it is awake"));

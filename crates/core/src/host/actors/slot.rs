@@ -1,20 +1,19 @@
 //! What the host keeps for each actor that is awake.
 
-use bytes::Bytes;
 use decant_wire::Address;
 
 use super::credit::Account;
 use super::state::{Obstacle, State};
 use super::usage::Usage;
-use crate::actor::{Actor, Chores};
+use crate::actor::{Actor, Chores, UnsavedTurns};
 use crate::api::actors::Remedy;
-use crate::api::operator::Ticket;
 use crate::api::tuning::actors::TIME_TO_NAME_HOLDERS;
 use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::api::work::JobId;
+use crate::encoding::Rope;
 use crate::host::outflow::Audience;
 use crate::host::shard::Queue;
-use crate::ids::{Index, ReplayId};
+use crate::ids::Index;
 use crate::stored::{Image, Snapshot, Wake};
 use crate::time::{Instant, WallTime};
 
@@ -25,13 +24,11 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) actor: Option<Box<Actor>>,
     /// Known from its first visit on.
     pub(in crate::host) address: Option<Address>,
-    /// Whether its state is in the log for good. See [`Host::save_all`](crate::host::Host::save_all).
-    pub(in crate::host) is_logged: bool,
     /// Always in step with the log, whatever a worker is doing.
     pub(in crate::host) image: Image,
     /// The work that waits for its next visit.
     pub(in crate::host) mail: Queue,
-    pub(in crate::host) followed: Vec<u8>,
+    pub(in crate::host) followed: Rope,
     pub(in crate::host) chores: Chores,
     /// Whether one of its effects was not started, because of a quarantine.
     pub(in crate::host) holds_back_effects: bool,
@@ -39,8 +36,6 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) awaits_holders_until: Instant,
     /// What an operator has ordered, until a visit has done it.
     pub(in crate::host) remedy: Option<Remedy>,
-    /// What operators are shown of it while it is halted.
-    pub(in crate::host) shown: Option<Box<Shown>>,
     /// A copy of [`Actor::holds_ended_state`], because a busy actor is usually with a worker.
     pub(in crate::host) holds_ended_state: bool,
     /// The batch with its last entries, which its outputs wait for.
@@ -48,7 +43,7 @@ pub(in crate::host) struct Slot {
     /// The batch that even a real-time actor's deliveries wait for, behind outputs that needed it.
     pub(in crate::host) shown_after: Index,
     /// A copy of what a real-time actor has yet to save, which outlasts a visit that is given up.
-    pub(in crate::host) unsaved: Option<Vec<u8>>,
+    pub(in crate::host) unsaved: Option<UnsavedTurns>,
     /// Whether a turn of its own has had those taken back.
     pub(in crate::host) was_taken_back: bool,
     /// When its next timer is due by its own clock, and when that is on the agenda.
@@ -57,19 +52,10 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) dirty_for: Option<u32>,
     pub(in crate::host) is_in_catalog: bool,
     pub(in crate::host) stay: Stay,
-    pub(in crate::host) twin: Twin,
+    pub(in crate::host) snapshot_job: SnapshotJob,
     pub(in crate::host) usage: Usage,
     pub(in crate::host) audience: Audience,
     pub(super) account: Account,
-}
-
-/// Each replay of a handler that isn't deterministic may give another state. So the one that an operator
-/// has first seen is kept, for later looks and for a resume that names it.
-#[derive(Default)]
-pub(in crate::host) struct Shown {
-    /// The looks that have begun since it halted, and before there was such a state.
-    pub(in crate::host) looks: Vec<Ticket>,
-    pub(in crate::host) state: Option<(ReplayId, Bytes)>,
 }
 
 /// How long the actor may stay in memory. See `storage::crowding`.
@@ -87,14 +73,12 @@ pub(in crate::host) enum Stay {
     Asleep(Wake),
 }
 
-/// A copy of a large replayed actor, which is saved in its place.
+/// The job that writes a large snapshot while its actor goes on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(in crate::host) enum Twin {
+pub(in crate::host) enum SnapshotJob {
     None,
-    /// The actor's next visit gives the runtime state for it.
-    Wanted,
-    Saving(JobId),
-    /// The twin could not reproduce the actor's state, so the actor itself must be saved.
+    Running(JobId),
+    /// The actor writes its next snapshot itself, and halts if that fails too.
     Failed,
 }
 
@@ -108,15 +92,13 @@ impl Slot {
             },
             actor: None,
             address: None,
-            is_logged: false,
             image,
             mail: Queue::default(),
-            followed: Vec::new(),
+            followed: Rope::default(),
             chores: Chores::default(),
             holds_back_effects: false,
             awaits_holders_until: Instant::default(),
             remedy: None,
-            shown: None,
             holds_ended_state: false,
             last_batch: Index::default(),
             shown_after: Index::default(),
@@ -126,7 +108,7 @@ impl Slot {
             dirty_for: None,
             is_in_catalog: false,
             stay: Stay::New,
-            twin: Twin::None,
+            snapshot_job: SnapshotJob::None,
             usage: Usage::default(),
             audience: Audience::default(),
             account: Account::default(),
@@ -142,21 +124,8 @@ impl Slot {
         self.state
     }
 
-    pub(super) fn copy_unsaved(&mut self, actor: &Actor) {
-        let Some(all) = actor.unsaved() else { return self.unsaved = None };
-        // They only grow, until a save ends a visit with none.
-        let copy = self.unsaved.get_or_insert_default();
-        copy.truncate(all.len());
-        copy.extend_from_slice(&all[copy.len()..]);
-    }
-
     pub(in crate::host) fn note_dropped_mail(&mut self, now: Instant) {
         self.awaits_holders_until = now + LONGEST_RESEND + TIME_TO_NAME_HOLDERS;
-    }
-
-    pub(in crate::host) fn shown_state(&self, replay: ReplayId) -> Option<&Bytes> {
-        let (kept, state) = self.shown.as_ref()?.state.as_ref()?;
-        (*kept == replay).then_some(state)
     }
 
     pub(in crate::host) fn is_lost(&self) -> bool {
@@ -172,9 +141,9 @@ impl Slot {
         self.actor.as_deref().filter(|_| self.state == State::Idle)
     }
 
-    /// Of an actor that is not at hand, nobody knows.
-    pub(in crate::host) fn may_have_turns_to_replay(&self) -> bool {
-        self.actor.as_ref().is_none_or(|actor| actor.has_turns_to_replay())
+    /// Whether the log has all of its turns, as of its last visit.
+    pub(in crate::host) fn has_caught_up(&self) -> bool {
+        self.is_lost() || (self.unsaved.is_none() && !self.chores.catch_up)
     }
 
     /// Whether the actor was made here, and has had no visit yet.
@@ -199,10 +168,8 @@ impl Slot {
 
     /// Whether a visit would have anything to do, timers aside.
     pub(in crate::host) fn has_work(&self) -> bool {
-        let of_actor = |actor: &Actor| {
-            actor.halt().is_none()
-                && ((actor.waiting() > 0 && !actor.is_held()) || actor.needs_replay())
-        };
+        let of_actor =
+            |actor: &Actor| actor.halt().is_none() && actor.waiting() > 0 && !actor.is_held();
         !self.mail.envelopes().is_empty()
             || !self.followed.is_empty()
             || self.remedy.is_some()

@@ -31,10 +31,7 @@ impl Stopped {
     pub(crate) fn advise(&self, id: ActorId) -> String {
         let name = self.name(id);
         let advice = match self.why {
-            Halt::WaitsForBuild(version, _) => format!(
-                "start a node of that build with `canary_share = 0`, or run `decant actor accept-replay --version {version}`"
-            ),
-            Halt::WaitsForReader(_) => {
+            Halt::WaitsForReader(_) | Halt::WaitsForRelease(_) => {
                 "start a node of such a build, and it goes on by itself".into()
             }
             Halt::Unreadable(_) | Halt::Broken(_) => {
@@ -42,17 +39,6 @@ impl Stopped {
             }
         };
         format!("{}; {advice}", self.warning(id))
-    }
-
-    /// Says why a resume that has accepted no replay was in vain.
-    pub(crate) fn refuse_resume(&self, id: ActorId) -> String {
-        let (warning, name) = (self.warning(id), self.name(id));
-        match self.why {
-            Halt::Broken(_) => format!(
-                "{warning}; if `decant actor show {name}` names a replay, `resume --accept` takes its state"
-            ),
-            _ => warning.to_string(),
-        }
     }
 
     /// The refusal for a client that tries to join. A client that has already joined waits instead.

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use crate::actor::Report;
-use crate::api::tuning::snapshots::LONGEST_OWN_SAVE;
 use crate::api::tuning::turns::{SLOW_TURN, SLOW_VISITS_TO_STOP, VISITS_TO_FALL_BEHIND};
 use crate::api::work::Lane;
 
@@ -20,12 +19,6 @@ pub(in crate::host) struct Usage {
     was_given_up: bool,
     /// The time of its longest recent turn. It halves with each visit.
     pub(in crate::host) slowness: Duration,
-    pub(in crate::host) save_time: Duration,
-    /// The shortest time that a save has taken in this sweep.
-    pub(in crate::host) quickest_save: Option<Duration>,
-    /// How long restoring it from its image would take, and the same from the object store's.
-    pub(in crate::host) restore_time: Duration,
-    pub(in crate::host) unstored_time: Duration,
     pub(in crate::host) turns_this_sweep: u32,
     /// Placement goes by this. By the wall clock, all actors of a starved node would look hot.
     pub(in crate::host) cpu_this_sweep: Duration,
@@ -47,18 +40,11 @@ impl Usage {
         }
         let is_behind = report.actor.as_ref().is_some_and(|actor| actor.waiting() > 0);
         self.visits_behind = if is_behind { self.visits_behind + 1 } else { 0 };
-        self.restore_time += report.restore_time;
-        self.unstored_time += report.restore_time;
         self.cpu_this_sweep += report.cpu_time;
         self.turns_this_sweep += report.handlers;
         if report.handlers > 0 {
             self.idle_sweeps = 0;
         }
-    }
-
-    pub(in crate::host) fn note_save_time(&mut self, time: Duration) {
-        self.save_time = time;
-        self.quickest_save = Some(self.quickest_save.map_or(time, |other| other.min(time)));
     }
 
     /// Its next turn may hang too, so a shard that is closing lets it begin none.
@@ -74,10 +60,5 @@ impl Usage {
     /// Whether its next visit may well be long.
     pub(in crate::host) fn is_slow(&self) -> bool {
         self.is_behind() || self.slow_visits >= SLOW_VISITS_TO_STOP || self.was_given_up
-    }
-
-    /// Whether saving it takes so long that its players would notice.
-    pub(in crate::host) fn is_slow_to_save(&self) -> bool {
-        self.save_time > LONGEST_OWN_SAVE
     }
 }

@@ -3,19 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use decant_wire::Address;
 
-use crate::actor::{Replay, Visit};
+use crate::actor::Visit;
 use crate::api::errors::Halt;
-use crate::api::tuning::turns::LARGE_BYTES;
+use crate::api::tuning::turns::SMALL_BYTES;
 use crate::api::warning::Warning;
-use crate::host::actors::{Actors, Slot, State};
+use crate::host::actors::{Actors, Slot, State, Stopped};
 use crate::ids::{ActorId, Range};
 use crate::log::{Assembly, Piece};
 
 pub(in crate::host) struct Arrival {
     pub(super) range: Range,
-    rebuild: Rebuild,
+    /// Whether every state is loaded, because another build of the game saved it.
+    checks_states: bool,
     assembly: Assembly,
     /// The chunk of the stream that records now come from.
     pub(in crate::host) chunk: u32,
@@ -24,19 +24,10 @@ pub(in crate::host) struct Arrival {
     behind: BTreeMap<ActorId, [Option<u32>; 2]>,
 }
 
-/// How the actors of an arriving shard are rebuilt.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Rebuild {
-    /// Whether their states come as exports, so that no turn is replayed.
-    pub(crate) has_exports: bool,
-    /// Whether every state is loaded, because another version of the game saved it.
-    pub(crate) checks_states: bool,
-}
-
 impl Arrival {
-    pub(super) fn new(range: Range, rebuild: Rebuild) -> Self {
+    pub(super) fn new(range: Range, checks_states: bool) -> Self {
         let (assembly, behind) = Default::default();
-        Self { range, rebuild, assembly, chunk: 0, behind }
+        Self { range, checks_states, assembly, chunk: 0, behind }
     }
 
     /// Returns the whole payload, if this was its last piece.
@@ -49,28 +40,25 @@ impl Arrival {
     }
 
     /// Has an actor catch up with its image, which `entries` were just added to.
-    pub(in crate::host) fn follow(&mut self, actors: &mut Actors, id: ActorId, entries: &[u8]) {
+    pub(in crate::host) fn follow(&mut self, actors: &mut Actors, id: ActorId, entries: Bytes) {
         let Some(slot) = actors.get_mut(id).filter(|it| is_followable(it)) else { return };
         if slot.actor.is_some() || slot.state() == State::Visited {
-            slot.followed.extend_from_slice(entries);
+            slot.followed.push(entries);
         }
         self.behind.entry(id).or_default()[1].get_or_insert(self.chunk);
         actors.make_ready(id);
     }
 
-    pub(super) fn equip(&mut self, id: ActorId, slot: &Slot, visit: &mut Visit) {
-        if self.rebuild.has_exports {
-            visit.replay = Replay::Nothing;
-        }
+    pub(in crate::host) fn equip(&mut self, id: ActorId, slot: &Slot, visit: &mut Visit) {
         // Loading the state now proves that this version can read it, and keeps the load from
         // delaying a large actor's first turn.
-        visit.chores.load = self.rebuild.checks_states || slot.image.bytes() > LARGE_BYTES / 16;
+        visit.chores.load = self.checks_states || slot.image.bytes() > SMALL_BYTES;
         if let Some([visited, next]) = self.behind.get_mut(&id) {
             *visited = visited.or(next.take());
         }
     }
 
-    pub(super) fn note_followed(&mut self, id: ActorId) {
+    pub(in crate::host) fn note_followed(&mut self, id: ActorId) {
         match self.behind.get_mut(&id) {
             Some([visited, Some(_)]) => *visited = None,
             _ => self.forget(id),
@@ -92,14 +80,13 @@ impl Arrival {
         &self,
         actors: &Actors,
         excused: &BTreeSet<ActorId>,
-        may_wait: impl Fn(&Address) -> bool,
+        may_wait: impl Fn(&Stopped) -> bool,
     ) -> Option<Warning> {
         let mut unfit = actors.stopped_in(self.range).filter(|(id, it)| {
             let is_unfit = match it.why {
-                Halt::WaitsForBuild(..) => false,
-                Halt::WaitsForReader(_) if it.address.as_ref().is_some_and(&may_wait) => false,
+                _ if may_wait(it) => false,
                 // A source of this version can't run it either, though it may not have noticed yet.
-                Halt::WaitsForReader(_) => self.rebuild.checks_states,
+                Halt::WaitsForReader(_) | Halt::WaitsForRelease(_) => self.checks_states,
                 Halt::Unreadable(_) | Halt::Broken(_) => true,
             };
             is_unfit && actors.get(*id).is_some_and(is_followable) && !excused.contains(id)

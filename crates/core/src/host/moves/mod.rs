@@ -1,20 +1,14 @@
-//! The owner of moves: the shards that are on their way in, the exports of those on their way out, and
-//! what that asks of each visit.
+//! The owner of moves: the shards that are on their way in, and what a move asks of each visit.
 
 mod arrival;
-mod exports;
 
 use std::time::Duration;
 
 use self::arrival::Arrival;
-pub(crate) use self::arrival::Rebuild;
-use self::exports::Exports;
 use super::actors::Slot;
 use super::loads::Loads;
-use super::shard::{Gate, Shard, Shards};
-use crate::actor::{Report, Visit};
+use super::shard::{Gate, Shard};
 use crate::api::work::Lane;
-use crate::context::Context;
 use crate::ids::{ActorId, Generation, Range};
 use crate::load::Load;
 use crate::range_map::RangeMap;
@@ -24,7 +18,6 @@ use crate::time::Instant;
 pub(super) struct Moves {
     arrivals: Vec<Arrival>,
     newcomers: Vec<Newcomer>,
-    pub(super) exports: Exports,
     /// For each range that has left this node, the last generation at which this node owned it.
     pub(super) departed: RangeMap<Generation>,
 }
@@ -37,8 +30,8 @@ struct Newcomer {
 }
 
 impl Moves {
-    pub(super) fn begin_arrival(&mut self, range: Range, rebuild: Rebuild) {
-        self.arrivals.push(Arrival::new(range, rebuild));
+    pub(super) fn begin_arrival(&mut self, range: Range, checks_states: bool) {
+        self.arrivals.push(Arrival::new(range, checks_states));
     }
 
     pub(super) fn end_arrival(&mut self, range: Range) {
@@ -58,36 +51,11 @@ impl Moves {
     }
 
     /// Whether a move keeps the actor from running turns in `lane`.
-    pub(super) fn stops(&self, shard: &Shard, (id, slot): (ActorId, &Slot), lane: Lane) -> bool {
+    pub(super) fn stops(shard: &Shard, slot: &Slot, lane: Lane) -> bool {
         match shard.gate() {
             Gate::Open => false,
-            Gate::Closing => {
-                let is_slow_to_export = slot.usage.is_slow_to_save() && self.exports.includes(id);
-                lane == Lane::Bulk || slot.usage.is_slow() || is_slow_to_export
-            }
+            Gate::Closing => lane == Lane::Bulk || slot.usage.is_slow(),
             Gate::Fenced { .. } | Gate::Handed => true,
-        }
-    }
-
-    /// Adds to a visit what a move needs of it.
-    pub(super) fn equip(&mut self, id: ActorId, slot: &Slot, visit: &mut Visit) {
-        self.arrival_mut(id).into_iter().for_each(|arrival| arrival.equip(id, slot, visit));
-        self.exports.equip(id, slot, visit);
-    }
-
-    pub(super) fn take_report(
-        &mut self,
-        cx: &mut Context,
-        shards: &mut Shards,
-        id: ActorId,
-        report: &mut Report,
-    ) {
-        self.arrival_mut(id).into_iter().for_each(|arrival| arrival.note_followed(id));
-        if self.exports.take_report(id, report)
-            && let Some(copier) = shards.of(id).and_then(Shard::copier_mut)
-        {
-            copier.follow(id, &report.exported);
-            cx.counters.exports += 1;
         }
     }
 

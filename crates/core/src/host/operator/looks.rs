@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::Outcome;
-use crate::actor::{ADDRESS_BYTES, Inspection, address_in, inspect};
+use crate::actor::{ADDRESS_BYTES, Inspection, UnsavedTurns, address_in, inspect};
 use crate::api::actors::{
     ActorContents, ActorDetails, ActorName, ActorPage, ActorSummary, Condition, ListRequest,
 };
@@ -161,19 +161,19 @@ impl Host {
         look.step = match (self.actors.get_mut(look.id), self.storage.catalog().get(look.id)) {
             (Some(slot), _) if slot.is_lost() => self.details(summary, None),
             (Some(slot), _) => match slot.image.contents() {
-                Some((snapshot, mut entries)) => {
-                    let (turns, bytes) = (slot.unsaved.as_deref(), slot.image.entry_bytes());
-                    let turns = turns.unwrap_or_default();
-                    if let Unsaved::Shown = unsaved {
-                        entries.push(Bytes::copy_from_slice(turns));
-                    }
-                    match unsaved {
-                        Unsaved::Awaited(before)
-                            if !turns.is_empty() && before.is_none_or(|it| it == bytes) =>
+                Some(image) => {
+                    let (turns, bytes) = (slot.unsaved.as_ref(), slot.image.entry_bytes());
+                    match (unsaved, turns.filter(|it| !it.is_empty())) {
+                        (Unsaved::Awaited(before), Some(_))
+                            if before.is_none_or(|it| it == bytes) =>
                         {
                             Step::ToShow(Unsaved::Awaited(Some(bytes)))
                         }
-                        _ => self.read(cx, look.ticket, summary, (snapshot, entries)),
+                        (Unsaved::Shown, Some(turns)) => {
+                            let turns = turns.clone();
+                            self.read(cx, (look.ticket, summary), image, turns)
+                        }
+                        _ => self.read(cx, (look.ticket, summary), image, UnsavedTurns::default()),
                     }
                 }
                 // It is waking.
@@ -188,21 +188,15 @@ impl Host {
     }
 
     fn read(
-        &mut self,
+        &self,
         cx: &mut Context,
-        ticket: Ticket,
-        summary: ActorSummary,
+        (ticket, summary): (Ticket, ActorSummary),
         image: (Snapshot, Rope),
+        unsaved: UnsavedTurns,
     ) -> Step {
-        let (setup, mut kept) = (self.setup.clone(), None);
-        let is_halted = summary.condition == Condition::Halted;
-        if let Some(slot) = self.actors.get_mut(summary.id).filter(|_| is_halted) {
-            let shown = slot.shown.get_or_insert_default();
-            kept = shown.state.as_ref().map(|(_, state)| state.clone());
-            shown.looks.extend(kept.is_none().then_some(ticket));
-        }
+        let setup = self.setup.clone();
         cx.spawn(Lane::Bulk, move |worker| {
-            JobResult::Inspection(ticket, Box::new(inspect(&setup, worker, &image, kept)))
+            JobResult::Inspection(ticket, Box::new(inspect(&setup, worker, &image, unsaved)))
         });
         Step::Reading(summary)
     }
@@ -230,7 +224,9 @@ impl Host {
                     let (summary, filled) =
                         (summary.clone(), extents.and_then(|it| image.fill(it)));
                     look.step = match image.contents() {
-                        Some(image) => self.read(cx, look.ticket, summary, image),
+                        Some(image) => {
+                            self.read(cx, (look.ticket, summary), image, UnsavedTurns::default())
+                        }
                         None => self.details(
                             ActorSummary {
                                 why: filled.err().map(|why| why.to_string()),
@@ -257,13 +253,8 @@ impl Host {
         };
         if let Step::Reading(summary) = look.step {
             look.step = match inspected {
-                Ok(mut found) => {
-                    if self.note_shown(look.id, ticket, &mut found) {
-                        let summary = ActorSummary { actor: Some(found.actor), ..summary };
-                        self.details(summary, Some(found.contents))
-                    } else {
-                        Step::ToShow(Unsaved::Shown)
-                    }
+                Ok(Inspection { actor, contents }) => {
+                    self.details(ActorSummary { actor: Some(actor), ..summary }, Some(contents))
                 }
                 Err(why) => {
                     self.details(ActorSummary { why: Some(why.to_string()), ..summary }, None)
@@ -271,21 +262,6 @@ impl Host {
             };
         }
         self.commands.looks.push(look);
-    }
-
-    /// Keeps and names a halted actor's replay that differs. Returns false if another look was first with another.
-    fn note_shown(&mut self, id: ActorId, ticket: Ticket, found: &mut Inspection) -> bool {
-        let Some(shown) = self.actors.get_mut(id).and_then(|it| it.shown.as_mut()) else {
-            return true;
-        };
-        let is_known = shown.looks.extract_if(.., |it| *it == ticket).count() > 0;
-        let Some(replay) = found.replay else { return true };
-        if is_known {
-            shown.state.get_or_insert_with(|| (replay, found.contents.saved.clone()));
-        }
-        let kept = shown.state.as_ref().map(|(kept, _)| *kept);
-        found.contents.replay = kept;
-        kept.is_none_or(|it| it == replay)
     }
 
     fn take_look(&mut self, ticket: Ticket) -> Option<Look> {

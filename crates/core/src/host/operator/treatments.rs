@@ -3,9 +3,7 @@
 //! A remedy stays in its actor's slot until a visit has applied it and is logged, so it outlasts a
 //! visit that is given up.
 
-use super::Outcome;
 use crate::api::actors::{ActorName, ParkedAction, Remedy};
-use crate::api::errors::Halt;
 use crate::api::operator::{Notice, Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::context::Context;
@@ -18,38 +16,13 @@ pub(super) struct Treatment {
     ticket: Ticket,
     remedy: Remedy,
     deadline: Instant,
-    left: Vec<ActorId>,
-    /// The actors whose slots were given the remedy.
-    under_way: Vec<ActorId>,
-    done: u64,
-    refusal: Option<Refusal>,
+    actor: ActorId,
+    /// Whether the actor's slot was given the remedy.
+    is_under_way: bool,
 }
 
-/// The outcome of one actor's remedy, or `None` while it is pending.
+/// The outcome of a remedy, or `None` while it is pending.
 type Progress = Option<Result<(), Refusal>>;
-
-impl Treatment {
-    /// Returns whether the actor is still to be waited for.
-    fn note(&mut self, progress: Progress) -> bool {
-        match progress {
-            None => return true,
-            Some(Ok(())) => self.done += 1,
-            // It went to a node of the version that it waited for, or another command was faster.
-            Some(Err(Refusal::NotHalted | Refusal::NoSuchActor))
-                if self.remedy == Remedy::AcceptReplay => {}
-            Some(Err(refusal)) => self.refusal = Some(refusal),
-        }
-        false
-    }
-
-    fn outcome(self) -> Outcome {
-        match (self.refusal, self.remedy) {
-            (Some(refusal), _) => Err(refusal),
-            (None, Remedy::AcceptReplay) => Ok(Reply::Resumed(self.done)),
-            (None, _) => Ok(Reply::Done),
-        }
-    }
-}
 
 impl Host {
     pub(crate) fn treat(
@@ -59,15 +32,9 @@ impl Host {
         actor: &ActorName,
         remedy: Remedy,
     ) {
-        self.begin_treatment(cx, ticket, remedy, vec![self.id_of(actor)]);
-    }
-
-    /// Restores the actors that wait for `version` with this node's version of the game.
-    pub(crate) fn accept_replay(&mut self, cx: &Context, ticket: Ticket, version: u32) {
-        let waits = |why: &Halt| matches!(why, Halt::WaitsForBuild(it, _) if *it == version);
-        let waiting = self.stopped().filter(|(_, it)| waits(&it.why));
-        let waiting = waiting.map(|(id, _)| id).collect();
-        self.begin_treatment(cx, ticket, Remedy::AcceptReplay, waiting);
+        let (actor, deadline) = (self.id_of(actor), cx.after(ACTOR_COMMAND_TIMEOUT));
+        let treatment = Treatment { ticket, remedy, deadline, actor, is_under_way: false };
+        self.commands.treatments.push(treatment);
     }
 
     /// Whether an operator's remedy for the actor has yet to take effect.
@@ -75,47 +42,33 @@ impl Host {
         self.actors.get(id).is_some_and(|slot| slot.remedy.is_some())
     }
 
-    fn begin_treatment(
-        &mut self,
-        cx: &Context,
-        ticket: Ticket,
-        remedy: Remedy,
-        left: Vec<ActorId>,
-    ) {
-        let (deadline, under_way) = (cx.after(ACTOR_COMMAND_TIMEOUT), Vec::new());
-        let treatment =
-            Treatment { ticket, remedy, deadline, left, under_way, done: 0, refusal: None };
-        self.commands.treatments.push(treatment);
-    }
-
     pub(super) fn advance_treatments(&mut self, cx: &mut Context, log: &mut Log) {
         let mut all = std::mem::take(&mut self.commands.treatments);
         // Each must see that its remedy has left a slot, before another puts one there.
-        for it in &mut all {
-            let (mut actors, is_late) =
-                (std::mem::take(&mut it.under_way), cx.is_past(it.deadline));
-            let remedy = it.remedy;
-            actors.retain(|&id| it.note(self.follow_remedy(cx, log, (id, remedy), is_late)));
-            it.under_way = actors;
-        }
+        all.sort_by_key(|it| !it.is_under_way);
         for mut it in all {
-            while it.under_way.len() < cx.config.tuning.operator.treated_at_once
-                && let Some(&id) = it.left.last()
-            {
-                match self.give_remedy(cx, id, it.remedy) {
-                    Ok(true) => it.under_way.push(id),
-                    Ok(false) if !cx.is_past(it.deadline) => break,
-                    Ok(false) => _ = it.note(Some(Err(self.delay(id)))),
-                    Err(refusal) => _ = it.note(Some(Err(refusal))),
-                }
-                it.left.pop();
-            }
-            if it.left.is_empty() && it.under_way.is_empty() {
-                self.commands.reply(cx, log, it.ticket, it.outcome());
-            } else {
-                self.commands.treatments.push(it);
+            match self.advance_treatment(cx, log, &mut it) {
+                Some(done) => self.commands.reply(cx, log, it.ticket, done.map(|()| Reply::Done)),
+                None => self.commands.treatments.push(it),
             }
         }
+    }
+
+    fn advance_treatment(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        it: &mut Treatment,
+    ) -> Progress {
+        let is_late = cx.is_past(it.deadline);
+        if it.is_under_way {
+            return self.follow_remedy(cx, log, (it.actor, it.remedy), is_late);
+        }
+        match self.give_remedy(cx, it.actor, it.remedy) {
+            Ok(is_given) => it.is_under_way = is_given,
+            Err(refusal) => return Some(Err(refusal)),
+        }
+        (is_late && !it.is_under_way).then(|| Err(self.delay(it.actor)))
     }
 
     /// Gives the actor the remedy. Returns false if that isn't possible yet.
@@ -125,16 +78,9 @@ impl Host {
         }
         match (remedy, self.actors.stopped(id)) {
             _ if !self.has(id) => return Err(Refusal::NoSuchActor),
-            // It may be on its way to the old version, which couldn't read the new one's state.
-            (Remedy::AcceptReplay, _) if !self.shards.is_at_home(id) => return Ok(false),
-            (_, None) if remedy.resumes_actor() => return Err(Refusal::NotHalted),
-            (Remedy::Resume | Remedy::ResumeWith(_), Some(it)) if it.why.is_wait() => {
+            (Remedy::Resume, None) => return Err(Refusal::NotHalted),
+            (Remedy::Resume, Some(it)) if it.why.is_wait() => {
                 return Err(Refusal::StillStopped(it.advise(id)));
-            }
-            (Remedy::ResumeWith(replay), _)
-                if self.actors.get(id).and_then(|it| it.shown_state(replay)).is_none() =>
-            {
-                return Err(Refusal::NotShown);
             }
             _ => {}
         }
@@ -151,10 +97,8 @@ impl Host {
         (id, remedy): (ActorId, Remedy),
         is_late: bool,
     ) -> Progress {
-        let still_stopped = self.actors.stopped(id).map(|it| match remedy {
-            Remedy::Resume => Refusal::StillStopped(it.refuse_resume(id)),
-            _ => Refusal::StillStopped(it.warning(id).to_string()),
-        });
+        let still_stopped =
+            self.actors.stopped(id).map(|it| Refusal::StillStopped(it.warning(id).to_string()));
         let Some(slot) = self.actors.get_mut(id) else {
             // It has left before its visit. Its new owner must be asked.
             return Some(self.runs_here(cx, id).and_then(|_| Err(self.delay(id))));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use self::lanes::LaneQueue;
 use super::actors::{Actors, Slot, State, Usage};
 use super::parts::Parts;
-use crate::actor::{Chores, Visit};
+use crate::actor::Visit;
 use crate::api::tuning::turns::{FEW_ENTRY_BYTES, LARGE_BYTES, SHORTEST_VISIT, SLICE, SLOW_TURN};
 use crate::api::work::{JobId, Lane};
 use crate::context::Context;
@@ -67,11 +67,7 @@ impl Scheduler {
                 continue;
             };
             slot.usage.virtual_ends[lane as usize] = start;
-            if !slot.chores.export || lane == lane_for(slot) {
-                return Some(id);
-            }
-            // It was queued before it had that to do.
-            self.queue(id, slot);
+            return Some(id);
         }
     }
 
@@ -143,16 +139,13 @@ impl Scheduler {
 
 fn lane_for(slot: &Slot) -> Lane {
     let actor = slot.actor.as_deref();
-    let Chores { snapshot, export, .. } = slot.chores;
-    let restores = slot.remedy.is_some() || actor.is_none_or(|it| it.needs_replay());
-    let saves = export || (snapshot && actor.is_some_and(|it| it.is_ahead()));
+    let restores = slot.remedy.is_some() || actor.is_none_or(|it| it.needs_image());
     let loads = restores || actor.is_some_and(|it| !it.is_loaded());
 
-    if (loads && slot.image.bytes() > LARGE_BYTES) || (saves && slot.usage.is_slow_to_save()) {
+    if loads && slot.image.bytes() > LARGE_BYTES {
         Lane::Bulk
     } else if slot.usage.slowness > SLOW_TURN
         || slot.usage.is_behind()
-        || (slot.unsaved.is_some() && slot.usage.is_slow_to_save())
         || (restores && slot.image.entry_bytes() > FEW_ENTRY_BYTES)
         || (!slot.followed.is_empty() && slot.usage.last_visit > SLICE)
     {

@@ -12,10 +12,7 @@
 //! `Checkpoint` record, so that it can be used even if the log is lost. It is uploaded under two
 //! keys, so that a recovery can do without either.
 
-use std::time::Duration;
-
 use super::Storage;
-use crate::api::tuning::snapshots::LONGEST_REPLAY;
 use crate::api::work::Lane;
 use crate::context::{Budget, Context};
 use crate::encoding::encode_into;
@@ -41,7 +38,6 @@ pub(super) struct Checkpoints {
     covered_until: Instant,
     /// Whether any actor here has written letters.
     has_seen_letters: bool,
-    is_urgent: bool,
     /// The size of the actors that wait for the next checkpoint so that they can sleep.
     awaited_bytes: u64,
     /// The objects of the last index, with their sizes.
@@ -91,7 +87,6 @@ impl Checkpoints {
         let Some(UnderWay { step: Step::Capturing { items, .. }, .. }) = &mut self.under_way else {
             unreachable!("the capture of checkpoint {} ended without {id}", self.number - 1);
         };
-        slot.usage.unstored_time = Duration::ZERO;
         let wake = if let Stay::Asleep(wake) = slot.stay { wake } else { Wake::Now };
         items.push(slot.image.begin_upload(id, wake));
     }
@@ -100,10 +95,6 @@ impl Checkpoints {
     pub(super) fn log_change(&mut self, log: &mut Log, record: &Record) {
         log.append(record);
         encode_into(&mut self.changes, record);
-    }
-
-    pub(super) fn note_unstored(&mut self, replay_time: Duration) {
-        self.is_urgent |= replay_time > LONGEST_REPLAY;
     }
 
     pub(super) fn note_awaited(&mut self, bytes: u64) {
@@ -140,8 +131,7 @@ impl Storage {
         wanted_from: Option<Index>,
     ) -> bool {
         let it = &self.checkpoints;
-        let is_due = it.is_urgent
-            || it.awaited_bytes > cx.config.max_idle_bytes
+        let is_due = it.awaited_bytes > cx.config.max_idle_bytes
             || log.nears_its_limit(cx)
             || wanted_from.is_some_and(|first| log.checkpoint() < first)
             || (it.has_seen_letters
@@ -171,7 +161,7 @@ impl Storage {
     pub(in crate::host) fn cut_checkpoint(&mut self, cx: &mut Context, log: &mut Log) {
         let it = &mut self.checkpoints;
         let has_changes = it.has_changes();
-        (it.last_cut, it.is_urgent, it.awaited_bytes) = (cx.now.instant, false, 0);
+        (it.last_cut, it.awaited_bytes) = (cx.now.instant, 0);
         let written = (cx.now.wall.0 / 1_000_000) as u32;
         let checkpoint = log.next_checkpoint();
         let index = ObjectId { written, writer: cx.me.id, checkpoint, part: 0 };

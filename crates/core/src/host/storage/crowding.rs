@@ -46,8 +46,7 @@ impl Storage {
     }
 
     /// Notes whether a visit has shown the actor to be in use.
-    pub(in crate::host) fn note_use(&mut self, cx: &Context, slot: &mut Slot, report: &Report) {
-        self.checkpoints.note_unstored(slot.usage.unstored_time);
+    pub(in crate::host) fn note_use(&self, cx: &Context, slot: &mut Slot, report: &Report) {
         if report.rested_for.is_some_and(|time| time < cx.config.sleep_after) {
             slot.stay = Stay::Regular;
         } else if report.handlers > 0 && slot.stay == Stay::CrowdedOut {

@@ -4,7 +4,7 @@ use super::Storage;
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::context::Context;
 use crate::host::actors::discard_slots;
-use crate::host::actors::{Slot, Stay};
+use crate::host::actors::{Slot, SnapshotJob, Stay};
 use crate::host::parts::Parts;
 use crate::ids::ActorId;
 use crate::stored::{Place, Wake};
@@ -22,7 +22,8 @@ impl Slot {
 
     /// The actor's place in the object store, if it could go to sleep without another upload.
     pub(in crate::host) fn place_to_sleep(&self, cx: &Context) -> Option<Place> {
-        let is_bare = self.actor.as_ref().is_none_or(|actor| actor.has_bare_image());
+        let is_bare = self.actor.as_ref().is_none_or(|actor| actor.has_bare_image())
+            && self.snapshot_job == SnapshotJob::None;
         let first = self.image.only_extent().filter(|_| is_bare)?;
         Some(Place { first, more: Vec::new(), wake: self.wake_if_asleep(cx)? })
     }
