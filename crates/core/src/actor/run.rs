@@ -92,7 +92,7 @@ impl Actor {
         let mut began = run.runner.worker.now();
         while began < run.deadline
             && self.state.halt().is_none()
-            && !self.state.needs_image()
+            && !self.state.is_only_in_image()
             && !self.has_lost_unsaved_turns()
             && !self.is_held()
             && !self.must_become_careful(run)

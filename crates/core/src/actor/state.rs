@@ -168,8 +168,14 @@ impl State {
         self.instance.is_some()
     }
 
-    pub(super) fn needs_image(&self) -> bool {
-        self.instance.is_none() && self.saved.is_none() && self.halt.is_none()
+    pub(super) fn is_only_in_image(&self) -> bool {
+        self.instance.is_none() && self.saved.is_none()
+    }
+
+    /// Takes the logged state from a copy that was restored from the image.
+    pub(super) fn take_saved(&mut self, restored: Self) {
+        (self.saved, self.most_bytes) = (restored.saved, restored.most_bytes);
+        restored.halt.into_iter().for_each(|why| self.halt = Some(why));
     }
 
     /// Gives the instance up, and with it all that was not logged.

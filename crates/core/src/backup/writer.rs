@@ -10,7 +10,7 @@ use crate::api::backup::{Export, Part, checksum};
 use crate::api::errors::DataError;
 use crate::api::tuning::backups::{BATCH_ACTORS, BATCH_BYTES};
 use crate::api::tuning::operator::ACTORS_NAMED;
-use crate::api::work::{Lane, Worker};
+use crate::api::work::{JobId, Lane, Worker};
 use crate::context::{Budget, Context};
 use crate::driver::Action;
 use crate::encoding::{Rope, encode_into};
@@ -29,8 +29,9 @@ pub(super) struct Writer {
     batch: BTreeMap<ActorId, Parcel>,
     batch_bytes: usize,
     fetcher: Fetcher,
-    /// Absent while a worker has it.
+    /// Absent while the `job` has it.
     packed: Option<BackupSoFar>,
+    job: Option<JobId>,
     is_last_batch: bool,
     is_exporting: bool,
     actors: u64,
@@ -55,6 +56,7 @@ impl Writer {
                 packer: Packer::after(index),
                 part,
             }),
+            job: None,
             is_last_batch: false,
             is_exporting: false,
             actors: 0,
@@ -93,7 +95,7 @@ impl Writer {
             let pack = move |worker: &mut dyn Worker| {
                 JobResult::Backup(Box::new(packed.add(&setup, worker, batch, is_last)))
             };
-            cx.spawn(Lane::Bulk, pack);
+            self.job = Some(cx.spawn(Lane::Bulk, pack));
             cx.wake_now();
         }
         None
@@ -121,7 +123,7 @@ impl Writer {
     }
 
     pub(super) fn take_packed(&mut self, packed: BackupSoFar) {
-        self.actors = self.packed.insert(packed).part.actors;
+        (self.job, self.actors) = (None, self.packed.insert(packed).part.actors);
     }
 
     pub(super) fn take_fetched(&mut self, fetched: Fetched) -> Result<(), DataError> {
@@ -135,6 +137,10 @@ impl Writer {
 
     pub(super) fn is_fetching(&self) -> bool {
         self.fetcher.waiting() > 0
+    }
+
+    pub(super) fn waits_for(&self, job: JobId) -> bool {
+        self.job == Some(job)
     }
 
     pub(super) fn note_exported(&mut self) {

@@ -17,7 +17,7 @@ use crate::api::directory::{ABORT, BAN, Entry, LIVE, QUARANTINE, Txn};
 use crate::api::door::DoorId;
 use crate::api::operator::{Health, Standing};
 use crate::api::work::Quarantine;
-use crate::ids::{ActorId, AddressKey, BuildId, Generation, NodeId, Range};
+use crate::ids::{ActorId, AddressKey, Generation, NodeId, Range};
 
 /// A node that the directory lists.
 #[derive(Debug)]

@@ -7,7 +7,7 @@ use crate::handoff::Parts;
 use crate::ids::{NodeId, Range};
 use crate::load::{Load, LoadMessage, Report};
 use crate::log::Proxy;
-use crate::peer::handoff::{Purpose, ToTarget};
+use crate::peer::handoff::ToTarget;
 use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::ProxyMessage;
 use crate::peer::store::GarbageMessage;

@@ -210,7 +210,7 @@ impl Actors {
         let slot = self.enter(id, state);
         slot.address.get_or_insert_with(|| actor.address().clone());
         actor.copy_unsaved(&mut slot.unsaved);
-        slot.holds_ended_state = actor.holds_ended_state() && actor.halt().is_none();
+        slot.holds_ended_state = actor.holds_ended_state() && actor.has_all_its_turns();
         slot.actor = Some(actor);
         self.credit.count(&cx.config.tuning.credit, self.by_id.get_mut(&id).expect("it is awake"));
     }
