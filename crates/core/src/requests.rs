@@ -45,8 +45,6 @@ pub(crate) struct Requests {
     answered_at: Instant,
     stored_at: Instant,
     read_at: Instant,
-    /// When it last answered after it had answered nothing for long.
-    returned_at: Option<Instant>,
     /// When a read of a proof first failed, if no read has been answered since. Any other read may
     /// fail for its object's sake.
     unreadable_since: Option<Instant>,
@@ -115,7 +113,6 @@ impl Requests {
         if reply == Err(ObjectError::Replaced) {
             (self.is_proven, self.was_replaced) = (false, true);
         }
-        let was_silent = self.silent_for(now) > STORE_LAG;
         let Some(open) = self.open.get_mut(&id) else { return };
         let is_get = matches!(open.request, ObjectRequest::Get { .. });
         let failure = match reply {
@@ -125,7 +122,6 @@ impl Requests {
             _ if open.needs_proof && !self.is_proven => UNPROVEN.into(),
             reply => {
                 self.answered_at = now;
-                self.returned_at = was_silent.then_some(now).or(self.returned_at);
                 if reply == Ok(ObjectReply::Stored) {
                     self.stored_at = now;
                 } else if is_get {
@@ -192,10 +188,6 @@ impl Requests {
         now > self.answered_at + STORE_AWAY_AFTER && self.open.values().any(is_stuck)
     }
 
-    /// Whether an outage has only just ended, so that other nodes may have yet to notice that.
-    pub(crate) fn has_just_returned(&self, now: Instant) -> bool {
-        self.returned_at.is_some_and(|at| now.since(at) < STORE_AWAY_AFTER * 2)
-    }
 
     /// When the store last answered any request.
     pub(crate) fn answered_at(&self) -> Instant {

@@ -199,7 +199,7 @@ impl Actors {
             Some(why) if self.stopped(id).is_some_and(|known| known.why == *why) => {}
             Some(why) => {
                 let address = Some(actor.address().clone());
-                let stopped = Stopped { address, why: why.clone(), since: cx.now.instant };
+                let stopped = Stopped { address, why: why.clone() };
                 if is_owner {
                     cx.warn(stopped.warning(id));
                 }
@@ -219,7 +219,7 @@ impl Actors {
     pub(super) fn lose(&mut self, cx: &mut Context, id: ActorId, why: DataError) {
         let address = self.enter(id, State::Blocked(Obstacle::Lost)).address.clone();
         self.credit.close(&mut self.by_id.get_mut(&id).expect("it is awake").account);
-        let stopped = Stopped { address, why: why.into(), since: cx.now.instant };
+        let stopped = Stopped { address, why: why.into() };
         if self.stopped(id).is_none() {
             cx.warn(stopped.warning(id));
         }

@@ -151,10 +151,6 @@ impl Slot {
         self.address.is_none() && self.actor.is_some()
     }
 
-    /// Whether it is to be restored from its image for the first time on this node.
-    pub(in crate::host) fn awaits_first_visit(&self) -> bool {
-        self.address.is_none() && self.actor.is_none() && !self.is_asleep() && !self.is_lost()
-    }
 
     /// Whether mail waits for it, here or at its senders.
     pub(in crate::host) fn is_awaited(&self) -> bool {

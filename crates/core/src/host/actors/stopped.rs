@@ -7,15 +7,12 @@ use crate::api::errors::Halt;
 use crate::api::warning::Warning;
 use crate::ids::ActorId;
 use crate::mail::{Envelope, Mail, Outgoing};
-use crate::time::Instant;
 
 /// An actor that is halted, or whose image is lost.
 pub(crate) struct Stopped {
     /// If its image can't be read, the address is unknown until a message for the actor arrives.
     pub(crate) address: Option<Address>,
     pub(crate) why: Halt,
-    /// When this node found that out.
-    pub(crate) since: Instant,
 }
 
 impl Stopped {
