@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::api::objects::{ObjectError, ObjectReply, ObjectRequest, RequestId};
-use crate::api::tuning::handoff::STORE_LAG;
 use crate::api::tuning::objects::{STORE_AWAY_AFTER, STORE_RETRY};
 use crate::stored::ObjectId;
 use crate::time::Instant;
@@ -187,7 +186,6 @@ impl Requests {
         let is_stuck = |it: &Open| it.failure.is_some() || (it.needs_proof && !self.is_proven);
         now > self.answered_at + STORE_AWAY_AFTER && self.open.values().any(is_stuck)
     }
-
 
     /// When the store last answered any request.
     pub(crate) fn answered_at(&self) -> Instant {

@@ -12,7 +12,7 @@ use super::Actor;
 use super::run::Run;
 use super::runtime_state::RuntimeState;
 use super::turn::{Entry, Input};
-use crate::encoding::{encode, encode_into, take};
+use crate::encoding::{encode, encode_into, take_stored};
 use crate::time::WallTime;
 
 /// The binding of a session from before an interruption. No client has it, so none gets in.
@@ -34,7 +34,7 @@ pub(crate) fn salvage() -> Bytes {
 /// When these entries' first turn ran.
 pub(crate) fn time_of(mut entries: &[u8]) -> Option<WallTime> {
     loop {
-        if let Entry::Turn(turn) = take(&mut entries).ok()? {
+        if let Entry::Turn(turn) = take_stored(&mut entries).ok()? {
             return Some(turn.time);
         }
     }

@@ -151,7 +151,6 @@ impl Slot {
         self.address.is_none() && self.actor.is_some()
     }
 
-
     /// Whether mail waits for it, here or at its senders.
     pub(in crate::host) fn is_awaited(&self) -> bool {
         !self.mail.envelopes().is_empty() || self.account.has_turned_away()
