@@ -92,6 +92,12 @@ impl Shape {
         Self { root: T::format(&mut builder), types: builder.types }
     }
 
+    /// The same. It doesn't compile for a type with a `Local` field, which a message would lose.
+    pub fn of_message<T: Data>() -> Self {
+        let mut builder = Builder::default();
+        Self { root: builder.of::<T>(), types: builder.types }
+    }
+
     /// Looks through names.
     pub fn resolve<'a>(&'a self, format: &'a Format) -> &'a Format {
         match format {

@@ -1,14 +1,14 @@
 //! A whole game: one kind of actor, with one message.
 
-use decant::{Actor, Context, Game, Handle, Inbox, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Game, Handle, Inbox, data, message};
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Counter {
     total: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Add {
     amount: u64,
 }

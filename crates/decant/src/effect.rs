@@ -1,16 +1,15 @@
 //! Outside work.
 
-use std::{any::TypeId, collections::BTreeMap, pin::Pin, sync::Arc};
+use std::{collections::BTreeMap, pin::Pin, sync::Arc};
 
 use bytes::Bytes;
 use decant_core::api::tuning::limits::MAX_RESULT_BYTES;
+use decant_data::{codec, data};
 use decant_node::EffectRunner;
-use decant_schema::{Part, Reader, Schema};
+use decant_schema::{Part, Schema, Shape};
 use decant_wire::typed;
-use serde::{Deserialize, Serialize};
 
 use crate::game::Kinds;
-use crate::shapes::read_whole;
 use crate::{Address, Code, EffectId, Failure, Message};
 
 /// Which piece of outside work this is.
@@ -25,7 +24,7 @@ pub struct Job {
 }
 
 /// What an actor gets in place of a result that can't be delivered: its work, and the reason.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub(crate) struct Returned {
     pub(crate) name: String,
     pub(crate) work: Bytes,
@@ -35,11 +34,11 @@ crate::message!(Returned, "(undelivered)");
 
 type Running<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 type Attempt = Running<Result<decant_wire::Message, Failure>>;
-type Worker = Arc<dyn Fn(&Reader, &[u8], Job) -> Result<Attempt, String> + Send + Sync>;
+type Worker = Arc<dyn Fn(&[u8], Job) -> decant_data::Result<Attempt> + Send + Sync>;
 
 /// The game's functions for outside work, by the name of the work.
 #[derive(Clone, Default)]
-pub(crate) struct Effects(BTreeMap<&'static str, (Worker, TypeId, Arc<Reader>)>);
+pub(crate) struct Effects(BTreeMap<&'static str, (Worker, Shape)>);
 
 impl Effects {
     #[track_caller]
@@ -48,39 +47,33 @@ impl Effects {
         E: Message<Reply: Message>,
         F: Future<Output = E::Reply> + Send + 'static,
     {
-        let worker: Worker = Arc::new(move |reader, body, job| {
-            let reply = run(read_whole(reader, body)?, job);
+        let worker: Worker = Arc::new(move |body, job| {
+            let reply = run(typed::decode_whole(body)?, job);
             Ok(Box::pin(async move { pack_result(&reply.await) }))
         });
-        let taken =
-            self.0.insert(E::NAME, (worker, TypeId::of::<E>(), Arc::new(Reader::of::<E>())));
+        let taken = self.0.insert(E::NAME, (worker, Shape::of_message::<E>()));
         assert!(taken.is_none(), "two effects are named {:?}", E::NAME);
     }
 
-    /// The readers of one type.
-    pub(crate) fn readers_of(&mut self, wanted: TypeId) -> impl Iterator<Item = &mut Reader> {
-        self.0.values_mut().filter(move |it| it.1 == wanted).map(|it| Arc::make_mut(&mut it.2))
-    }
-
     pub(crate) fn describe(&self, schema: &mut Schema) {
-        for (name, (.., reader)) in &self.0 {
-            schema.insert(Part::Effect { name: name.to_string() }, reader.shape().clone());
+        for (name, (_, shape)) in &self.0 {
+            schema.insert(Part::Effect { name: name.to_string() }, shape.clone());
         }
     }
 }
 
 fn pack_result<M: Message>(result: &M) -> Result<decant_wire::Message, Failure> {
     let (name, mut body) = (M::NAME, Vec::with_capacity(128));
-    typed::keep(&mut body, result, MAX_RESULT_BYTES).map_err(|error| {
-        Failure::new(Code::Malformed, format!("{name:?} can't be serialized: {error:.1000}"))
-    })?;
-    let bytes = body.len();
-    if bytes > MAX_RESULT_BYTES {
+    let saved = codec::save(&mut body, result, MAX_RESULT_BYTES);
+    if body.len() > MAX_RESULT_BYTES {
         let reason = format!(
-            "the effect's result {name:?} has {bytes} bytes; return {MAX_RESULT_BYTES} at most"
+            "the effect's result {name:?} has too many bytes; return {MAX_RESULT_BYTES} at most"
         );
         return Err(Failure::new(Code::TooLarge, reason));
     }
+    saved.map_err(|error| {
+        Failure::new(Code::Malformed, format!("{name:?} can't be serialized: {error:.1000}"))
+    })?;
     Ok(decant_wire::Message { name: name.into(), body: body.into() })
 }
 
@@ -96,13 +89,13 @@ impl EffectRunner for Runner {
         id: EffectId,
         work: decant_wire::Message,
     ) -> Running<decant_wire::Message> {
-        let (worker, kinds) = (self.0.0.get(&*work.name).cloned(), self.1.clone());
+        let (worker, kinds) = (self.0.0.get(&*work.name).map(|it| it.0.clone()), self.1.clone());
         Box::pin(async move {
             let name = work.name;
-            let Some((worker, _, reader)) = worker else {
+            let Some(worker) = worker else {
                 panic!("the game has no effect {name:?}; add it with `Game::effect`");
             };
-            let running = worker(&reader, &work.body, Job { actor: actor.clone(), id });
+            let running = worker(&work.body, Job { actor: actor.clone(), id });
             let running = running
                 .unwrap_or_else(|error| panic!("the effect {name:?} can't be read: {error}"));
             let result = running.await.or_else(|why| match kinds.takes_back(&actor, &name) {

@@ -1,15 +1,14 @@
 //! A game: its kinds of actor, its effects and its version.
 
-use std::any::{TypeId, type_name};
 use std::{collections::BTreeMap, path::Path, process::ExitCode, sync::Arc};
 
-use decant_core::api::game::{self as protocol, Instance, catching};
+use decant_core::api::game::{self as protocol, Instance, LoadError, catching};
 use decant_node::{App, Config};
-use decant_schema::{Reader, Schema};
+use decant_schema::Schema;
 
 use crate::effect::{Effects, Runner};
 use crate::instance::Kind;
-use crate::state::{HEADER_BYTES, version_of};
+use crate::state::{self, HEADER_BYTES, version_of};
 use crate::{Actor, Address, Code, Failure, Inbox, Job, Message, NodeError};
 
 /// Everything that a node runs. Build it in `main`, or hand it to a `World` of `decant-testing`.
@@ -24,8 +23,7 @@ pub struct Game {
 impl Game {
     /// A game with no actors yet.
     ///
-    /// Raise `version` with each release that changes a state, or adds or drops a kind. Builds are told
-    /// apart without it, so no changed handler ever replays an older turn. If a release
+    /// Raise `version` with each release that changes a state, or adds or drops a kind. If a release
     /// raises a kind's [`VERSION`](Actor::VERSION) or adds a kind, then going back from it stops the
     /// actors of that kind that it has saved, until it returns.
     pub fn new(version: u32) -> Self {
@@ -64,13 +62,13 @@ impl Game {
     ///
     /// ```
     /// # use decant::{Game, Job, message};
-    /// # use serde::{Deserialize, Serialize};
+    /// # use decant::data;
     /// # async fn charge_card(cents: u64, idempotency_key: String) -> bool { true }
-    /// #[derive(Serialize, Deserialize)]
+    /// #[data]
     /// struct Charge { cents: u64 }
     /// message!(Charge, "charge" => Charged);
     ///
-    /// #[derive(Serialize, Deserialize)]
+    /// #[data]
     /// struct Charged { paid: bool }
     /// message!(Charged, "charged");
     ///
@@ -92,37 +90,8 @@ impl Game {
         self
     }
 
-    /// Lets this build drop a `field` that another build's `T` has. `T` is a message, an answer, an
-    /// ask's `Then` or an effect of the kinds and effects that were added before this call.
-    ///
-    /// Without it, a letter, a timer or an effect that has such a field doesn't run, and waits for
-    /// a build that has it. Name the field as that failure does, such as `items[].gems`. Never give
-    /// its name to a new field, which this build would drop too. A field of a state goes by
-    /// [`Actor::migrate`] instead.
-    ///
-    /// # Panics
-    ///
-    /// If no kind or effect reads a `T`.
-    #[track_caller]
-    pub fn retired<T: 'static>(mut self, field: &str) -> Self {
-        let (wanted, mut is_read) = (TypeId::of::<T>(), false);
-        let mut retire = |reader: &mut Reader| {
-            reader.retire(field);
-            is_read = true;
-        };
-        self.effects.readers_of(wanted).for_each(&mut retire);
-        for kind in self.kinds.0.values_mut() {
-            *kind = kind.with_shapes(&mut |it| it.readers_of(wanted).for_each(&mut retire));
-        }
-        assert!(
-            is_read,
-            "add the kinds that read a {} before retiring `{field}`",
-            type_name::<T>()
-        );
-        self
-    }
-
     /// Runs a node until it is told to stop, as the command line says: `--dev`, or `--config FILE`.
+    /// With `--shapes` it only prints its shapes, and with `--check-shapes FILE` it only checks them.
     ///
     /// It blocks the calling thread. That may be one of a Tokio runtime, as under `#[tokio::main]`.
     pub fn main(self) -> ExitCode {
@@ -175,12 +144,13 @@ impl Kinds {
 }
 
 impl protocol::Game for Kinds {
-    fn replays(&self, address: &Address) -> bool {
-        self.0.get(address.kind()).is_some_and(|kind| kind.replays())
+    fn migrates(&self, address: &Address, state: &[u8]) -> bool {
+        let versions = version_of(state).zip(self.0.get(address.kind()));
+        versions.is_some_and(|(saved, kind)| saved < kind.version())
     }
 
-    fn replays_from_bytes(&self, address: &Address) -> usize {
-        self.0.get(address.kind()).map_or(0, |kind| kind.replays_from_bytes())
+    fn fold(&self, state: &[u8], patches: &[&[u8]]) -> Result<Vec<u8>, String> {
+        state::fold(state, patches).map_err(|why| why.to_string())
     }
 
     fn foreign_version(&self, address: &Address, state: &[u8]) -> Option<u32> {
@@ -204,11 +174,12 @@ impl protocol::Game for Kinds {
         Ok(self.of(address).map_err(|reason| Failure::new(Code::Unknown, reason))?.create())
     }
 
-    fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String> {
-        let kind = self.of(address)?;
+    fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
+        let kind = self.of(address).map_err(LoadError::Foreign)?;
         // A migration is the game's code. If it panics, that must abort one move and leave the node
         // running.
-        catching(|| kind.load(state))
-            .unwrap_or_else(|panic| Err(format!("loading {address} panicked: {panic}")))
+        catching(|| kind.load(state)).unwrap_or_else(|panic| {
+            Err(LoadError::Broken(format!("loading {address} panicked: {panic}")))
+        })
     }
 }

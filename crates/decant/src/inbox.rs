@@ -111,7 +111,7 @@ impl<A: Actor> Inbox<A> {
     }
 
     pub(crate) fn of_kind() -> Self {
-        let shapes = Shapes::of_state::<A>();
+        let shapes = Shapes::default();
         let mut inbox =
             Self { handlers: Vec::new(), answers: Vec::new(), returns: Vec::new(), shapes };
         A::register(&mut inbox);
@@ -176,7 +176,7 @@ fn run<A: HandleLater<M>, M: Message>(
         // A client may be ahead of the game, and nothing can keep its message until the game is.
         Sender::Session(..) => typed::decode_from_client(body)
             .map_err(|why| Role::Message.malformed(M::NAME, &why.to_string()))?,
-        _ => cx.shapes().read_whole(Role::Message, M::NAME, body)?,
+        _ => Role::Message.read(M::NAME, body)?,
     };
     let actor = state.start(cx);
     let asker = cx.begin_ask(ask);
@@ -190,10 +190,10 @@ fn run_answer<A: HandleAnswer<M>, M: Message>(
     then: &[u8],
     cx: &mut Context<A>,
 ) -> Result<(), Failure> {
-    let then = cx.shapes().read_whole(Role::Then, M::NAME, then)?;
+    let then = Role::Then.read(M::NAME, then)?;
     // The ask has run. To hand the actor a failure in place of its answer would say that it hasn't.
     let answer = match answer {
-        Ok(body) => Ok(cx.shapes().read_whole(Role::Answer, M::NAME, body)?),
+        Ok(body) => Ok(Role::Answer.read(M::NAME, body)?),
         Err(why) => Err(why.clone()),
     };
     actor.handle_answer(answer, then, cx);
@@ -207,7 +207,7 @@ fn run_undelivered<A: HandleUndelivered<M>, M: Message>(
     why: &Failure,
     cx: &mut Context<A>,
 ) -> Result<(), Failure> {
-    let message = cx.shapes().read_whole(Role::Undelivered, M::NAME, body)?;
+    let message = Role::Undelivered.read(M::NAME, body)?;
     actor.on_undelivered(message, to, why, cx);
     Ok(())
 }

@@ -2,7 +2,6 @@
 
 pub use decant_data as data;
 pub use decant_node::App;
-use decant_schema::Reader;
 
 use crate::{Actor, state::State};
 
@@ -11,6 +10,6 @@ pub fn load<A: Actor>(saved: &[u8]) -> Result<Option<A>, String> {
     if saved.is_empty() {
         return Ok(None);
     }
-    let state = State::<A>::load(saved, &Reader::of::<A>())?;
-    Ok(state.started.then_some(state.actor))
+    let state = State::<A>::load(saved).map_err(|why| why.to_string())?;
+    Ok(state.started.then_some(state.actor.live))
 }

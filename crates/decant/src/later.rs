@@ -16,11 +16,12 @@ use crate::{Actor, Context, Data, Handle, Message};
 ///
 /// ```
 /// # use decant::*;
-/// # use serde::{Deserialize, Serialize};
-/// # #[derive(Default, Serialize, Deserialize)] struct Bank;
-/// # #[derive(Default, Serialize, Deserialize)] struct Hero;
-/// # #[derive(Serialize, Deserialize)] struct Buy;
-/// # #[derive(Serialize, Deserialize)] struct Pay { coins: u64 }
+/// # #[data]
+/// # #[derive(Default)] struct Bank;
+/// # #[data]
+/// # #[derive(Default)] struct Hero;
+/// # #[data] struct Buy;
+/// # #[data] struct Pay { coins: u64 }
 /// # message!(Pay, "pay" => bool);
 /// # impl Actor for Bank { const KIND: &str = "bank"; fn register(_: &mut Inbox<Self>) {} }
 /// # impl Actor for Hero { const KIND: &str = "hero"; fn register(_: &mut Inbox<Self>) {} }

@@ -14,9 +14,9 @@
 //!
 //! # What a handler may do
 //!
-//! An actor's state is saved after each turn, and a move or a recovery runs no handler again. So any
-//! Rust is safe in a handler, as long as all of the state is in serialized fields. A turn holds up
-//! its actor, so it should not wait:
+//! What a turn changes is logged, and a move or a recovery runs no handler again. So any Rust is safe in a
+//! handler. A state or a message is made of [`#[data]`](macro@data) types, which can't lose a value. A turn
+//! holds up its actor, so it should not wait:
 //!
 //! | instead of | use |
 //! | --- | --- |
@@ -25,10 +25,9 @@
 //! | waiting for another actor | [`Context::ask`] |
 //! | waiting for any of these before it answers | [`HandleLater`] |
 //!
-//! A kind whose state is too large or too busy to save that often can choose
-//! [`REPLAY`](Actor::REPLAY), and its handlers must then be deterministic. A fast match can choose
-//! [`REAL_TIME`](Actor::REAL_TIME): its answers and pushes wait for no log, and a crash takes back its
-//! last moment. The crate `decant-testing` checks each kind's rule on every turn of a unit test.
+//! A large state belongs in a [`Map`], [`Set`], [`List`] or [`Blob`], where a turn costs only what it changes.
+//! A fast match can choose [`REAL_TIME`](Actor::REAL_TIME): its answers and pushes wait for no log, and a
+//! crash takes back its last moment.
 //!
 //! A handler that panics fails that one message. Its sender is told, nothing that it sent leaves,
 //! and the state is as before it. A refusal that the game expects is better off as a `Result` in

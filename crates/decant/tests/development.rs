@@ -9,31 +9,31 @@ use std::{env, time::Duration};
 use decant::{Actor, Context, Game, Handle, Inbox, Job, message};
 use decant_client::{Client, Config};
 use libtest_mimic::{Arguments, Trial};
-use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
 /// Says that this process is the game, and what it calls `Game::main` from.
 const CALLER: &str = "DECANT_TEST_CALLER";
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Parrot {
     heard: u64,
 }
 
 /// Is answered with the number of lines so far. After a timer and an effect it is broadcast.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Say(String);
 message!(Say, "say" => u64);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Ponder(String);
 message!(Ponder, "ponder" => Said);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Wake(String);
 message!(Wake, "wake");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Said(String);
 message!(Said, "said");
 

@@ -49,8 +49,13 @@ mod start;
 mod tuning;
 mod workers;
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+    process::ExitCode,
+};
 
+use admission::schema;
 use clap::{ArgGroup, Parser};
 use config::Mode;
 pub use config::{Config, ConfigError};
@@ -82,17 +87,31 @@ struct Arguments {
     /// Keep the keys and the actors of development mode in this folder, for the next run
     #[arg(long, value_name = "DIR", conflicts_with = "config")]
     data: Option<PathBuf>,
+    /// Print the shapes of this build's states and messages, and exit
+    #[arg(long, group = "mode")]
+    shapes: bool,
+    /// Say whether a cluster would admit this build, and exit. The file has what `decant shapes` printed, or
+    /// the `--shapes` of the last release
+    #[arg(long, value_name = "FILE", group = "mode")]
+    check_shapes: Option<PathBuf>,
 }
 
 /// Runs a node as the command line says. The exit code is 2 if the configuration is at fault.
 pub fn main(app: App) -> ExitCode {
     let arguments = Arguments::parse();
-    let result = match arguments.config {
-        Some(path) => Config::load(&path).map_err(Error::from).and_then(|mut config| {
+    let result = match (arguments.config, arguments.check_shapes) {
+        _ if arguments.shapes => {
+            writeln!(io::stdout(), "{}", schema::print(&app.schema, app.version))
+                .map_err(Error::from)
+        }
+        (_, Some(file)) => schema::check(&file, &app.schema, app.version)
+            .map(|()| println!("A cluster with these shapes would admit this build."))
+            .map_err(Error::from),
+        (Some(path), _) => Config::load(&path).map_err(Error::from).and_then(|mut config| {
             config.supervised |= arguments.supervised;
             run(config, app)
         }),
-        None => development::run(arguments.port, arguments.data, app),
+        _ => development::run(arguments.port, arguments.data, app),
     };
     let Err(error) = result else { return ExitCode::SUCCESS };
     eprintln!("error: {error}");

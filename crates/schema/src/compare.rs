@@ -1,141 +1,214 @@
-//! How a type's new shape differs from an old one.
+//! Whether a type's new shape reads all that an old one wrote.
 
 use std::collections::HashSet;
 use std::ptr;
 
-use crate::shape::{Segment, describe};
+use decant_data::codec;
+
 use crate::{Field, Format, Shape, Variant};
 
-/// What is demanded of the new shape.
-#[derive(Clone, Copy, PartialEq)]
+/// What is demanded of the new shape. Each demands more than the one before.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Hash)]
 pub(crate) enum Demand {
-    /// Each of the two reads all of what the other writes.
-    Same,
-    /// It reads what the old one wrote. Whether it may lack a field is for its `Reader` to say.
-    Readable,
+    /// It reads every old value, less the fields that it has retired.
+    Message,
+    /// The patches of either apply to the other's bytes.
+    State,
+    /// An old value keeps its very bytes, since patches find a key by those, and no two keys may become one.
+    Key,
 }
 
 /// The first difference that breaks the demand, as a sentence.
-pub(crate) fn difference(old: &Shape, new: &Shape, demand: Demand) -> Option<String> {
+///
+/// An old shape that isn't exact was traced from a serde type. It has `Opaque` wherever the tracer couldn't
+/// see, and it knows nothing of added fields and restricted formats.
+pub(crate) fn difference(
+    old: &Shape,
+    is_exact: bool,
+    new: &Shape,
+    demand: Demand,
+) -> Option<String> {
     // A body without fields is read in any of its spellings.
     let empty = Format::Struct(Vec::new());
     let [before, after] = [old, new].map(|shape| match shape.resolve(&shape.root) {
-        Format::Unit if demand == Demand::Readable => &empty,
-        format => format,
+        Format::Unit if demand == Demand::Message => &empty,
+        _ => &shape.root,
     });
-    let has_fields = matches!(before, Format::Struct(fields) if !fields.is_empty());
-    let after = if has_fields { &new.root } else { after };
     let (path, met) = Default::default();
-    Comparison { old, new, demand, path, met }.compare(before, after).err()
+    Comparison { old, is_exact, new, path, met }.compare(before, after, demand).err()
 }
 
 struct Comparison<'a> {
     old: &'a Shape,
+    is_exact: bool,
     new: &'a Shape,
-    demand: Demand,
-    path: Vec<Segment<'a>>,
+    /// Where it is, such as `items[].count`.
+    path: String,
     /// The pairs that were compared already, or are being, since types may contain themselves.
-    met: HashSet<(*const Format, *const Format)>,
+    met: HashSet<(*const Format, *const Format, Demand)>,
 }
 
 type Verdict = Result<(), String>;
 
 impl<'a> Comparison<'a> {
-    fn compare(&mut self, old: &'a Format, new: &'a Format) -> Verdict {
+    fn compare(&mut self, old_name: &'a Format, new_name: &'a Format, demand: Demand) -> Verdict {
         use Format::*;
-        let (old, new) = (self.old.resolve(old), self.new.resolve(new));
-        if !self.met.insert((ptr::from_ref(old), ptr::from_ref(new))) {
+        let (old, new) = (self.old.resolve(old_name), self.new.resolve(new_name));
+        if !self.met.insert((ptr::from_ref(old), ptr::from_ref(new), demand)) {
             return Ok(());
         }
-        let is_lenient = self.demand == Demand::Readable;
+        let retired = [retired(self.old, old_name), retired(self.new, new_name)];
         match (old, new) {
-            (Struct(old), Struct(new)) => self.fields(old, new),
-            (Enum(old), Enum(new)) => self.variants(old, new),
-            (Option(old), Option(new)) => self.compare(old, new),
-            (List(old), List(new)) | (Set(old), Set(new)) => {
-                self.within(Segment::Element(0), old, new)
+            (Struct(old), Struct(new)) => self.fields(old, new, retired, demand),
+            // A unit struct is a tuple of nothing.
+            (Tuple(old), Struct(new)) if old.is_empty() && demand < Demand::Key => {
+                self.fields(&[], new, retired, demand)
             }
-            (List(old), Set(new)) | (Set(old), List(new)) if is_lenient => {
-                self.within(Segment::Element(0), old, new)
+            (Struct(old), Tuple(new)) if new.is_empty() && demand < Demand::Key => {
+                self.fields(old, &[], retired, demand)
             }
+            (Enum(old), Enum(new)) => self.variants(old, new, demand),
+            (Option(old), Option(new)) => self.compare(old, new, demand),
+            (List(old), List(new)) => self.within("[]", old, new, demand),
+            (Set(old), Set(new)) => self.within("[key]", old, new, Demand::Key),
             (Map(old_key, old), Map(new_key, new)) => {
-                self.within(Segment::Key, old_key, new_key)?;
-                self.within(Segment::Value, old, new)
+                self.within("[key]", old_key, new_key, Demand::Key)?;
+                self.within("[]", old, new, demand)
             }
             (Tuple(old), Tuple(new)) if old.len() == new.len() => {
-                let mut pairs = old.iter().zip(new);
-                pairs.try_for_each(|(old, new)| self.within(Segment::Element(0), old, new))
+                old.iter().zip(new).try_for_each(|(old, new)| self.within("[]", old, new, demand))
             }
-            (Tuple(old), List(new) | Set(new)) if is_lenient => {
-                old.iter().try_for_each(|old| self.within(Segment::Element(0), old, new))
+            (Restricted(was, old), Restricted(is, new)) if was == is => {
+                self.compare(old, new, demand)
             }
-            _ if old == new || (is_lenient && fits(old, new)) => Ok(()),
-            (_, Option(new)) if is_lenient => self.compare(old, new),
+            (Opaque, _) | (_, Opaque | Restricted(..)) if !self.is_exact => Ok(()),
+            (Unit, Tuple(new)) if !self.is_exact && new.is_empty() => Ok(()),
+            (Unit, Struct(new)) if !self.is_exact => self.fields(&[], new, retired, demand),
+            (_, Option(inner)) if !may_be_nil(old) && !may_be_nil(self.new.resolve(inner)) => {
+                self.compare(old_name, inner, demand)
+            }
+            _ if fits(old, new, demand) => Ok(()),
             _ if self.path.is_empty() => Err(format!("it was {old}, and is {new}")),
-            _ => Err(format!("the field `{}` was {old}, and is {new}", describe(&self.path))),
+            _ => Err(format!("the field `{}` was {old}, and is {new}", self.path)),
         }
     }
 
-    fn within(&mut self, segment: Segment<'a>, old: &'a Format, new: &'a Format) -> Verdict {
-        self.path.push(segment);
-        self.compare(old, new)?;
-        self.path.pop();
+    fn within(&mut self, step: &str, old: &'a Format, new: &'a Format, demand: Demand) -> Verdict {
+        let inner = self.place(step);
+        let outer = std::mem::replace(&mut self.path, inner);
+        self.compare(old, new, demand)?;
+        self.path = outer;
         Ok(())
     }
 
-    fn fields(&mut self, old: &'a [Field], new: &'a [Field]) -> Verdict {
-        let is_strict = self.demand == Demand::Same;
-        let reads = |new: &Field, old: &Field| match is_strict {
-            true => new.name == old.name,
-            false => new.is_read_from(&old.name),
-        };
-        let gone = old.iter().find(|old| is_strict && !new.iter().any(|new| reads(new, old)));
-        for field in new {
-            match old.iter().find(|old| reads(field, old)) {
-                Some(old) => self.within(Segment::Name(&field.name), &old.format, &field.format)?,
-                None if is_strict => {
-                    let also = gone.map(|it| format!(", and `{}` is gone", it.name));
-                    let change = format!("is new{}", also.unwrap_or_default());
-                    self.object("field", &field.name, &change)?
+    fn fields(
+        &mut self,
+        old: &'a [Field],
+        new: &'a [Field],
+        retired: [&[String]; 2],
+        demand: Demand,
+    ) -> Verdict {
+        let names = |fields: &'a [Field]| fields.iter().map(|it| &it.name);
+        if demand == Demand::Key && !names(old).eq(names(new)) {
+            return Err(format!(
+                "the key `{}` has other fields, or has them in another order",
+                self.path
+            ));
+        }
+        for gone in names(old).filter(|old| names(new).all(|new| new != *old)) {
+            match retired[1].contains(gone) {
+                false => {
+                    self.object("field", gone, "is gone, and isn't listed in `#[data(retired)]`")?
                 }
-                None if field.required => {
-                    self.object("field", &field.name, "is new, and has no default")?
+                true if demand > Demand::Message => self.object("field", gone, "is retired")?,
+                true => {}
+            }
+        }
+        for Field { name, required, added, format } in new {
+            match old.iter().find(|old| old.name == *name) {
+                Some(old) => {
+                    self.within(name, &old.format, format, demand)?;
+                    if self.is_exact && !is_same_value(old.added.as_deref(), added.as_deref()) {
+                        self.object(
+                            "field",
+                            name,
+                            "has gained, lost or changed its `#[data(added)]`",
+                        )?;
+                    }
+                }
+                None if retired[0].contains(name) => {
+                    self.object("field", name, "was retired for good")?
+                }
+                None if *required || (self.is_exact && added.is_none()) => {
+                    self.object("field", name, "is new, and lacks `#[data(added)]`")?;
                 }
                 None => {}
             }
         }
-        gone.map_or(Ok(()), |field| self.object("field", &field.name, "is gone"))
+        Ok(())
     }
 
-    fn variants(&mut self, old: &'a [Variant], new: &'a [Variant]) -> Verdict {
-        for Variant { name, format } in old {
+    fn variants(&mut self, old: &'a [Variant], new: &'a [Variant], demand: Demand) -> Verdict {
+        old.iter().try_for_each(|Variant { name, format }| {
             match (format, new.iter().find(|it| it.name == *name).map(|it| &it.format)) {
-                (_, None) => self.object("variant", name, "is gone")?,
-                (None, Some(None)) => {}
-                (Some(old), Some(Some(new))) => self.within(Segment::Name(name), old, new)?,
-                _ => self.object("variant", name, "has gained or lost its contents")?,
+                (_, None) => self.object("variant", name, "is gone"),
+                (None, Some(None)) => Ok(()),
+                (Some(old), Some(Some(new))) => self.within(name, old, new, demand),
+                _ => self.object("variant", name, "has gained or lost its contents"),
             }
-        }
-        let is_added = |new: &&Variant| old.iter().all(|old| old.name != new.name);
-        let added = new.iter().find(is_added).filter(|_| self.demand == Demand::Same);
-        added.map_or(Ok(()), |variant| self.object("variant", &variant.name, "is new"))
+        })
+    }
+
+    fn place(&self, step: &str) -> String {
+        let dot = if self.path.is_empty() || step.starts_with('[') { "" } else { "." };
+        format!("{}{dot}{step}", self.path)
     }
 
     fn object(&self, sort: &str, name: &str, change: &str) -> Verdict {
-        let path = [&self.path[..], &[Segment::Name(name)]].concat();
-        Err(format!("the {sort} `{}` {change}", describe(&path)))
+        Err(format!("the {sort} `{}` {change}", self.place(name)))
     }
 }
 
-/// Whether the new format holds every value of the old one, or nobody can tell.
-fn fits(old: &Format, new: &Format) -> bool {
+fn retired<'a>(shape: &'a Shape, format: &Format) -> &'a [String] {
+    shape.definition(format).map_or(&[], |it| &it.retired)
+}
+
+/// An option around such a format would read its nil as `None`.
+fn may_be_nil(format: &Format) -> bool {
+    match format {
+        Format::Restricted(_, wider) => may_be_nil(wider),
+        _ => matches!(format, Format::Unit | Format::Option(_) | Format::Opaque),
+    }
+}
+
+/// A float that was widened has other bytes.
+fn is_same_value(old: Option<&[u8]>, new: Option<&[u8]>) -> bool {
+    let float = |bytes: Option<&[u8]>| codec::read(bytes?).ok().map(f64::to_bits);
+    old == new || float(old).is_some_and(|old| Some(old) == float(new))
+}
+
+/// Whether the new format holds every value of the old one.
+fn fits(old: &Format, new: &Format, demand: Demand) -> bool {
     use Format::*;
     match (old, new) {
-        (Opaque, _) | (_, Opaque) | (Char, String) | (Unit, Option(_)) => true,
+        (Opaque, Opaque)
+        | (Unit, Unit)
+        | (Bool, Bool)
+        | (Bytes, Bytes)
+        | (Char, Char)
+        | (Char | String, String) => true,
+        (Restricted(_, wider), Restricted(..)) => **wider == *new,
+        (Restricted(_, wider), _) => fits(wider, new, demand),
+        // A number of 128 bits is written as bytes.
+        (Unsigned(..128) | Signed(..128), Unsigned(128) | Signed(128))
+            if demand > Demand::Message =>
+        {
+            false
+        }
         (Unsigned(old), Unsigned(new)) | (Signed(old), Signed(new)) | (Float(old), Float(new)) => {
             old <= new
         }
-        (Unsigned(old), Signed(new)) | (Unsigned(old) | Signed(old), Float(new)) => old < new,
+        (Unsigned(old), Signed(new)) => old < new,
         _ => false,
     }
 }

@@ -12,6 +12,9 @@ use crate::{Part, Schema, Shape};
 pub struct Record {
     /// That build's version of the game.
     pub game_version: u32,
+    /// Whether the shapes came from `#[data]`. Those of log format 8 were traced from serde types.
+    #[serde(default)]
+    pub exact: bool,
     /// The shapes.
     pub parts: Vec<(Part, Shape)>,
 }
@@ -19,78 +22,109 @@ pub struct Record {
 /// A cluster's records, added up.
 #[derive(Debug, Default)]
 pub struct History {
-    /// In the order of their admission, with the version of the game that brought each.
-    shapes: BTreeMap<Part, Vec<(u32, Shape)>>,
+    exact: Shapes,
+    /// A part's traced shapes count only until it has an exact one.
+    traced: Shapes,
 }
+
+/// In the order of their admission, with the version of the game that brought each.
+type Shapes = BTreeMap<Part, Vec<(u32, Shape)>>;
 
 /// Why a build may not run in a cluster.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the fields")]
 pub enum Conflict {
-    /// Builds that take the two shapes for one would lose each other's fields.
+    /// States of the earlier shape would be misread.
     #[error(
-        "{part} had another shape in version {since} of the game: {difference}. Raise its \
-         `Actor::VERSION` to {free} or more, and the version in `Game::new` with it. A field that \
-         is renamed also needs `#[serde(alias)]`, and one that is gone needs `Actor::migrate`"
+        "{part} had another shape in version {since} of the game: {difference}. Mend that, or raise \
+         its `Actor::VERSION` to {free} or more, and the version in `Game::new` with it. Unless a \
+         field is only retired, also write `Actor::migrate`"
     )]
     ChangedState { part: Part, since: u32, difference: String, free: u32 },
+    /// An actor that has used what is new is sent to the nodes of a higher version.
+    #[error(
+        "{part} can hold more than in version {since} of the game. Raise the version in `Game::new` \
+         above {since}"
+    )]
+    SameVersion { part: Part, since: u32 },
     /// Letters, timers and effects of the earlier shape may still be waiting.
     #[error(
-        "{part} can't be read as version {since} of the game wrote it: {difference}. Keep it \
-         readable, as `#[serde(default)]` and `#[serde(alias)]` do, or give the new message a new \
-         name and keep a handler for the old one"
+        "{part} can't be read as version {since} of the game wrote it: {difference}. Mend that, or \
+         give the new message a new name and keep a handler for the old one"
     )]
     UnreadableMessage { part: Part, since: u32, difference: String },
 }
 
 impl History {
     /// Adds the next record.
-    pub fn push(&mut self, Record { game_version, parts }: Record) {
+    pub fn push(&mut self, Record { game_version, exact, parts }: Record) {
+        let shapes = if exact { &mut self.exact } else { &mut self.traced };
         for (part, shape) in parts {
-            self.shapes.entry(part).or_default().push((game_version, shape));
+            shapes.entry(part).or_default().push((game_version, shape));
         }
     }
 
     /// The shapes of a build that were never admitted. Only these can be a reason to refuse it, so
     /// a cluster can always go back.
     pub fn news<'a>(&self, schema: &'a Schema) -> impl Iterator<Item = (&'a Part, &'a Shape)> {
-        schema.parts().filter(|(part, shape)| self.of(part).iter().all(|(_, it)| it != *shape))
+        schema
+            .parts()
+            .filter(|(part, shape)| of(&self.exact, part).iter().all(|(_, it)| it != *shape))
     }
 
-    /// All that speaks against a build, with one conflict at most for each part.
-    pub fn conflicts(&self, schema: &Schema) -> Vec<Conflict> {
-        self.news(schema).filter_map(|(part, shape)| self.conflict(part, shape)).collect()
+    /// All that speaks against a build of this version, with one conflict at most for each part.
+    pub fn conflicts(&self, schema: &Schema, game_version: u32) -> Vec<Conflict> {
+        self.news(schema)
+            .filter_map(|(part, shape)| self.conflict(part.clone(), shape, game_version))
+            .collect()
     }
 
-    fn of(&self, part: &Part) -> &[(u32, Shape)] {
-        self.shapes.get(part).map_or(&[], Vec::as_slice)
-    }
-
-    fn conflict(&self, part: &Part, shape: &Shape) -> Option<Conflict> {
-        let first_breach = |demand| {
-            let mut known = self.of(part).iter().rev();
-            known.find_map(|(since, old)| Some((*since, difference(old, shape, demand)?)))
-        };
-        match part {
+    fn conflict(&self, part: Part, shape: &Shape, game_version: u32) -> Option<Conflict> {
+        match &part {
             // Whoever reads a reply says so with an `Answer`, or is a client.
             Part::Reply { .. } => None,
             Part::State { kind, .. } => {
-                let ((since, difference), free) =
-                    (first_breach(Demand::Same)?, self.highest_version(kind) + 1);
-                Some(Conflict::ChangedState { part: part.clone(), since, difference, free })
+                if let Some((since, difference)) = self.breach(&part, shape, Demand::State) {
+                    let free = self.highest_version(kind).saturating_add(1);
+                    return Some(Conflict::ChangedState { part, since, difference, free });
+                }
+                let mut rivals =
+                    of(&self.exact, &part).iter().rev().filter(|it| it.0 >= game_version);
+                let (since, _) =
+                    rivals.find(|it| difference(shape, true, &it.1, Demand::State).is_some())?;
+                Some(Conflict::SameVersion { part, since: *since })
             }
             _ => {
-                let (since, difference) = first_breach(Demand::Readable)?;
-                Some(Conflict::UnreadableMessage { part: part.clone(), since, difference })
+                let (since, difference) = self.breach(&part, shape, Demand::Message)?;
+                Some(Conflict::UnreadableMessage { part, since, difference })
             }
         }
     }
 
+    fn breach(&self, part: &Part, shape: &Shape, demand: Demand) -> Option<(u32, String)> {
+        let against = |(since, old): &(u32, Shape), is_exact| {
+            Some((*since, difference(old, is_exact, shape, demand)?))
+        };
+        match of(&self.exact, part) {
+            // A game is ported from one of its traced shapes. It may have read the others only through
+            // aliases, and whatever it can't read now is parked, not lost.
+            [] => {
+                let breaches = of(&self.traced, part).iter().map(|it| against(it, false));
+                breaches.collect::<Option<Vec<_>>>()?.pop()
+            }
+            exact => exact.iter().rev().find_map(|it| against(it, true)),
+        }
+    }
+
     fn highest_version(&self, wanted: &str) -> u32 {
-        let versions = self.shapes.keys().filter_map(|part| match part {
+        let versions = self.exact.keys().chain(self.traced.keys()).filter_map(|part| match part {
             Part::State { kind, version } if kind == wanted => Some(*version),
             _ => None,
         });
         versions.max().unwrap_or(0)
     }
+}
+
+fn of<'a>(shapes: &'a Shapes, part: &Part) -> &'a [(u32, Shape)] {
+    shapes.get(part).map_or(&[], Vec::as_slice)
 }

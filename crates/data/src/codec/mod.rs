@@ -62,7 +62,16 @@ pub fn convert<T: Data>(bytes: &[u8]) -> Result<T> {
 
 /// Appends any serde value with all of its fields, as a client gets it.
 pub fn write<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) -> Result {
-    value.serialize(&mut Writer::new(out, usize::MAX).with_unused_fields())
+    write_at_most(out, value, usize::MAX)
+}
+
+/// The same, and it fails soon after `out` has over `most_bytes`.
+pub fn write_at_most<T: Serialize + ?Sized>(
+    out: &mut Vec<u8>,
+    value: &T,
+    most_bytes: usize,
+) -> Result {
+    value.serialize(&mut Writer::new(out, most_bytes).with_unused_fields())
 }
 
 /// Reads any serde value, and skips the fields that it lacks.

@@ -5,7 +5,7 @@
 
 mod members;
 mod release;
-mod schema;
+pub(crate) mod schema;
 mod snapshots;
 
 use std::{

@@ -4,6 +4,8 @@
 //! new in it, on condition that the list is still as long as when it was checked. So of two builds
 //! that start at once, the second is checked against the first.
 
+use std::{fs, path::Path};
+
 use decant_core::api::directory::{Outcome, SCHEMA, Txn};
 use decant_directory::Directory;
 use decant_schema::{History, Record, Schema};
@@ -22,7 +24,7 @@ pub(super) async fn admit(
     let mut records: Vec<_> = directory.entries(SCHEMA).into_iter().map(|it| it.1).collect();
     loop {
         let history = add_up(&records)?;
-        object(&history, schema, mode)?;
+        object(&history, schema, game_version, mode)?;
         let Some(record) = next_record(&history, schema, game_version) else { return Ok(()) };
         let key = format!("{SCHEMA}{:08}", records.len());
         let (expect, write) = (vec![(key.clone(), None)], vec![(key, Some(record.clone()))]);
@@ -32,6 +34,29 @@ pub(super) async fn admit(
             Outcome::Unknown => sleep(RETRY).await,
         }
     }
+}
+
+/// This build's shapes, as the list of records of a cluster that has run no other.
+pub(crate) fn print(schema: &Schema, game_version: u32) -> String {
+    let parts = schema.parts().map(|(part, shape)| (part.clone(), shape.clone())).collect();
+    encode(&[Record { game_version, exact: true, parts }])
+}
+
+/// Whether a cluster would admit this build, if the file has that cluster's list of records.
+pub(crate) fn check(file: &Path, schema: &Schema, game_version: u32) -> Result<(), ConfigError> {
+    let unreadable = |why: &dyn std::fmt::Display| {
+        let file = file.display();
+        ConfigError::Release(format!(
+            "can't read the shapes in {file}: {why}. It should have what `decant shapes` prints, as UTF-8"
+        ))
+    };
+    let text = fs::read_to_string(file).map_err(|why| unreadable(&why))?;
+    let records: Vec<Record> = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .map_err(|why| unreadable(&why))?;
+    let mut history = History::default();
+    records.into_iter().for_each(|record| history.push(record));
+    require_small_shapes(schema)?;
+    object(&history, schema, game_version, Mode::Cluster)
 }
 
 /// The directory would refuse its record each time, and the node would try for ever.
@@ -58,8 +83,14 @@ fn add_up(records: &[String]) -> Result<History, ConfigError> {
 }
 
 /// Whoever develops a game changes its types all day, and has no players to lose anything.
-fn object(history: &History, schema: &Schema, mode: Mode) -> Result<(), ConfigError> {
-    let conflicts: Vec<_> = history.conflicts(schema).iter().map(ToString::to_string).collect();
+fn object(
+    history: &History,
+    schema: &Schema,
+    game_version: u32,
+    mode: Mode,
+) -> Result<(), ConfigError> {
+    let conflicts: Vec<_> =
+        history.conflicts(schema, game_version).iter().map(ToString::to_string).collect();
     if mode == Mode::Cluster && !conflicts.is_empty() {
         let all = conflicts.join(". Also, ");
         return Err(ConfigError::Release(format!("this build can't join the cluster: {all}")));
@@ -69,7 +100,7 @@ fn object(history: &History, schema: &Schema, mode: Mode) -> Result<(), ConfigEr
 }
 
 fn next_record(history: &History, schema: &Schema, game_version: u32) -> Option<String> {
-    let (mut record, mut bytes) = (Record { game_version, parts: Vec::new() }, 0);
+    let (mut record, mut bytes) = (Record { game_version, exact: true, parts: Vec::new() }, 0);
     for (part, shape) in history.news(schema) {
         bytes += encode(shape).len();
         record.parts.push((part.clone(), shape.clone()));
