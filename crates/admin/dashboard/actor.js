@@ -37,7 +37,6 @@ function drawActor({ node, condition, why, quarantined, bytes, contents }) {
     ["timers", contents && count(contents.timers)],
     ["effects", contents && count(contents.effects)],
     ["caveat", contents?.caveat],
-    ["replay", contents?.replay],
   ];
   const known = facts.filter(([, value]) => value != null);
   byId("actor-condition").replaceChildren(pill(TONES[condition], condition));

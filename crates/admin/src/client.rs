@@ -9,7 +9,6 @@ use decant_core::api::{
     access::{Ban, ConnectionFilter, ConnectionList},
     operator::{ClusterStatus, Command, Location, NodeStatus, Reply},
 };
-use decant_core::ids::ReplayId;
 use decant_credentials::PEER_NAME;
 use decant_directory::Memory;
 use decant_wire::Address;
@@ -25,9 +24,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Error, Fleet, Quarantined,
     messages::{
-        AcceptReplayRequest, Accepted, ActorRequest, CloseBackupRequest, CommandRequest,
-        DrainRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkedRequest,
-        ResumeRequest, SubjectRequest, WhereRequest,
+        ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, LiftRequest, MOST_ACTORS,
+        MoveRequest, OwnReport, ParkedRequest, SubjectRequest, WhereRequest,
     },
     server::{ACTOR_TIME, IDLE_TIMEOUT, extra_time, move_time},
     tls,
@@ -152,11 +150,9 @@ impl Client {
         self.about_actor("show", actor).await
     }
 
-    /// Lets a halted actor go on as its turns left it, or in the state of the replay that is to be
-    /// accepted, which [`show_actor`](Self::show_actor) has named.
-    pub async fn resume_actor(&self, actor: &ActorName, accept: Option<ReplayId>) -> Answer<()> {
-        let request = ResumeRequest { actor: actor.clone(), accept };
-        self.allowing(ACTOR_TIME).post("/v1/actors/resume", &request).await
+    /// Lets a halted actor go on as its turns left it.
+    pub async fn resume_actor(&self, actor: &ActorName) -> Answer<()> {
+        self.about_actor("resume", actor).await
     }
 
     /// Drops an actor's state, so that its next message starts it anew.
@@ -174,13 +170,6 @@ impl Client {
         let request =
             ParkedRequest { actor: actor.clone(), action: order.action, only: order.only };
         self.allowing(ACTOR_TIME).post("/v1/actors/parked", &request).await
-    }
-
-    /// Lets the actors that wait for this version of the game be replayed by another, and says how
-    /// many run again.
-    pub async fn accept_replay(&self, version: u32) -> Answer<u64> {
-        let (client, request) = (self.allowing(ACTOR_TIME), AcceptReplayRequest { version });
-        Ok(client.post::<Accepted>("/v1/actors/accept-replay", &request).await?.resumed)
     }
 
     async fn about_actor<T: DeserializeOwned>(&self, verb: &str, actor: &ActorName) -> Answer<T> {

@@ -9,7 +9,7 @@ use decant_core::api::{
     access::Ban,
     operator::{ClusterStatus, Command, NodeStatus, Phase},
 };
-use decant_core::ids::{ParkedId, ReplayId};
+use decant_core::ids::ParkedId;
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
@@ -201,13 +201,6 @@ pub(crate) struct ActorRequest {
     pub(crate) actor: ActorName,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct ResumeRequest {
-    pub(crate) actor: ActorName,
-    pub(crate) accept: Option<ReplayId>,
-}
-
 /// The body of an order that has no options.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -225,17 +218,6 @@ pub(crate) struct ParkedRequest {
     pub(crate) actor: ActorName,
     pub(crate) action: ParkedAction,
     pub(crate) only: Option<ParkedId>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct AcceptReplayRequest {
-    pub(crate) version: u32,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Accepted {
-    pub(crate) resumed: u64,
 }
 
 #[cfg(test)]

@@ -212,8 +212,6 @@ fn counters(node: &NodeStatus) -> Vec<Figure<u64>> {
         ("fetches", "Actors read from the object store", all.fetches),
         ("compactions", "Actors uploaded again out of sparse objects", all.compactions),
         ("backfills", "Logs copied to new replicas without a checkpoint", all.backfills),
-        ("twin_saves", "Snapshots made by a twin of the actor", all.twin_saves),
-        ("exports", "States saved for the target of a move", all.exports),
         ("rewinds", "Times that a real-time actor went back to its last save", all.rewinds),
         ("directory_writes", "Transactions sent to the directory", all.directory_writes),
     ]

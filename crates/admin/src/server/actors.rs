@@ -6,11 +6,10 @@ use decant_core::api::{
     aborts::Abort,
     actors::{ActorDetails, ActorName, ActorPage, ListRequest, Remedy},
     directory::{ABORT, LAST_LIFT, QUARANTINE},
-    operator::{Command, Refusal, Reply, Standing},
+    operator::{Command, Refusal, Reply},
     work::{Quarantine, is_effect_task},
 };
 use decant_wire::Address;
-use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::node::{Answer, Node, unexpected};
@@ -94,19 +93,6 @@ impl Node {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros().to_string();
         let [quarantine, aborts] = [QUARANTINE, ABORT].map(|it| (format!("{it}{actor}"), None));
         self.store(quarantine, vec![aborts, (LAST_LIFT.into(), Some(now))]).await
-    }
-
-    /// Returns how many actors run again. If one node fails, the others have still done their part.
-    pub(super) async fn accept_replay(&self, version: u32) -> Answer<u64> {
-        let members = self.cluster().await?.members;
-        let owners = members.iter().filter(|it| it.standing != Standing::Dead && it.shards > 0);
-        let ask = |name| self.ask_node(name, Command::AcceptReplay(version));
-        let replies = join_all(owners.map(|member| ask(&member.identity.name))).await;
-        let count = |reply: Answer<Reply>| match reply? {
-            Reply::Resumed(actors) => Ok(actors),
-            other => Err(unexpected(&other)),
-        };
-        replies.into_iter().map(count).sum()
     }
 
     async fn ask_owner(&self, command: Command) -> Answer<Reply> {

@@ -44,8 +44,7 @@ pub(crate) const ACTOR_TIME: Duration =
 pub(crate) fn extra_time(command: &Command) -> Duration {
     match *command {
         Command::Move { hold_ms, .. } => move_time(hold_ms),
-        Command::AcceptReplay(_)
-        | Command::ListActors(_)
+        Command::ListActors(_)
         | Command::ShowActor(_)
         | Command::PeekAtActor(_)
         | Command::Treat(..) => ACTOR_TIME,

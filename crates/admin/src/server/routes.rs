@@ -27,9 +27,9 @@ use super::{
 use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined,
     messages::{
-        AcceptReplayRequest, Accepted, ActorRequest, CloseBackupRequest, CommandRequest,
-        DrainRequest, LiftRequest, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, ParkedRequest,
-        PlainRequest, ResumeRequest, SubjectRequest, WhereRequest,
+        ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, LiftRequest, MOST_ACTORS,
+        MoveRequest, OwnReport, ParkRequest, ParkedRequest, PlainRequest, SubjectRequest,
+        WhereRequest,
     },
     token::Rights,
 };
@@ -53,11 +53,10 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/move", post(move_actor))
         .route("/v1/actors/list", post(list_actors))
         .route("/v1/actors/show", post(show_actor))
-        .route("/v1/actors/resume", post(resume))
+        .route("/v1/actors/resume", post(|here, body| treat(here, body, Remedy::Resume)))
         .route("/v1/actors/reset", post(|here, body| treat(here, body, Remedy::Reset)))
         .route("/v1/actors/delete", post(|here, body| treat(here, body, Remedy::Delete)))
         .route("/v1/actors/parked", post(treat_parked))
-        .route("/v1/actors/accept-replay", post(accept_replay))
         .route("/v1/command", post(command))
         .route("/v1/nodes/{name}/status", get(node_status))
         .route("/v1/nodes/{name}/connections", post(connections))
@@ -276,23 +275,9 @@ async fn treat(
     node.treat_actor(body.actor, remedy).await.map(Json)
 }
 
-async fn resume(here: Here, Body(body): Body<ResumeRequest>) -> Answer<Json<()>> {
-    let ResumeRequest { actor, accept } = body;
-    treat(here, Body(ActorRequest { actor }), accept.map_or(Remedy::Resume, Remedy::ResumeWith))
-        .await
-}
-
 async fn treat_parked(here: Here, Body(body): Body<ParkedRequest>) -> Answer<Json<()>> {
     let ParkedRequest { actor, action, only } = body;
     treat(here, Body(ActorRequest { actor }), Remedy::Parked(ParkedOrder { action, only })).await
-}
-
-async fn accept_replay(
-    State(node): Here,
-    Body(body): Body<AcceptReplayRequest>,
-) -> Answer<Json<Accepted>> {
-    tracing::info!(body.version, "an operator accepted that another version replays its turns");
-    Ok(Json(Accepted { resumed: node.accept_replay(body.version).await? }))
 }
 
 async fn bans(State(node): Here) -> Answer<Json<Vec<Banned>>> {

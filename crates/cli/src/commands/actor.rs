@@ -8,14 +8,13 @@ use decant_core::api::{
     actors::{ActorDetails, ActorName, ActorSummary, ListRequest},
     operator::Refusal,
 };
-use decant_core::ids::ReplayId;
 use indicatif::HumanBytes;
 use serde_json::json;
 
 use crate::{
     cluster::Cluster,
     failure::{Failure, Kind},
-    output::{Output, count},
+    output::Output,
 };
 
 #[derive(Subcommand)]
@@ -25,25 +24,11 @@ pub(crate) enum Command {
     /// Show an actor's state, without creating or waking it
     Show(One),
     /// Let a halted actor go on, as its turns left it
-    Resume {
-        #[command(flatten)]
-        one: One,
-        /// Go on in the state of this replay, which `show` has named, though it differs from what
-        /// players were told
-        #[arg(long, value_name = "REPLAY")]
-        accept: Option<ReplayId>,
-    },
+    Resume(One),
     /// Drop an actor's state and close its sessions; its next message starts it anew
     Reset(One),
     /// The same, and also erase what its clients haven't read
     Delete(One),
-    /// Let the running version of the game replay the turns for which actors wait. Their states may
-    /// come out otherwise than players were told
-    AcceptReplay {
-        /// The version of the game that they wait for
-        #[arg(long, value_name = "N")]
-        version: u32,
-    },
 }
 
 #[derive(Args)]
@@ -72,22 +57,7 @@ impl Command {
                 output.result(&details, || describe(&details));
                 return Ok(());
             }
-            Self::AcceptReplay { version } => {
-                let resumed = node.accept_replay(version).await.map_err(|error| {
-                    Failure::from(error)
-                        .and("Other actors may run again; it is safe to repeat this.")
-                })?;
-                output.result(&json!({ "resumed": resumed }), || {
-                    format!(
-                        "Actors that waited for version {version}, and run again: {}.",
-                        count(resumed)
-                    )
-                });
-                return Ok(());
-            }
-            Self::Resume { one: One { actor }, accept } => {
-                ("resumed", node.resume_actor(&actor, accept).await, actor)
-            }
+            Self::Resume(One { actor }) => ("resumed", node.resume_actor(&actor).await, actor),
             Self::Reset(One { actor }) => ("reset", node.reset_actor(&actor).await, actor),
             Self::Delete(One { actor }) => ("deleted", node.delete_actor(&actor).await, actor),
         };
@@ -189,10 +159,6 @@ fn describe(ActorDetails { summary, quarantined, contents }: &ActorDetails) -> S
         lines.push(format!("effects\t{}", it.effects));
         lines.extend(it.parked.iter().map(|input| format!("parked {}\t{input}", input.id.0)));
         lines.extend(it.caveat.iter().map(|caveat| format!("caveat\t{caveat}")));
-        lines.extend(it.replay.map(|id| {
-            let name = summary.name();
-            format!("replay\t{id}; to go on in this state, run `decant actor resume {name} --accept {id}`")
-        }));
         lines.push(format!("state\t{}", HumanBytes(it.state_bytes as u64)));
         lines.extend((!it.state.is_null()).then(|| format!("{:#}", it.state)));
     }

@@ -216,8 +216,8 @@ fn describe(url: &str, manifest: &Manifest) -> String {
     let (actors, bytes) = (count(total(|it| it.actors)), HumanBytes(total(|it| it.bytes)));
     let done = format!("{url} has {actors} actors in {bytes}, as of {}.", time(manifest.time));
     let halted = manifest.parts.iter().flat_map(|part| &part.halted);
-    let text =
-        halted.fold(done, |text, why| format!("{text}\nwarning\tkept with turns to replay: {why}"));
+    let text = halted
+        .fold(done, |text, why| format!("{text}\nwarning\tkept as it is, and will halt: {why}"));
     match total(|it| it.more_halted) {
         0 => text,
         more => format!("{text}\nwarning\tand so are {} more", count(more)),

@@ -162,7 +162,7 @@ pub enum Condition {
     Asleep,
     /// It is a tombstone: it has no state, and keeps its counters until no resend can come.
     Ended,
-    /// Only another build of the game can read its state, or may replay its last turns.
+    /// Only another build of the game can read its state.
     Waiting,
     /// It runs no turn until an operator steps in.
     Halted,

@@ -34,8 +34,6 @@ pub(super) fn require_readable_states(
     let last = fs::read(data_dir.join(NOTE_FILE)).ok();
     let last = last.and_then(|text| serde_json::from_slice::<Identity>(&text).ok());
     let is_needed = match last {
-        // It takes only the actors whose turns wait for its version.
-        _ if me.canary_millionths == Some(0) => true,
         // A restart is no rollback, and the cluster may need the logs on this disk.
         Some(last) => me.can_follow(&last),
         // A new machine may join a roll forward that has yet to end.
@@ -58,7 +56,7 @@ pub(super) fn require_readable_states(
         "version {mine} of the game can't take over from version {theirs}: the release on {name} \
          {change}. Start version {theirs}, or release the old handlers with the new states under a \
          higher version. To go back though such actors will stop until version {theirs} returns, \
-         set `allow_rollback = true`. To replay turns that wait for version {mine}, set `canary_share = 0`"
+         set `allow_rollback = true`"
     )))
 }
 

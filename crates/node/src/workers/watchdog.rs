@@ -15,7 +15,7 @@ use decant_core::{
         aborts::Abort,
         directory::{Outcome, TxnId},
         tuning::operator::BAR_LASTS,
-        work::{Caller, DROP, Hung, LOAD, REPLAY, SAVE, is_effect_task},
+        work::{Caller, DROP, Hung, LOAD, SAVE, is_effect_task},
     },
     driver::Event,
 };
@@ -264,14 +264,13 @@ impl Watchdog {
     }
 }
 
-/// A large state takes long to save, and an effect may block for a while. A replay must not fail where the turn just
-/// passed, nor a load where the save did. The load of a hashed map of tagged enums takes over three times as long.
+/// A large state takes long to save, and an effect may block for a while. A load must not fail where the
+/// save passed. The load of a hashed map of tagged enums takes over three times as long.
 fn limit_for(turn: Duration, task: &str, state_bytes: usize) -> Duration {
     match task {
         LOAD if state_bytes > LARGE_STATE_BYTES => turn * 36,
         LOAD | SAVE | DROP => turn * 6,
         _ if is_effect_task(task) => turn * 6,
-        REPLAY => turn * 2,
         _ => turn,
     }
 }

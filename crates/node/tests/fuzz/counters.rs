@@ -1,28 +1,31 @@
 //! Counters that make every kind of traffic between nodes.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use decant_core::{
-    api::game::{Call, Game, Instance, Output, Turn},
+    api::game::{Call, Frozen, Game, Instance, LoadError, Output, Turn},
     ids::TimerId,
 };
 use decant_wire::{Address, Code, Failure, Message, typed};
 
 pub(crate) struct Counters;
-struct Counter(u64);
+
+/// The live count, and the last good one. A patch is the whole count.
+struct Counter(u64, u64);
 
 impl Game for Counters {
-    fn replays(&self, address: &Address) -> bool {
-        address.key().len() == 1
+    fn fold(&self, state: &[u8], patches: &[&[u8]]) -> Result<Vec<u8>, String> {
+        Ok(patches.last().unwrap_or(&state).to_vec())
     }
 
     fn create(&self, _: &Address) -> Result<Box<dyn Instance>, Failure> {
-        Ok(Box::new(Counter(0)))
+        Ok(Box::new(Counter(0, 0)))
     }
 
-    fn load(&self, _: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String> {
-        Ok(Box::new(Counter(typed::decode(state).map_err(|why| why.to_string())?)))
+    fn load(&self, _: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
+        let count = typed::decode(state).map_err(|why| LoadError::Broken(why.to_string()))?;
+        Ok(Box::new(Counter(count, count)))
     }
 }
 
@@ -48,7 +51,37 @@ impl Instance for Counter {
         Ok(typed::encode(&self.0).ok().filter(|_| ask))
     }
 
-    fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
+    fn write_patch(&mut self, out: &mut Vec<u8>) -> Result<(), String> {
+        Frozen::write_whole(self, out)
+    }
+
+    fn write_whole(&mut self, out: &mut Vec<u8>) -> Result<(), String> {
+        Frozen::write_whole(self, out)
+    }
+
+    fn commit(&mut self) {
+        self.1 = self.0;
+    }
+
+    fn keep(&mut self) -> Result<(), String> {
+        unreachable!("no counter is real-time")
+    }
+
+    fn undo(&mut self) {
+        self.0 = self.1;
+    }
+
+    fn apply(&mut self, _: &[&[u8]]) -> Result<(), String> {
+        Err("a counter is folded".into())
+    }
+
+    fn freeze(&self) -> Arc<dyn Frozen> {
+        Arc::new(Self(self.1, self.1))
+    }
+}
+
+impl Frozen for Counter {
+    fn write_whole(&self, out: &mut Vec<u8>) -> Result<(), String> {
         out.extend(typed::encode(&self.0).map_err(|why| why.to_string())?);
         Ok(())
     }
