@@ -1,5 +1,7 @@
 # Schemas
 
+*Tracing and the checks of values have given way to [a closed data model](closed-data.md). The history of shapes stays.*
+
 **Decision:** a node traces the shapes of its game from their `Deserialize`, with a tracer of our own, and joins only if they fit every
 shape that the cluster has admitted. What a shape can't show is caught when a value is read.
 

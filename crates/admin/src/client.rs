@@ -226,6 +226,11 @@ impl Client {
         self.allowing(Duration::from_secs(60)).post("/v1/backup/close", &request).await
     }
 
+    /// The shapes of all builds that the cluster has admitted, for a game's `--check-shapes`.
+    pub async fn shapes(&self) -> Answer<serde_json::Value> {
+        self.get("/v1/shapes").await
+    }
+
     /// What this node remembers of the directory.
     pub async fn directory_memory(&self) -> Answer<Memory> {
         self.get("/v1/directory/memory").await

@@ -65,6 +65,8 @@ enum Command {
     Unban(bans::Unban),
     /// List the subjects that are kept out
     Bans,
+    /// Print the shapes that the cluster has admitted, for a game's --check-shapes
+    Shapes,
     /// Write one consistent cut of the running cluster to a bucket or a folder
     Backup(backup::Backup),
     /// Let a dead node's actors go on without their last turns, when its log is lost for good
@@ -106,6 +108,7 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::Ban(it) => it.run(&access.connect().await?, output).await,
         Command::Unban(it) => it.run(&access.connect().await?, output).await,
         Command::Bans => bans::list(&access.connect().await?, output).await,
+        Command::Shapes => status::shapes(&access.connect().await?, output).await,
         Command::Backup(it) => it.run(&access.connect().await?, output).await,
         Command::Salvage(it) => it.run(&access.connect().await?, output).await,
         Command::Credentials(it) => it.run(output),

@@ -87,6 +87,19 @@ impl Node {
         self.handle.close_backup(request.url, manifest).await
     }
 
+    /// A node that has yet to read the directory has none, and that must not pass for a cluster without any.
+    pub(super) fn shapes(&self) -> Answer<Vec<serde_json::Value>> {
+        let records = self.directory()?.entries(SCHEMA);
+        if records.is_empty() {
+            return Err(Refusal::NotReady.into());
+        }
+        let parse = |(key, text): &(String, String)| {
+            serde_json::from_str(text)
+                .map_err(|why| ClientError::BadAnswer(format!("{key}: {why}")))
+        };
+        records.iter().map(parse).collect()
+    }
+
     pub(super) fn check_loop(&self) -> Answer<()> {
         self.handle.stuck().map_or(Ok(()), |what| Err(ClientError::Stuck(what)))
     }

@@ -37,8 +37,8 @@ use crate::{
 type Here = State<Arc<Node>>;
 
 /// What the token that only reads may get. No actor's state is among it.
-const MONITORING: [&str; 5] =
-    ["/metrics", "/v1/cluster", "/v1/fleet", "/v1/status", "/v1/nodes/{name}/status"];
+const MONITORING: [&str; 6] =
+    ["/metrics", "/v1/cluster", "/v1/fleet", "/v1/shapes", "/v1/status", "/v1/nodes/{name}/status"];
 
 pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
     let guarded = Router::new()
@@ -67,6 +67,7 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/backup/close", post(close_backup))
         .route("/v1/quarantine", get(quarantined))
         .route("/v1/quarantine/lift", post(lift))
+        .route("/v1/shapes", get(shapes))
         .route("/v1/bans", get(bans).post(ban))
         .route("/v1/bans/lift", post(lift_ban))
         .route("/v1/bans/show", post(ban_of))
@@ -278,6 +279,10 @@ async fn treat(
 async fn treat_parked(here: Here, Body(body): Body<ParkedRequest>) -> Answer<Json<()>> {
     let ParkedRequest { actor, action, only } = body;
     treat(here, Body(ActorRequest { actor }), Remedy::Parked(ParkedOrder { action, only })).await
+}
+
+async fn shapes(State(node): Here) -> Answer<Json<Vec<serde_json::Value>>> {
+    node.shapes().map(Json)
 }
 
 async fn bans(State(node): Here) -> Answer<Json<Vec<Banned>>> {

@@ -1,4 +1,4 @@
-//! `status` and `nodes`.
+//! `status`, `nodes` and `shapes`.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -176,4 +176,10 @@ fn line(Row { member, report, doors }: &Row<'_>) -> String {
         doors.len(),
         member.identity.admin_address,
     )
+}
+
+pub(crate) async fn shapes(cluster: &Cluster, output: Output) -> Result<(), Failure> {
+    let shapes = cluster.best_informed_node().await?.shapes().await?;
+    output.result(&shapes, || shapes.to_string());
+    Ok(())
 }

@@ -97,22 +97,10 @@ macro_rules! lists {
 
 lists!(Vec, VecDeque);
 
-/// An array that serde can write.
-#[diagnostic::on_unimplemented(
-    message = "an array in a state or a message may have 32 elements at most",
-    note = "use a `Vec`, a `Blob`, or an array of arrays"
-)]
-pub trait ShortArray {}
-
-macro_rules! short_arrays {
-    ($($length:literal)*) => {$(impl<T> ShortArray for [T; $length] {})*};
-}
-
-short_arrays!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32);
-
+/// Serde has arrays of up to 32 elements.
 impl<T: Data, const N: usize> Data for [T; N]
 where
-    Self: ShortArray + Serialize + DeserializeOwned,
+    Self: Serialize + DeserializeOwned,
 {
     fn format(shape: &mut Builder) -> Format {
         // Without a definition, an array of arrays would repeat the inner one for each element.
