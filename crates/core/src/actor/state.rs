@@ -270,6 +270,8 @@ impl State {
         if new.is_empty() {
             return;
         }
+        // A target that couldn't load the last state may be able to load this one.
+        self.halt.take_if(|why| !matches!(**why, Halt::Unreadable(_)));
         self.most_bytes += new.iter().map(Bytes::len).sum::<usize>();
         let Some(Saved { patches, .. }) = &mut self.saved else { return self.unload() };
         let first = patches.len();

@@ -1,0 +1,326 @@
+//! What the log gets of a state, and how that state comes back.
+
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use decant_wire::{Address, Code, Failure, Message};
+
+use super::state::{Culprit, GameRunner};
+use super::turn::{Entry, StateHash};
+use super::{Actor, Setup};
+use crate::api::config::Config;
+use crate::api::errors::Halt;
+use crate::api::game::{Call, Frozen, Game, Instance, LoadError, Sender, Turn};
+use crate::api::tuning::limits::MAX_STATE_BYTES;
+use crate::api::work::{Caller, Worker};
+use crate::encoding::{Rope, take_stored};
+use crate::ids::{AddressKey, Generation, TimerId};
+use crate::stored::Snapshot;
+use crate::time::{Instant, WallTime};
+
+/// Its state is a text. A message's name is added to that, and is the patch. A `<` deletes the letter before
+/// it, a `?` is unknown to this build, and a `0` in front is migrated to a `1`.
+#[derive(Clone, Default)]
+struct Texts(Arc<Mutex<Vec<&'static str>>>);
+
+#[derive(Clone)]
+struct Text {
+    game: Texts,
+    good: Vec<u8>,
+    added: Vec<u8>,
+}
+
+impl Texts {
+    fn note(&self, call: &'static str) {
+        self.0.lock().unwrap().push(call);
+    }
+
+    fn text(&self, good: &[u8]) -> Box<dyn Instance> {
+        Box::new(Text { game: self.clone(), good: good.into(), added: Vec::new() })
+    }
+}
+
+fn edited(text: &[u8], patch: &[u8]) -> Vec<u8> {
+    let mut text = text.to_vec();
+    patch.iter().for_each(|&it| if it == b'<' { _ = text.pop() } else { text.push(it) });
+    text
+}
+
+impl Game for Texts {
+    fn create(&self, _: &Address) -> Result<Box<dyn Instance>, Failure> {
+        Ok(self.text(b""))
+    }
+
+    fn load(&self, _: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
+        self.note("load");
+        match state {
+            _ if state.contains(&b'?') => Err(LoadError::Foreign("?".into())),
+            [b'0', rest @ ..] => Ok(self.text(&[b"1", rest].concat())),
+            _ => Ok(self.text(state)),
+        }
+    }
+
+    fn migrates(&self, _: &Address, state: &[u8]) -> bool {
+        state[0] == b'0'
+    }
+
+    fn fold(&self, state: &[u8], patches: &[&[u8]]) -> Result<Vec<u8>, String> {
+        self.note("fold");
+        Ok(edited(state, &patches.concat()))
+    }
+}
+
+impl Instance for Text {
+    fn turn(&mut self, call: Call<'_>, _: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
+        self.added.extend(call.name().bytes());
+        assert_ne!(call.name(), "panic");
+        Ok(None)
+    }
+
+    fn write_patch(&mut self, out: &mut Vec<u8>) -> Result<(), String> {
+        out.extend(&self.added);
+        Ok(())
+    }
+
+    fn write_whole(&mut self, out: &mut Vec<u8>) -> Result<(), String> {
+        self.game.note("write_whole");
+        out.extend(edited(&self.good, &self.added));
+        Ok(())
+    }
+
+    fn commit(&mut self) {
+        self.good = edited(&self.good, &std::mem::take(&mut self.added));
+    }
+
+    fn keep(&mut self) -> Result<(), String> {
+        unreachable!("no text is real-time")
+    }
+
+    fn undo(&mut self) {
+        self.added.clear();
+    }
+
+    fn apply(&mut self, patches: &[&[u8]]) -> Result<(), String> {
+        self.game.note("apply");
+        self.good = edited(&self.good, &patches.concat());
+        if patches.concat().contains(&b'?') { Err("?".into()) } else { Ok(()) }
+    }
+
+    fn freeze(&self) -> Arc<dyn Frozen> {
+        Arc::new(self.clone())
+    }
+}
+
+impl Frozen for Text {
+    fn write_whole(&self, out: &mut Vec<u8>) -> Result<(), String> {
+        out.extend(&self.good);
+        Ok(())
+    }
+}
+
+struct Unwatched;
+
+impl Worker for Unwatched {
+    fn now(&mut self) -> Instant {
+        Instant(0)
+    }
+
+    fn enter(&mut self, _: &Address, _: &str) {}
+
+    fn leave(&mut self) {}
+}
+
+/// One actor on a node of its own.
+struct Node {
+    game: Texts,
+    setup: Setup,
+    actor: Actor,
+}
+
+impl Node {
+    fn new() -> Self {
+        let game = Texts::default();
+        let setup = Setup {
+            game: Arc::new(game.clone()),
+            node: "n1".into(),
+            key: AddressKey(1),
+            tuning: Config::default().tuning,
+            session_backlog_bytes: Default::default(),
+            actor_backlog_bytes: Default::default(),
+            answer_backlog_bytes: Default::default(),
+            sessions_per_player: Default::default(),
+            parked_letter_bytes: Default::default(),
+            parked_letter_timeout: Default::default(),
+            session_timeout: Default::default(),
+            sweep_ms: Default::default(),
+            sweeps_to_expire: Default::default(),
+            keeps_closed_streams: Default::default(),
+            sweeps_to_attach: Default::default(),
+            quarantined: Default::default(),
+            barred: Default::default(),
+            members: Default::default(),
+            trust: Default::default(),
+            closures: Default::default(),
+            dead: Default::default(),
+            knows_newer_release: Default::default(),
+        };
+        Self { game, setup, actor: Actor::new("text/1".parse().unwrap()).0 }
+    }
+
+    fn restored(snapshot: Snapshot) -> Self {
+        let node = Self::new();
+        let runner = &mut GameRunner { setup: &node.setup, worker: &mut Unwatched };
+        Self { actor: Actor::restore(runner, &(snapshot, Rope::default())).unwrap(), ..node }
+    }
+
+    /// Runs a turn, and returns what the log gets of its state.
+    fn add(&mut self, text: &str) -> Result<Bytes, Failure> {
+        let (Actor { runtime, state, .. }, mut entries) = (&mut self.actor, Vec::new());
+        let runner = &mut GameRunner { setup: &self.setup, worker: &mut Unwatched };
+        let (address, message) =
+            (&runtime.address, Message { name: text.into(), body: Bytes::new() });
+        let turn = Turn {
+            address,
+            time: WallTime(0),
+            node: "n1",
+            generation: Generation(1),
+            backlogged: &[],
+            random: fastrand::Rng::with_seed(0),
+            outputs: Vec::new(),
+        };
+        let call = Call::Message { from: Sender::Timer(TimerId(1)), message: &message, ask: false };
+        state.load(runner, address);
+        state.run_handler(
+            runner,
+            Culprit { address, handler: text, caller: Caller::Other },
+            call,
+            turn,
+        )?;
+        state.log(runner, (address, &mut runtime.state_hash), &mut entries)?;
+        Ok(entries.into())
+    }
+
+    /// Follows entries as the target of a move does, and returns the state.
+    fn follow(&mut self, entries: &[&Bytes]) -> Result<String, Halt> {
+        let runner = &mut GameRunner { setup: &self.setup, worker: &mut Unwatched };
+        let (mut rope, mut text) = (Rope::default(), Vec::new());
+        entries.iter().for_each(|&it| rope.push(it.clone()));
+        self.actor.follow(runner, &rope)?;
+        let Actor { runtime, state, .. } = &mut self.actor;
+        state.load(runner, &runtime.address);
+        state.halt().cloned().map_or(Ok(()), Err)?;
+        state.freeze(runner, &runtime.address)?.write_whole(&mut text).unwrap();
+        Ok(String::from_utf8(text).unwrap())
+    }
+
+    fn snapshot(&mut self) -> Snapshot {
+        let runner = &mut GameRunner { setup: &self.setup, worker: &mut Unwatched };
+        let draft = self.actor.state.draft(runner, &self.actor.runtime.address).unwrap();
+        let state = draft.write(&self.setup, &mut Unwatched).unwrap();
+        Snapshot { runtime: self.actor.encode_runtime_state(), state }
+    }
+
+    /// The calls that cost by the state's size, and `apply`, since this was last asked.
+    fn calls(&self) -> Vec<&'static str> {
+        std::mem::take(&mut self.game.0.lock().unwrap())
+    }
+}
+
+fn log_of<const N: usize>(texts: [&str; N]) -> [Bytes; N] {
+    let mut source = Node::new();
+    texts.map(|text| source.add(text).unwrap())
+}
+
+fn entry(mut entries: &[u8]) -> Entry<'_> {
+    take_stored(&mut entries).unwrap()
+}
+
+#[test]
+fn the_first_turn_logs_the_whole_state_and_a_later_one_only_what_it_changed() {
+    let [first, second, reading] = log_of(["a", "b", ""]);
+    assert!(matches!(entry(&first), Entry::Whole(b"a")));
+    assert!(matches!(entry(&second), Entry::Patch(_, b"b")));
+    assert!(reading.is_empty());
+}
+
+#[test]
+fn a_panic_is_undone_without_a_load() {
+    let mut node = Node::new();
+    let first = node.add("a").unwrap();
+    assert_eq!(node.add("panic").unwrap_err().code, Code::Panicked);
+    let second = node.add("b").unwrap();
+    assert_eq!(node.calls(), ["write_whole"]);
+    assert_eq!(Node::new().follow(&[&first, &second]).unwrap(), "ab");
+}
+
+#[test]
+fn a_target_loads_once_and_then_applies_each_patch() {
+    let ([a, b, c], mut target) = (log_of(["a", "b", "c"]), Node::new());
+    let states = [a, b, c].map(|entries| target.follow(&[&entries]).unwrap());
+    assert_eq!(states, ["a", "ab", "abc"]);
+    assert_eq!(target.calls(), ["load", "apply", "apply"]);
+    assert!(matches!(entry(&target.add("d").unwrap()), Entry::Patch(_, b"d")));
+}
+
+#[test]
+fn a_patch_on_the_wrong_base_halts_its_actor() {
+    let ([a, b, c], [other]) = (log_of(["a", "b", "c"]), log_of(["x"]));
+    for entries in [&[&a, &c][..], &[&a, &b, &b], &[&other, &b], &[&b]] {
+        let mut node = Node::new();
+        assert!(matches!(node.follow(entries), Err(Halt::Unreadable(_))));
+        assert!(!node.actor.has_all_its_turns());
+    }
+}
+
+#[test]
+fn a_patch_fits_both_a_snapshot_and_the_log_before_that() {
+    let mut source = Node::new();
+    let [a, b] = ["a", "b"].map(|text| source.add(text).unwrap());
+    let (snapshot, c) = (source.snapshot(), source.add("c").unwrap());
+    assert_eq!(Node::restored(snapshot).follow(&[&c]).unwrap(), "abc");
+    assert_eq!(Node::new().follow(&[&a, &b, &c]).unwrap(), "abc");
+}
+
+#[test]
+fn a_migrated_state_reaches_no_snapshot_before_a_turn_has_logged_it_whole() {
+    let ([old, a], mut node) = (log_of(["0", "a"]), Node::new());
+    assert_eq!(node.follow(&[&old, &a]).unwrap(), "1a");
+    assert_eq!(node.calls(), ["fold", "load"]);
+    assert!(matches!(entry(&node.add("").unwrap()), Entry::Whole(b"1a")));
+
+    let mut node = Node::new();
+    node.follow(&[&old, &a]).unwrap();
+    assert_eq!(node.snapshot().state, "0a");
+}
+
+#[test]
+fn a_state_of_format_8_is_logged_whole_by_its_next_turn() {
+    let mut node = Node::new();
+    node.add("a").unwrap();
+    node.actor.runtime.state_hash = StateHash::default();
+    let entries = Node::restored(node.snapshot()).add("b").unwrap();
+    assert!(matches!(entry(&entries), Entry::Whole(b"ab")));
+}
+
+#[test]
+fn an_actor_waits_for_a_newer_release_only_if_its_last_state_needs_that() {
+    let [a, used, unused] = log_of(["a", "?", "<b"]);
+    assert_eq!(Node::new().follow(&[&a, &used]), Err(Halt::WaitsForRelease("?".into())));
+    assert_eq!(Node::new().follow(&[&a, &used, &unused]).unwrap(), "ab");
+
+    let mut target = Node::new();
+    target.follow(&[&a, &used]).unwrap_err();
+    assert_eq!(target.follow(&[&unused]).unwrap(), "ab");
+}
+
+#[test]
+fn a_state_is_measured_only_once_its_patches_have_added_up_to_the_limit() {
+    let mut node = Node::new();
+    node.add("a").unwrap();
+    node.calls();
+    node.actor.state.most_bytes = MAX_STATE_BYTES - 1;
+    node.add("b").unwrap();
+    assert!(node.calls().is_empty());
+    assert!(matches!(entry(&node.add("c").unwrap()), Entry::Patch(_, b"c")));
+    assert_eq!((node.calls(), node.actor.state.most_bytes), (vec!["write_whole"], 3));
+}
