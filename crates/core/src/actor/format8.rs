@@ -21,7 +21,7 @@ use super::rights::Rights;
 use super::runtime_state::{Asker, Due, Effect, Timer};
 use super::session::Holder;
 use super::tabs::Tabs;
-use super::turn::{self, Input, TurnResult};
+use super::turn::{self, Input, StateHash, TurnResult};
 use crate::api::actors::ParkedAction;
 use crate::api::game::Client;
 use crate::encoding::{Stored, recode, recode_with};
@@ -56,8 +56,9 @@ impl<'a> Entry<'a> {
     pub(crate) fn convert(self) -> postcard::Result<turn::Entry<'a>> {
         use turn::Entry as New;
         Ok(match self {
+            Self::Turn(turn) if turn.replay.is_some() => New::TurnToReplay(recode(&turn)?),
             Self::Turn(turn) => New::Turn(recode(&turn)?),
-            Self::State(delta) => New::State(delta),
+            Self::State(delta) => New::Delta(delta),
             Self::Holder(session, holder) => New::Holder(session, holder),
             Self::Aged(ms) => New::Aged(ms),
             Self::Interrupted => New::Interrupted,
@@ -70,7 +71,7 @@ impl<'a> Entry<'a> {
             Self::Bearer(session, bearer) => New::Bearer(session, bearer),
             Self::Postponed(time, by) => New::Postponed(time, by),
             Self::Salvaged => New::Salvaged,
-            Self::Digest(digest) => New::Digest(recode(&digest)?),
+            Self::Digest(Digest { .. }) => New::Obsolete,
             Self::LinesCleared(action) => New::LinesCleared(action),
             Self::RetryOrdered(only) => New::RetryOrdered(only),
             Self::Refused(session, attempt, why) => New::Refused(session, attempt, why),
@@ -85,6 +86,7 @@ pub(crate) struct TurnRecord {
     seed: [u8; 8],
     input: Input,
     result: Result<TurnResult, Failure>,
+    #[serde(skip_serializing)]
     replay: Option<Setting>,
 }
 
@@ -126,7 +128,10 @@ pub(crate) struct RuntimeState {
     tabs: Tabs,
     is_interrupted: bool,
     runs_ahead: bool,
-    has_turns_to_replay: bool,
+    #[serde(skip_serializing, rename = "has_turns_to_replay")]
+    _has_turns_to_replay: bool,
+    #[serde(skip_deserializing)]
+    state_hash: StateHash,
     deferred: BTreeMap<AskId, (Due, Asker)>,
     parking: Parking,
 }

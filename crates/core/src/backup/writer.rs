@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::restore::WAS_AWAKE;
-use crate::actor::{Setup, address_in, interruption, parked_in, save_twin};
+use crate::actor::{Setup, address_in, fold_image, interruption, parked_in};
 use crate::api::actors::ActorName;
 use crate::api::backup::{Export, Part, checksum};
 use crate::api::errors::DataError;
@@ -165,10 +165,10 @@ impl BackupSoFar {
             let (mut bytes, mut wake) =
                 (image.unwrap_or_default(), place.map_or(Wake::Now, |it| it.wake));
             bytes.append(entries);
-            // The image of a sleeping actor needs no replay as it is.
+            // The image of a sleeping actor is fit for a backup as it is.
             if wake == Wake::Now {
                 let mut image = Image::decode(bytes.joined())?.contents().expect("it is in memory");
-                match save_twin(setup, worker, &image) {
+                match fold_image(setup, worker, &image) {
                     Ok(snapshot) => {
                         bytes = snapshot.clone().encode(Rope::default());
                         image = (snapshot, Rope::default());
