@@ -1,25 +1,22 @@
-//! A game whose only state is the id of its last turn, which is a hash of all that came before.
+//! A game whose state has the id of its last turn, which is a hash of all that came before.
 //!
 //! Each turn is reported to the [`History`], and all that it sends carries its id. So the judge
 //! can tell which turns the world has seen, without asking the runtime.
 //!
-//! Actors with an even number choose replay. The others are not deterministic, and each version of
-//! the game names its messages differently, so a handler that wrongly runs again gives itself away.
-//! A plan may make some actors of both sorts real-time instead. A replay of one that isn't
-//! deterministic has an output too many.
+//! No handler is deterministic, so one that wrongly runs again gives itself away. A plan may make some
+//! actors real-time.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_core::api::game::{Call, Game, Instance, Output, Sender, Turn};
+use decant_core::api::game::{Call, Game, Instance, LoadError, Output, Sender, Turn};
 use decant_core::ids::{AskId, EffectId, NodeId, SessionId, TimerId};
-use decant_wire::typed::{Digest, Summary};
 use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::check::{History, Input, Record, TurnId};
+use crate::state::{self, State, version_of};
 
 /// How often a repeating timer fires before its actor cancels it.
 pub(crate) const REPEATS: u8 = 3;
@@ -41,7 +38,8 @@ pub(crate) fn address(number: u32) -> Address {
     Address::new(kind, &number.to_string()).expect("the address is short")
 }
 
-pub(crate) fn is_deterministic(actor: &Address) -> bool {
+/// These actors keep each bulky message until their next turn, so it fills their log.
+fn keeps_bulk(actor: &Address) -> bool {
     actor.key().ends_with(['0', '2', '4', '6', '8'])
 }
 
@@ -115,6 +113,8 @@ pub(crate) enum Deed {
     Hoard,
     /// Leaves a state that can't be saved. Only stories do this.
     Spoil,
+    /// Leaves a state that only the newer game can read, though its kind has the same version. Only stories do this.
+    Outgrow,
     /// Pushes this many bytes, or broadcasts them if no client has asked. Only stories do this.
     Shout(usize),
 }
@@ -179,25 +179,20 @@ pub(crate) struct Witness {
     pub(crate) node: NodeId,
     pub(crate) version: u32,
     pub(crate) real_time: RealTime,
-    pub(crate) replay_from_bytes: usize,
     pub(crate) history: Arc<Mutex<History>>,
 }
 
 impl Witness {
-    fn history(&self) -> MutexGuard<'_, History> {
+    pub(crate) fn history(&self) -> MutexGuard<'_, History> {
         self.history.lock().expect("the history never panics")
+    }
+
+    fn version_of_kind(&self, address: &Address) -> u32 {
+        if address.kind() == CHANGED_KIND { self.version } else { 1 }
     }
 }
 
 impl Game for Witness {
-    fn replays(&self, address: &Address) -> bool {
-        is_deterministic(address) && !self.is_real_time(address) && !self.history().replay_is_off
-    }
-
-    fn replays_from_bytes(&self, _: &Address) -> usize {
-        self.replay_from_bytes
-    }
-
     fn is_real_time(&self, address: &Address) -> bool {
         self.real_time.has(address)
     }
@@ -210,50 +205,47 @@ impl Game for Witness {
         watches_presence(address)
     }
 
-    fn foreign_version(&self, _: &Address, state: &[u8]) -> Option<u32> {
-        let state: State = postcard::from_bytes(state).ok()?;
-        (state.version > self.version).then_some(state.version)
+    fn foreign_version(&self, address: &Address, state: &[u8]) -> Option<u32> {
+        Some(version_of(state)).filter(|it| *it > self.version_of_kind(address))
     }
 
-    fn create(&self, _: &Address) -> Result<Box<dyn Instance>, Failure> {
-        let state = State { checksum: xxh3_64(&[]), ..State::default() };
-        Ok(Box::new(Actor { witness: self.clone(), state, is_spoiled: false }))
+    fn migrates(&self, address: &Address, state: &[u8]) -> bool {
+        version_of(state) < self.version_of_kind(address)
     }
 
-    fn load(&self, _: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String> {
-        let state: State = postcard::from_bytes(state).map_err(|error| error.to_string())?;
-        if state.version > self.version {
-            return Err(format!("version {} saved it", state.version));
-        } else if xxh3_64(&state.ballast) != state.checksum {
-            return Err("its bytes are not those that were saved".into());
+    fn create(&self, address: &Address) -> Result<Box<dyn Instance>, Failure> {
+        Ok(state::open(self, self.version_of_kind(address), None).expect("it reads nothing"))
+    }
+
+    fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
+        if let Some(version) = self.foreign_version(address, state) {
+            return Err(LoadError::Broken(format!("version {version} saved it")));
+        } else if state.len() > self.history().expected_bytes {
+            return Err(LoadError::Broken("it had only the time of a smaller state".into()));
         }
-        Ok(Box::new(Actor { witness: self.clone(), state, is_spoiled: false }))
+        self.history().loads += 1;
+        state::open(self, self.version_of_kind(address), Some(state))
+    }
+
+    fn fold(&self, state: &[u8], patches: &[&[u8]]) -> Result<Vec<u8>, String> {
+        state::fold(self, state, patches)
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct State {
-    last: Option<TurnId>,
-    /// Each timer, with how often it is still to fire.
-    timers: Vec<(TimerId, u8)>,
-    /// The version of its kind in the game that ran the last turn. An older one can't load it.
-    version: u32,
-    /// Random bytes that give the state its size, and their checksum.
-    ballast: Bytes,
-    checksum: u64,
+/// An actor during one turn.
+pub(crate) struct Actor<'a> {
+    pub(crate) witness: &'a Witness,
+    pub(crate) state: &'a mut State,
+    /// In the newer game, its rank and how many turns that game has run.
+    pub(crate) new: Option<(&'a mut u16, &'a mut u32)>,
 }
 
-/// Why the state that [`Deed::Spoil`] has left can't be saved.
-pub(crate) const SPOILED: &str = "spoiled as asked";
-
-struct Actor {
-    witness: Witness,
-    state: State,
-    is_spoiled: bool,
-}
-
-impl Instance for Actor {
-    fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
+impl Actor<'_> {
+    pub(crate) fn turn(
+        &mut self,
+        call: Call<'_>,
+        turn: &mut Turn<'_>,
+    ) -> Result<Option<Bytes>, Failure> {
         let (input, mut deed) = read(call);
         if matches!(input, Input::Join { .. }) {
             deed = self.witness.history().deed_of_joins.clone().unwrap_or(deed);
@@ -270,16 +262,16 @@ impl Instance for Actor {
         }
         if matches!(deed, Deed::Panic | Deed::Bounce(_)) || (deed == Deed::Bug && !is_mended) {
             // The damage must not outlive the panic. This way of panicking prints nothing.
-            self.state.last = Some(TurnId(0));
+            self.state.stir(TurnId(turn.random.u64(..)));
             std::panic::resume_unwind(Box::new("panicked as asked"));
         }
         let is_absence = matches!(input, Input::Away(_) | Input::Leave(_));
         if deed == Deed::Spoil || (is_absence && self.witness.history().absences_spoil) {
-            self.is_spoiled = true;
+            self.state.is_spoiled = true;
             return Ok(None);
         }
         if deed == Deed::Hoard {
-            self.state.last = Some(TurnId(0));
+            self.state.stir(TurnId(turn.random.u64(..)));
             let message = Message { name: "hoard".into(), body: vec![0; 4 << 20].into() };
             turn.outputs.extend((0..257).map(|id| {
                 let (after, message) = (Duration::from_secs(3600), message.clone());
@@ -288,14 +280,25 @@ impl Instance for Actor {
             return Ok(None);
         }
         if deed == Deed::Hang && !is_mended {
+            self.state.stir(TurnId(turn.random.u64(..)));
             self.witness.history().hangs = true;
             return Err(Failure::new(Code::Denied, "nobody should ever see this"));
         }
-        let (parent, Witness { node, version, .. }) = (self.state.last, &self.witness);
+        let parent = self.state.last.map(TurnId);
         let by_input = TurnId::of(parent, &input, turn);
-        let id = self.witness.history().begin(by_input, turn.address, (*node, *version));
-        let has_changed = turn.address.kind() == CHANGED_KIND;
-        (self.state.last, self.state.version) = (Some(id), if has_changed { *version } else { 1 });
+        let id = self.witness.history().begin(by_input, turn.address);
+        self.state.stir(id);
+        self.state.kept = match &deed {
+            Deed::Bulk(bulk) if keeps_bulk(turn.address) => noise(bulk.len(), turn).into(),
+            _ => Bytes::new(),
+        };
+        if let Some((rank, turns)) = &mut self.new {
+            if deed == Deed::Outgrow {
+                **rank = 256;
+                self.witness.history().outgrown.insert(turn.address.clone());
+            }
+            **turns += 1;
+        }
         let session = match input {
             Input::Client { session, .. } => Some(session),
             Input::Join { session, .. } if deed == Deed::Kick => Some(session),
@@ -305,34 +308,17 @@ impl Instance for Actor {
             self.count_firing(timer, turn);
         }
         self.act(&deed, id, session, turn);
-        if !is_deterministic(turn.address) && self.witness.history().has_run(id) {
-            self.act(&Deed::Broadcast, id, session, turn);
-        }
-        self.witness.history().ran(id, self.witness.node, || Record::new(parent, input, turn));
+        let state = (self.state.fingerprint(), self.new.is_some());
+        self.witness.history().ran(id, self.witness.node, Record::new(parent, input, turn, state));
         let asked = matches!(call, Call::Message { ask: true, .. });
         Ok(asked.then(|| Note { stamp: Stamp::Turn(id, 0), deed: Deed::Nothing }.message().body))
     }
+}
 
-    fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
-        if self.is_spoiled {
-            return Err(SPOILED.into());
-        }
-        out.extend(postcard::to_stdvec(&self.state).map_err(|error| error.to_string())?);
-        Ok(())
-    }
-
-    fn check(&mut self) -> Result<Summary, String> {
-        self.witness.history().is_checking = true;
-        let mut state = Vec::new();
-        self.save(&mut state)?;
-        Ok(Summary { digest: Digest { contents: xxh3_64(&state), order: 0 }, bytes: state.len() })
-    }
-
-    fn digest(&mut self) -> Result<Digest, String> {
-        let Summary { digest, bytes } = self.check()?;
-        let has_time = bytes <= self.witness.history().expected_bytes;
-        has_time.then_some(digest).ok_or("it had only the time of a smaller state".into())
-    }
+fn noise(len: usize, turn: &mut Turn<'_>) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    turn.random.fill(&mut bytes);
+    bytes
 }
 
 fn read(call: Call<'_>) -> (Input, Deed) {
@@ -365,13 +351,13 @@ fn read(call: Call<'_>) -> (Input, Deed) {
     (input, Deed::Nothing)
 }
 
-impl Actor {
+impl Actor<'_> {
     fn count_firing(&mut self, timer: TimerId, turn: &mut Turn<'_>) {
         self.state.timers.retain_mut(|(id, left)| {
-            *left -= u8::from(*id == timer);
+            *left -= u8::from(*id == timer.0);
             *left > 0
         });
-        if self.state.timers.iter().all(|(id, _)| *id != timer) {
+        if self.state.timers.iter().all(|(id, _)| *id != timer.0) {
             turn.outputs.push(Output::CancelTimer(timer));
         }
     }
@@ -435,7 +421,7 @@ impl Actor {
             }
             (&Deed::Later(Occasion::Timer { ms, repeats }, ref deed), _) => {
                 let (id, after) = (TimerId(turn.random.u64(..)), Duration::from_millis(ms.into()));
-                self.state.timers.push((id, if repeats { REPEATS } else { 1 }));
+                self.state.timers.push((id.0, if repeats { REPEATS } else { 1 }));
                 let every = repeats.then_some(after);
                 Output::SetTimer { id, after, every, message: note(deed) }
             }
@@ -447,16 +433,14 @@ impl Actor {
             }
             (&Deed::Answer(ask), _) => Output::Answer { ask, body: note(&Deed::Nothing).body },
             (Deed::CancelTimer, _) => match self.state.timers.pop() {
-                Some((id, _)) => Output::CancelTimer(id),
+                Some((id, _)) => Output::CancelTimer(TimerId(id)),
                 None => return,
             },
             (Deed::Effect, _) => {
                 Output::Effect { id: EffectId(turn.random.u128(..)), work: note(&Deed::Nothing) }
             }
             (Deed::Resize(bytes), _) => {
-                let mut ballast = vec![0; *bytes as usize];
-                turn.random.fill(&mut ballast);
-                (self.state.checksum, self.state.ballast) = (xxh3_64(&ballast), ballast.into());
+                self.state.ballast = noise(*bytes as usize, turn).into();
                 return;
             }
             (Deed::End, _) if turn.address.kind() == "match" => {

@@ -22,6 +22,7 @@ mod report;
 mod scale;
 #[cfg(test)]
 mod scenes;
+mod state;
 mod story;
 mod world;
 

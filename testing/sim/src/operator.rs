@@ -56,17 +56,15 @@ pub(crate) struct Operator {
     pub(crate) upgraded: bool,
     /// The nodes that are to stop once they have saved every actor, and since when.
     pub(crate) stopping: BTreeMap<NodeId, Micros>,
-    /// The nodes that have just said that any version of the game could do without them.
+    /// The nodes that have just said that their logs have every turn.
     pub(crate) saved: BTreeSet<NodeId>,
     /// Whether a node of the old game has stopped without saying so.
-    pub(crate) left_turns: bool,
-    /// The same for the newer game, and whether a node of it has stopped without a drain.
-    pub(crate) left_new_turns: bool,
+    pub(crate) has_killed: bool,
+    /// Whether a node of the newer game has stopped without a drain.
     pub(crate) left_new_states: bool,
     /// Whether the release was undone at some time.
     pub(crate) went_back: bool,
-    /// Whether actors that wait for the old game are replayed by the new one, and when one last waited.
-    pub(crate) accepts_replays: bool,
+    /// When an actor last waited for the newer game.
     pub(crate) last_waiting: Micros,
     /// What the last salvage was said to lose.
     pub(crate) loss: Option<Loss>,
@@ -209,10 +207,6 @@ impl World {
             (Command::Where(_), Ok(Reply::Locations(found))) => self.operator.locations = found,
             (Command::ShowActor(_) | Command::Treat(..), reply) => {
                 self.operator.shown = Some(reply)
-            }
-            // The new game can't read one of the turns, so the old one must come back.
-            (Command::AcceptReplay(_), Err(Refusal::StillStopped(_))) if self.plan.flawed => {
-                self.operator.accepts_replays = false;
             }
             (_, Ok(Reply::Loss(loss))) => self.operator.loss = Some(loss),
             (_, Ok(Reply::Backup(status))) => self.hear_backup(status),

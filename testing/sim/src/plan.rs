@@ -61,8 +61,6 @@ pub struct Plan {
     pub early: bool,
     /// Whether a release leaves the game's version as it was.
     pub keeps_version: bool,
-    /// A smaller state is saved after each turn, though its kind chose replay.
-    pub replay_from_bytes: usize,
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
@@ -127,7 +125,6 @@ impl Plan {
             long_timers: false,
             early: false,
             keeps_version: seed % 2 == 1,
-            replay_from_bytes: if seed % 3 == 2 { 100 } else { 0 },
             turn_time: None,
         };
         plan.early = !plan.is_gentle() && rng.u8(..8) == 0;

@@ -1,25 +1,18 @@
-//! A release of a newer game: clean stops, going back, and the ways out for actors that wait for a
-//! build that no node runs.
+//! A release of a newer game: clean stops, going back, and the actors that wait for it meanwhile.
 
 use decant_core::api::actors::ActorName;
 use decant_core::api::errors::Halt;
 use decant_core::api::operator::Command;
-use decant_core::ids::{BuildId, NodeId};
+use decant_core::ids::NodeId;
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::CHANGED_KIND;
 use crate::world::{Death, Happening, Host, Process, World};
 
-/// Whether a problem in a status names an actor that waits for the old build or the new one.
+/// Whether a problem in a status names an actor that waits for the newer game.
 pub(crate) fn names_a_wait(problem: &str) -> bool {
-    let builds = [(1, 1), (1, 2), (2, 2)].map(|it| Halt::WaitsForBuild(it.0, BuildId(it.1)));
-    let mut waits = (0..=2).map(Halt::WaitsForReader).chain(builds);
-    waits.any(|why| problem.contains(&why.to_string()))
-}
-
-fn names_a_wait_for_the_old_game(problem: &str) -> bool {
-    problem.contains(&Halt::WaitsForBuild(1, BuildId(1)).to_string())
+    problem.contains("start a node of such a build")
 }
 
 impl World {
@@ -50,33 +43,20 @@ impl World {
         actor: &ActorName,
         why: &Halt,
     ) -> Verdict {
-        let operator = &self.operator;
-        let (what, upgraded, was_left) = match why {
-            Halt::WaitsForBuild(_, BuildId(1)) => {
-                ("actors that waited for a version", false, operator.left_turns)
-            }
-            Halt::WaitsForBuild(..) => {
-                ("actors that waited for a version", true, operator.left_new_turns)
-            }
-            _ => {
-                let has_changed =
-                    matches!(actor, ActorName::Address(it) if it.kind() == CHANGED_KIND);
-                ensure!(
-                    has_changed,
-                    Contained,
-                    "its kind is unchanged, n{host} halted {actor}: {why}"
-                );
-                ("actors that waited for a reader", true, operator.left_new_states)
-            }
-        };
-        self.totals.count(what, 1);
         self.operator.last_waiting = self.now();
+        if let (Halt::WaitsForRelease(_), ActorName::Address(actor)) = (why, actor)
+            && self.history().outgrown.contains(actor)
+        {
+            return Ok(());
+        }
+        let has_changed = matches!(actor, ActorName::Address(it) if it.kind() == CHANGED_KIND);
+        ensure!(has_changed, Contained, "its kind is unchanged, n{host} halted {actor}: {why}");
+        self.totals.count("actors that waited for a reader", 1);
         // A node that is given up while paused or cut off has died, though its process still runs.
         let mut processes = self.machines.iter().filter_map(|it| it.process.as_ref());
-        let has_died =
-            processes.any(|it| it.upgraded == upgraded && self.directory.has_deposed(it.id));
+        let has_died = processes.any(|it| it.upgraded && self.directory.has_deposed(it.id));
         ensure!(
-            was_left || has_died,
+            self.operator.left_new_states || has_died,
             Contained,
             "after clean stops, n{host} halted {actor}: {why}"
         );
@@ -120,8 +100,7 @@ impl World {
     /// Restarts the nodes that still run the old game after the storm. They are killed only if an
     /// earlier one was, so that there are runs in which every stop is clean.
     pub(crate) fn restart_old_nodes(&mut self) -> Verdict {
-        let kills = self.operator.left_turns && self.rng.bool();
-        self.operator.accepts_replays = self.rng.bool();
+        let kills = self.operator.has_killed && self.rng.bool();
         for host in self.outdated() {
             if kills {
                 self.stop(host, Death::Killed)?;
@@ -132,8 +111,7 @@ impl World {
         Ok(())
     }
 
-    /// Does what the nodes' status advises for actors that wait for the old game: accepts the new
-    /// one's replay, or else runs a node of the old game until none waits.
+    /// Stops the nodes of the old game, once no actor has waited for a while.
     pub(crate) fn attend_to_waiting_actors(&mut self) -> Verdict {
         if !self.operator.upgraded {
             return Ok(());
@@ -141,16 +119,6 @@ impl World {
         self.ask_for_statuses()?;
         if !self.problems(names_a_wait).is_empty() {
             self.operator.last_waiting = self.now();
-        }
-        for (host, _) in self.problems(names_a_wait_for_the_old_game) {
-            if self.operator.accepts_replays {
-                self.history().may_replay_others.extend(self.node_on(host));
-                self.order(host, Command::AcceptReplay(1));
-            } else if self.outdated().is_empty() {
-                self.totals.count("old versions brought back", 1);
-                let host = self.add_machine();
-                self.start_version(host, false);
-            }
         }
         if self.now() > self.operator.last_waiting + 3 * SECOND {
             self.outdated().into_iter().for_each(|host| self.stop_cleanly(host));

@@ -45,8 +45,6 @@ impl Totals {
         self.count("fetches", counters.fetches);
         self.count("compactions", counters.compactions);
         self.count("backfills", counters.backfills);
-        self.count("twin saves", counters.twin_saves);
-        self.count("exports", counters.exports);
         self.count("rewinds", counters.rewinds);
     }
 

@@ -46,7 +46,6 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         heavy: false,
         early: false,
         keeps_version: false,
-        replay_from_bytes: 0,
         flawed: false,
         long_timers: false,
         real_time: Default::default(),

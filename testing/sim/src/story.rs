@@ -226,8 +226,9 @@ impl World {
         check_backlogs(&history, &self.players.logs, &self.plan.config)?;
         let turns = history.len();
         let covered = [
-            ("replays", history.replays),
-            ("accepted replays", history.accepted_replays),
+            ("loads", history.loads),
+            ("undos", history.undos),
+            ("patches followed", history.patches_followed),
             ("letters held back", history.backlogged),
             ("inputs left parked", history.parked.len() as u64),
         ];

@@ -168,7 +168,7 @@ fn moves_go_on_while_an_outage_of_the_store_fills_the_logs() {
         plan
     }
     keeps_every_promise(20, with_a_small_log);
-    // Within one version, only an actor that runs ahead owes the target anything.
+    // Only an actor that runs ahead owes the target anything.
     keeps_every_promise(20, |seed| Plan { real_time: RealTime(!0), ..with_a_small_log(seed) });
 }
 
@@ -232,7 +232,6 @@ fn an_actor_that_only_a_newer_game_can_read_waits_for_it() {
 /// A check proves nothing about what never happens.
 fn assert_every_rare_path_was_reached(totals: &Totals) {
     let rare = [
-        "accepted replays",
         "answers taken back",
         "backfills",
         "clean stops",
@@ -240,7 +239,6 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "deaths with a long tail",
         "drains without the store",
         "early sleeps",
-        "exports",
         "failed reads",
         "fetches",
         "hung jobs",
@@ -249,12 +247,11 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "letters held back",
         "nodes seen emptying themselves",
         "objects deleted",
-        "old versions brought back",
+        "patches followed",
         "plain clients closed by a rewind",
         "proofs on a copy of the store",
         "quarantines lifted",
         "releases undone",
-        "replays that were given up",
         "restores",
         "retries by the operator",
         "sleepers with parked inputs",
@@ -262,7 +259,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "slow reads",
         "stalls of nodes that were safe to switch off",
         "trims without the directory",
-        "twin saves",
+        "undos",
     ];
     let missed = rare.iter().filter(|what| totals.covered.get(*what).is_none_or(|it| *it == 0));
     assert_eq!(missed.collect::<Vec<_>>(), Vec::<&&str>::new());

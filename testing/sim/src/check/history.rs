@@ -10,14 +10,13 @@ use decant_core::api::game::{Output, Turn};
 use decant_core::ids::{EffectId, Generation, NodeId, SessionId, TimerId};
 use decant_core::time::WallTime;
 use decant_wire::Address;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Excuses, Leftovers, Verdict, Violation, ensure};
-use crate::agenda::Micros;
-use crate::game::{RealTime, Stamp, is_deterministic};
+use super::{Excuses, Leftovers, Promise, Verdict, Violation, ensure};
+use crate::game::Stamp;
 
-/// A hash of a turn and of all before it. A faithful replay gives the same one.
+/// A hash of a turn and of all before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct TurnId(pub(crate) u64);
 
@@ -64,13 +63,33 @@ pub(crate) struct Record {
     /// Which of the actor's lives it belongs to.
     pub(super) life: usize,
     seen: bool,
+    /// Of the state that it left.
+    fingerprint: u64,
+    /// How many turns of its life, up to itself, the newer game has run.
+    new_turns: u32,
 }
 
 impl Record {
-    pub(crate) fn new(parent: Option<TurnId>, input: Input, turn: &Turn<'_>) -> Self {
+    pub(crate) fn new(
+        parent: Option<TurnId>,
+        input: Input,
+        turn: &Turn<'_>,
+        (fingerprint, is_new): (u64, bool),
+    ) -> Self {
         let (actor, outputs) = (turn.address.clone(), turn.outputs.clone());
         let Turn { time, generation, .. } = *turn;
-        Self { actor, input, outputs, time, parent, generation, life: 0, seen: false }
+        Self {
+            actor,
+            input,
+            outputs,
+            time,
+            parent,
+            generation,
+            life: 0,
+            seen: false,
+            fingerprint,
+            new_turns: is_new.into(),
+        }
     }
 
     /// Whether the actor was empty before it.
@@ -99,7 +118,6 @@ struct Career {
 /// Every turn of a run.
 #[derive(Default)]
 pub(crate) struct History {
-    real_time: RealTime,
     pub(crate) excuses: Excuses,
     turns: FxHashMap<TurnId, Record>,
     actors: BTreeMap<Address, Career>,
@@ -107,15 +125,8 @@ pub(crate) struct History {
     pub(crate) fresh: Vec<TurnId>,
     /// A handler can't report this itself: the runtime would take it for the game's failure.
     pub(crate) violation: Option<Violation>,
-    /// The node and the version that first ran each turn and how long it took, by the hash of all
-    /// that the turn could see.
-    first_runs: FxHashMap<TurnId, (NodeId, u32, Micros)>,
-    /// How long the call under way takes. A replay sets it to what its turn took at first.
-    pub(crate) call_time: Micros,
-    /// The nodes that an operator has told to replay an older version's turns.
-    pub(crate) may_replay_others: BTreeSet<NodeId>,
-    /// Whether `REPLAY` has been taken off every kind.
-    pub(crate) replay_is_off: bool,
+    /// For each turn, the hash of all that it could see.
+    inputs: FxHashSet<TurnId>,
     /// In a cluster that was founded from a backup, only this is noted: each actor's last turn
     /// before it.
     pub(crate) restored_from: Option<BTreeMap<Address, Option<TurnId>>>,
@@ -123,16 +134,12 @@ pub(crate) struct History {
     pub(crate) effects: BTreeSet<EffectId>,
     /// Set by a handler that never returns, for its worker to see.
     pub(crate) hangs: bool,
-    /// Set in the same way by a check, which is the same task as a save.
-    pub(crate) is_checking: bool,
     /// In a story, whether all but clients' own messages must wait, as for too many overdue turns.
     pub(crate) rations_are_used_up: bool,
     /// The size of state for which the worker was last told to allow time.
     pub(crate) expected_bytes: usize,
     /// Whether the handlers that panic or hang by mistake have stopped doing so.
     pub(crate) is_mended: bool,
-    /// In a story, whether the bugs have come back after their turns had run, so that their replays fail.
-    pub(crate) has_relapsed: bool,
     /// In a story, what an actor does to a client that joins.
     pub(crate) deed_of_joins: Option<crate::game::Deed>,
     /// Whether a client's absence or leave gives a state that can't be saved. Only stories set this.
@@ -141,20 +148,19 @@ pub(crate) struct History {
     pub(crate) is_at_rest: bool,
     /// The actors at which the operator has had parked inputs retried.
     pub(crate) retried: BTreeSet<Address>,
+    /// The actors that have used what only the newer game can read, under an unchanged version.
+    pub(crate) outgrown: BTreeSet<Address>,
     /// What the operator found parked in the end.
     pub(crate) parked: Leftovers,
-    /// How many turns were replayed, and how many of those by another version.
-    pub(crate) replays: u64,
-    pub(crate) accepted_replays: u64,
+    /// How often the runtime has loaded a state, undone a turn, and had a loaded state follow a patch.
+    pub(crate) loads: u64,
+    pub(crate) undos: u64,
+    pub(crate) patches_followed: u64,
     /// How many letters were not sent, because their receiver was backlogged.
     pub(crate) backlogged: u64,
 }
 
 impl History {
-    pub(crate) fn new(real_time: RealTime) -> Self {
-        Self { real_time, ..Self::default() }
-    }
-
     pub(crate) fn len(&self) -> usize {
         self.turns.len()
     }
@@ -178,42 +184,38 @@ impl History {
         self.turns.values().filter(|it| is_wanted(it)).count()
     }
 
-    /// Checks that the handler may run, and gives the turn its id. `by_input` is the hash of all
-    /// that the turn can see, which is the id only if it may run again.
-    pub(crate) fn begin(&mut self, by_input: TurnId, actor: &Address, by: (NodeId, u32)) -> TurnId {
-        if let Err(violation) = self.check_rerun(by_input, actor, by) {
-            self.violation.get_or_insert(violation);
+    /// Gives a turn its id. `by_input` is the hash of all that it can see, which no other turn may have.
+    pub(crate) fn begin(&mut self, by_input: TurnId, actor: &Address) -> TurnId {
+        if !self.inputs.insert(by_input) {
+            let detail = format!("{actor} ran {by_input:?} again");
+            self.violation.get_or_insert(Violation { promise: Promise::NoRerun, detail });
         }
-        let may_rerun = is_deterministic(actor) || self.real_time.has(actor);
-        let noise = if may_rerun { 0 } else { self.turns.len() as u64 };
-        TurnId(by_input.0 ^ noise)
+        TurnId(by_input.0 ^ self.turns.len() as u64)
     }
 
-    fn check_rerun(&mut self, id: TurnId, actor: &Address, by: (NodeId, u32)) -> Verdict {
-        let (node, version) = by;
-        let Some(&(first_node, first, time)) = self.first_runs.get(&id) else {
-            self.first_runs.insert(id, (node, version, self.call_time));
-            return Ok(());
-        };
-        let may_rerun =
-            if self.real_time.has(actor) { node == first_node } else { is_deterministic(actor) };
-        ensure!(may_rerun, NoRerun, "{actor} is saved, yet {id:?} ran again on {node}");
-        ensure!(
-            first == version || self.may_replay_others.contains(&node),
-            NoRerun,
-            "version {version} on {node} replayed {actor}'s {id:?} of version {first} unasked"
-        );
-        (self.replays, self.call_time) = (self.replays + 1, time);
-        self.accepted_replays += u64::from(first != version);
-        Ok(())
+    /// Demands that a state which was reached in this `way` is as its `last` turn left it. Only the newer
+    /// game sees how many turns it has run.
+    pub(crate) fn check_state(
+        &mut self,
+        way: &str,
+        last: Option<TurnId>,
+        (fingerprint, new_turns): (u64, Option<u32>),
+    ) {
+        let Some(last) = last.filter(|_| self.restored_from.is_none()) else { return };
+        let is_right = self.turns.get(&last).is_some_and(|turn| {
+            turn.fingerprint == fingerprint && new_turns.is_none_or(|it| it == turn.new_turns)
+        });
+        if !is_right {
+            self.note_bad_state(way, &format!("it is not as {last:?} left it"));
+        }
     }
 
-    /// Notes a turn, unless it is a replay.
-    pub(crate) fn ran(&mut self, id: TurnId, node: NodeId, record: impl FnOnce() -> Record) {
-        if self.has_run(id) {
-            return;
-        }
-        let mut record = record();
+    pub(crate) fn note_bad_state(&mut self, way: &str, why: &str) {
+        let detail = format!("{way} gave a wrong state: {why}");
+        self.violation.get_or_insert(Violation { promise: Promise::SameState, detail });
+    }
+
+    pub(crate) fn ran(&mut self, id: TurnId, node: NodeId, mut record: Record) {
         if let Some(states) = &mut self.restored_from {
             states.entry(record.actor).or_insert(record.parent);
             return;
@@ -244,6 +246,7 @@ impl History {
             ensure!(parent.time <= turn.time, Timers, "{actor}'s time went back in {id:?}");
             ensure!(!parent.ends(), OnceInOrder, "{actor} kept its state after its end");
             turn.life = parent.life;
+            turn.new_turns += parent.new_turns;
         } else {
             let last = career.lives.iter().rfind(|life| life.last_seen.is_some());
             let ended = last.is_none_or(|life| life.may_have_ended);
@@ -284,10 +287,6 @@ impl History {
             ensure!(base == seen, NothingLost, "{actor} forked: {id:?} and {seen:?} were seen");
         }
         Ok(())
-    }
-
-    pub(crate) fn has_run(&self, id: TurnId) -> bool {
-        self.turns.contains_key(&id)
     }
 
     pub(crate) fn has_seen(&self, stamp: Stamp) -> bool {

@@ -24,10 +24,10 @@ pub enum Promise {
     NothingLost,
     /// Each message runs or arrives once, and in its sender's order.
     OnceInOrder,
-    /// A handler runs again only if its kind chose replay, and only in the version of the game that
-    /// first ran it, unless an operator accepts another. A real-time actor's runs again only on the
-    /// node that first ran it.
+    /// No turn's handler ever runs again.
     NoRerun,
+    /// Whether a state is live, undone, followed by patches, folded or loaded, it is as its last turn left it.
+    SameState,
     /// A real-time actor goes back only after a fault on its node, and only behind what is
     /// unacknowledged. A client learns of it before anything that comes after.
     Rewinds,

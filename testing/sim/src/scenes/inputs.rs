@@ -9,7 +9,7 @@ use decant_core::ids::ParkedId;
 use decant_wire::Code;
 
 use super::handoff::quick_game;
-use super::stage::{A_ROUND, REPLAYED, SAVED, Seat, tell, tell_with};
+use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
@@ -41,126 +41,45 @@ impl World {
     }
 }
 
-/// Each check takes 100 ms, and each turn next to nothing.
-fn sit_at_a_room_with_dear_checks(world: &mut World) -> Result<Seat, Violation> {
-    let seat = world.sit(REPLAYED)?;
-    world.slow_checks = Some(100 * MILLISECOND);
-    world.ask(seat, Deed::Nothing)?;
-    Ok(seat)
-}
-
 #[test]
-fn timers_and_answers_share_a_dear_check() {
-    for occasion in [Occasion::Timer { ms: 100, repeats: false }, Occasion::AnswerOf(SAVED)] {
-        tell_with(quick_game, |world| {
-            let seat = sit_at_a_room_with_dear_checks(world)?;
-            let one = Deed::Later(occasion, Deed::Nothing.into());
-            world.ask(seat, (0..6).fold(one, |it, _| Deed::Both(it.clone().into(), it.into())))?;
-            world.run_for(2 * SECOND)?;
-            let is_one = |it: &Input| matches!(it, Input::Timer(_) | Input::Answer { .. });
-            let ran = world.history().count_turns(|turn| is_one(&turn.input));
-            world.slow_checks = None;
-            ensure!(ran >= 64, Progress, "only {ran} have run");
-            Ok(())
-        });
-    }
-}
-
-#[test]
-fn a_panic_costs_the_messages_before_it_no_dear_check_each() {
-    tell_with(quick_game, |world| {
-        let seat = sit_at_a_room_with_dear_checks(world)?;
-        let began = world.now();
-        (0..60).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
-        world.send_from(seat, Deed::Panic)?;
-        world.ask(seat, Deed::Nothing)?;
-        let took = world.now() - began;
-        world.slow_checks = None;
-        ensure!(took < 2 * SECOND, Progress, "they took {took} µs");
-        Ok(())
-    });
-}
-
-#[test]
-fn answers_share_a_dear_check_again_once_the_turn_that_spoiled_one_has_failed() {
-    tell_with(quick_game, |world| {
-        let seat = sit_at_a_room_with_dear_checks(world)?;
-        let soon = Deed::Later(Occasion::Timer { ms: 60, repeats: false }, Deed::Nothing.into());
-        world.send_from(seat, soon)?;
-        world.run_for(50 * MILLISECOND)?;
-        // By its turn the timer is due, so they share a check.
-        world.send_from(seat, Deed::Spoil)?;
-        world.run_for(4 * SECOND)?;
-        let one = Deed::Later(Occasion::AnswerOf(SAVED), Deed::Nothing.into());
-        world.ask(seat, (0..6).fold(one, |it, _| Deed::Both(it.clone().into(), it.into())))?;
-        world.run_for(2 * SECOND)?;
-        let ran = world.history().count_turns(|turn| matches!(turn.input, Input::Answer { .. }));
-        world.slow_checks = None;
-        ensure!(ran >= 64, Progress, "only {ran} have run");
-        Ok(())
-    });
-}
-
-/// A move puts snapshots off, so each restore replays, and ends with a slow digest.
-#[test]
-fn a_turn_that_spoils_a_shared_check_fails_by_itself_however_long_the_restore_takes() {
+fn a_turn_whose_state_cannot_be_saved_fails_by_itself_even_during_a_move() {
     tell_with(quick_game, |world| {
         world.place(REPLAYED, 1)?;
-        let seat = sit_at_a_room_with_dear_checks(world)?;
+        let seat = world.sit(REPLAYED)?;
         let later =
             |deed: Deed| Deed::Later(Occasion::Timer { ms: 1000, repeats: false }, deed.into());
         world.order(1, Command::Park(Phase::Prepared));
         world.order_move(REPLAYED, 2)?;
         world.until_step("accepted")?;
         world.ask(seat, Deed::Both(later(Deed::Spoil).into(), later(Deed::Nothing).into()))?;
-        world.slow_checks = Some(2500 * MILLISECOND);
         world.until("the good timer", |world| world.has_run(is_timer))?;
         world.run_for(20 * SECOND)?;
-        let count = world.totals.covered["shared checks that failed"];
-        ensure!(count == 1, Progress, "it was taken back {count} times");
-        world.slow_checks = None;
+        let count = world.history().undos;
+        ensure!(count == 1, Progress, "it was undone {count} times");
         world.order(1, Command::Unpark);
         world.ask(seat, Deed::CancelTimer)
     });
 }
 
-/// The simulator's game gives no digest unless the watchdog expects a state of that size.
+/// One visit logs a patch, an end, a whole state and a patch to that.
 #[test]
-fn a_replay_that_outgrows_its_snapshot_has_time_for_its_digest() {
-    tell(|world| {
-        let seat = world.sit(REPLAYED)?;
-        world.ask(seat, Deed::Resize(100_000))?;
-        world.ask(seat, Deed::Panic)?;
-        world.ask(seat, Deed::Nothing)
-    });
-}
-
-/// The new life's first turn is saved, and the next one leaves the state as it is.
-#[test]
-fn an_actor_that_starts_anew_behind_unchecked_turns_keeps_its_new_state() {
-    let plan = |plan: &mut Plan| {
-        quick_game(plan);
-        plan.replay_from_bytes = 1;
-    };
-    tell_with(plan, |world| {
-        // Only a match can end, and this one is replayed.
+fn an_actor_that_starts_anew_within_a_visit_keeps_its_new_state() {
+    tell_with(quick_game, |world| {
+        // Only a match can end.
         const MATCH: u32 = 2;
         let (room, other) = (world.sit(MATCH)?, world.sit(SAVED)?);
-        world.slow_checks = Some(100 * MILLISECOND);
         (0..2).try_for_each(|_| world.ask(room, Deed::Nothing))?;
         let deeds = [Deed::Nothing, Deed::End, Deed::Nothing, Deed::Panic, Deed::Nothing];
         let letters = deeds.map(|it| Deed::Tell(MATCH, it.into()));
         let all = letters.into_iter().reduce(|all, it| Deed::Both(all.into(), it.into()));
         world.ask(other, all.expect("there are some"))?;
-        world.run_for(2 * SECOND)?;
-        world.slow_checks = None;
-        Ok(())
+        world.run_for(2 * SECOND)
     });
 }
 
 /// The log grows long during a move, when no snapshot is taken.
 #[test]
-fn panics_in_a_row_do_not_each_cost_a_long_replay() {
+fn panics_in_a_row_do_not_each_cost_a_long_restore() {
     let slow_turns = |plan: &mut Plan| plan.turn_time = Some(MILLISECOND);
     tell_with(slow_turns, |world| {
         world.place(REPLAYED, 1)?;

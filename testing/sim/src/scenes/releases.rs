@@ -16,6 +16,9 @@ use crate::world::World;
 const MATCH: u32 = 5;
 const UNTOUCHED: u32 = 3;
 
+/// The snapshots of a state of so many bytes are written by another thread.
+const LARGE: u32 = 70_000;
+
 fn upgrade(world: &mut World, host: usize) -> Verdict {
     world.operator.upgraded = true;
     world.stop_cleanly(host);
@@ -100,7 +103,6 @@ fn a_sleeper_that_wakes_on_the_old_game_goes_to_a_node_that_reads_it() {
     });
 }
 
-/// Each of the two counts on the other to replay its turns.
 fn lose_the_last_two_nodes_of_a_build(world: &mut World, deeds: &[Deed]) -> Verdict {
     [0, 3, 4].into_iter().try_for_each(|host| upgrade(world, host))?;
     world.place(REPLAYED, 2)?;
@@ -125,40 +127,20 @@ fn lose_the_last_two_nodes_of_a_build(world: &mut World, deeds: &[Deed]) -> Verd
 }
 
 #[test]
-fn a_small_replayed_actor_goes_on_if_the_last_two_nodes_of_its_build_die_together() {
-    tell_with(
-        |plan| plan.replay_from_bytes = 64 << 10,
-        |world| lose_the_last_two_nodes_of_a_build(world, &[]),
-    );
-}
-
-/// Only its twin makes its snapshots, and so only the twin sees that it has shrunk.
-#[test]
-fn an_actor_that_is_slow_to_save_is_saved_again_once_it_has_shrunk() {
-    let slow = |plan: &mut Plan| {
-        (plan.replay_from_bytes, plan.turn_time) = (1000, Some(5 * MILLISECOND));
-    };
-    tell_with(slow, |world| {
-        let deeds = [Deed::Resize(2000), Deed::Resize(10), Deed::bulk(), Deed::Nothing];
-        lose_the_last_two_nodes_of_a_build(world, &deeds)
-    });
-}
-
-#[test]
-#[should_panic(expected = "waits for a build of which no node is left")]
-fn known_issue_a_large_replayed_actor_waits_if_the_last_two_nodes_of_its_build_die_together() {
+fn an_actor_of_any_size_goes_on_if_the_last_two_nodes_of_its_build_die_together() {
     tell(|world| lose_the_last_two_nodes_of_a_build(world, &[]));
+    tell(|world| lose_the_last_two_nodes_of_a_build(world, &[Deed::Resize(LARGE)]));
 }
 
 #[test]
-fn a_state_outlives_a_crash_whenever_it_has_grown_into_replay_or_shrunk_out_of_it() {
+fn a_state_outlives_a_crash_whenever_it_has_grown_large_or_shrunk_again() {
     for last in 0..5 {
         tell_with(
-            |plan| plan.replay_from_bytes = 1000,
+            |_| {},
             |world| {
                 let seat = sit_on_n1(world, REPLAYED)?;
-                // The bulk makes it due a snapshot, which finds that it is small again.
-                let (grow, shrink) = (Deed::Resize(2000), Deed::Resize(10));
+                // The bulk makes it due a snapshot.
+                let (grow, shrink) = (Deed::Resize(LARGE), Deed::Resize(10));
                 for deed in
                     [grow, Deed::Push, shrink, Deed::bulk(), Deed::Push].into_iter().take(last + 1)
                 {
@@ -174,21 +156,18 @@ fn a_state_outlives_a_crash_whenever_it_has_grown_into_replay_or_shrunk_out_of_i
 
 /// A move keeps snapshots out of the image, so the source must not take one for the base of its changes.
 #[test]
-fn a_state_may_grow_into_replay_or_shrink_out_of_it_while_it_moves() {
+fn a_state_may_grow_large_or_shrink_again_while_it_moves() {
     for (deeds_before, way) in
         [0, 3, 4].into_iter().flat_map(|deeds| (0..4).map(move |way| (deeds, way)))
     {
-        let (exports, is_slow) = (way & 1 != 0, way & 2 != 0);
-        let adjust = |plan: &mut Plan| {
-            plan.replay_from_bytes = 1000;
-            plan.turn_time = is_slow.then_some(5 * MILLISECOND);
-        };
+        let (is_upgraded, is_slow) = (way & 1 != 0, way & 2 != 0);
+        let adjust = |plan: &mut Plan| plan.turn_time = is_slow.then_some(5 * MILLISECOND);
         tell_with(adjust, |world| {
-            if exports {
+            if is_upgraded {
                 upgrade(world, 2)?;
             }
             let seat = sit_on_n1(world, REPLAYED)?;
-            let (grow, shrink) = (Deed::Resize(2000), Deed::Resize(10));
+            let (grow, shrink) = (Deed::Resize(LARGE), Deed::Resize(10));
             let mut deeds =
                 [grow, Deed::Push, shrink, Deed::bulk(), Deed::Push, Deed::Push].into_iter();
             deeds.by_ref().take(deeds_before).try_for_each(|deed| world.ask(seat, deed))?;
@@ -224,7 +203,7 @@ fn a_recovery_turns_to_another_build_if_the_last_node_of_its_own_keeps_refusing(
 
 /// Only n2 has the build of n1. Its drain could end before that death is even declared.
 #[test]
-fn the_last_node_of_a_build_recovers_a_dead_one_before_its_drain_is_safe() {
+fn no_actor_waits_if_one_of_the_last_two_nodes_of_a_build_dies_while_the_other_drains() {
     for (pause, store_is_away_for) in [(0, 0), (SECOND / 2, 0), (2 * SECOND, 8 * SECOND)] {
         tell_with(
             |plan| (plan.nodes, plan.config.checkpoint_interval) = (8, Duration::from_secs(1)),
@@ -250,7 +229,7 @@ fn the_last_node_of_a_build_recovers_a_dead_one_before_its_drain_is_safe() {
 
 /// The last node of the build has the shard, and has yet to load the actor's image.
 #[test]
-fn an_actor_that_has_just_been_recovered_moves_to_another_build_as_a_state() {
+fn an_actor_that_has_just_been_recovered_moves_to_another_build() {
     tell_with(
         |plan| (plan.nodes, plan.config.sleep_after) = (6, Duration::from_secs(600)),
         |world| {
@@ -297,95 +276,8 @@ fn a_recovery_does_not_wait_for_a_draining_node_of_its_build_that_is_in_trouble(
     }
 }
 
-/// The recovery passes n2 over, which is well again before that has ended, just after, or long after.
-#[test]
-fn that_node_takes_the_actors_that_wait_for_its_build_before_its_drain_is_safe() {
-    for (lacks_store, tenths) in [(false, 32), (false, 36), (false, 400), (true, 60)] {
-        tell_with(
-            |plan| (plan.nodes, plan.config.checkpoint_interval) = (6, Duration::from_secs(4)),
-            |world| {
-                [0, 3, 4, 5].into_iter().try_for_each(|host| upgrade(world, host))?;
-                world.place(REPLAYED, 1)?;
-                let seat = world.sit_at(0, REPLAYED)?;
-                world.drain(2);
-                world.power_off(1)?;
-                world.run_for(SECOND / 2)?;
-                let until = world.now() + tenths * SECOND / 10;
-                match lacks_store {
-                    true => world.machines[2].no_store_until = until,
-                    false => world.cut_directory(2, until),
-                }
-                while !world.machines[2].retired && world.now() < until {
-                    world.run_for(SECOND / 10)?;
-                }
-                world.until("the drain's end", |world| world.machines[2].retired)?;
-                world.start(1);
-                world.run_for(5 * SECOND)?;
-                expect_waiting(world, &[])?;
-                world.ask(seat, Deed::Nothing)
-            },
-        );
-    }
-}
-
-/// The recovery passes n2 over, as it lacks the directory for a moment.
-fn drain_the_last_node_of_a_build_in_a_hiccup(world: &mut World) -> Verdict {
-    world.drain(2);
-    world.power_off(1)?;
-    world.run_for(SECOND / 2)?;
-    world.cut_directory(2, world.now() + 4 * SECOND);
-    world.run_for(4 * SECOND)
-}
-
-/// An actor whose replay fails comes back from that node, and waits for its build again.
-#[test]
-fn actors_whose_replay_fails_keep_no_others_from_that_node() {
-    let adjust = |plan: &mut Plan| {
-        (plan.nodes, plan.actors) = (6, 200);
-        plan.config.sleep_after = Duration::from_secs(600);
-        plan.config.checkpoint_interval = Duration::from_secs(600);
-    };
-    tell_with(adjust, |world| {
-        [0, 3, 4, 5].into_iter().try_for_each(|host| upgrade(world, host))?;
-        world.history().is_mended = true;
-        let mut sound = Vec::new();
-        for actor in (0..200).step_by(2) {
-            world.place(actor, 1)?;
-            let seat = world.sit_at(0, actor)?;
-            if actor < 40 {
-                sound.push(seat);
-            } else {
-                world.ask(seat, Deed::Bug)?;
-                world.stand_up(seat)?;
-            }
-        }
-        world.run_for(SECOND)?;
-        world.history().is_mended = false;
-        world.history().has_relapsed = true;
-        drain_the_last_node_of_a_build_in_a_hiccup(world)?;
-        // Slow moves keep the owners' lines long.
-        let usual = std::mem::replace(&mut world.plan.directory_latency, 100 * MILLISECOND);
-        let until = world.now() + 180 * SECOND;
-        while !world.machines[2].retired && world.now() < until {
-            world.run_for(SECOND / 10)?;
-        }
-        ensure!(world.machines[2].retired, Progress, "the drain doesn't end");
-        world.plan.directory_latency = usual;
-        sound.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
-        world.run_for(5 * SECOND)?;
-        let waiting = sound.iter().filter(|seat| !world.is_answered(**seat)).count();
-        ensure!(waiting == 0, Progress, "{waiting} sound actors wait for the old build");
-
-        world.history().is_mended = true;
-        world.operator.upgraded = false;
-        world.start(1);
-        world.operator.upgraded = true;
-        world.run_for(30 * SECOND)
-    });
-}
-
 /// In the `trouble`, n1 dies while n2 drains, and its actor goes to another build. The store is slow throughout.
-fn expect_that_node_to_wait(trouble: impl Fn(&mut World) -> Verdict) {
+fn expect_the_actor_to_go_on(trouble: impl Fn(&mut World) -> Verdict) {
     tell_with(
         |plan| {
             (plan.nodes, plan.config.checkpoint_interval) = (6, Duration::from_secs(1));
@@ -429,18 +321,11 @@ fn recover_past_that_node(world: &mut World) -> Result<usize, Violation> {
     world.owner(REPLAYED)
 }
 
-/// Only a loaded image shows that its actor needs the old build.
-#[test]
-fn that_node_waits_for_an_owner_that_is_slow_to_load_such_an_actor() {
-    expect_that_node_to_wait(drain_the_last_node_of_a_build_in_a_hiccup);
-    expect_that_node_to_wait(|world| recover_past_that_node(world).map(drop));
-}
-
 /// One that can't read empties itself, so the actor comes to a second owner before it is loaded.
 #[test]
-fn that_node_waits_for_an_owner_that_lacks_the_store_or_the_directory_for_long() {
+fn an_actor_outlives_its_build_though_its_new_owner_lacks_the_store_or_the_directory_for_long() {
     for lacks_store in [false, true] {
-        expect_that_node_to_wait(|world| {
+        expect_the_actor_to_go_on(|world| {
             let (owner, until) = (recover_past_that_node(world)?, world.now() + 45 * SECOND);
             match lacks_store {
                 true => world.machines[owner].no_gets_until = until,
@@ -449,44 +334,6 @@ fn that_node_waits_for_an_owner_that_lacks_the_store_or_the_directory_for_long()
             world.run_for(45 * SECOND)
         });
     }
-}
-
-/// The store takes uploads meanwhile, so the fault seems to be the object's.
-#[test]
-fn that_node_waits_for_an_owner_whose_reads_keep_failing() {
-    expect_that_node_to_wait(|world| {
-        world.drain(2);
-        world.power_off(1)?;
-        world.run_for(SECOND / 2)?;
-        world.cut_directory(2, u64::MAX);
-        world.until_step("offered")?;
-        world.objects.fails_gets = true;
-        // With some draws no target takes it before it can read.
-        let until = world.now() + 15 * SECOND;
-        while world.owner(REPLAYED)? == 1 && world.now() < until {
-            world.run_for(10 * MILLISECOND)?;
-        }
-        world.cut_directory(2, 0);
-        world.run_for(45 * SECOND)?;
-        world.objects.fails_gets = false;
-        Ok(())
-    });
-}
-
-/// The recovery gives n2 up after ten seconds, and its drain is ordered only after that.
-#[test]
-fn that_node_waits_too_if_it_was_active_and_lacked_the_directory_throughout_the_recovery() {
-    expect_that_node_to_wait(|world| {
-        world.cut_directory(2, u64::MAX);
-        world.power_off(1)?;
-        while world.owner(REPLAYED)? == 1 {
-            world.run_for(10 * MILLISECOND)?;
-        }
-        world.cut_directory(2, 0);
-        world.run_for(SECOND)?;
-        world.drain(2);
-        Ok(())
-    });
 }
 
 /// A sleeper that somebody waits for moves as an awake actor does, and its new owner can't load it.
@@ -508,11 +355,9 @@ fn so_it_does_long_after_it_has_crashed() {
     });
 }
 
-/// Nothing tells such an actor from a sleeper that somebody waits for.
 #[test]
-#[should_panic(expected = "it waits for a build whose last node was called safe")]
-fn known_issue_that_node_waits_though_its_drain_begins_long_after_the_recovery() {
-    expect_that_node_to_wait(|world| {
+fn an_actor_outlives_its_build_though_it_is_loaded_only_after_the_last_drain() {
+    expect_the_actor_to_go_on(|world| {
         world.cut_directory(2, u64::MAX);
         world.power_off(1)?;
         world.until_step("offered")?;
@@ -553,8 +398,8 @@ fn drain_the_last_node_of_a_build_in_an_outage(before: fn(&mut World) -> Verdict
 }
 
 #[test]
-fn that_node_waits_for_the_next_owner_if_the_first_dies_while_it_loads() {
-    expect_that_node_to_wait(|world| {
+fn an_actor_outlives_its_build_though_its_new_owner_dies_while_it_loads() {
+    expect_the_actor_to_go_on(|world| {
         let owner = recover_past_that_node(world)?;
         world.run_for(2 * SECOND)?;
         world.crash(owner, 10 * SECOND)?;
@@ -564,7 +409,7 @@ fn that_node_waits_for_the_next_owner_if_the_first_dies_while_it_loads() {
 
 /// The source of a move can't take that shard in a recovery while it keeps its own copy.
 #[test]
-fn the_last_node_of_a_build_recovers_what_it_has_just_handed_to_the_dead_one() {
+fn the_last_node_of_a_build_drains_though_it_has_just_handed_a_shard_to_a_dead_one() {
     tell_with(
         |plan| plan.nodes = 6,
         |world| {

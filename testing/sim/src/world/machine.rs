@@ -19,9 +19,10 @@ use super::disk::Reads;
 use super::{Disk, Happening, Host, Slowness, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Record, Verdict, ensure};
-use crate::game::{CHANGED_KIND, Note, SPOILED, Witness, is_deterministic};
+use crate::game::{CHANGED_KIND, Note, Witness};
 use crate::lasting::Handicap;
 use crate::plan::pick;
+use crate::state::SPOILED;
 
 /// The wall clock when a run begins.
 const EPOCH: Micros = 1_800_000_000 * SECOND;
@@ -152,8 +153,7 @@ impl World {
             terms: (&self.plan.config).into(),
         };
         let (real_time, history) = (self.plan.real_time, self.history.clone());
-        let replay_from_bytes = self.plan.replay_from_bytes;
-        let game = Arc::new(Witness { node: id, version, real_time, replay_from_bytes, history });
+        let game = Arc::new(Witness { node: id, version, real_time, history });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND as i64]);
         let (config, now) = (self.plan.config.clone(), self.clocks(host, uptime));
         let inventory = disk.inventory();
@@ -192,8 +192,7 @@ impl World {
         }
         let Some(process) = machine.process.take() else { return Ok(()) };
         let was_saved = self.operator.saved.remove(&process.id);
-        self.operator.left_turns |= !process.upgraded && !was_saved;
-        self.operator.left_new_turns |= process.upgraded && !was_saved;
+        self.operator.has_killed |= !process.upgraded && !was_saved;
         self.operator.left_new_states |= process.upgraded && !(was_saved && machine.retired);
         machine.paused_until = 0;
         self.operator.restarted |= !machine.retired;
@@ -413,8 +412,6 @@ impl World {
         }
         match warning {
             Warning::Halted { why: Halt::Broken(why), .. } if self.plan.may_fill_parking(why) => {}
-            Warning::Halted { why: Halt::Broken(why), .. }
-                if self.history().has_relapsed && why.starts_with("replaying") => {}
             Warning::Halted { actor, why } if why.is_wait() => {
                 self.hear_of_waiting_actor(host, actor, why)?;
             }
@@ -429,16 +426,8 @@ impl World {
             Warning::ClientsClosed { why, .. } if why.contains("deadline") => {
                 self.has_closed_clients |= !self.plan.is_gentle();
             }
-            // Nobody has seen the turns of a shared check, so this excuses no rewind.
-            Warning::TakenBack { actor, why }
-                if why.to_string().contains(SPOILED) && !self.plan.real_time.has(actor) =>
-            {
-                self.totals.count("shared checks that failed", 1);
-            }
             Warning::TakenBack { actor, why } => {
-                let is_spoiled = why.to_string().contains(SPOILED);
-                ensure!(is_spoiled || !is_deterministic(actor), Rewinds, "n{host}: {warning}");
-                self.totals.count("replays that were given up", 1);
+                ensure!(why.to_string().contains(SPOILED), Rewinds, "n{host}: {warning}");
                 self.history().excuses.note_warning(actor);
             }
             Warning::BackupFailed(BackupError::Data(BadIndex(_) | BadCopyToo(_))) => {

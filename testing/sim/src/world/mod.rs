@@ -111,8 +111,6 @@ pub(crate) struct World {
     pub(crate) slow_actor: Option<(decant_wire::Address, Micros)>,
     /// Whether only that actor's saves take so long.
     pub(crate) only_saves_are_slow: bool,
-    /// What each check of a replayed actor takes besides.
-    pub(crate) slow_checks: Option<Micros>,
     pub(crate) totals: Totals,
     pub(crate) trace: Trace,
     flows: Vec<Flow>,
@@ -127,7 +125,7 @@ pub(crate) struct World {
 
 impl World {
     pub(crate) fn new(plan: Plan, trace: Trace) -> Self {
-        let history = Arc::new(Mutex::new(History::new(plan.real_time)));
+        let history = Arc::new(Mutex::new(History::default()));
         Self {
             rng: Rng::with_seed(plan.seed),
             plan,
@@ -146,7 +144,6 @@ impl World {
             last_mover: 0,
             slow_actor: None,
             only_saves_are_slow: false,
-            slow_checks: None,
             totals: Totals::default(),
             trace,
             flows: Vec::new(),

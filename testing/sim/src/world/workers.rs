@@ -20,10 +20,6 @@ struct Thread {
     per_call: Micros,
     slow_actor: Option<(Address, Micros)>,
     only_saves_are_slow: bool,
-    slow_checks: Option<Micros>,
-    /// Whether a replay takes as long as its turn did instead. Otherwise it can take thousands of
-    /// times as long, which is a slow worker, and excuses a wait.
-    replays_faithfully: bool,
     history: Arc<Mutex<History>>,
     /// The actor and the task of the call under way.
     inside: Option<(Address, String)>,
@@ -51,7 +47,6 @@ impl Worker for Thread {
         if !self.only_saves_are_slow {
             self.slow_down_for(actor);
         }
-        self.history.lock().expect("the history never panics").call_time = self.per_call;
     }
 
     fn admit(&mut self, _: &Address, _: &str, caller: Caller) -> Admission {
@@ -66,20 +61,14 @@ impl Worker for Thread {
 
     fn leave(&mut self) {
         let Some((actor, task)) = self.inside.clone() else { return };
-        let history = &self.history;
-        let was_check =
-            std::mem::take(&mut history.lock().expect("the history never panics").is_checking);
-        self.now += self.slow_checks.filter(|_| was_check).unwrap_or(0);
-        if self.only_saves_are_slow && task == SAVE && !was_check {
+        if self.only_saves_are_slow && task == SAVE {
             self.slow_down_for(&actor);
-            self.history.lock().expect("the history never panics").call_time = self.per_call;
         }
         if std::mem::take(&mut self.history.lock().expect("the history never panics").hangs) {
             // Unwinding stands in for a thread that never gets any further.
             std::panic::resume_unwind(Box::new("the handler hangs"));
         }
-        let as_at_first = self.history.lock().expect("the history never panics").call_time;
-        self.now += if self.replays_faithfully { as_at_first } else { self.per_call };
+        self.now += self.per_call;
         self.inside = None;
     }
 }
@@ -108,18 +97,9 @@ impl World {
         let per_call = self.machines[host].turn_time.or(self.plan.turn_time).unwrap_or(per_call);
         let (id, began, history) =
             (job.id, self.now().saturating_add_signed(uptime), self.history.clone());
-        let replays_faithfully = self.plan.is_gentle() && !self.plan.faults.is_empty();
         let (slow_actor, only_saves_are_slow) = (self.slow_actor.clone(), self.only_saves_are_slow);
-        let mut thread = Thread {
-            now: began,
-            per_call,
-            slow_actor,
-            only_saves_are_slow,
-            slow_checks: self.slow_checks,
-            replays_faithfully,
-            history,
-            inside: None,
-        };
+        let mut thread =
+            Thread { now: began, per_call, slow_actor, only_saves_are_slow, history, inside: None };
         let (event, delay) = match (catching(|| job.run(&mut thread)), thread.inside) {
             (Ok(done), _) => {
                 let ran_a_turn = !self.history().fresh.is_empty();
