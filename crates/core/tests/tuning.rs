@@ -11,10 +11,9 @@ const TABLES: &[(&str, &str)] = &[("src", "api/tuning"), ("../node/src", "tuning
 
 /// The numbers that are no choice: they belong to a format, a type or the system.
 const NO_TUNING: &[(&str, &[&str])] = &[
-    ("actor/delta.rs", &["BLOCK"]),
     ("actor/inspection.rs", &["ADDRESS_BYTES"]),
     ("actor/interruption.rs", &["AWAY_FOR_GOOD"]),
-    ("api/disk.rs", &["LOG_FORMAT"]),
+    ("api/disk.rs", &["LOG_FORMAT", "READ_FORMATS"]),
     ("peer/mod.rs", &["PEER_VERSIONS"]),
     ("placement/canary.rs", &["NOTHING"]),
     ("snapshots/catalog.rs", &["AWAKE"]),
