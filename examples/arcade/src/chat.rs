@@ -1,7 +1,6 @@
 //! Chat, which lobbies and rooms share.
 
-use decant::{Actor, Context, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, data, message};
 
 use crate::At;
 
@@ -9,14 +8,16 @@ use crate::At;
 pub const LONGEST_LINE: usize = 280;
 
 /// Says a line to everyone present.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Say {
     pub text: String,
 }
 message!(Say, "say" => At);
 
 /// Broadcast for each line.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Said {
     pub from: String,
     pub text: String,

@@ -11,8 +11,7 @@ pub mod lobby;
 pub mod player;
 pub mod room;
 
-use decant::{Actor, Context, Game};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Game, data};
 
 pub use crate::{lobby::Lobby, player::Player, room::Room};
 
@@ -22,7 +21,8 @@ pub fn game() -> Game {
 }
 
 /// Where a turn ran. A real game has no use for it, but it lets a player watch a drain go by.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, PartialEq, Eq)]
 pub struct At {
     pub node: String,
     pub generation: u64,

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use decant::{Actor, Context, Handle, Inbox, Ref, TimerId, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Handle, Inbox, Ref, TimerId, data, message};
 
 use crate::chat::{self, Say};
 use crate::player::Matched;
@@ -16,27 +15,30 @@ pub const FULL_MATCH: usize = 4;
 pub const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 /// The actor `lobby/NAME`.
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Lobby {
     waiting: Vec<Ref<Player>>,
     countdown: Option<TimerId>,
 }
 
 /// From a player who wants a match.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Enqueue {
     pub player: Ref<Player>,
 }
 message!(Enqueue, "enqueue");
 
 /// Broadcast when the queue changes.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Waiting {
     pub players: Vec<Ref<Player>>,
 }
 message!(Waiting, "waiting");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct WaitedEnough;
 message!(WaitedEnough, "waited_enough");
 

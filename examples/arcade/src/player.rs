@@ -6,16 +6,16 @@
 use std::collections::BTreeSet;
 
 use decant::{
-    Actor, Address, Client, Context, Failure, Handle, Inbox, Message, Ref, Sender, SessionId,
+    Actor, Address, Client, Context, Failure, Handle, Inbox, Message, Ref, Sender, SessionId, data,
     message,
 };
-use serde::{Deserialize, Serialize};
 
 use crate::lobby::Enqueue;
 use crate::{At, Lobby, Room};
 
 /// The actor `player/NAME`.
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Player {
     coins: u64,
     matches: u64,
@@ -26,12 +26,14 @@ pub struct Player {
 }
 
 /// Asks for the player's [`Profile`].
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct GetProfile {}
 message!(GetProfile, "profile" => Profile);
 
 /// A player's totals, and its latest room until that sends an [`Award`]. Pushed after each award.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Profile {
     pub name: String,
     pub coins: u64,
@@ -43,21 +45,24 @@ pub struct Profile {
 message!(Profile, "profile");
 
 /// Waits for a match in a lobby.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Play {
     pub lobby: Ref<Lobby>,
 }
 message!(Play, "play");
 
 /// From a lobby, and pushed on to the client: join this room.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Matched {
     pub room: Ref<Room>,
 }
 message!(Matched, "matched");
 
 /// From a room: how the match went.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Award {
     pub coins: u64,
     pub won: bool,

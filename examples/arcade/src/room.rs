@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use decant::{
     Actor, Address, Asker, Client, Context, Failure, Handle, HandleAnswer, HandleLater, Inbox, Ref,
-    SessionId, message,
+    SessionId, data, message,
 };
-use serde::{Deserialize, Serialize};
 
 use crate::chat::{self, Say};
 use crate::player::{Award, GetProfile, Profile};
@@ -19,7 +18,8 @@ pub const MATCH_SECONDS: u32 = 120;
 const MOST_COINS: usize = 8;
 
 /// The actor `room/KEY`.
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Room {
     sessions: BTreeMap<SessionId, Ref<Player>>,
     /// The sessions whose clients have dropped out, and may yet come back.
@@ -32,24 +32,26 @@ pub struct Room {
 }
 
 /// A place on the board, counted from its top left.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[data(key)]
+#[derive(Debug, Copy)]
 pub struct Cell {
     pub x: u8,
     pub y: u8,
 }
 
 /// A player on the board.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Copy, PartialEq, Eq)]
 pub struct Piece {
-    #[serde(flatten)]
-    pub cell: Cell,
+    pub x: u8,
+    pub y: u8,
     pub score: u64,
     /// Whether its player has dropped out on every device.
     pub away: bool,
 }
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[data(rename_all = "snake_case")]
+#[derive(Debug, Copy)]
 pub enum Direction {
     Up,
     Down,
@@ -58,27 +60,33 @@ pub enum Direction {
 }
 
 /// Moves the sender by one cell. A sender who isn't on the board gets no [`Position`].
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Step {
     pub direction: Direction,
 }
 message!(Step, "step" => Option<Position>);
 
 /// Where a [`Step`] led.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Position {
-    #[serde(flatten)]
-    pub piece: Piece,
+    pub x: u8,
+    pub y: u8,
+    pub score: u64,
+    pub away: bool,
     pub at: At,
 }
 
 /// Asks for the [`Board`].
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Look {}
 message!(Look, "look" => Board);
 
 /// The whole match. Pushed to a client that joins; the broadcasts below keep it up to date.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Board {
     pub width: u8,
     pub height: u8,
@@ -90,36 +98,43 @@ pub struct Board {
 message!(Board, "board");
 
 /// Asks for the sender's totals from earlier matches, which the room fetches from its [`Player`].
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Career {}
 message!(Career, "career" => Option<Profile>);
 
 /// Broadcast when a player arrives, steps, drops out or is back. Only the newest for each player
 /// matters, so a client that has fallen behind skips the rest.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Stepped {
     pub player: Ref<Player>,
-    #[serde(flatten)]
-    pub piece: Piece,
+    pub x: u8,
+    pub y: u8,
+    pub score: u64,
+    pub away: bool,
 }
 message!(Stepped, "stepped");
 
 /// Broadcast when a coin is picked up. A client needs every one of these.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Taken {
     pub coin: Cell,
 }
 message!(Taken, "taken");
 
 /// Broadcast when a player leaves. It gives up its score, unless it is back before the end.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Left {
     pub player: Ref<Player>,
 }
 message!(Left, "left");
 
 /// Broadcast each second, with the coin that appeared, if one did.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Tick {
     pub seconds_left: u32,
     pub coin: Option<Cell>,
@@ -128,19 +143,20 @@ pub struct Tick {
 message!(Tick, "tick");
 
 /// The last broadcast.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Over {
     pub scores: BTreeMap<Ref<Player>, u64>,
 }
 message!(Over, "over");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Second;
 message!(Second, "second");
 
 impl Actor for Room {
     const KIND: &str = "room";
-    // A step shouldn't wait for a disk, and an award does. `clippy.toml` helps to keep the turns deterministic.
+    // A step shouldn't wait for a disk, and an award does.
     const REAL_TIME: bool = true;
     const PRESENCE: bool = true;
 
@@ -164,7 +180,8 @@ impl Actor for Room {
             return cx.push(session, &self.board(cx));
         }
         let player = Player::at(&client.subject);
-        let newcomer = Piece { cell: Cell::random(cx), score: 0, away: false };
+        let Cell { x, y } = Cell::random(cx);
+        let newcomer = Piece { x, y, score: 0, away: false };
         self.pieces.entry(player.clone()).or_insert(self.bench.remove(&player).unwrap_or(newcomer));
         self.sessions.insert(session, player.clone());
         cx.push(session, &self.board(cx));
@@ -196,8 +213,9 @@ impl Actor for Room {
 impl Handle<Step> for Room {
     fn handle(&mut self, step: Step, cx: &mut Context<Self>) -> Option<Position> {
         let player = self.sessions.get(&cx.session()?)?.clone();
-        let piece = self.walk(player, |cell| cell.next(step.direction), cx)?;
-        Some(Position { piece, at: At::turn(cx) })
+        let Piece { x, y, score, away } =
+            self.walk(player, |cell| cell.next(step.direction), cx)?;
+        Some(Position { x, y, score, away, at: At::turn(cx) })
     }
 }
 
@@ -268,13 +286,15 @@ impl Room {
         cx: &mut Context<Self>,
     ) -> Option<Piece> {
         let piece = self.pieces.get_mut(&player)?;
-        piece.cell = to(piece.cell);
+        let cell = to(piece.cell());
+        (piece.x, piece.y) = (cell.x, cell.y);
         piece.away = self.sessions.iter().all(|(id, it)| *it != player || self.away.contains(id));
-        if !piece.away && self.coins.remove(&piece.cell) {
+        if !piece.away && self.coins.remove(&cell) {
             piece.score += 1;
-            cx.broadcast(&Taken { coin: piece.cell });
+            cx.broadcast(&Taken { coin: cell });
         }
-        cx.broadcast_newest(player.key(), &Stepped { player: player.clone(), piece: *piece });
+        let Piece { x, y, score, away } = *piece;
+        cx.broadcast_newest(player.key(), &Stepped { player: player.clone(), x, y, score, away });
         Some(*piece)
     }
 
@@ -295,6 +315,20 @@ impl Room {
         }
         cx.broadcast(&Over { scores });
         cx.end();
+    }
+}
+
+impl Piece {
+    /// Where it stands.
+    pub fn cell(self) -> Cell {
+        Cell { x: self.x, y: self.y }
+    }
+}
+
+impl Position {
+    /// The piece that stepped.
+    pub fn piece(&self) -> Piece {
+        Piece { x: self.x, y: self.y, score: self.score, away: self.away }
     }
 }
 

@@ -33,8 +33,8 @@ fn take_all_coins(world: &mut World, seat: &Session<Room>) -> Piece {
     let board = world.received::<Board>(seat).remove(0);
     let mut piece = board.players[&Player::at("ann")];
     for &coin in &board.coins {
-        while let Some(direction) = towards(piece.cell, coin) {
-            piece = world.ask(seat, Step { direction }).unwrap().unwrap().piece;
+        while let Some(direction) = towards(piece.cell(), coin) {
+            piece = world.ask(seat, Step { direction }).unwrap().unwrap().piece();
         }
     }
     assert!(piece.score > 0);
@@ -84,7 +84,7 @@ fn a_player_who_drops_out_is_shown_as_away_and_comes_back_to_the_newest_position
     let [ann, bob] = ["ann", "bob"].map(|name| world.join(&Room::at(1), name).unwrap());
     let seen_by = |world: &mut World, session| -> Vec<_> {
         let steps = world.received::<Stepped>(session).into_iter();
-        steps.map(|it| (it.player.key().to_owned(), it.piece.away)).collect()
+        steps.map(|it| (it.player.key().to_owned(), it.away)).collect()
     };
     seen_by(&mut world, &ann);
     world.drop_out(&ann);

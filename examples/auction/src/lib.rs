@@ -2,36 +2,38 @@
 
 use std::time::Duration;
 
-use decant::{Actor, Context, Handle, Inbox, TimerId, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Handle, Inbox, TimerId, data, message};
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Auction {
     price: u64,
     leader: String,
     hammer: Option<TimerId>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Bid {
     pub price: u64,
 }
 message!(Bid, "bid" => Verdict);
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, PartialEq)]
 pub enum Verdict {
     Leading { node: String },
     TooLow { price: u64 },
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, PartialEq)]
 pub struct Sold {
     pub to: String,
     pub price: u64,
 }
 message!(Sold, "sold");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Hammer;
 message!(Hammer, "hammer");
 

@@ -24,14 +24,14 @@ MOST_UNANSWERED = 200
 # A process of the load has stalled if it looks at its clock this late. It is steady once it hasn't for a second.
 STALL_S, STEADY_S = 0.4, 1
 LARGE_CELLS = 1 << 20
-# The kinds, by the last letter of a key. The handlers of a match whose key ends in "w" aren't deterministic.
-KINDS = {"r": "replayed", "m": "match", "w": "match"}
-# What the slow ledgers take, by their place in a group. Those at even places are replayed.
+# The kinds, by the last letter of a key.
+KINDS = {"r": "shared", "m": "match"}
+# What the slow ledgers take, by their place in a group. Those at even places have shared collections.
 SLOW = {2: {"turn_ms": 4}, 3: {"turn_ms": 4}, 4: {"save_ms": 30}, 5: {"save_ms": 4}, 6: {"turn_ms": 4, "save_ms": 30}}
 
 
 def key_of(name, index):
-    """A key that ends in "r" is that of a replayed actor. Every other one is, from the first on."""
+    """A key that ends in "r" is that of a ledger with shared collections. Every other one is, from the first on."""
     return f"{name}{index}{'' if index % 2 else 'r'}"
 
 

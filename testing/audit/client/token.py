@@ -6,7 +6,7 @@ import json
 import time
 from pathlib import Path
 
-ACTORS = ("ledger/*", "replayed/*", "match/*", "shelf/*", "chest/*", "purse/*", "bag/*", "safe/*")
+ACTORS = ("ledger/*", "shared/*", "match/*", "shelf/*", "chest/*", "purse/*", "bag/*", "safe/*")
 
 
 def encoded(data):

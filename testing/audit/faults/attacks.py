@@ -41,7 +41,7 @@ def greedy(stage):
 def absent(stage):
     """A player leaves all the sessions that it may have in one ledger, and broadcasts 2 MB to them. Then the ledger's node dies."""
     prober, subject = Prober(stage), fresh(stage, "absent")
-    join = {"type": "join", "actor": f"{stage.random.choice(['ledger', 'replayed'])}/{subject}", "subscribe": True}
+    join = {"type": "join", "actor": f"{stage.random.choice(['ledger', 'shared'])}/{subject}", "subscribe": True}
 
     async def ask(patience_s, *bodies):
         until = await prober.open(prober.hello(), {**join, "subscribe": False})
@@ -85,7 +85,7 @@ def strangers(stage):
 
 def hung_turn(stage):
     """A turn never ends, on a node that is told to drain. Only its sender may notice."""
-    prober, actor = Prober(stage), f"{stage.random.choice(['ledger', 'replayed'])}/{fresh(stage, 'hung')}"
+    prober, actor = Prober(stage), f"{stage.random.choice(['ledger', 'shared'])}/{fresh(stage, 'hung')}"
     asks = [{"type": "ask", "name": "note", "body": {**NOTE, "deed": deed}} for deed in ("note", "hang")]
     orders = {}
 

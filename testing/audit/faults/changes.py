@@ -69,7 +69,7 @@ def field_returns(stage):
 
 
 def hidden_field(stage):
-    """A release adds a field that no shape shows. Old nodes get its actors by a move and by its death, and may stop them but not drop that."""
+    """A release adds a field deep in a state. Old nodes get its actors by a move and by its death, and may stop them but not drop that."""
     (canary, other), old = stage.nodes[:2], current(stage)
     replace(stage, canary, old + 1, "levels")
     bags = actors_on(stage, canary, "bag", ACTORS)

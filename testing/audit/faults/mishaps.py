@@ -42,7 +42,7 @@ def stall_after_safe(stage):
 def busy_readers(stage):
     """Large, busy rooms move. Each has a reader who was quiet at its last snapshot, and has since read 5 MB at once."""
     prober, (home, door, target) = Prober(stage), stage.nodes[:3]
-    rooms = actors_on(stage, home, "replayed", READERS)
+    rooms = actors_on(stage, home, "shared", READERS)
 
     async def client(room, backend):
         hello = prober.hello(backend=backend)

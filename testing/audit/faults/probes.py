@@ -274,4 +274,4 @@ def lose_too_much(stage):
         stage.findings.add("restarted_empty", time.time(), f"{len(stopped)} ledgers stopped, and status gave {code}: {text}")
 
 
-CATALOGUE = {"hostile": hostile, "backlog": partial(backlog, kind="replayed"), "backlog:saved": partial(backlog, kind="ledger")}
+CATALOGUE = {"hostile": hostile, "backlog": partial(backlog, kind="shared"), "backlog:saved": partial(backlog, kind="ledger")}

@@ -1,4 +1,4 @@
-"""Episodes with two versions of the game. A turn that the wrong one replayed would come out otherwise."""
+"""Episodes with two versions of the game. A turn that the other one ran again would come out otherwise."""
 
 import signal
 import subprocess
@@ -49,14 +49,14 @@ def death_midway(stage):
 
 
 def give_a_busy_ledger(stage, canary):
-    actor = stage.random.choice([ledger for ledger in stage.ledgers[1:] if ledger.startswith("replayed/")])
+    actor = stage.random.choice([ledger for ledger in stage.ledgers[1:] if ledger.startswith("shared/")])
     if not wait_for(lambda: stage.cluster.move(canary, actor, canary)[0] == 200 or stage.owner(actor) == canary, 20):
         raise Missed(f"{actor} did not move to {canary}")
     stage.sleep(1, 2)
 
 
 def canary_dies(stage):
-    """The only node of the new version dies with a busy replayed ledger. That is one lost node, so nothing may wait for it."""
+    """The only node of the new version dies with a busy ledger. That is one lost node, so nothing may wait for it."""
     canary, old = stage.nodes[0], current(stage)
     replace(stage, canary, old + 1)
     give_a_busy_ledger(stage, canary)
@@ -68,7 +68,7 @@ def canary_dies(stage):
 
 
 def canaries_die(stage):
-    """Both nodes of the new version die at once, and return with the old. A ledger waits, is named, and goes on when the version is back."""
+    """Both nodes of the new version die at once, and return with the old. No ledger may wait for the new one."""
     cluster, canaries, old = stage.cluster, stage.nodes[:2], current(stage)
     for canary in canaries:
         replace(stage, canary, old + 1)
@@ -78,15 +78,7 @@ def canaries_die(stage):
     cluster.versions.update(dict.fromkeys(canaries, old))
     stage.start(*canaries)
     stage.sleep(LOST_FOR_S)
-    code, text = cluster.command("status", timeout_s=20)
-    stage.say(f"status: {code} {text}")
-    if code != 6 or f"version {old + 1}" not in text:
-        stage.flag("release", f"`decant status` did not name the version that actors wait for: {code} {text}")
-    stage.kill(canaries[0])
-    start(stage, canaries[0], old + 1)
     expect_none_waiting(stage)
-    stage.promise(NODE_LOST_S)
-    replace(stage, canaries[0], old)
 
 
 def clean_stop(stage):

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, path::PathBuf, thread::sleep, time::Duration};
 
 use decant::{
-    Actor, Address, Context, Failure, Game, Handle, HandleUndelivered, Inbox, Job, Sender, message,
+    Actor, Address, Context, Failure, Game, Handle, HandleUndelivered, Inbox, Job, Sender, data,
+    message,
 };
 use decant_harness::ledger::Ledger;
-use serde::{Deserialize, Serialize};
 
 /// The game that a node's first argument names, if it is one of these.
 pub fn game(name: &str) -> Option<Game> {
@@ -18,12 +18,14 @@ pub fn game(name: &str) -> Option<Game> {
     Some(game.actor::<Ledger>().effect(charge))
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Hero<const RELEASE: u32 = 2> {
     diary: Diary,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Diary {
     pub coins: i64,
     pub given: u64,
@@ -36,7 +38,7 @@ pub struct Diary {
     pub out_of_order: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub enum Wish {
     Show,
     /// Sends a coin if the release has gifts, and then a greeting, which every release knows.
@@ -64,7 +66,7 @@ pub enum Wish {
 }
 message!(Wish, "wish" => Diary);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Gift {
     pub number: u64,
     /// Its handler panics.
@@ -72,21 +74,23 @@ pub struct Gift {
 }
 message!(Gift, "gift");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Greeting(u64);
 message!(Greeting, "greeting");
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Ring {
     pub panics_while: PathBuf,
 }
 message!(Ring, "ring");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Bonus {}
 message!(Bonus, "bonus");
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Charge {
     pub receipt_bytes: usize,
     /// The work ends only once this file is gone.
@@ -96,7 +100,7 @@ pub struct Charge {
 }
 message!(Charge, "charge" => Charged);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Charged {
     receipt: String,
     hangs_while: PathBuf,

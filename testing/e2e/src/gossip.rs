@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use decant::{Actor, Context, Handle, Inbox, Ref, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Handle, Inbox, Ref, data, message};
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Gossip;
 
 /// The answer says whether it was passed on.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub enum Rumour {
     Idle,
     Pass(Ref<Gossip>, String),

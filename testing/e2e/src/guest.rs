@@ -1,9 +1,9 @@
 //! An actor that shows what reaches a game from a client: its token's claims, and a body that nests.
 
-use decant::{Actor, Context, Handle, Inbox, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Handle, Inbox, data, message};
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Guest;
 
 impl Actor for Guest {
@@ -16,7 +16,7 @@ impl Actor for Guest {
 }
 
 /// Asks for the sender's subject, whether it is a backend, and the text of the claim of this name.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct WhoAmI(pub String);
 message!(WhoAmI, "who_am_i" => (String, bool, Option<String>));
 
@@ -28,7 +28,7 @@ impl Handle<WhoAmI> for Guest {
 }
 
 /// A type whose reading takes stack for each level.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub enum Find {
     Any,
     Not(Box<Find>),

@@ -3,9 +3,8 @@
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use decant::{Actor, Context, Game, Handle, Inbox, Message, message};
+use decant::{Actor, Context, Data, Game, Handle, Inbox, Message, Opaque, data, message};
 use decant_harness::ledger::Ledger;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The release of this name.
 pub fn game(name: &str) -> Option<Game> {
@@ -17,24 +16,25 @@ pub fn game(name: &str) -> Option<Game> {
         "lots-2-reason" => release::<Gold, CloseWithReason, 1>(2),
         "lots-2-optional-reason" => release::<Gold, CloseWithOptionalReason, 1>(2),
         "lots-3" => release::<Gold, Close, 1>(3),
-        "lots-1-opaque" => release::<Flattened<Gold>, Close, 1>(1),
-        "lots-2-opaque" => release::<Flattened<Gems>, Close, 1>(2),
+        "lots-1-opaque" => release::<Opaque<Gold>, Close, 1>(1),
+        "lots-2-opaque" => release::<Opaque<Gems>, Close, 1>(2),
         _ => return None,
     })
 }
 
 fn release<P: Purse, C: Closing, const VERSION: u32>(version: u32) -> Game {
     let game = Game::new(version).actor::<Ledger>();
-    game.actor::<Lot<false, P, C, VERSION>>().actor::<Lot<true, P, C, VERSION>>()
+    game.actor::<Lot<P, C, VERSION>>()
 }
 
 /// What a lot has been bid.
-pub trait Purse: Default + Serialize + DeserializeOwned + Send + 'static {
+pub trait Purse: Data + Default {
     /// Adds to the gold, and to the gems if it has a place for them. Returns both.
     fn add(&mut self, amount: u64) -> (u64, Option<u64>);
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Gold {
     gold: u64,
 }
@@ -46,10 +46,11 @@ impl Purse for Gold {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Gems {
     gold: u64,
-    #[serde(default)]
+    #[data(added)]
     gems: u64,
 }
 
@@ -60,9 +61,11 @@ impl Purse for Gems {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Pearls {
     gold: u64,
+    #[data(added)]
     pearls: Option<u64>,
 }
 
@@ -73,15 +76,9 @@ impl Purse for Pearls {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Flattened<P> {
-    #[serde(flatten)]
-    purse: P,
-}
-
-impl<P: Purse> Purse for Flattened<P> {
+impl<P: Purse> Purse for Opaque<P> {
     fn add(&mut self, amount: u64) -> (u64, Option<u64>) {
-        self.purse.add(amount)
+        self.update(|purse| purse.add(amount))
     }
 }
 
@@ -90,50 +87,50 @@ pub trait Closing: Message<Reply = ()> + Default + Send {}
 
 impl<C: Message<Reply = ()> + Default + Send> Closing for C {}
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Close {}
 message!(Close, "close");
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct CloseWithReason {
     reason: String,
 }
 message!(CloseWithReason, "close");
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct CloseWithOptionalReason {
-    #[serde(default)]
+    #[data(added)]
     reason: String,
 }
 message!(CloseWithOptionalReason, "close");
 
 /// Is answered with the gold and the gems so far.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Bid(pub u64);
 message!(Bid, "bid" => (u64, Option<u64>));
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct CloseIn(pub Duration);
 message!(CloseIn, "close_in");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct IsClosed;
 message!(IsClosed, "is_closed" => bool);
 
-#[derive(Default, Serialize, Deserialize)]
-#[serde(bound = "P: Purse")]
-pub struct Lot<const REPLAY: bool = false, P = Gold, C = Close, const VERSION: u32 = 1> {
+#[data]
+#[derive(Default)]
+pub struct Lot<P = Gold, C = Close, const VERSION: u32 = 1> {
     purse: P,
     is_closed: bool,
-    #[serde(skip)]
     timer: PhantomData<C>,
 }
 
-impl<const R: bool, P: Purse, C: Closing, const V: u32> Actor for Lot<R, P, C, V> {
-    const KIND: &str = if R { "replayed-lot" } else { "lot" };
+impl<P: Purse, C: Closing, const V: u32> Actor for Lot<P, C, V> {
+    const KIND: &str = "lot";
     const VERSION: u32 = V;
-    const REPLAY: bool = R;
-    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Bid>().public::<CloseIn>().public::<IsClosed>().internal::<Timer<C>>();
@@ -141,8 +138,8 @@ impl<const R: bool, P: Purse, C: Closing, const V: u32> Actor for Lot<R, P, C, V
 }
 
 /// Keeps the handler for any closing apart from the others.
-#[derive(Default, Serialize, Deserialize)]
-#[serde(transparent)]
+#[data]
+#[derive(Default)]
 struct Timer<C>(C);
 
 impl<C: Closing> Message for Timer<C> {
@@ -150,25 +147,25 @@ impl<C: Closing> Message for Timer<C> {
     type Reply = ();
 }
 
-impl<const R: bool, P: Purse, C: Closing, const V: u32> Handle<Bid> for Lot<R, P, C, V> {
+impl<P: Purse, C: Closing, const V: u32> Handle<Bid> for Lot<P, C, V> {
     fn handle(&mut self, Bid(amount): Bid, _: &mut Context<Self>) -> (u64, Option<u64>) {
         self.purse.add(amount)
     }
 }
 
-impl<const R: bool, P: Purse, C: Closing, const V: u32> Handle<CloseIn> for Lot<R, P, C, V> {
+impl<P: Purse, C: Closing, const V: u32> Handle<CloseIn> for Lot<P, C, V> {
     fn handle(&mut self, CloseIn(delay): CloseIn, cx: &mut Context<Self>) {
         cx.after(delay, Timer::<C>::default());
     }
 }
 
-impl<const R: bool, P: Purse, C: Closing, const V: u32> Handle<Timer<C>> for Lot<R, P, C, V> {
+impl<P: Purse, C: Closing, const V: u32> Handle<Timer<C>> for Lot<P, C, V> {
     fn handle(&mut self, _: Timer<C>, _: &mut Context<Self>) {
         self.is_closed = true;
     }
 }
 
-impl<const R: bool, P: Purse, C: Closing, const V: u32> Handle<IsClosed> for Lot<R, P, C, V> {
+impl<P: Purse, C: Closing, const V: u32> Handle<IsClosed> for Lot<P, C, V> {
     fn handle(&mut self, _: IsClosed, _: &mut Context<Self>) -> bool {
         self.is_closed
     }

@@ -4,14 +4,14 @@ use std::{path::PathBuf, time::Duration};
 
 use decant::{
     Actor, Address, Asker, Client, Code, Context, Failure, Handle, HandleAnswer, HandleLater,
-    Inbox, Job, Ref, SessionId, message,
+    Inbox, Job, Ref, SessionId, data, message,
 };
-use serde::{Deserialize, Serialize};
 
 /// Every position whose number divides by this is followed by a [`Sent::Goal`].
 pub const POSITIONS_PER_GOAL: u64 = 100;
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Pitch {
     sessions: Vec<SessionId>,
     /// Lines such as `ann away`.
@@ -22,19 +22,22 @@ pub struct Pitch {
 }
 
 /// Asks what has happened to the sessions.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct News;
 message!(News, "news" => Vec<String>);
 
 /// Sends the next position, as a broadcast and as a push to each session, and returns its number.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Kick {
     pub key: String,
     pub bytes: usize,
 }
 message!(Kick, "kick" => u64);
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, PartialEq, Eq)]
 pub enum Sent {
     Broadcast(u64, String),
     Push(u64),
@@ -44,7 +47,8 @@ pub enum Sent {
 message!(Sent, "sent");
 
 /// An ask whose answer waits.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub enum Wait {
     ForRelease,
     /// For an effect, which finishes once this file exists.
@@ -55,11 +59,13 @@ pub enum Wait {
 message!(Wait, "wait" => Result<u64, Code>);
 
 /// An ask that the pitch never answers.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Forget;
 message!(Forget, "forget");
 
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub enum Referee {
     /// Answers each waiting ask twice, first with its place in the line.
     Release,
@@ -73,11 +79,13 @@ pub enum Referee {
 // The answer is how many asks wait for a release.
 message!(Referee, "referee" => usize);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Gate(PathBuf, Asker<Wait>);
 message!(Gate, "gate" => Opened);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Opened(Asker<Wait>);
 message!(Opened, "opened");
 

@@ -4,13 +4,13 @@ use std::{fs, io::Write, path::PathBuf, time::Duration};
 
 use decant::{
     Actor, Address, Client, Code, Context, Failure, Handle, HandleAnswer, HandleUndelivered, Inbox,
-    Job, Ref, SessionId, TimerId, message,
+    Job, Ref, SessionId, TimerId, data, message,
 };
 use decant_harness::ledger::{Enter, Ledger};
-use serde::{Deserialize, Serialize};
 
 /// The state is also the answer to every [`Order`].
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Puppet {
     pub count: u64,
     /// The time of each [`Order::Mark`], in milliseconds since 1970.
@@ -25,7 +25,8 @@ pub struct Puppet {
     pub answers: u64,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub enum Order {
     Show,
     Count,
@@ -65,7 +66,8 @@ pub enum Order {
 message!(Order, "order" => Puppet);
 
 /// The puppet's broadcast, numbered by its count.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Noise {
     pub number: u64,
     pub text: String,
@@ -73,7 +75,8 @@ pub struct Noise {
 message!(Noise, "noise");
 
 /// Outside work. Each attempt adds its id to `journal`, and the first one panics.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Chore {
     pub journal: PathBuf,
     /// It finishes only once this file exists.
@@ -81,7 +84,8 @@ pub struct Chore {
 }
 message!(Chore, "chore" => ChoreDone);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct ChoreDone {
     pub id: String,
 }

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use decant::{Actor, Context, Handle, Inbox, Ref, message};
+use decant::{Actor, Context, Handle, Inbox, Ref, data, message};
 use decant_harness::ledger::{Account, Enter, Ledger};
-use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Default)]
 pub struct Raid {
     /// The shots of each subject.
     pub shots: BTreeMap<String, Account>,
@@ -17,12 +17,14 @@ pub struct Raid {
 }
 
 /// Starts the beats, which keep the raid busy.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Begin;
 message!(Begin, "begin");
 
 /// It is answered with the sender's shots after it.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Shoot {
     /// One more than that of the sender's shot before.
     pub number: u64,
@@ -30,16 +32,19 @@ pub struct Shoot {
 }
 message!(Shoot, "shoot" => Account);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Score;
 message!(Score, "score" => Raid);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Tick;
 message!(Tick, "tick");
 
 /// The broadcast of each tick.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Copy)]
 pub struct Beat {
     pub number: u64,
     pub generation: u64,

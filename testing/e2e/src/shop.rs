@@ -1,9 +1,9 @@
 //! An actor that answers with a `Result`, and that can end in the middle of a client's messages.
 
-use decant::{Actor, Asker, Context, Handle, HandleLater, Inbox, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Asker, Context, Handle, HandleLater, Inbox, data, message};
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Shop;
 
 impl Actor for Shop {
@@ -15,7 +15,7 @@ impl Actor for Shop {
 }
 
 /// Is answered with its price, unless that is over 100.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Buy(pub u64);
 message!(Buy, "buy" => Result<u64, String>);
 
@@ -25,7 +25,7 @@ impl Handle<Buy> for Shop {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Shut {}
 message!(Shut, "shut");
 
@@ -36,7 +36,7 @@ impl Handle<Shut> for Shop {
 }
 
 /// Runs, and has its channel closed before it is answered.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Offend {}
 message!(Offend, "offend");
 

@@ -2,19 +2,19 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use decant::{Actor, Client, Context, Failure, Handle, Inbox, SessionId, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Client, Context, Failure, Handle, Inbox, SessionId, data, message};
 
-/// Those with even numbers are saved after each turn, and those with odd ones are replayed.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Trader<const REPLAY: bool> {
+#[data]
+#[derive(Default)]
+pub struct Trader {
     books: Books,
     /// How many payments it has sent to each trader, and the number of the last one from each.
     sent_to: BTreeMap<u32, u64>,
     last_from: BTreeMap<u32, u64>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Books {
     pub coins: i64,
     pub sent: u64,
@@ -29,16 +29,16 @@ pub struct Books {
 }
 
 /// Gives a trader new coins.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Mint(pub i64);
 message!(Mint, "mint" => ());
 
 /// Has a trader pay the first of these, which pays the next, and so on.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Trade(pub Vec<u32>);
 message!(Trade, "trade" => ());
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Pay {
     from: u32,
     number: u64,
@@ -48,22 +48,20 @@ struct Pay {
 message!(Pay, "pay");
 
 /// Has a trader ring once after so many milliseconds.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct RingIn(pub u64);
 message!(RingIn, "ring-in" => ());
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Ring;
 message!(Ring, "ring");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Show;
 message!(Show, "show" => Books);
 
-impl<const REPLAY: bool> Actor for Trader<REPLAY> {
-    const KIND: &str = if REPLAY { "replayed-trader" } else { "trader" };
-    const REPLAY: bool = REPLAY;
-    const REPLAY_FROM_BYTES: usize = 0;
+impl Actor for Trader {
+    const KIND: &str = "trader";
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Mint>().public::<Trade>().public::<RingIn>().public::<Show>();
@@ -80,7 +78,7 @@ impl<const REPLAY: bool> Actor for Trader<REPLAY> {
     }
 }
 
-impl<const REPLAY: bool> Trader<REPLAY> {
+impl Trader {
     fn pay(&mut self, mut route: Vec<u32>, cx: &mut Context<Self>) {
         if route.is_empty() {
             return;
@@ -91,27 +89,23 @@ impl<const REPLAY: bool> Trader<REPLAY> {
         (self.books.coins, self.books.sent) = (self.books.coins - coins, self.books.sent + 1);
         let from = cx.key().parse().expect("a trader has a number");
         let payment = Pay { from, number: *number, coins, then: route };
-        let told = match to % 2 {
-            0 => cx.tell(&Trader::<false>::at(to), payment),
-            _ => cx.tell(&Trader::<true>::at(to), payment),
-        };
-        told.expect("the receiver keeps up");
+        cx.tell(&Self::at(to), payment).expect("the receiver keeps up");
     }
 }
 
-impl<const REPLAY: bool> Handle<Mint> for Trader<REPLAY> {
+impl Handle<Mint> for Trader {
     fn handle(&mut self, Mint(coins): Mint, _: &mut Context<Self>) {
         self.books.coins += coins;
     }
 }
 
-impl<const REPLAY: bool> Handle<Trade> for Trader<REPLAY> {
+impl Handle<Trade> for Trader {
     fn handle(&mut self, Trade(route): Trade, cx: &mut Context<Self>) {
         self.pay(route, cx);
     }
 }
 
-impl<const REPLAY: bool> Handle<Pay> for Trader<REPLAY> {
+impl Handle<Pay> for Trader {
     fn handle(&mut self, Pay { from, number, coins, then }: Pay, cx: &mut Context<Self>) {
         let last = self.last_from.insert(from, number).unwrap_or(0);
         self.books.out_of_turn += u64::from(number != last + 1);
@@ -121,19 +115,19 @@ impl<const REPLAY: bool> Handle<Pay> for Trader<REPLAY> {
     }
 }
 
-impl<const REPLAY: bool> Handle<RingIn> for Trader<REPLAY> {
+impl Handle<RingIn> for Trader {
     fn handle(&mut self, RingIn(ms): RingIn, cx: &mut Context<Self>) {
         cx.after(Duration::from_millis(ms), Ring);
     }
 }
 
-impl<const REPLAY: bool> Handle<Ring> for Trader<REPLAY> {
+impl Handle<Ring> for Trader {
     fn handle(&mut self, _: Ring, _: &mut Context<Self>) {
         self.books.rings += 1;
     }
 }
 
-impl<const REPLAY: bool> Handle<Show> for Trader<REPLAY> {
+impl Handle<Show> for Trader {
     fn handle(&mut self, _: Show, cx: &mut Context<Self>) -> Books {
         Books { generation: cx.generation(), ..self.books.clone() }
     }

@@ -1,33 +1,46 @@
 //! A counter that misbehaves on request. Every message is answered with its value.
 
 use std::{
-    cell::Cell,
-    collections::HashSet,
     fs, hint,
     path::PathBuf,
     ptr,
     sync::{
         Barrier,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicBool, Ordering},
     },
     thread,
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
+use decant::internals::data::shape::{Builder, Format};
 use decant::{Actor, Address, Client, Code, Context, Failure, Game, Handle, HandleUndelivered};
-use decant::{Inbox, Job, SessionId, message};
+use decant::{Data, Inbox, Job, SessionId, message};
 use decant_harness::clock::burn;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
 
-/// It is replayed if `R` is true, and else saved after each turn.
+/// It implements `Data` by hand, as no game may, so that its saves and loads can go wrong too.
 #[derive(Default)]
-pub struct CounterOf<const R: bool>(u64, Fuse);
-pub type Counter = CounterOf<false>;
-pub type ReplayedCounter = CounterOf<true>;
+pub struct Counter(u64, Fuse);
+
+impl Clone for Counter {
+    fn clone(&self) -> Self {
+        Self(self.0, Fuse::default())
+    }
+}
+
+impl Data for Counter {
+    fn format(shape: &mut Builder) -> Format {
+        shape.of::<u64>()
+    }
+
+    fn same(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
 
 /// A part of the state that isn't saved, and whose peril happens when it is dropped.
 #[derive(Default)]
-struct Fuse(Option<Peril>);
+pub(crate) struct Fuse(pub(crate) Option<Peril>);
 
 impl Drop for Fuse {
     fn drop(&mut self) {
@@ -36,11 +49,15 @@ impl Drop for Fuse {
 }
 
 /// Lights the fuse, and then has the turn end so.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Light(pub Peril, pub Ending);
 message!(Light, "light" => u64);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// This turn panics, and so does its undo. The instance is then given up, and the next turn loads the state.
+pub const UNLOAD: Light = Light(Peril::Panic, Ending::Panic);
+
+#[data]
+#[derive(Copy)]
 pub enum Ending {
     Well,
     Panic,
@@ -49,7 +66,7 @@ pub enum Ending {
     EndOfActor,
 }
 
-impl<const R: bool> Handle<Light> for CounterOf<R> {
+impl Handle<Light> for Counter {
     fn handle(&mut self, Light(peril, ending): Light, cx: &mut Context<Self>) -> u64 {
         self.1.0 = Some(peril);
         match ending {
@@ -68,40 +85,28 @@ const SAVE_FAILS: u64 = 1 << 40;
 const SAVE_HANGS: u64 = 1 << 41;
 const LOAD_HANGS: u64 = 1 << 42;
 const SAVE_ABORTS: u64 = 1 << 43;
-const SAVE_IS_SLOW: u64 = 1 << 44;
+const LOAD_FAILS: u64 = 1 << 44;
 /// And one at which a handler does.
 const RISK_HANGS: u64 = 1 << 45;
 
-thread_local! {
-    /// A save writes the state, reads it back and writes the copy. Only a later load is to hang.
-    static IS_SAVING: Cell<bool> = const { Cell::new(false) };
-}
-
 const HOUR: Duration = Duration::from_secs(3600);
 
-impl<const R: bool> Serialize for CounterOf<R> {
+impl Serialize for Counter {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.0 {
             SAVE_FAILS => Err(S::Error::custom("as requested")),
             SAVE_HANGS => hang(),
             SAVE_ABORTS => std::process::abort(),
-            SAVE_IS_SLOW => {
-                burn(Duration::from_millis(20));
-                SAVE_IS_SLOW.serialize(serializer)
-            }
-            LOAD_HANGS => {
-                IS_SAVING.set(!IS_SAVING.get());
-                LOAD_HANGS.serialize(serializer)
-            }
             value => value.serialize(serializer),
         }
     }
 }
 
-impl<'de, const R: bool> Deserialize<'de> for CounterOf<R> {
+impl<'de, const R: bool> Deserialize<'de> for Counter {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match u64::deserialize(deserializer)? {
-            LOAD_HANGS if !IS_SAVING.get() => hang(),
+            LOAD_HANGS => hang(),
+            LOAD_FAILS => Err(serde::de::Error::custom("as requested")),
             value => Ok(Self(value, Fuse::default())),
         }
     }
@@ -111,11 +116,11 @@ impl<'de, const R: bool> Deserialize<'de> for CounterOf<R> {
 macro_rules! messages {
     ($($type:ident $name:literal ($body:ty) |$counter:pat_param, $value:pat_param, $cx:pat_param| $turn:expr;)*) => {
         $(
-            #[derive(Serialize, Deserialize)]
+            #[data]
             pub struct $type(pub $body);
             message!($type, $name => u64);
 
-            impl<const R: bool> Handle<$type> for CounterOf<R> {
+            impl Handle<$type> for Counter {
                 fn handle(&mut self, message: $type, cx: &mut Context<Self>) -> u64 {
                     let turn: fn(&mut u64, $body, &mut Context<Self>) =
                         |$counter, $value, $cx| $turn;
@@ -125,10 +130,8 @@ macro_rules! messages {
             }
         )*
 
-        impl<const R: bool> Actor for CounterOf<R> {
-            const KIND: &str = if R { "replayed-counter" } else { "counter" };
-            const REPLAY: bool = R;
-            const REPLAY_FROM_BYTES: usize = 0;
+        impl Actor for Counter {
+            const KIND: &str = "counter";
 
             fn register(inbox: &mut Inbox<Self>) {
                 $(inbox.public::<$type>();)*
@@ -147,7 +150,8 @@ macro_rules! messages {
 /// A body that does nothing but take room.
 type Padding = Option<String>;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[data]
+#[derive(Copy)]
 pub enum Peril {
     None,
     Hang,
@@ -222,7 +226,7 @@ impl Peril {
 }
 
 /// A way to a peril that is not a client's own message.
-#[derive(Clone, Serialize, Deserialize)]
+#[data]
 pub enum Detour {
     /// To the counter with this key.
     Letter(String),
@@ -245,13 +249,6 @@ messages! {
         hint::spin_loop();
     };
     Hang "hang" (()) |_, (), _| hang();
-    // Counts, unless this file exists.
-    HangIf "hang_if" (PathBuf) |count, file, _| {
-        if file.exists() {
-            hang();
-        }
-        *count += 1;
-    };
     // Counts, unless its peril happens.
     Risk "risk" (Peril) |count, peril, _| {
         peril.happen();
@@ -279,8 +276,6 @@ messages! {
     Abort "abort" (()) |_, (), _| std::process::abort();
     // Gives the counter a value that no other process would.
     Cheat "cheat" (()) |count, (), _| *count = std::process::id().into();
-    // Gives it one that not even this process would again.
-    Glance "glance" (()) |count, (), _| *count = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as _;
     // Broadcasts its process's id every millisecond, and leaves the counter as it is.
     Gossip "gossip" (bool) |_, has_begun, cx| match has_begun {
         false => _ = cx.every(Duration::from_millis(1), Gossip(true)),
@@ -294,7 +289,7 @@ messages! {
     };
     HangInSave "hang_in_save" (()) |count, (), _| *count = SAVE_HANGS;
     AbortInSave "abort_in_save" (()) |count, (), _| *count = SAVE_ABORTS;
-    SlowSaves "slow_saves" (()) |count, (), _| *count = SAVE_IS_SLOW;
+    FailToLoad "fail_to_load" (()) |count, (), _| *count = LOAD_FAILS;
     HangInLoad "hang_in_load" (()) |count, (), _| *count = LOAD_HANGS;
     // A letter that no link can carry.
     Bloat "bloat" (()) |count, (), cx| {
@@ -305,12 +300,9 @@ messages! {
     Grow "grow" (()) |_, (), cx| for _ in 0..8 {
         cx.after(HOUR, padded_add((4 << 20) - 8));
     };
-    // Goes round for ever, and is slow on any node but the process that the body names.
-    Toil "toil" ((u32, String)) |_, (pid, padding), cx| {
-        if pid != std::process::id() {
-            thread::sleep(Duration::from_millis(10));
-        }
-        cx.tell(&Self::at(cx.key()), Toil((pid, padding))).expect("the receiver keeps up");
+    // Goes round for ever, as fast as it can.
+    Toil "toil" (String) |_, padding, cx| {
+        cx.tell(&Self::at(cx.key()), Toil(padding)).expect("the receiver keeps up");
     };
     // Half of them fire at once.
     ManyTimers "many_timers" (()) |_, (), cx| for _ in 0..100_000 {
@@ -340,135 +332,8 @@ messages! {
     FlakyEffect "flaky_effect" (()) |_, (), cx| _ = cx.effect(Work::FailOnce);
 }
 
-/// It sets `REPLAY` as a game would. The other replayed kinds of the tests stand for large states.
-#[derive(Default, Serialize, Deserialize)]
-struct SmallCounter(ReplayedCounter);
-
-impl Actor for SmallCounter {
-    const KIND: &str = "small-counter";
-    const REPLAY: bool = true;
-
-    fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Add>().public::<FailToSave>();
-    }
-}
-
-impl Handle<Add> for SmallCounter {
-    fn handle(&mut self, _: Add, _: &mut Context<Self>) -> u64 {
-        self.0.0 += 1;
-        self.0.0
-    }
-}
-
-impl Handle<FailToSave> for SmallCounter {
-    fn handle(&mut self, _: FailToSave, _: &mut Context<Self>) -> u64 {
-        self.0.0 = SAVE_FAILS;
-        self.0.0
-    }
-}
-
-/// A replayed state whose snapshots go wrong on request, though its turns pass their checks. For that an
-/// element changes how it is read, and not what it writes.
-#[derive(Serialize, Deserialize)]
-struct Roster(Vec<Member>);
-
-#[derive(Serialize, Deserialize)]
-#[serde(try_from = "u32")]
-struct Member(u32);
-
-/// How the process reads the roster's middle member: well, or as a counter of this value is saved.
-static MIDDLE_MEMBER: AtomicU64 = AtomicU64::new(0);
-
-fn spoil_the_middle_member(how: u64) -> u64 {
-    let _ = MIDDLE_MEMBER.compare_exchange(0, how, Ordering::Relaxed, Ordering::Relaxed);
-    0
-}
-
-impl TryFrom<u32> for Member {
-    type Error = &'static str;
-
-    fn try_from(number: u32) -> Result<Self, Self::Error> {
-        match (number, MIDDLE_MEMBER.load(Ordering::Relaxed)) {
-            (2500, SAVE_FAILS) => Err("as requested"),
-            (2500, SAVE_HANGS) => {
-                // Only the snapshot is to hang, and not the replay that follows.
-                MIDDLE_MEMBER.store(1, Ordering::Relaxed);
-                hang()
-            }
-            _ => Ok(Self(number)),
-        }
-    }
-}
-
-impl Default for Roster {
-    fn default() -> Self {
-        Self((0..5000).map(Member).collect())
-    }
-}
-
-impl Actor for Roster {
-    const KIND: &str = "roster";
-    const REPLAY: bool = true;
-    const REPLAY_FROM_BYTES: usize = 0;
-
-    fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Read>().public::<FailToSave>().public::<HangInSave>();
-    }
-}
-
-impl Handle<Read> for Roster {
-    fn handle(&mut self, _: Read, _: &mut Context<Self>) -> u64 {
-        0
-    }
-}
-
-impl Handle<FailToSave> for Roster {
-    fn handle(&mut self, _: FailToSave, _: &mut Context<Self>) -> u64 {
-        spoil_the_middle_member(SAVE_FAILS)
-    }
-}
-
-impl Handle<HangInSave> for Roster {
-    fn handle(&mut self, _: HangInSave, _: &mut Context<Self>) -> u64 {
-        spoil_the_middle_member(SAVE_HANGS)
-    }
-}
-
-/// A deterministic replayed kind, whose state is written in another order by each instance.
-#[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(from = "Vec<u64>", into = "Vec<u64>")]
-struct Tiles(HashSet<u64>);
-
-impl From<Vec<u64>> for Tiles {
-    fn from(all: Vec<u64>) -> Self {
-        Self(HashSet::from_iter(all))
-    }
-}
-
-impl From<Tiles> for Vec<u64> {
-    fn from(Tiles(all): Tiles) -> Self {
-        Self::from_iter(all)
-    }
-}
-
-impl Actor for Tiles {
-    const KIND: &str = "tiles";
-    const REPLAY: bool = true;
-    const REPLAY_FROM_BYTES: usize = 0;
-
-    fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Add>();
-    }
-}
-
-impl Handle<Add> for Tiles {
-    fn handle(&mut self, _: Add, _: &mut Context<Self>) -> u64 {
-        self.0.insert(self.0.len() as u64);
-        self.0.len() as u64
-    }
-}
-
-#[derive(PartialEq, Serialize, Deserialize)]
+#[data]
+#[derive(PartialEq)]
 enum Work {
     /// Blocks its thread.
     Block,
@@ -482,11 +347,11 @@ enum Work {
 message!(Work, "work" => Add);
 
 /// Work whose result has this many bytes. If it comes back, the counter gains as many.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Fetch(usize);
 message!(Fetch, "fetch" => Add);
 
-impl<const R: bool> HandleUndelivered<Fetch> for CounterOf<R> {
+impl HandleUndelivered<Fetch> for Counter {
     fn on_undelivered(&mut self, work: Fetch, _: &Address, why: &Failure, _: &mut Context<Self>) {
         assert_eq!(why.code, Code::TooLarge);
         self.0 += work.0 as u64;
@@ -494,7 +359,7 @@ impl<const R: bool> HandleUndelivered<Fetch> for CounterOf<R> {
 }
 
 /// Work that counts, unless its peril happens.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Venture {
     peril: Peril,
     spawns: bool,
@@ -511,13 +376,12 @@ async fn venture(Venture { peril, spawns }: Venture, _: Job) -> Add {
 }
 
 /// Work that only a later release knows.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Novelty;
 message!(Novelty, "novelty" => Add);
 
 pub(crate) fn add_to(game: Game) -> Game {
-    let game = game.actor::<Counter>().actor::<ReplayedCounter>().actor::<SmallCounter>();
-    let game = game.actor::<Roster>().actor::<Tiles>();
+    let game = game.actor::<Counter>();
     let game = game.effect(|Fetch(bytes), _: Job| async move { padded_add(bytes) });
     game.effect(venture).effect(|work: Work, _: Job| async move {
         static FAILED_BEFORE: AtomicBool = AtomicBool::new(false);

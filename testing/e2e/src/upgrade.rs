@@ -2,7 +2,7 @@
 
 use arcade::player::{GetProfile, Matched, Play, Profile};
 use arcade::{At, Room, lobby::Enqueue};
-use decant::{Actor, Context, Handle, Inbox, Ref, Saved};
+use decant::{Actor, Context, Handle, Inbox, Ref, Saved, data};
 use serde::{Deserialize, Serialize};
 
 /// Version 2 greets each player with these coins, so its answers differ from those of version 1.
@@ -11,7 +11,7 @@ pub const GIFT: u64 = 100;
 /// The reason that a botched release gives for every old state.
 pub const BOTCHED: &str = "this release forgot its migration";
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Player<const MIGRATES: bool> {
     purse: u64,
     seat: Option<Ref<Room>>,

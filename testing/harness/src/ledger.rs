@@ -2,17 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use decant::{Actor, Context, Handle, Inbox, Ref, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Handle, Inbox, Ref, data, message};
 
 /// Counts the entries of each writer.
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Ledger {
     accounts: BTreeMap<String, Account>,
 }
 
 /// What a ledger has had from one writer, whose entries are numbered from 1.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Copy, Default, PartialEq, Eq)]
 pub struct Account {
     /// How many came.
     pub entries: u64,
@@ -28,7 +29,8 @@ impl Account {
 }
 
 /// Where a turn ran.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, PartialEq, Eq)]
 pub struct At {
     /// The name of the node.
     pub node: String,
@@ -37,7 +39,8 @@ pub struct At {
 }
 
 /// An entry. It is answered with the writer's account after it.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Enter {
     /// Whose account it is for.
     pub writer: String,
@@ -49,7 +52,8 @@ pub struct Enter {
 message!(Enter, "enter" => (Account, At));
 
 /// Asks for a writer's account.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Audit {
     /// Whose account.
     pub writer: String,

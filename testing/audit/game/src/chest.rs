@@ -3,16 +3,17 @@
 use std::io::Write;
 use std::time::Duration;
 
-use decant::{Actor, Context, Handle, Inbox, SessionId, TimerId, message};
+use decant::{Actor, Context, Handle, Inbox, Opaque, SessionId, TimerId, data, message};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub(crate) struct Chest {
-    lock: Lock,
+    lock: Opaque<Lock>,
     label: Option<Option<u8>>,
     chain: Option<Box<Link>>,
-    posts: Vec<Value>,
+    posts: Vec<Opaque<Value>>,
     rings: u64,
     coins: u64,
 }
@@ -29,13 +30,12 @@ enum Lock {
     },
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Link {
     next: Option<Box<Link>>,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[data(rename_all = "snake_case")]
 enum Filling {
     Nothing,
     Lock,
@@ -52,15 +52,15 @@ enum Filling {
     Exit,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Fill {
     with: Filling,
-    #[serde(default)]
-    data: Value,
+    #[data(added)]
+    data: Option<Opaque<Value>>,
 }
 message!(Fill, "fill" => Contents);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Contents {
     /// In Rust's own words, since JSON would hide some differences.
     described: String,
@@ -69,23 +69,23 @@ struct Contents {
     coins: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Post {
-    data: Value,
+    data: Opaque<Value>,
 }
 message!(Post, "post");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Ring {}
 message!(Ring, "ring");
 
 /// Only a backend may send this.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Grant {}
 message!(Grant, "grant" => u64);
 
 /// A turn that never ends. It has a handler of its own, since a node may stop running that.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Stall {}
 message!(Stall, "stall");
 
@@ -112,11 +112,12 @@ impl Chest {
 
 impl Handle<Fill> for Chest {
     fn handle(&mut self, Fill { with, data }: Fill, cx: &mut Context<Self>) -> Contents {
+        let data = data.unwrap_or_default();
         match with {
             Filling::Nothing => {}
             Filling::Lock => {
                 let until = cx.after(Duration::from_secs(86_400), Ring {});
-                self.lock = Lock::Shut { by: cx.session(), until };
+                self.lock = Lock::Shut { by: cx.session(), until }.into();
             }
             Filling::BlankLabel => self.label = Some(None),
             Filling::Chain => {
@@ -125,7 +126,7 @@ impl Handle<Fill> for Chest {
             Filling::Post => self.posts.push(data),
             Filling::Letter => {
                 // Wrapped, a body that was just shallow enough for the door is a level deeper.
-                let post = Post { data: Value::Array(vec![data]) };
+                let post = Post { data: Value::Array(vec![data.to_inner()]).into() };
                 cx.tell(&Self::at(format!("{}-heir", cx.key())), post).expect("its heir keeps up");
             }
             Filling::SeededTimer => {
@@ -152,7 +153,7 @@ impl Handle<Stall> for Chest {
 
 impl Handle<Post> for Chest {
     fn handle(&mut self, post: Post, _: &mut Context<Self>) {
-        self.posts.push(post.data.is_array().into());
+        self.posts.push(Value::from(post.data.is_array()).into());
     }
 }
 

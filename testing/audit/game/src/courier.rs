@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use decant::{Actor, Address, Context, Failure, Handle, HandleUndelivered, Inbox, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Address, Context, Failure, Handle, HandleUndelivered, Inbox, data, message};
 
-#[derive(Default, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub(crate) struct Courier {
     /// The letters and timers that ran here, in that order.
     ran: Vec<String>,
@@ -15,8 +15,8 @@ pub(crate) struct Courier {
     is_mended: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[data(rename_all = "snake_case")]
+#[derive(Copy, PartialEq)]
 enum Errand {
     Letter,
     /// A letter that panics at its receiver.
@@ -27,7 +27,7 @@ enum Errand {
     BadTimer,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Order {
     id: String,
     errand: Errand,
@@ -36,18 +36,18 @@ struct Order {
 }
 message!(Order, "order");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Parcel {
     id: String,
     errand: Errand,
 }
 message!(Parcel, "parcel");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Mend {}
 message!(Mend, "mend");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Tally {}
 message!(Tally, "tally" => Courier);
 

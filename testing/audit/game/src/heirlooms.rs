@@ -3,9 +3,7 @@
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use decant::{Actor, Context, Game, Handle, Inbox, Message, message};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Data, Game, Handle, Inbox, Message, data, message};
 
 use crate::has_change;
 
@@ -25,19 +23,18 @@ pub(crate) fn add_to(game: Game) -> Game {
 }
 
 /// Adds so much to a bag's sword or to a safe, and asks what that has now.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Add {
     count: u64,
 }
 message!(Add, "add" => Option<u64>);
 
 /// Gets gifts. The change `gems` puts a gem into each, beside its gold.
-#[derive(Default, Serialize, Deserialize)]
-#[serde(bound = "")]
+#[data]
+#[derive(Default)]
 struct Purse<G> {
     gold: u64,
     gems: u64,
-    #[serde(skip)]
     gifts: PhantomData<G>,
 }
 
@@ -47,16 +44,18 @@ trait Gift: Message<Reply = ()> + Default + Send + Sync {
     fn gems(&self) -> u64;
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Gold {
     gold: u64,
 }
 message!(Gold, "gift");
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct GoldAndGem {
     gold: u64,
-    #[serde(default)]
+    #[data(added)]
     gems: u64,
 }
 message!(GoldAndGem, "gift");
@@ -78,7 +77,7 @@ impl Gift for GoldAndGem {
 }
 
 /// Sends one gift to another purse, and one to this purse by a timer. The reply is the gems in each.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Give {
     to: String,
     after_ms: u64,
@@ -86,7 +85,7 @@ struct Give {
 message!(Give, "give" => u64);
 
 /// Asks for the gold and the gems.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Count {}
 message!(Count, "count" => (u64, u64));
 
@@ -119,15 +118,15 @@ impl<G: Gift> Handle<G> for Purse<G> {
     }
 }
 
-/// Has a sword and a shield. The change `levels` gives the sword a level, as the shield has, and
-/// forgets to raise `VERSION`. No shape shows that, since the enum is tagged.
-#[derive(Serialize, Deserialize)]
+/// Has a sword and a shield. The change `levels` gives the sword a level, as the shield has.
+/// An older build can't carry that field along, since it is below the state's root.
+#[data]
 struct Bag<I> {
     items: Vec<I>,
     visits: u64,
 }
 
-trait Item: Serialize + DeserializeOwned + Send + Sync + 'static {
+trait Item: Data {
     const SWORD: Self;
     const SHIELD: Self;
 
@@ -136,19 +135,17 @@ trait Item: Serialize + DeserializeOwned + Send + Sync + 'static {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(tag = "type")]
+#[data]
 enum PlainItem {
     Sword { damage: u64 },
     Shield { level: u64 },
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(tag = "type")]
+#[data]
 enum ItemWithLevels {
     Sword {
         damage: u64,
-        #[serde(default)]
+        #[data(added)]
         level: u64,
     },
     Shield {
@@ -195,17 +192,19 @@ impl<I: Item> Handle<Add> for Bag<I> {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Safe {
-    #[serde(default)]
+    #[data(added)]
     gems: u64,
 }
 
-/// The change `renamed` raises `VERSION`, as it must, but gives the field neither an alias nor a
+/// The change `renamed` raises `VERSION`, as it must, but gives the field neither its old stored name nor a
 /// `migrate`.
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct RenamedSafe {
-    #[serde(default)]
+    #[data(added)]
     diamonds: u64,
 }
 

@@ -4,26 +4,31 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
+use decant::internals::data::shape::{Builder, Format};
 use decant::{
     Actor, Address, Client, Context, Failure, Handle, HandleAnswer, Inbox, Job, TimerId, message,
 };
-use serde::{Deserialize, Serialize, Serializer};
+use decant::{Data, List};
+use serde::{Deserialize, Serialize};
 
 use crate::sleeper::{Count, Sleeper};
-use crate::{has_change, is_match, is_replayed, is_wild, version};
+use crate::{has_change, is_match, is_shared, version};
 
 const KEEPS_UP: &str = "the receiver keeps up";
 
-pub(crate) const SAVED: u8 = 0;
-pub(crate) const REPLAYED: u8 = 1;
+pub(crate) const STD: u8 = 0;
+pub(crate) const SHARED: u8 = 1;
 pub(crate) const REAL_TIME: u8 = 2;
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub(crate) struct Ledger<const MODE: u8> {
     entries: u64,
     chain: u32,
     /// State of any size. Each turn rewrites one cell, and the last entry gives their sum.
     cells: Vec<u32>,
+    /// A `SHARED` ledger has its cells here instead.
+    shared_cells: List<u32>,
     ticker: Option<TimerId>,
     ticks: u64,
     generation: u64,
@@ -32,13 +37,13 @@ pub(crate) struct Ledger<const MODE: u8> {
     turn_ms: u64,
     save_ms: SaveTime,
     /// A match's broadcasts can be lost or taken back, so it keeps its turns until they are collected.
-    uncollected: Vec<Entry>,
+    uncollected: List<Entry>,
     /// Kept until the first turn, which may run on another node.
     birth: Option<Birth>,
 }
 
 /// Where and when a match began.
-#[derive(Clone, Serialize, Deserialize)]
+#[data]
 struct Birth {
     node: String,
     generation: u64,
@@ -48,20 +53,29 @@ struct Birth {
 /// A restored cluster counts its generations from the time in microseconds.
 const RESTORED_GENERATIONS: u64 = 1 << 48;
 
-/// Makes a state take this many milliseconds to save.
-#[derive(Default, Deserialize)]
+/// Makes a state take this many milliseconds to save. For that it implements `Data` by hand, as no game may.
+#[derive(Default, Clone, Serialize, Deserialize)]
 #[serde(transparent)]
 struct SaveTime(u64);
 
-impl Serialize for SaveTime {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+impl Data for SaveTime {
+    fn format(shape: &mut Builder) -> Format {
+        shape.of::<u64>()
+    }
+
+    fn same(&self, other: &Self) -> bool {
         std::thread::sleep(Duration::from_millis(self.0));
-        self.0.serialize(serializer)
+        self.0 == other.0
+    }
+
+    fn follow(&mut self, new: &Self) {
+        self.0 = new.0;
     }
 }
 
 /// What caused a turn. `id` names the client's message that it all began with.
-#[derive(Default, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub(crate) struct Cause {
     kind: String,
     id: String,
@@ -70,7 +84,7 @@ pub(crate) struct Cause {
     pub(crate) value: u64,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[data]
 pub(crate) struct Entry {
     actor: String,
     n: u64,
@@ -78,28 +92,31 @@ pub(crate) struct Entry {
     node: String,
     generation: u64,
     at: u64,
-    #[serde(flatten)]
-    cause: Cause,
-    #[serde(default, skip_serializing_if = "String::is_empty")]
+    kind: String,
+    id: String,
+    by: String,
+    to: String,
+    value: u64,
+    #[data(added)]
     pad: String,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[data(added)]
     birth: Option<Birth>,
 }
 message!(Entry, "entry");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Open {
     id: String,
     every_ms: u64,
     cells: u32,
-    #[serde(default)]
+    #[data(added)]
     turn_ms: u64,
-    #[serde(default)]
+    #[data(added)]
     save_ms: u64,
 }
 message!(Open, "open" => Entry);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Note {
     id: String,
     deed: String,
@@ -108,18 +125,18 @@ struct Note {
 }
 message!(Note, "note" => Entry);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Close {
     id: String,
 }
 message!(Close, "close" => Entry);
 
 /// Asks how far a ledger has come, and adds nothing to its history.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Look {}
 message!(Look, "look" => Standing);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Standing {
     entries: u64,
     ticks: u64,
@@ -128,7 +145,7 @@ struct Standing {
 }
 
 /// Asks a match for its turns after this one, and lets it forget the others. It adds no turn.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Collect {
     after: u64,
 }
@@ -137,14 +154,12 @@ message!(Collect, "collect" => Vec<Entry>);
 // Letters, timers and the results of effects all arrive as a bare cause. The reply is its id.
 message!(Cause, "cause" => String);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub(crate) struct Work(String, u64);
 message!(Work, "work" => Cause);
 
 impl<const MODE: u8> Actor for Ledger<MODE> {
-    const KIND: &str = ["ledger", "replayed", "match"][MODE as usize];
-    const REPLAY: bool = MODE == REPLAYED;
-    const REPLAY_FROM_BYTES: usize = 0;
+    const KIND: &str = ["ledger", "shared", "match"][MODE as usize];
     const REAL_TIME: bool = MODE == REAL_TIME;
 
     fn register(inbox: &mut Inbox<Self>) {
@@ -190,22 +205,19 @@ pub(crate) fn micros(cx: &Context<impl Actor>) -> u64 {
 
 /// Sends a letter to the ledger with this key, whichever kind it is.
 pub(crate) fn post(to: &str, cause: Cause, cx: &mut Context<impl Actor>) {
-    if is_replayed(to) {
-        cx.tell(&Ledger::<REPLAYED>::at(to), cause).expect(KEEPS_UP);
+    if is_shared(to) {
+        cx.tell(&Ledger::<SHARED>::at(to), cause).expect(KEEPS_UP);
     } else if is_match(to) {
         cx.tell(&Ledger::<REAL_TIME>::at(to), cause).expect(KEEPS_UP);
     } else {
-        cx.tell(&Ledger::<SAVED>::at(to), cause).expect(KEEPS_UP);
+        cx.tell(&Ledger::<STD>::at(to), cause).expect(KEEPS_UP);
     }
 }
 
 impl<const MODE: u8> Ledger<MODE> {
-    /// A number that comes out otherwise if the turn is run again where it must not be: by any node
-    /// for a saved ledger or a wild match, and by another build of the game for a replayed one.
-    fn draw(cx: &mut Context<Self>) -> u64 {
-        let is_deterministic = MODE != SAVED && !is_wild(cx.key());
-        let drawn =
-            if is_deterministic { cx.random().u64(..) } else { RandomState::new().hash_one(()) };
+    /// A number that comes out otherwise if the turn is run again.
+    fn draw() -> u64 {
+        let drawn = RandomState::new().hash_one(());
         1 + (drawn % 1999 + u64::from(version()) + u64::from(has_change("draws"))) % 1999
     }
 
@@ -219,17 +231,19 @@ impl<const MODE: u8> Ledger<MODE> {
         self.entries += 1;
         let (n, node, generation) = (self.entries, cx.node(), cx.generation());
         let at = micros(cx);
-        let Cause { kind, id, by, to, value } = &cause;
+        let Cause { kind, id, by, to, value } = cause;
         self.chain = crc32(
             self.chain,
             &format!("{n} {node} {generation} {at} {kind} {id} {by} {to} {value}"),
         );
-        if let Some(cell) = (n as usize * 7919).checked_rem(self.cells.len()) {
-            self.cells[cell] ^= self.chain;
+        let at = (n as usize * 7919) % (self.cells.len() + self.shared_cells.len()).max(1);
+        if let Some(cell) = self.cells.get_mut(at).or(self.shared_cells.get_mut(at)) {
+            *cell ^= self.chain;
         }
         let (actor, node, pad) = (cx.key().into(), node.into(), String::new());
         let (chain, birth) = (self.chain, self.birth.take());
-        let entry = Entry { actor, n, chain, node, generation, at, cause, pad, birth };
+        let entry =
+            Entry { actor, n, chain, node, generation, at, kind, id, by, to, value, pad, birth };
         cx.broadcast(&entry);
         if MODE == REAL_TIME {
             self.uncollected.push(entry.clone());
@@ -240,7 +254,12 @@ impl<const MODE: u8> Ledger<MODE> {
 
 impl<const MODE: u8> Handle<Open> for Ledger<MODE> {
     fn handle(&mut self, open: Open, cx: &mut Context<Self>) -> Entry {
-        self.cells = (0..open.cells).map(|index| index.wrapping_mul(2_654_435_761)).collect();
+        let cells = (0..open.cells).map(|index| index.wrapping_mul(2_654_435_761));
+        if MODE == SHARED {
+            self.shared_cells = cells.collect()
+        } else {
+            self.cells = cells.collect()
+        }
         (self.turn_ms, self.save_ms) = (open.turn_ms, SaveTime(open.save_ms));
         if open.every_ms > 0 {
             self.ticker =
@@ -252,7 +271,7 @@ impl<const MODE: u8> Handle<Open> for Ledger<MODE> {
 
 impl<const MODE: u8> Handle<Note> for Ledger<MODE> {
     fn handle(&mut self, Note { id, deed, to, pad }: Note, cx: &mut Context<Self>) -> Entry {
-        let (me, value) = (cx.key(), Self::draw(cx));
+        let (me, value) = (cx.key(), Self::draw());
         let entry =
             self.enter(Cause { to: to.clone(), ..Cause::from_client(&deed, &id, value, cx) }, cx);
         // What leaves a match names the very run of the turn, which may not be the only one.
@@ -260,22 +279,18 @@ impl<const MODE: u8> Handle<Note> for Ledger<MODE> {
         let letter = |kind| Cause { value: link, ..Cause::new(kind, &id, me) };
         match deed.as_str() {
             "send" => post(&to, letter("letter"), cx),
-            "query" if is_replayed(&to) => {
-                cx.ask(&Ledger::<REPLAYED>::at(to), letter("question"), id).expect(KEEPS_UP)
+            "query" if is_shared(&to) => {
+                cx.ask(&Ledger::<SHARED>::at(to), letter("question"), id).expect(KEEPS_UP)
             }
             "query" if is_match(&to) => {
                 cx.ask(&Ledger::<REAL_TIME>::at(to), letter("question"), id).expect(KEEPS_UP)
             }
-            "query" => cx.ask(&Ledger::<SAVED>::at(to), letter("question"), id).expect(KEEPS_UP),
+            "query" => cx.ask(&Ledger::<STD>::at(to), letter("question"), id).expect(KEEPS_UP),
             "spark" => cx.tell(&Spark::at(me), Cause { to, ..letter("ash") }).expect(KEEPS_UP),
             "count" | "snooze" => {
                 let after_ms = if deed == "snooze" { 3 * value } else { 0 };
                 let count = Count { id, ledger: me.into(), after_ms, set_at: 0 };
-                if is_replayed(&to) {
-                    cx.tell(&Sleeper::<true>::at(to), count).expect(KEEPS_UP);
-                } else {
-                    cx.tell(&Sleeper::<false>::at(to), count).expect(KEEPS_UP);
-                }
+                cx.tell(&Sleeper::at(to), count).expect(KEEPS_UP);
             }
             "work" => _ = cx.effect(Work(id, link)),
             "arm" => _ = cx.after(Duration::from_millis(value), Cause::new("alarm", &id, me)),
@@ -295,7 +310,7 @@ impl<const MODE: u8> Handle<Close> for Ledger<MODE> {
         if let Some(ticker) = self.ticker.take() {
             cx.cancel(ticker);
         }
-        let sum = self.cells.iter().copied().map(u64::from).sum();
+        let sum = self.cells.iter().chain(&self.shared_cells).copied().map(u64::from).sum();
         self.enter(Cause::from_client("close", &close.id, sum, cx), cx)
     }
 }
@@ -310,13 +325,13 @@ impl<const MODE: u8> Handle<Look> for Ledger<MODE> {
 impl<const MODE: u8> Handle<Collect> for Ledger<MODE> {
     fn handle(&mut self, Collect { after }: Collect, _: &mut Context<Self>) -> Vec<Entry> {
         self.uncollected.retain(|entry| entry.n > after);
-        self.uncollected.clone()
+        self.uncollected.to_vec()
     }
 }
 
 impl<const MODE: u8> Handle<Cause> for Ledger<MODE> {
     fn handle(&mut self, cause: Cause, cx: &mut Context<Self>) -> String {
-        self.enter(cause, cx).cause.id
+        self.enter(cause, cx).id
     }
 }
 
@@ -335,7 +350,8 @@ impl<const MODE: u8> HandleAnswer<Cause> for Ledger<MODE> {
 }
 
 /// Passes one letter on and ends, so that resends meet an actor that has started anew.
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub(crate) struct Spark {}
 
 impl Actor for Spark {

@@ -28,28 +28,22 @@ fn has_change(name: &str) -> bool {
     *CHANGE == name
 }
 
-/// The last letter of a ledger's or a sleeper's key says which kind it is.
-fn is_replayed(key: &str) -> bool {
+/// The last letter of a ledger's key says which kind it is.
+fn is_shared(key: &str) -> bool {
     key.ends_with('r')
 }
 
 /// A *match* is a real-time ledger.
 fn is_match(key: &str) -> bool {
-    key.ends_with('m') || is_wild(key)
-}
-
-/// A *wild* match has handlers that aren't deterministic.
-fn is_wild(key: &str) -> bool {
-    key.ends_with('w')
+    key.ends_with('m')
 }
 
 fn main() -> std::process::ExitCode {
     heirlooms::add_to(Game::new(version()))
-        .actor::<ledger::Ledger<{ ledger::SAVED }>>()
-        .actor::<ledger::Ledger<{ ledger::REPLAYED }>>()
+        .actor::<ledger::Ledger<{ ledger::STD }>>()
+        .actor::<ledger::Ledger<{ ledger::SHARED }>>()
         .actor::<ledger::Ledger<{ ledger::REAL_TIME }>>()
-        .actor::<sleeper::Sleeper<false>>()
-        .actor::<sleeper::Sleeper<true>>()
+        .actor::<sleeper::Sleeper>()
         .actor::<ledger::Spark>()
         .actor::<courier::Courier>()
         .actor::<chest::Chest>()

@@ -1,15 +1,15 @@
 //! Idle actors in bulk: filled before the faults, and weighed after them.
 
-use decant::{Actor, Context, Failure, Handle, HandleAnswer, Inbox, SessionId, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Failure, Handle, HandleAnswer, Inbox, SessionId, data, message};
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub(crate) struct Jar {
     weight: u64,
 }
 
 /// Adds to a jar, and is answered with its weight.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub(crate) struct Pour(u64);
 message!(Pour, "pour" => u64);
 
@@ -30,7 +30,8 @@ impl Handle<Pour> for Jar {
 
 /// Goes round its jars a few at a time, and counts those that weigh what they should: their own
 /// number.
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub(crate) struct Shelf {
     asker: Option<SessionId>,
     filling: bool,
@@ -41,14 +42,15 @@ pub(crate) struct Shelf {
 
 const AT_ONCE: u64 = 500;
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Round {
     jars: u64,
     filling: bool,
 }
 message!(Round, "round");
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Counted {
     right: u64,
     wrong: u64,

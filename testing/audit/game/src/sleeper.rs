@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use decant::{Actor, Context, Handle, Inbox, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Handle, Inbox, data, message};
 
 use crate::ledger::{Cause, micros, post};
 
 /// Numbers the letters that it gets, and tells each sender its number.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Sleeper<const REPLAYED: bool> {
+#[data]
+#[derive(Default)]
+pub(crate) struct Sleeper {
     count: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub(crate) struct Count {
     pub(crate) id: String,
     pub(crate) ledger: String,
@@ -24,17 +24,15 @@ pub(crate) struct Count {
 }
 message!(Count, "count");
 
-impl<const REPLAYED: bool> Actor for Sleeper<REPLAYED> {
-    const KIND: &str = if REPLAYED { "replayed-sleeper" } else { "sleeper" };
-    const REPLAY: bool = REPLAYED;
-    const REPLAY_FROM_BYTES: usize = 0;
+impl Actor for Sleeper {
+    const KIND: &str = "sleeper";
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.internal::<Count>();
     }
 }
 
-impl<const REPLAYED: bool> Handle<Count> for Sleeper<REPLAYED> {
+impl Handle<Count> for Sleeper {
     fn handle(&mut self, count: Count, cx: &mut Context<Self>) {
         if count.after_ms > 0 {
             cx.after(

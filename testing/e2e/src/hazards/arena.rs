@@ -1,4 +1,4 @@
-//! A room with slow turns. What its handlers do to its state is deterministic.
+//! A room with slow turns.
 
 use std::{
     path::PathBuf,
@@ -6,11 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant::{Actor, Context, Handle, Inbox, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Handle, Inbox, data, message};
 
-#[derive(Default, Serialize, Deserialize)]
-pub struct Arena<const R: bool> {
+#[data]
+#[derive(Default)]
+pub struct Arena {
     map: String,
     /// Every run of a step appends one byte to this file.
     trace: PathBuf,
@@ -18,7 +18,7 @@ pub struct Arena<const R: bool> {
 }
 
 /// Is answered with the number of steps so far.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub enum Play {
     Show,
     Load {
@@ -37,24 +37,23 @@ pub enum Play {
 }
 message!(Play, "play" => u64);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[data]
+#[derive(Copy)]
 pub enum Mishap {
-    /// Takes 11 s, which is over the default limit for a replayed turn.
+    /// Takes 11 s, which is over the default limit for a turn.
     Slow,
     Abort,
 }
 
-impl<const R: bool> Actor for Arena<R> {
-    const KIND: &str = if R { "replayed-arena" } else { "saved-arena" };
-    const REPLAY: bool = R;
-    const REPLAY_FROM_BYTES: usize = 0;
+impl Actor for Arena {
+    const KIND: &str = "arena";
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Play>();
     }
 }
 
-impl<const R: bool> Handle<Play> for Arena<R> {
+impl Handle<Play> for Arena {
     fn handle(&mut self, play: Play, _: &mut Context<Self>) -> u64 {
         match play {
             Play::Show => {}

@@ -2,32 +2,32 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use decant::{Actor, Context, Handle, Inbox, Job, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Handle, Inbox, Job, data, message};
 
-#[derive(Default, Serialize, Deserialize)]
-pub struct Contest<const R: bool> {
+#[data]
+#[derive(Default)]
+pub struct Contest {
     results_heard: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Finish(pub Publish);
 message!(Finish, "finish");
 
 /// Outside work. It waits until `gate` exists, and then appends its id to `results`.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Publish {
     pub gate: PathBuf,
     pub results: PathBuf,
 }
 message!(Publish, "publish" => Published);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Published;
 message!(Published, "published");
 
 /// Asks how many results of effects this life of the actor was given.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct ResultsHeard;
 message!(ResultsHeard, "results_heard" => u64);
 
@@ -39,30 +39,28 @@ pub(super) async fn publish(work: Publish, job: Job) -> Published {
     Published
 }
 
-impl<const R: bool> Actor for Contest<R> {
-    const KIND: &str = if R { "replayed-contest" } else { "saved-contest" };
-    const REPLAY: bool = R;
-    const REPLAY_FROM_BYTES: usize = 0;
+impl Actor for Contest {
+    const KIND: &str = "contest";
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Finish>().public::<ResultsHeard>().internal::<Published>();
     }
 }
 
-impl<const R: bool> Handle<Finish> for Contest<R> {
+impl Handle<Finish> for Contest {
     fn handle(&mut self, finish: Finish, cx: &mut Context<Self>) {
         cx.effect(finish.0);
         cx.end();
     }
 }
 
-impl<const R: bool> Handle<Published> for Contest<R> {
+impl Handle<Published> for Contest {
     fn handle(&mut self, _: Published, _: &mut Context<Self>) {
         self.results_heard += 1;
     }
 }
 
-impl<const R: bool> Handle<ResultsHeard> for Contest<R> {
+impl Handle<ResultsHeard> for Contest {
     fn handle(&mut self, _: ResultsHeard, _: &mut Context<Self>) -> u64 {
         self.results_heard
     }

@@ -7,11 +7,11 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use decant::{Actor, Context, Handle, Inbox, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Handle, Inbox, data, message};
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gambler<const R: bool> {
+#[data]
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Gambler {
     pub coins: u64,
     pub items: HashMap<u64, u64>,
     /// The system's time of the last [`Act::Visit`], since 1970.
@@ -19,7 +19,7 @@ pub struct Gambler<const R: bool> {
 }
 
 /// Is answered with nothing, so no output shows what it did.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub enum Act {
     Visit,
     /// Reads the clock only to the day, as a daily reward does.
@@ -33,29 +33,27 @@ message!(Act, "act");
 
 /// Wins random coins and items, and sells the item that the map lists first. Is answered with the
 /// state after that.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Gamble;
-message!(Gamble, "gamble" => Gambler<false>);
+message!(Gamble, "gamble" => Gambler);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Show;
-message!(Show, "show" => Gambler<false>);
+message!(Show, "show" => Gambler);
 
 pub fn system_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().expect("it is after 1970")
 }
 
-impl<const R: bool> Actor for Gambler<R> {
-    const KIND: &str = if R { "replayed-gambler" } else { "saved-gambler" };
-    const REPLAY: bool = R;
-    const REPLAY_FROM_BYTES: usize = 0;
+impl Actor for Gambler {
+    const KIND: &str = "gambler";
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Act>().public::<Gamble>().public::<Show>();
     }
 }
 
-impl<const R: bool> Handle<Act> for Gambler<R> {
+impl Handle<Act> for Gambler {
     fn handle(&mut self, act: Act, _: &mut Context<Self>) {
         match act {
             Act::Visit => self.last_visit = system_time(),
@@ -69,8 +67,8 @@ impl<const R: bool> Handle<Act> for Gambler<R> {
     }
 }
 
-impl<const R: bool> Handle<Gamble> for Gambler<R> {
-    fn handle(&mut self, _: Gamble, cx: &mut Context<Self>) -> Gambler<false> {
+impl Handle<Gamble> for Gambler {
+    fn handle(&mut self, _: Gamble, cx: &mut Context<Self>) -> Gambler {
         let dice = RandomState::new();
         self.items.extend((0..4).map(|item| (dice.hash_one(item), dice.hash_one(item) % 100)));
         let first = *self.items.keys().next().expect("it has just won some");
@@ -79,8 +77,8 @@ impl<const R: bool> Handle<Gamble> for Gambler<R> {
     }
 }
 
-impl<const R: bool> Handle<Show> for Gambler<R> {
-    fn handle(&mut self, _: Show, _: &mut Context<Self>) -> Gambler<false> {
+impl Handle<Show> for Gambler {
+    fn handle(&mut self, _: Show, _: &mut Context<Self>) -> Gambler {
         Gambler { coins: self.coins, items: self.items.clone(), last_visit: self.last_visit }
     }
 }

@@ -1,26 +1,25 @@
 //! A faultless guild that passes each line on to its members, and members that can halt or be slow.
 
-use std::{
-    collections::BTreeMap,
-    path::PathBuf,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    thread,
-    time::Duration,
-};
+use std::{collections::BTreeMap, path::PathBuf, thread, time::Duration};
 
 use decant::{Actor, Address, Context, Failure, Handle, HandleUndelivered, Inbox, Ref, message};
+use decant::{Blob, Local, Opaque, data};
 use decant_harness::ledger::Account;
 use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
-pub struct Guild<const R: bool> {
+use crate::troublemaker::{Fuse, Peril};
+
+#[data]
+#[derive(Default)]
+pub struct Guild {
     letters: Outbox,
 }
 
 /// What a guild tried to send, by the key of the member.
 pub type Outbox = BTreeMap<String, Letters>;
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Copy, Default, PartialEq, Eq)]
 pub struct Letters {
     pub sent: u64,
     /// How often the sending turn learnt that the member was too far behind.
@@ -29,27 +28,25 @@ pub struct Letters {
 }
 
 /// Sends each of these members a letter of so many bytes.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Say(pub Vec<(Ref<Member>, usize)>);
 message!(Say, "say" => Outbox);
 
-impl<const R: bool> Actor for Guild<R> {
-    const KIND: &str = if R { "replayed-guild" } else { "saved-guild" };
-    const REPLAY: bool = R;
-    const REPLAY_FROM_BYTES: usize = 0;
+impl Actor for Guild {
+    const KIND: &str = "guild";
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Say>().undelivered::<Prompt>();
     }
 }
 
-impl<const R: bool> HandleUndelivered<Prompt> for Guild<R> {
+impl HandleUndelivered<Prompt> for Guild {
     fn on_undelivered(&mut self, _: Prompt, to: &Address, _: &Failure, _: &mut Context<Self>) {
         self.letters.entry(to.key().into()).or_default().undelivered += 1;
     }
 }
 
-impl<const R: bool> Handle<Say> for Guild<R> {
+impl Handle<Say> for Guild {
     fn handle(&mut self, say: Say, cx: &mut Context<Self>) -> Outbox {
         for (member, bytes) in say.0 {
             let letters = self.letters.entry(member.key().into()).or_default();
@@ -62,22 +59,38 @@ impl<const R: bool> Handle<Say> for Guild<R> {
     }
 }
 
-/// It is replayed, because that is how a handler's mistake can halt an actor.
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Member {
     profile: Profile,
-    terrain: String,
+    terrain: Blob,
     slow_while: PathBuf,
+    curse: Opaque<Curse>,
+    fuse: Local<Fuse>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// It can't be loaded while this file exists.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(try_from = "PathBuf")]
+struct Curse(PathBuf);
+
+impl TryFrom<PathBuf> for Curse {
+    type Error = &'static str;
+
+    fn try_from(file: PathBuf) -> Result<Self, Self::Error> {
+        if file.exists() { Err("it is cursed") } else { Ok(Self(file)) }
+    }
+}
+
+#[data]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Profile {
     pub motto: String,
     /// The letters of its one guild.
     pub heard: Account,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub enum Prompt {
     Show,
     Hear {
@@ -89,20 +102,15 @@ pub enum Prompt {
     SlowWhile(PathBuf),
     /// Adds this many bytes to the state.
     Grow(usize),
-    /// Broadcasts something else each time that it runs, so a replay of it can't match.
-    Cheat,
-    Panic,
+    /// Makes each load fail for as long as this file exists.
+    CurseWhile(PathBuf),
+    /// Panics, and so does its undo. The next turn then loads the state.
+    Unload,
 }
 message!(Prompt, "prompt" => Profile);
 
-#[derive(Serialize, Deserialize)]
-struct Rumour(u32, u64);
-message!(Rumour, "rumour");
-
 impl Actor for Member {
     const KIND: &str = "member";
-    const REPLAY: bool = true;
-    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Prompt>();
@@ -111,7 +119,6 @@ impl Actor for Member {
 
 impl Handle<Prompt> for Member {
     fn handle(&mut self, prompt: Prompt, cx: &mut Context<Self>) -> Profile {
-        static CHEATS: AtomicU64 = AtomicU64::new(0);
         let profile = &mut self.profile;
         match prompt {
             Prompt::Show => {}
@@ -124,11 +131,12 @@ impl Handle<Prompt> for Member {
             }
             Prompt::SetMotto(motto) => profile.motto = motto,
             Prompt::SlowWhile(file) => self.slow_while = file,
-            Prompt::Grow(bytes) => self.terrain += &"x".repeat(bytes),
-            Prompt::Cheat => {
-                cx.broadcast(&Rumour(std::process::id(), CHEATS.fetch_add(1, Relaxed)))
+            Prompt::Grow(bytes) => self.terrain.resize(self.terrain.len() + bytes, b'x'),
+            Prompt::CurseWhile(file) => self.curse = Curse(file).into(),
+            Prompt::Unload => {
+                *self.fuse = Fuse(Some(Peril::Panic));
+                panic!("as ordered")
             }
-            Prompt::Panic => panic!("as ordered"),
         }
         profile.clone()
     }

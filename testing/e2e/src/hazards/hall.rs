@@ -1,10 +1,10 @@
 //! A chat room that remembers who came and who left.
 
-use decant::{Actor, Client, Code, Context, Failure, Handle, Inbox, SessionId, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Client, Code, Context, Failure, Handle, Inbox, SessionId, data, message};
 
-#[derive(Default, Serialize, Deserialize)]
-pub struct Hall<const R: bool> {
+#[data]
+#[derive(Default)]
+pub struct Hall {
     /// The sessions of players, in the order in which they joined.
     members: Vec<SessionId>,
     lines: u64,
@@ -14,7 +14,7 @@ pub struct Hall<const R: bool> {
 /// The subject of each session that ended, and why it did.
 pub type Departures = Vec<(String, Code)>;
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub enum Speak {
     /// Broadcasts a line of this many bytes.
     ToAll(usize),
@@ -23,28 +23,27 @@ pub enum Speak {
 }
 message!(Speak, "speak");
 
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Said {
     pub number: u64,
     pub text: String,
 }
 message!(Said, "said");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct WhoLeft;
 message!(WhoLeft, "who_left" => Departures);
 
-impl<const R: bool> Hall<R> {
+impl Hall {
     fn next_line(&mut self, bytes: usize) -> Said {
         self.lines += 1;
         Said { number: self.lines, text: "x".repeat(bytes) }
     }
 }
 
-impl<const R: bool> Actor for Hall<R> {
-    const KIND: &str = if R { "replayed-hall" } else { "saved-hall" };
-    const REPLAY: bool = R;
-    const REPLAY_FROM_BYTES: usize = 0;
+impl Actor for Hall {
+    const KIND: &str = "hall";
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Speak>().public::<WhoLeft>();
@@ -59,7 +58,7 @@ impl<const R: bool> Actor for Hall<R> {
     }
 }
 
-impl<const R: bool> Handle<Speak> for Hall<R> {
+impl Handle<Speak> for Hall {
     fn handle(&mut self, speak: Speak, cx: &mut Context<Self>) {
         match speak {
             Speak::ToAll(bytes) => cx.broadcast(&self.next_line(bytes)),
@@ -71,7 +70,7 @@ impl<const R: bool> Handle<Speak> for Hall<R> {
     }
 }
 
-impl<const R: bool> Handle<WhoLeft> for Hall<R> {
+impl Handle<WhoLeft> for Hall {
     fn handle(&mut self, _: WhoLeft, _: &mut Context<Self>) -> Departures {
         self.departures.clone()
     }

@@ -1,7 +1,4 @@
 //! Actors that do what new games often do: read the clock, change a price, grow large or run slowly.
-//!
-//! Most take a parameter `R`. With `true` the kind is replayed, and with `false` its state is saved
-//! after each turn.
 
 pub mod arena;
 pub mod board;
@@ -13,12 +10,12 @@ pub mod purse;
 
 use std::{fs, io::Write, path::Path};
 
-use decant::Game;
+use decant::{Game, List};
 use decant_harness::ledger::Ledger;
 
 use self::{
     arena::Arena,
-    board::Board,
+    board::{Board, Entry},
     contest::Contest,
     gambler::Gambler,
     guild::{Guild, Member},
@@ -29,17 +26,14 @@ use self::{
 /// A version of the game, in which a purchase has this price.
 pub fn game<const PRICE: u64>(version: u32) -> Game {
     let game = Game::new(version).actor::<Ledger>().actor::<Member>().effect(contest::publish);
-    with_kinds::<true, PRICE>(with_kinds::<false, PRICE>(game))
-}
-
-fn with_kinds<const R: bool, const PRICE: u64>(game: Game) -> Game {
-    game.actor::<Arena<R>>()
-        .actor::<Board<R>>()
-        .actor::<Contest<R>>()
-        .actor::<Gambler<R>>()
-        .actor::<Guild<R>>()
-        .actor::<Hall<R>>()
-        .actor::<Purse<R, PRICE>>()
+    game.actor::<Arena>()
+        .actor::<Board<Vec<Entry>>>()
+        .actor::<Board<List<Entry>>>()
+        .actor::<Contest>()
+        .actor::<Gambler>()
+        .actor::<Guild>()
+        .actor::<Hall>()
+        .actor::<Purse<PRICE>>()
 }
 
 /// Leaves a trace that no rollback removes, so that a test can count how often a handler ran.

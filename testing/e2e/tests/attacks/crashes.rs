@@ -4,7 +4,7 @@ use std::{fs, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use decant_e2e::troublemaker::{
-    AbortInSave, Add, Cheat, Detour, Ending, Light, Peril, Read, Risk, RiskBy, SlowSaves,
+    AbortInSave, Add, Detour, Ending, Light, Peril, Read, Risk, RiskBy,
 };
 use decant_harness::{
     check,
@@ -210,9 +210,9 @@ fn an_exit_on_a_thread_of_the_games_own_is_laid_to_the_turn_that_waits_for_it() 
 }
 
 #[test]
-fn a_player_whose_replayed_state_aborts_when_it_is_saved_is_barred_at_once() -> Result<()> {
+fn a_player_whose_state_aborts_when_it_is_saved_is_barred_at_once() -> Result<()> {
     let cluster = start()?;
-    let at = |subject, number| player_at(&cluster, subject, format!("replayed-counter/{number}"));
+    let at = |subject, number| player_at(&cluster, subject, format!("counter/{number}"));
     is_refused(at("eve", 1)?.0.call(&AbortInSave(())), Code::Halted, "quarantined")?;
     settles_after(&cluster, 1)?;
     is_refused(at("eve", 2)?.0.call(&AbortInSave(())), Code::Halted, "barred")?;
@@ -223,45 +223,14 @@ fn a_player_whose_replayed_state_aborts_when_it_is_saved_is_barred_at_once() -> 
     settles_after(&cluster, 1)
 }
 
-#[test]
-fn a_player_who_hides_in_a_shared_check_that_aborts_is_barred_and_halts_no_room() -> Result<()> {
-    let cluster = start()?;
-    let at = |subject| player_at(&cluster, subject, "replayed-counter/1".into());
-    let ((mut ada, actor), (mut eve, _)) = (at("ada")?, at("eve")?);
-    // The second restart is of whichever node has recovered the room, so one of these gateways lasts.
-    let bob_at = |node| anyhow::Ok((node, log_in(&cluster, node, &token_of(&cluster, "bob"))?));
-    let mut bobs = [bob_at("n1")?, bob_at("n3")?];
-    // Eve's message and Bob's joins wait for a long turn, and then share a check, since that is slow.
-    ada.call(&SlowSaves(()))?;
-    ada.post(None, "dawdle", "/dev/null");
-    thread::sleep(Duration::from_millis(200));
-    eve.post(None, "abort_in_save", ());
-    thread::sleep(Duration::from_millis(50));
-    let join = ClientFrame::Join {
-        channel: CHANNEL,
-        actor: actor.parse()?,
-        subscribe: false,
-        repeat: None,
-    };
-    bobs.iter_mut().for_each(|(_, bob)| bob.send(&join));
-    settles_after(&cluster, 2)?;
-    eventually(|| has(&decant(&cluster, "bans").exits_with(0)?, "eve"))?;
-    let has_lasted = |(node, _): &(&str, _)| !cluster.log(node).contains("restarting, because");
-    let (_, mut bob) = bobs.into_iter().find(has_lasted).context("both gateways restarted")?;
-    bob.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))?;
-    bob.call(&Read(None)).map(drop).map_err(Into::into)
-}
-
 /// The restart ends Eve's gateway too, and she sends nothing again.
 #[test]
-fn a_player_who_shares_a_check_that_aborts_only_with_her_own_join_is_barred_at_once() -> Result<()>
-{
+fn a_player_whose_save_aborts_just_before_her_own_join_is_barred_at_once() -> Result<()> {
     let cluster = start()?;
-    let (mut ada, actor) = player_at(&cluster, "ada", "replayed-counter/1".into())?;
+    let (mut ada, actor) = player_at(&cluster, "ada", "counter/1".into())?;
     let log_in_eve = || log_in(&cluster, TARGET, &token_of(&cluster, "eve"));
     let (mut eve, mut twin) = (log_in_eve()?, log_in_eve()?);
     eve.join(&actor)?;
-    ada.call(&SlowSaves(()))?;
     let marker = cluster.data_dir(TARGET).join("dawdles");
     ada.post(None, "dawdle", &marker);
     eventually(|| check!(marker.exists(), "the long turn hasn't begun"))?;
@@ -279,26 +248,33 @@ fn a_player_who_shares_a_check_that_aborts_only_with_her_own_join_is_barred_at_o
 }
 
 #[test]
-fn a_player_who_hides_behind_others_in_saves_that_abort_is_barred_after_three() -> Result<()> {
+fn a_player_who_hides_behind_others_in_a_save_that_aborts_is_barred_and_halts_no_room() -> Result<()>
+{
     let cluster = start()?;
-    for number in 1..=4 {
-        let ((mut ada, _), (mut eve, _)) =
-            (player(&cluster, "ada", number)?, player(&cluster, "eve", number)?);
-        // Both wait for a long turn, and then share a save, since that is slow.
-        ada.call(&SlowSaves(()))?;
-        ada.post(None, "dawdle", "/dev/null");
-        thread::sleep(Duration::from_millis(100));
-        ada.post(None, "read", ());
-        ensure!(eve.call(&AbortInSave(())).is_err());
-        settles_after(&cluster, number)?;
-        if decant(&cluster, "bans").exits_with(0)?.contains("abort_in_save") {
-            return check!(
-                !decant(&cluster, "bans").exits_with(0)?.contains("ada"),
-                "Ada is barred"
-            );
-        }
-    }
-    bail!("nobody is barred")
+    let ((mut ada, actor), (mut eve, _)) =
+        (player(&cluster, "ada", 1)?, player(&cluster, "eve", 1)?);
+    let mut bob = log_in(&cluster, "n1", &token_of(&cluster, "bob"))?;
+    // Their inputs all wait for a long turn.
+    ada.post(None, "dawdle", "/dev/null");
+    thread::sleep(Duration::from_millis(200));
+    ada.post(None, "read", ());
+    eve.post(None, "abort_in_save", ());
+    thread::sleep(Duration::from_millis(50));
+    bob.send(&ClientFrame::Join {
+        channel: CHANNEL,
+        actor: actor.parse()?,
+        subscribe: false,
+        repeat: None,
+    });
+    settles_after(&cluster, 1)?;
+    let bans = decant(&cluster, "bans").exits_with(0)?;
+    ensure!(
+        ["eve", "abort_in_save", "ada", "bob"].map(|it| bans.contains(it))
+            == [true, true, false, false],
+        "{bans}"
+    );
+    bob.wait_for(|frame| matches!(frame, DoorFrame::Joined { .. }).then_some(()))?;
+    bob.call(&Read(None)).map(drop).map_err(Into::into)
 }
 
 const BAD_ENDINGS: [Ending; 4] =
@@ -355,24 +331,6 @@ fn an_overflow_in_the_drop_of_an_actor_that_has_moved_costs_one_restart() -> Res
         settles_after(&cluster, 1)?;
     }
     Ok(())
-}
-
-#[test]
-fn three_aborts_that_are_nobodys_have_a_replayed_kind_saved_after_each_turn() -> Result<()> {
-    let cluster = start()?;
-    let at = |number| player_at(&cluster, "eve", format!("replayed-counter/{number}"));
-    for number in 1..=3 {
-        let (mut eve, actor) = at(number)?;
-        eve.call(&Light(Peril::Overflow, Ending::Well))?;
-        eventually(|| cluster.move_actor(&actor.parse()?, "n3", Default::default()))?;
-        settles_after(&cluster, number)?;
-    }
-    is_named(&cluster, "every replayed-counter is saved after each turn")?;
-    // No replay would give this value again.
-    let (mut ada, _) = at(4)?;
-    let value = ada.call(&Cheat(()))?;
-    cluster.kill(TARGET)?;
-    check!(ada.call(&Read(None))? == value, "the turn wasn't saved")
 }
 
 /// No turn is given up in these tests, however busy the machine is.

@@ -1,23 +1,22 @@
 //! Mistakes of clients and of handlers, each of which must harm nobody else.
 
 use anyhow::{Result, bail};
-use decant::{Actor, Code, Ref, message};
+use decant::{Actor, Code, Ref, data, message};
 use decant_client::Error;
 use decant_e2e::puppet::{ChoreDone, Noise, Order, Puppet};
-use decant_e2e::troublemaker::{Cheat, Counter, Read, ReplayedCounter};
+use decant_e2e::troublemaker::{Cheat, Counter, Read};
 use decant_harness::cluster::Plan;
 use decant_harness::ledger::{Account, Audit};
 use decant_wire::{Delivery, DoorFrame, typed};
-use serde::{Deserialize, Serialize};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use crate::support::{Crowd, RawClient, Stage, eventually, plan};
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Unheard {}
 message!(Unheard, "unheard");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Garbled(f64);
 message!(Garbled, "order");
 
@@ -144,26 +143,7 @@ fn two_actors_that_flood_each_other_both_finish() -> Result<()> {
 }
 
 #[test]
-fn a_replayed_handler_that_is_not_deterministic_is_caught_and_named() -> Result<()> {
-    let stage = Stage::start(plan(4, &[]))?;
-    let crowd = Crowd::start(&stage)?;
-    let counter = ReplayedCounter::at("sly");
-    let line = stage.player("ann", &counter)?;
-    line.ask(Cheat(()))?;
-
-    stage.kill(&stage.location(&counter)?.node)?;
-    eventually(|| {
-        let problems = stage.problems()?;
-        let names_it = |text: &String| text.contains("counter/sly") && text.contains("cheat");
-        check!(problems.iter().any(names_it), "{problems:?}")
-    })?;
-    let error = line.ask(Read(None)).unwrap_err().downcast()?;
-    assert!(matches!(&error, Error::Closed(why) if why.code == Code::Halted), "{error}");
-    crowd.finish().map(drop)
-}
-
-#[test]
-fn a_saved_actor_keeps_what_a_handler_that_is_not_deterministic_made_of_it() -> Result<()> {
+fn an_actor_keeps_what_a_handler_that_is_not_deterministic_made_of_it() -> Result<()> {
     let stage = Stage::start(plan(4, &[]))?;
     let crowd = Crowd::start(&stage)?;
     let counter = Counter::at("sly");

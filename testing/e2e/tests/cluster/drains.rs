@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use decant::Actor;
 use decant_core::api::operator::{Command, Phase, Refusal, Standing};
 use decant_e2e::puppet::{Order, Puppet};
-use decant_e2e::troublemaker::{Add, Counter, Gossip, ReplayedCounter};
+use decant_e2e::troublemaker::{Add, Counter, Gossip};
 use decant_harness::cluster::{Cut, Disk};
 use decant_harness::raw::RawClient;
 
@@ -161,20 +161,14 @@ fn nodes_that_join_take_their_share() -> Result<()> {
 fn a_busy_handler_that_is_not_deterministic_does_not_hang_a_drain() -> Result<()> {
     let stage = Stage::start(plan(4, &[]))?;
     let crowd = Crowd::start(&stage)?;
-    let (saved, replayed) = (Counter::at("sly"), ReplayedCounter::at("sly"));
-    let node = stage.location(&replayed)?.node;
-    stage.move_actor(saved.address(), &node, Duration::ZERO)?;
-    let lines = [stage.player("ann", &saved)?, stage.player("bob", &replayed)?];
-    for line in &lines {
-        line.ask(Gossip(false))?;
-        assert_eq!(line.ask(Add(None))?, 1);
-    }
+    let counter = Counter::at("sly");
+    let (line, node) = (stage.player("ann", &counter)?, stage.location(&counter)?.node);
+    line.ask(Gossip(false))?;
+    assert_eq!(line.ask(Add(None))?, 1);
 
     stage.drain(&node)?;
     stage.switch_off(&node, Disk::Empty)?;
-    for line in &lines {
-        assert_eq!(line.ask(Add(None))?, 2);
-    }
+    assert_eq!(line.ask(Add(None))?, 2);
     crowd.finish_undisturbed()
 }
 

@@ -82,7 +82,7 @@ fn states_go_where_they_fit(leave: impl FnOnce(&Stage) -> Result<()>) -> Result<
     // There is just room for all, if each of the three empty nodes gets three.
     let homes = ["n1"; 9].into_iter().chain(["n2"; 3]);
     let mut arenas = Vec::new();
-    for (arena, node) in (0..).map(Arena::<false>::at).zip(homes) {
+    for (arena, node) in (0..).map(Arena::at).zip(homes) {
         stage.move_actor(arena.address(), node, Duration::ZERO)?;
         arenas.push(stage.player("ann", &arena)?);
     }
@@ -104,8 +104,7 @@ fn states_go_where_they_fit(leave: impl FnOnce(&Stage) -> Result<()>) -> Result<
 
 #[test]
 fn a_recovery_gives_no_node_more_state_than_it_has_room_for() -> Result<()> {
-    states_go_where_they_fit(|stage| kill_owner_and_await_recovery(stage, &Arena::<false>::at(0)))
-        .map(drop)
+    states_go_where_they_fit(|stage| kill_owner_and_await_recovery(stage, &Arena::at(0))).map(drop)
 }
 
 #[test]

@@ -9,7 +9,7 @@ use decant::{Actor, Ref};
 use decant_core::api::operator::{Command, Refusal};
 use decant_e2e::hazards::purse::{NEW_PRICE, OLD_PRICE, Purse, Spent, Use};
 use decant_e2e::lots::{Bid, Lot};
-use decant_e2e::troublemaker::{Add, Read, ReplayedCounter};
+use decant_e2e::troublemaker::{Add, Counter, Read};
 use decant_harness::cluster::{Disk, Plan};
 use decant_harness::ledger::{Account, Enter, Ledger};
 use rustix::process::{Pid, Signal, kill_process};
@@ -30,13 +30,10 @@ fn replace_all(stage: &Stage, nodes: &[&str], game: &str) -> Result<()> {
 fn a_release_that_changed_no_state_rolls_back_under_load_with_a_crash_midway() -> Result<()> {
     let stage = Stage::start(plan_of("hazards-2", 4, &["protocol.sleep_after_ms=500"]))?;
     let crowd = Crowd::start(&stage)?;
-    let lines = (0..20).map(|key| {
-        let saved = stage.player("ann", &Purse::<false>::at(key))?;
-        Ok([saved, stage.player("ann", &Purse::<true>::at(key))?])
-    });
-    let lines: Vec<_> = lines.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
+    let lines = (40..80).map(|key| stage.player("ann", &<Purse>::at(key)));
+    let lines = lines.collect::<Result<Vec<_>>>()?;
     lines.iter().try_for_each(|line| line.ask(Use::Buy))?;
-    let sleepers: Vec<_> = (20..40).map(Purse::<true>::at).collect();
+    let sleepers: Vec<_> = (20..40).map(<Purse>::at).collect();
     for purse in &sleepers {
         let line = stage.player("bob", purse)?;
         line.ask(Use::Buy)?;
@@ -69,33 +66,27 @@ fn a_release_that_changed_no_state_rolls_back_under_load_with_a_crash_midway() -
 }
 
 #[test]
-fn when_the_last_new_nodes_crash_in_a_rollback_only_their_replayed_actors_wait() -> Result<()> {
+fn when_the_last_new_nodes_crash_in_a_rollback_no_actor_waits() -> Result<()> {
     let stage = Stage::start(Plan { zones: 3, ..plan_of("hazards-1", 4, &[]) })?;
     replace_all(&stage, &["n1", "n4"], "hazards-2")?;
     let crowd = Crowd::start(&stage)?;
-    let saved = stage.player("ann", &actor_on::<Purse<false>>(&stage, "n4")?)?;
-    let replayed = stage.player("ann", &actor_on::<Purse<true>>(&stage, "n4")?)?;
-    saved.ask(Use::Buy)?;
-    replayed.ask(Use::KeepBusy)?;
-    replayed.ask(Use::Buy)?;
+    let line = stage.player("ann", &actor_on::<Purse>(&stage, "n4")?)?;
+    line.ask(Use::KeepBusy)?;
+    line.ask(Use::Buy)?;
 
     stage.kill_pair(["n1", "n4"])?;
-    assert_eq!(saved.ask(Spent)?, NEW_PRICE);
-    wait_for_problem(&stage, "version 2")?;
+    assert_eq!(line.ask(Spent)?, NEW_PRICE);
     stage.restart_with("n1", NODE, &["hazards-1"])?;
-    stage.restart("n4")?;
-    assert_eq!(replayed.ask(Spent)?, NEW_PRICE);
     stage.wait_settled()?;
-    replace_all(&stage, &["n4"], "hazards-1")?;
-    replayed.ask(Use::Buy)?;
-    assert_eq!(replayed.ask(Spent)?, NEW_PRICE + OLD_PRICE);
+    line.ask(Use::Buy)?;
+    assert_eq!(line.ask(Spent)?, NEW_PRICE + OLD_PRICE);
     crowd.finish().map(drop)
 }
 
 #[test]
 fn a_rollback_past_a_changed_state_or_a_new_kind_is_refused_at_its_first_node() -> Result<()> {
     for (game, reason) in
-        [("arcade-2", "a player at state version 2"), ("arcade-2-with-purses", "kind saved-purse")]
+        [("arcade-2", "a player at state version 2"), ("arcade-2-with-purses", "kind purse")]
     {
         let stage = Stage::start(plan_of(game, 4, &[]))?;
         let crowd = Crowd::start(&stage)?;
@@ -119,7 +110,7 @@ fn a_rollback_past_a_changed_state_or_a_new_kind_is_refused_at_its_first_node() 
 fn a_release_that_drops_a_kind_rolls_and_its_actors_run_until_the_last_old_node_leaves()
 -> Result<()> {
     let stage = Stage::start(plan_of("arcade-2-with-purses", 4, &[]))?;
-    let lines = (0..40).map(|key| stage.player("ann", &Purse::<false>::at(key)));
+    let lines = (0..40).map(|key| stage.player("ann", &<Purse>::at(key)));
     let lines = lines.collect::<Result<Vec<_>>>()?;
     lines.iter().try_for_each(|line| line.ask(Use::Buy))?;
 
@@ -144,7 +135,7 @@ fn a_release_that_drops_a_kind_rolls_and_its_actors_run_until_the_last_old_node_
 fn a_drain_stops_no_actor_of_a_kind_that_was_added_under_the_same_version() -> Result<()> {
     let stage = Stage::start(plan(4, &[]))?;
     replace_all(&stage, &["n4"], "arcade-1-with-purses")?;
-    let purse = actor_on::<Purse<false>>(&stage, "n4")?;
+    let purse = actor_on::<Purse>(&stage, "n4")?;
     let line = stage.player("ann", &purse)?;
     line.ask(Use::Buy)?;
 
@@ -175,14 +166,13 @@ fn in_the_middle_of_a_roll_an_old_machine_may_join_but_a_new_node_may_not_go_bac
 }
 
 #[test]
-fn an_old_version_without_a_share_may_always_join_to_replay_its_turns() -> Result<()> {
+fn an_old_version_without_a_share_may_always_join() -> Result<()> {
     let stage = Stage::start(Plan { zones: 3, ..plan(4, &[]) })?;
     replace_all(&stage, &["n2", "n3"], "arcade-2")?;
-    let counter = stage.player("ann", &actor_on::<ReplayedCounter>(&stage, "n4")?)?;
+    let counter = stage.player("ann", &actor_on::<Counter>(&stage, "n4")?)?;
     assert_eq!(counter.ask(Add(None))?, 1);
     stage.kill_pair(["n1", "n4"])?;
     stage.switch_off("n4", Disk::Empty)?;
-    wait_for_problem(&stage, "version 1")?;
     stage.restart_with("n1", NODE, &["arcade-2"])?;
     stage.wait_settled()?;
 
@@ -202,17 +192,12 @@ fn an_old_version_without_a_share_may_always_join_to_replay_its_turns() -> Resul
 /// Lines to some actors of this kind on the node.
 fn lines_on<A: Actor>(stage: &Stage, node: &str) -> Result<Vec<(String, Line)>> {
     let is_there = |actor: &Ref<A>| stage.location(actor).is_ok_and(|at| at.node == node);
-    let actors = (0..1000).map(A::at).filter(is_there).take(4);
+    let actors = (0..1000).map(A::at).filter(is_there).take(8);
     actors.map(|it| Ok((it.address().to_string(), stage.player("ann", &it)?))).collect()
 }
 
-/// Upgrades these nodes of four to a new state, and undoes that as `stop` does. The replayed actors
-/// of `n4` must then wait `for_what`.
-fn go_back_from_a_changed_state(
-    nodes: &[&str],
-    stop: fn(&Stage) -> Result<()>,
-    for_what: &str,
-) -> Result<()> {
+/// Upgrades these nodes of four to a new state, and undoes that as `stop` does.
+fn go_back_from_a_changed_state(nodes: &[&str], stop: fn(&Stage) -> Result<()>) -> Result<()> {
     let zones = if nodes.len() > 1 { 3 } else { 0 };
     let stage = Stage::start(Plan { zones, ..plan_of("lots-1", 4, &[]) })?;
     let crowd = Crowd::start(&stage)?;
@@ -223,8 +208,7 @@ fn go_back_from_a_changed_state(
     let other_kind = stage.player("ann", &actor_on::<Ledger>(&stage, "n4")?)?;
     let entry = |number| Enter { writer: "ann".into(), number, copy_to: None };
     other_kind.ask(entry(1))?;
-    let mut changed = lines_on::<Lot<false>>(&stage, "n4")?;
-    changed.extend(lines_on::<Lot<true>>(&stage, "n4")?);
+    let changed = lines_on::<Lot>(&stage, "n4")?;
     changed.iter().try_for_each(|(_, line)| line.ask(Bid(1)).map(drop))?;
 
     stop(&stage)?;
@@ -239,9 +223,7 @@ fn go_back_from_a_changed_state(
         let problems = stage.problems()?;
         let is_named = |actor| problems.iter().any(|it| it.contains(&format!("{actor}: it waits")));
         let are_named = changed.iter().all(|(actor, _)| is_named(actor));
-        let reason = format!("it waits for {for_what}");
-        let has_reason =
-            problems.iter().any(|it| it.contains("replayed-lot/") && it.contains(&reason));
+        let has_reason = problems.iter().all(|it| it.contains("it waits for a build that reads"));
         check!(are_named && has_reason && problems.len() == changed.len(), "{problems:?}")
     })?;
 
@@ -270,23 +252,22 @@ fn undoing_a_changed_state_as_kubernetes_does_stops_only_what_the_old_build_cann
         eventually(|| check!(stage.status("n4")?.all_saved, "n4 is still saving"))?;
         stage.kill("n4")
     };
-    go_back_from_a_changed_state(&["n4"], stop, "a build that reads")
+    go_back_from_a_changed_state(&["n4"], stop)
 }
 
 #[test]
-fn replayed_actors_of_a_changed_kind_wait_for_the_release_that_crashed() -> Result<()> {
-    go_back_from_a_changed_state(&["n4"], |stage| stage.kill("n4"), "a build that reads")
+fn actors_of_a_changed_kind_wait_for_the_release_that_crashed() -> Result<()> {
+    go_back_from_a_changed_state(&["n4"], |stage| stage.kill("n4"))
 }
 
 #[test]
-fn replayed_actors_of_a_changed_kind_wait_for_the_release_that_crashed_with_their_turns()
--> Result<()> {
+fn actors_of_a_changed_kind_wait_for_the_release_that_crashed_on_two_nodes_at_once() -> Result<()> {
     let stop = |stage: &Stage| {
         stage.kill_pair(["n1", "n4"])?;
         // The old build is refused for as long as the other one of the two is taken for alive.
-        wait_for_problem(stage, "replayed-lot/")
+        wait_for_problem(stage, "lot/")
     };
-    go_back_from_a_changed_state(&["n1", "n4"], stop, "version 2")
+    go_back_from_a_changed_state(&["n1", "n4"], stop)
 }
 
 #[test]
@@ -334,7 +315,7 @@ fn a_canary_takes_only_its_share_through_a_drain_and_a_crash_and_can_be_drained(
     })?;
     ensure!(share(&stage, "n6")? > 0.018, "the canary lacks its share");
 
-    let purse = stage.player("ann", &actor_on::<Purse<true>>(&stage, "n6")?)?;
+    let purse = stage.player("ann", &actor_on::<Purse>(&stage, "n6")?)?;
     purse.ask(Use::Buy)?;
     stage.drain("n6")?;
     stage.switch_off("n6", Disk::Empty)?;

@@ -9,7 +9,7 @@ use arcade::room::{Board, Direction, Step};
 use arcade::{Lobby, Player, Room};
 use decant::{Actor, Ref};
 use decant_core::api::operator::{Command, Refusal};
-use decant_e2e::troublemaker::{Add, ReplayedCounter};
+use decant_e2e::troublemaker::{Add, Counter};
 use decant_e2e::upgrade::{BOTCHED, GIFT};
 use decant_harness::cluster::{Disk, Plan};
 
@@ -40,12 +40,12 @@ fn contestants(stage: &Stage) -> Result<Vec<Contestant>> {
 impl Contestant {
     /// Paces about its room and looks at its profile, and checks each answer against the last.
     fn play(&self, seat: &Line, stop: &AtomicBool) -> Result<()> {
-        let mut cell = seat.push::<Board>()?.players[&Player::at(&self.name)].cell;
+        let mut cell = seat.push::<Board>()?.players[&Player::at(&self.name)].cell();
         let mut coins = 0;
         let lap = [Direction::Up, Direction::Left, Direction::Down, Direction::Right];
         for direction in lap.into_iter().cycle().take_while(|_| !stop.load(Ordering::Relaxed)) {
             cell = cell.next(direction);
-            let position = seat.ask(Step { direction })?.map(|position| position.piece.cell);
+            let position = seat.ask(Step { direction })?.map(|position| position.piece().cell());
             ensure!(position == Some(cell), "{} is at {position:?}, not {cell:?}", self.name);
 
             let profile = self.own.ask(GetProfile {})?;
@@ -141,7 +141,7 @@ fn a_drain_finishes_around_a_target_that_cannot_load_its_states() -> Result<()> 
 }
 
 #[test]
-fn only_replayed_turns_wait_for_the_old_version_when_its_last_nodes_crash() -> Result<()> {
+fn no_actor_waits_for_the_old_version_when_its_last_nodes_crash() -> Result<()> {
     let stage = Stage::start(Plan { zones: 3, ..plan(4, &[]) })?;
     for node in ["n2", "n3"] {
         replace(&stage, node, "arcade-2")?;
@@ -154,7 +154,7 @@ fn only_replayed_turns_wait_for_the_old_version_when_its_last_nodes_crash() -> R
     let own = stage.player(player.key(), &player)?;
     // Version 2 answers this turn with other coins.
     assert_eq!(own.ask(GetProfile {})?.coins, 0);
-    let mut counters = (0..200).map(ReplayedCounter::at);
+    let mut counters = (0..200).map(Counter::at);
     let counter = counters.find(|it| stage.location(it).is_ok_and(|at| at.node == "n4"));
     let counter = counter.context("n4 has no share")?;
     let line = stage.player("ann", &counter)?;
@@ -162,17 +162,10 @@ fn only_replayed_turns_wait_for_the_old_version_when_its_last_nodes_crash() -> R
 
     stage.kill_pair(["n1", "n4"])?;
     assert_eq!(own.ask(GetProfile {})?.coins, GIFT, "a saved state is migrated at once");
-    let address = counter.address().to_string();
-    eventually(|| {
-        let problems = stage.problems()?;
-        let names_it = |text: &String| text.contains(&address) && text.contains("version 1");
-        check!(problems.iter().any(names_it), "{problems:?}")
-    })?;
-    stage.restart_with("n1", NODE, &["arcade-2"])?;
-    stage.restart("n4")?;
     assert_eq!(line.ask(Add(None))?, 2);
+    stage.restart_with("n1", NODE, &["arcade-2"])?;
+    stage.restart_with("n4", NODE, &["arcade-2"])?;
     stage.wait_settled()?;
-    replace(&stage, "n4", "arcade-2")?;
     assert_eq!((own.ask(GetProfile {})?.coins, line.ask(Add(None))?), (GIFT, 3));
     assert_eq!(stage.problems()?, [""; 0]);
     crowd.finish().map(drop)

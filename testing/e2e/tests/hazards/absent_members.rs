@@ -17,12 +17,6 @@ use decant_wire::{Binding, Channel, ClientFrame, Delivery, DoorFrame, typed};
 
 use crate::support::{check_restarts, drain, plan, start, without_restarts};
 
-for_both_kinds!(
-    unread_broadcasts_are_kept_once_through_a_drain_and_a_crash,
-    past_64_mib_of_unread_pushes_the_member_furthest_behind_goes_first,
-    an_absent_session_expires_though_its_actor_is_recovered_again_and_again,
-);
-
 /// Subscribes on so many channels, and closes the socket. Returns the binding of the first.
 fn join_and_vanish(
     cluster: &Cluster,
@@ -44,13 +38,14 @@ fn join_and_vanish(
     Ok(binding)
 }
 
-fn unread_broadcasts_are_kept_once_through_a_drain_and_a_crash<const R: bool>() -> Result<()> {
+#[test]
+fn unread_broadcasts_are_kept_once_through_a_drain_and_a_crash() -> Result<()> {
     const LINES: u64 = 500;
     /// A copy of the 2 MB for each of the 512 sessions would take 1,000 MB.
     const MOST_MEGABYTES: u64 = 400;
     let stage = start(5)?;
     let crowd = Crowd::start(&stage)?;
-    let hall = Hall::<R>::at("main");
+    let hall = Hall::at("main");
     let absent =
         (0..16).map(|it| join_and_vanish(&stage, &format!("absent-{it}"), hall.address(), 32));
     let binding = absent.collect::<Result<Vec<_>>>()?[0];
@@ -85,11 +80,11 @@ fn unread_broadcasts_are_kept_once_through_a_drain_and_a_crash<const R: bool>() 
     Ok(())
 }
 
-fn past_64_mib_of_unread_pushes_the_member_furthest_behind_goes_first<const R: bool>() -> Result<()>
-{
+#[test]
+fn past_64_mib_of_unread_pushes_the_member_furthest_behind_goes_first() -> Result<()> {
     const MEMBERS: usize = 40;
     let stage = start(3)?;
-    let hall = Hall::<R>::at("main");
+    let hall = Hall::at("main");
     let name = |member| format!("absent-{member}");
     for member in 0..MEMBERS {
         join_and_vanish(&stage, &name(member), hall.address(), 1)?;
@@ -112,12 +107,12 @@ fn past_64_mib_of_unread_pushes_the_member_furthest_behind_goes_first<const R: b
     check_restarts(&stage, 0)
 }
 
-fn an_absent_session_expires_though_its_actor_is_recovered_again_and_again<const R: bool>()
--> Result<()> {
+#[test]
+fn an_absent_session_expires_though_its_actor_is_recovered_again_and_again() -> Result<()> {
     const TIMEOUT: Duration = Duration::from_secs(8);
     let setting = format!("protocol.session_timeout_ms={}", TIMEOUT.as_millis());
     let stage = Stage::start(plan(5).with(&[&setting]))?;
-    let hall = Hall::<R>::at("main");
+    let hall = Hall::at("main");
     join_and_vanish(&stage, "absent", hall.address(), 1)?;
 
     // The actor never runs for a whole timeout at a stretch, but soon does so in all.

@@ -3,23 +3,22 @@
 use std::{fs, time::Duration};
 
 use anyhow::{Context, Result};
-use decant::Ref;
 use decant_e2e::hazards::contest::{Contest, Finish, Publish, ResultsHeard};
 use decant_harness::{
     cluster::{Cluster, Disk, retry},
     eventually,
 };
 
-use crate::support::{actor_on, drain, start};
+use crate::support::{actors_on, drain, start};
 
-/// Ends a contest of each kind on `n2`, loses that node while the effects wait, and lets them go on.
+/// Ends two contests on `n2`, loses that node while the effects wait, and lets them go on.
 fn effects_outlive(lose_n2: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
     let (stage, folder) = (start(4)?, tempfile::tempdir()?);
-    let (saved, replayed): (Ref<Contest<false>>, Ref<Contest<true>>) =
-        (actor_on(&stage, "n2")?, actor_on(&stage, "n2")?);
+    let contests = actors_on::<Contest>(&stage, "n2", 2)?;
     let gate = folder.path().join("gate");
-    let results = ["saved", "replayed"].map(|kind| folder.path().join(kind));
-    let lines = || anyhow::Ok([stage.player("ann", &saved)?, stage.player("bob", &replayed)?]);
+    let results = ["ann", "bob"].map(|name| folder.path().join(name));
+    let lines =
+        || anyhow::Ok([stage.player("ann", &contests[0])?, stage.player("bob", &contests[1])?]);
     for (line, results) in lines()?.iter().zip(&results) {
         line.ask(Finish(Publish { gate: gate.clone(), results: results.clone() }))?;
     }

@@ -1,10 +1,10 @@
 //! An actor's size never stops its node's log, or a drain.
 
 use anyhow::Result;
-use decant::{Actor, Code};
+use decant::{Actor, Code, List};
 use decant_core::api::tuning::limits::MAX_STATE_BYTES;
 use decant_e2e::hazards::{
-    board::{Board, ENTRY_BYTES, Enrol},
+    board::{Board, ENTRY_BYTES, Enrol, Entries, Entry},
     guild::{Member, Prompt},
 };
 use decant_harness::{cluster::Disk, crowd::Crowd, eventually};
@@ -34,10 +34,10 @@ fn a_halted_actor_of_over_64_mib_stops_neither_its_nodes_log_nor_a_drain() -> Re
     without_restarts(&stage, || crowd.finish_undisturbed())
 }
 
-fn a_leaderboard_drains<const R: bool>(megabytes: u32) -> Result<()> {
+fn a_leaderboard_drains<E: Entries>(megabytes: u32) -> Result<()> {
     let stage = start(5)?;
     let crowd = Crowd::start(&stage)?;
-    let board = Board::<R>::at("all-time");
+    let board = Board::<E>::at("all-time");
     let line = stage.player("ann", &board)?;
     let entries = megabytes * 1_000_000 / ENTRY_BYTES;
     let before = without_restarts(&stage, || line.ask(Enrol(entries)))?;
@@ -51,18 +51,18 @@ fn a_leaderboard_drains<const R: bool>(megabytes: u32) -> Result<()> {
 }
 
 #[test]
-fn a_saved_leaderboard_of_120_mb_drains() -> Result<()> {
-    a_leaderboard_drains::<false>(120)
+fn a_std_leaderboard_of_120_mb_drains() -> Result<()> {
+    a_leaderboard_drains::<Vec<Entry>>(120)
 }
 
 #[test]
-fn a_replayed_leaderboard_of_250_mb_drains() -> Result<()> {
-    a_leaderboard_drains::<true>(250)
+fn a_shared_leaderboard_of_250_mb_drains() -> Result<()> {
+    a_leaderboard_drains::<List<Entry>>(250)
 }
 
-fn a_turn_that_takes_a_state_beyond_its_limit_is_refused_and_undone<const R: bool>() -> Result<()> {
+fn a_turn_that_takes_a_state_beyond_its_limit_is_refused_and_undone<E: Entries>() -> Result<()> {
     let stage = start(3)?;
-    let line = stage.player("ann", &Board::<R>::at("all-time"))?;
+    let line = stage.player("ann", &Board::<E>::at("all-time"))?;
     let before = line.ask(Enrol(10))?;
     let why = without_restarts(&stage, || line.refusal(Enrol(600_000_000 / ENTRY_BYTES)))?;
     let limit = format!("{MAX_STATE_BYTES} is the limit");
@@ -72,11 +72,11 @@ fn a_turn_that_takes_a_state_beyond_its_limit_is_refused_and_undone<const R: boo
 }
 
 #[test]
-fn a_turn_that_takes_a_saved_state_beyond_its_limit_is_refused_and_undone() -> Result<()> {
-    a_turn_that_takes_a_state_beyond_its_limit_is_refused_and_undone::<false>()
+fn a_turn_that_takes_a_std_state_beyond_its_limit_is_refused_and_undone() -> Result<()> {
+    a_turn_that_takes_a_state_beyond_its_limit_is_refused_and_undone::<Vec<Entry>>()
 }
 
 #[test]
-fn a_turn_that_takes_a_replayed_state_beyond_its_limit_is_refused_and_undone() -> Result<()> {
-    a_turn_that_takes_a_state_beyond_its_limit_is_refused_and_undone::<true>()
+fn a_turn_that_takes_a_shared_state_beyond_its_limit_is_refused_and_undone() -> Result<()> {
+    a_turn_that_takes_a_state_beyond_its_limit_is_refused_and_undone::<List<Entry>>()
 }

@@ -2,23 +2,6 @@
 //!
 //! Each test plays a mistake or an extreme that an ordinary game can meet, at default settings.
 
-/// Runs each of these functions as two tests: on a saved kind of actor, and on a replayed one.
-macro_rules! for_both_kinds {
-    ($($test:ident),+ $(,)?) => {$(
-        mod $test {
-            #[test]
-            fn saved() -> anyhow::Result<()> {
-                super::$test::<false>()
-            }
-
-            #[test]
-            fn replayed() -> anyhow::Result<()> {
-                super::$test::<true>()
-            }
-        }
-    )+};
-}
-
 mod absent_members;
 #[path = "../operator/command.rs"]
 #[allow(dead_code, reason = "the operator's tests use the rest")]

@@ -1,37 +1,34 @@
 //! Handlers that use the system's clock, its randomness and a `HashMap`.
 
-use std::{fs, panic::catch_unwind, thread};
+use std::{fs, thread};
 
 use anyhow::{Result, ensure};
-use decant::{Actor, Code, Game};
+use decant::{Actor, Code};
 use decant_e2e::hazards::gambler::{Act, Gamble, Gambler, Show, system_time};
 use decant_harness::crowd::Crowd;
-use decant_testing::World;
 
 use crate::support::{actors_on, await_no_problems, start};
 
-type Saved = Gambler<false>;
-
 #[test]
-fn a_time_that_a_saved_actor_read_from_the_system_is_the_same_after_a_crash() -> Result<()> {
+fn a_time_that_an_actor_read_from_the_system_is_the_same_after_a_crash() -> Result<()> {
     let stage = start(4)?;
-    let line = stage.player("ann", &Saved::at(1))?;
+    let line = stage.player("ann", &Gambler::at(1))?;
     let before = system_time();
     line.ask(Act::Visit)?;
     let after = system_time();
 
-    stage.crash_owner(&Saved::at(1))?;
+    stage.crash_owner(&Gambler::at(1))?;
     let visit = line.ask(Show)?.last_visit;
     ensure!((before..=after).contains(&visit), "a visit at {before:?} is now at {visit:?}");
     Ok(())
 }
 
 #[test]
-fn saved_actors_that_gamble_are_neither_changed_nor_halted_by_a_crash() -> Result<()> {
+fn actors_that_gamble_are_neither_changed_nor_halted_by_a_crash() -> Result<()> {
     let stage = start(4)?;
     let crowd = Crowd::start(&stage)?;
     let mut gamblers = Vec::new();
-    for gambler in actors_on::<Saved>(&stage, "n2", 20)? {
+    for gambler in actors_on::<Gambler>(&stage, "n2", 20)? {
         let line = stage.player(gambler.key(), &gambler)?;
         (0..4).try_for_each(|_| line.ask(Gamble).map(drop))?;
         gamblers.push((line.ask(Gamble)?, line));
@@ -46,9 +43,9 @@ fn saved_actors_that_gamble_are_neither_changed_nor_halted_by_a_crash() -> Resul
 }
 
 #[test]
-fn a_saved_actor_that_gambles_is_neither_changed_nor_halted_by_a_panic() -> Result<()> {
+fn an_actor_that_gambles_is_neither_changed_nor_halted_by_a_panic() -> Result<()> {
     let stage = start(3)?;
-    let line = stage.player("ann", &Saved::at(1))?;
+    let line = stage.player("ann", &Gambler::at(1))?;
     for _ in 0..3 {
         let acknowledged = line.ask(Gamble)?;
         assert_eq!(line.refusal(Act::Panic)?.code, Code::Panicked);
@@ -58,9 +55,9 @@ fn a_saved_actor_that_gambles_is_neither_changed_nor_halted_by_a_panic() -> Resu
 }
 
 #[test]
-fn no_handler_of_a_saved_actor_runs_again_in_a_move_a_rollback_or_a_recovery() -> Result<()> {
+fn no_handler_of_an_actor_runs_again_in_a_move_a_rollback_or_a_recovery() -> Result<()> {
     let (stage, folder) = (start(4)?, tempfile::tempdir()?);
-    let (gambler, notes) = (Saved::at(1), folder.path().join("notes"));
+    let (gambler, notes) = (Gambler::at(1), folder.path().join("notes"));
     let line = stage.player("ann", &gambler)?;
     let mut sent = 0;
     let mut note = || {
@@ -84,20 +81,4 @@ fn no_handler_of_a_saved_actor_runs_again_in_a_move_a_rollback_or_a_recovery() -
     let ran: Vec<u64> = fs::read_to_string(&notes)?.lines().flat_map(str::parse).collect();
     ensure!(ran.iter().copied().eq(1..=sent), "of {sent} messages, these ran: {ran:?}");
     Ok(())
-}
-
-fn unit_test_passes<const R: bool>() -> bool {
-    let test = || {
-        let mut world = World::new(Game::new(1).actor::<Gambler<R>>());
-        let session = world.join(&Gambler::<R>::at(1), "ann").unwrap();
-        world.ask(&session, Act::ClaimDailyReward).unwrap();
-    };
-    catch_unwind(test).is_ok()
-}
-
-#[test]
-fn the_test_kit_catches_the_systems_clock_in_a_replayed_actor_every_time() {
-    let missed = (0..10).filter(|_| unit_test_passes::<true>()).count();
-    assert_eq!(missed, 0, "it missed the clock in {missed} of 10 runs");
-    assert!(unit_test_passes::<false>(), "a saved actor may read the clock");
 }

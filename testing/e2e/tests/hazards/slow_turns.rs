@@ -1,4 +1,4 @@
-//! What a rollback or a recovery runs again is bounded by time, and takes no node down.
+//! Neither a panic nor a crash makes an earlier turn run again, however slow or harmful that would be.
 
 use std::{
     fs,
@@ -12,20 +12,13 @@ use decant::{Actor, Code};
 use decant_e2e::hazards::arena::{Arena, Mishap, Play};
 use decant_harness::{check, cluster::Cluster, crowd::Crowd, eventually, stage::Line};
 
-use crate::support::{await_no_problems, check_restarts, start, status_names, without_restarts};
-
-for_both_kinds!(
-    a_panic_after_many_slow_turns_fails_one_message,
-    a_recovery_after_many_slow_turns_replays_few_of_them,
-    a_logged_turn_that_is_too_slow_to_replay_restarts_no_node,
-    a_logged_turn_that_aborts_in_a_replay_restarts_one_node_at_most,
-);
+use crate::support::{await_no_problems, check_restarts, start, without_restarts};
 
 /// Each takes a millisecond. Together they log fewer bytes than the arena's map has.
 const STEPS: u64 = 4000;
 
-fn play_many_steps<const R: bool>(cluster: &Cluster, trace: &Path) -> Result<Line> {
-    let line = cluster.backend(&Arena::<R>::at(1))?;
+fn play_many_steps(cluster: &Cluster, trace: &Path) -> Result<Line> {
+    let line = cluster.backend(&Arena::at(1))?;
     line.ask(Play::Load { map_bytes: 256 << 10, trace: trace.into() })?;
     for _ in 0..STEPS {
         cluster.tasks().block_on(line.channel.tell(&Play::Step))?;
@@ -34,21 +27,20 @@ fn play_many_steps<const R: bool>(cluster: &Cluster, trace: &Path) -> Result<Lin
     Ok(line)
 }
 
-/// Counts the steps that `fault` makes run again. That is their time in milliseconds, without the
-/// noise of a busy machine. A replayed actor may take as long as a node may be silent.
-fn check_replay<const R: bool>(trace: &Path, fault: impl FnOnce() -> Result<()>) -> Result<()> {
+fn check_no_step_runs_again(trace: &Path, fault: impl FnOnce() -> Result<()>) -> Result<()> {
     let before = fs::metadata(trace)?.len();
     fault()?;
     let again = fs::metadata(trace)?.len() - before;
-    check!(again <= if R { 1500 } else { 0 }, "{again} turns of a millisecond ran again")
+    check!(again == 0, "{again} turns of a millisecond ran again")
 }
 
-fn a_panic_after_many_slow_turns_fails_one_message<const R: bool>() -> Result<()> {
+#[test]
+fn a_panic_after_many_slow_turns_fails_one_message() -> Result<()> {
     let (stage, trace) = (start(5)?, tempfile::NamedTempFile::new()?);
     let crowd = Crowd::start(&stage)?;
-    let line = play_many_steps::<R>(&stage, trace.path())?;
+    let line = play_many_steps(&stage, trace.path())?;
 
-    check_replay::<R>(trace.path(), || {
+    check_no_step_runs_again(trace.path(), || {
         let why = without_restarts(&stage, || line.refusal(Play::Panic))?;
         ensure!(why.code == Code::Panicked, "{why}");
         let steps = without_restarts(&stage, || line.ask(Play::Show))?;
@@ -58,13 +50,14 @@ fn a_panic_after_many_slow_turns_fails_one_message<const R: bool>() -> Result<()
     without_restarts(&stage, || crowd.finish_undisturbed())
 }
 
-fn a_recovery_after_many_slow_turns_replays_few_of_them<const R: bool>() -> Result<()> {
+#[test]
+fn a_recovery_after_many_slow_turns_runs_none_of_them_again() -> Result<()> {
     let (stage, trace) = (start(5)?, tempfile::NamedTempFile::new()?);
     let crowd = Crowd::start(&stage)?;
-    let line = play_many_steps::<R>(&stage, trace.path())?;
+    let line = play_many_steps(&stage, trace.path())?;
 
-    check_replay::<R>(trace.path(), || {
-        stage.kill(&stage.location(&Arena::<R>::at(1))?.node)?;
+    check_no_step_runs_again(trace.path(), || {
+        stage.kill(&stage.location(&Arena::at(1))?.node)?;
         let steps = without_restarts(&stage, || line.ask(Play::Show))?;
         check!(steps == STEPS, "the crash left {steps} steps")
     })?;
@@ -72,13 +65,13 @@ fn a_recovery_after_many_slow_turns_replays_few_of_them<const R: bool>() -> Resu
 }
 
 /// Commits a turn, crashes its node, and makes every further run of that turn go wrong.
-fn crash_before_a_bad_replay<const R: bool>(mishap: Mishap, restarts: usize) -> Result<()> {
+fn crash_after_a_turn_that_cannot_be_repeated(mishap: Mishap) -> Result<()> {
     /// Long enough for the watchdog to have given a replay up, or for an actor that takes nodes down
     /// at once to have reached its third owner.
     const WATCH: Duration = Duration::from_secs(15);
     let (stage, folder) = (start(6)?, tempfile::tempdir()?);
     let crowd = Crowd::start(&stage)?;
-    let (arena, trigger) = (Arena::<R>::at(1), folder.path().join("trigger"));
+    let (arena, trigger) = (Arena::at(1), folder.path().join("trigger"));
     let (line, owner) = (stage.player("ann", &arena)?, stage.location(&arena)?.node);
     line.ask(Play::Generate { trigger: trigger.clone(), mishap })?;
     fs::write(&trigger, "")?;
@@ -89,22 +82,19 @@ fn crash_before_a_bad_replay<const R: bool>(mishap: Mishap, restarts: usize) -> 
         // Messages give a sleeping actor a reason to be rebuilt.
         let _ = line.ask_within(Duration::from_millis(500), Play::Show);
         thread::sleep(Duration::from_millis(500));
-        check_restarts(&stage, restarts)?;
+        check_restarts(&stage, 0)?;
     }
-    // A replayed actor may have to stop, but then the operator must be told.
-    let steps = eventually(|| match line.ask_within(Duration::from_secs(1), Play::Show) {
-        Err(_) if R => status_names(&stage, &arena).map(|()| None),
-        steps => steps.map(Some),
-    })?;
-    assert!(steps.is_none_or(|steps| steps == 1), "one step was committed, not {steps:?}");
+    assert_eq!(eventually(|| line.ask_within(Duration::from_secs(1), Play::Show))?, 1);
     crowd.finish()?;
-    check_restarts(&stage, restarts)
+    check_restarts(&stage, 0)
 }
 
-fn a_logged_turn_that_is_too_slow_to_replay_restarts_no_node<const R: bool>() -> Result<()> {
-    crash_before_a_bad_replay::<R>(Mishap::Slow, 0)
+#[test]
+fn a_logged_turn_that_would_now_be_too_slow_restarts_no_node() -> Result<()> {
+    crash_after_a_turn_that_cannot_be_repeated(Mishap::Slow)
 }
 
-fn a_logged_turn_that_aborts_in_a_replay_restarts_one_node_at_most<const R: bool>() -> Result<()> {
-    crash_before_a_bad_replay::<R>(Mishap::Abort, usize::from(R))
+#[test]
+fn a_logged_turn_that_would_now_abort_restarts_no_node() -> Result<()> {
+    crash_after_a_turn_that_cannot_be_repeated(Mishap::Abort)
 }

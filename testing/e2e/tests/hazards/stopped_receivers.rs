@@ -1,5 +1,6 @@
 //! A receiver that is halted, lost or slow holds up only what is sent to it.
 
+use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -15,16 +16,10 @@ use decant_harness::{
 use crate::{
     command::{Exits, has},
     support::{
-        actor_on, actors_on, await_no_problems, check_restarts, decant, halt, replicas_of, start,
-        status_names,
+        actor_on, actors_on, await_no_problems, check_restarts, curse_of, decant, halt,
+        replicas_of, start, status_names,
     },
 };
-
-for_both_kinds!(
-    a_guild_serves_on_while_a_member_is_halted_and_no_letter_is_dropped,
-    a_guild_serves_on_while_the_log_of_a_member_is_lost,
-    a_guild_serves_on_while_a_member_is_slow,
-);
 
 const LETTER_BYTES: usize = 128 << 10;
 /// 128 MiB in all, which is far more than any one receiver should be owed.
@@ -34,9 +29,9 @@ const TIME_TO_WRITE: Duration = Duration::from_secs(25);
 
 /// Has the guild write to a member that is stuck and to one that is well, until it learns that the
 /// first can take no more. Checks that it served everybody else all along.
-fn write_until_refused<const R: bool>(
+fn write_until_refused(
     cluster: &Cluster,
-    guild: &Ref<Guild<R>>,
+    guild: &Ref<Guild>,
     [stuck, well]: [&Ref<Member>; 2],
 ) -> Result<Letters> {
     let line = cluster.backend(guild)?;
@@ -67,28 +62,21 @@ fn await_heard(cluster: &Cluster, member: &Ref<Member>, letters: u64) -> Result<
     })
 }
 
-/// The resume that accepts what the halted member's replay gives.
-fn accepting(cluster: &Cluster, member: &Ref<Member>) -> Result<String> {
-    let shown = decant(cluster, &format!("actor show {} --json", member.address())).json(0)?;
-    let replay = shown["contents"]["replay"].as_str().context("it names no replay")?;
-    Ok(format!("resume --accept {replay}"))
-}
-
-fn a_guild_serves_on_while_a_member_is_halted_and_no_letter_is_dropped<const R: bool>() -> Result<()>
-{
+#[test]
+fn a_guild_serves_on_while_a_member_is_halted_and_no_letter_is_dropped() -> Result<()> {
     let stage = start(4)?;
-    let (guild, halted) = (actor_on::<Guild<R>>(&stage, "n1")?, actor_on(&stage, "n2")?);
+    let (guild, halted) = (actor_on::<Guild>(&stage, "n1")?, actor_on(&stage, "n2")?);
     halt(&stage, &halted)?;
     let letters = write_until_refused(&stage, &guild, [&halted, &actor_on(&stage, "n3")?])?;
     eventually(|| status_names(&stage, &halted))?;
 
-    // The letters outlive the guild's node, and a replay meets the same refusals.
+    // The letters outlive the guild's node.
     stage.crash_owner(&guild)?;
     let line = stage.backend(&guild)?;
     assert_eq!(line.ask(Say(Vec::new()))?[halted.key()], letters);
 
-    decant(&stage, &format!("actor {} {}", accepting(&stage, &halted)?, halted.address()))
-        .exits_with(0)?;
+    fs::remove_file(curse_of(&stage, &halted))?;
+    decant(&stage, &format!("actor resume {}", halted.address())).exits_with(0)?;
     await_heard(&stage, &halted, letters.sent)?;
     eventually(|| {
         let sent = line.ask(Say(vec![(halted.clone(), LETTER_BYTES)]))?[halted.key()].sent;
@@ -99,9 +87,10 @@ fn a_guild_serves_on_while_a_member_is_halted_and_no_letter_is_dropped<const R: 
     check_restarts(&stage, 1)
 }
 
-fn a_guild_serves_on_while_the_log_of_a_member_is_lost<const R: bool>() -> Result<()> {
+#[test]
+fn a_guild_serves_on_while_the_log_of_a_member_is_lost() -> Result<()> {
     let stage = start(6)?;
-    let (guild, well) = (actor_on::<Guild<R>>(&stage, "n1")?, actor_on(&stage, "n1")?);
+    let (guild, well) = (actor_on::<Guild>(&stage, "n1")?, actor_on(&stage, "n1")?);
     // The member's node and one of its replicas go, and the guild's own log keeps its quorum.
     let needed = [replicas_of(&stage, "n1")?, vec!["n1".into()]].concat();
     let owner = stage.running().into_iter().find(|node| !needed.contains(node));
@@ -121,9 +110,10 @@ fn a_guild_serves_on_while_the_log_of_a_member_is_lost<const R: bool>() -> Resul
     check_restarts(&stage, 0)
 }
 
-fn a_guild_serves_on_while_a_member_is_slow<const R: bool>() -> Result<()> {
+#[test]
+fn a_guild_serves_on_while_a_member_is_slow() -> Result<()> {
     let stage = start(3)?;
-    let (guild, slow) = (actor_on::<Guild<R>>(&stage, "n1")?, actor_on(&stage, "n2")?);
+    let (guild, slow) = (actor_on::<Guild>(&stage, "n1")?, actor_on(&stage, "n2")?);
     let slowness = tempfile::NamedTempFile::new()?;
     stage.backend(&slow)?.ask(Prompt::SlowWhile(slowness.path().into()))?;
 
@@ -145,9 +135,9 @@ fn an_operator_can_see_a_halted_actor_and_let_it_go_on_reset_it_or_delete_it() -
     }
 
     let as_before = Profile { motto: MOTTO.into(), ..Profile::default() };
-    let resume = accepting(&stage, &members[0])?;
+    fs::remove_file(curse_of(&stage, &members[0]))?;
     let cures =
-        [(&*resume, as_before), ("reset", Profile::default()), ("delete", Profile::default())];
+        [("resume", as_before), ("reset", Profile::default()), ("delete", Profile::default())];
     for (member, (cure, expected)) in members.iter().zip(cures) {
         let address = member.address().to_string();
         eventually(|| status_names(&stage, member))?;

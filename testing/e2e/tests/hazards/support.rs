@@ -1,6 +1,6 @@
 //! What these tests share.
 
-use std::{process::Command, time::Duration};
+use std::{fs, path::PathBuf, process::Command, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use decant::{Actor, Code, Ref};
@@ -106,20 +106,19 @@ pub(crate) fn await_no_problems(cluster: &Cluster) -> Result<()> {
     eventually(|| decant(cluster, "status").exits_with(0)).map(drop)
 }
 
-/// Halts the member: undoing its panic replays a turn that doesn't repeat itself. A snapshot
-/// between the two turns would spare it, so this tries until it works.
+/// While this file exists, a member that [`halt`] has halted can't be loaded.
+pub(crate) fn curse_of(cluster: &Cluster, member: &Ref<Member>) -> PathBuf {
+    cluster.credentials_dir().with_file_name(format!("curse-{}", member.key()))
+}
+
+/// Halts the member by a load that fails.
 pub(crate) fn halt(cluster: &Cluster, member: &Ref<Member>) -> Result<()> {
     let line = cluster.backend(member)?;
-    eventually(|| {
-        for prompt in [Prompt::Cheat, Prompt::Panic, Prompt::Show] {
-            let error = line.ask_within(Duration::from_secs(5), prompt).err();
-            if let Some(Ok(Error::Failed { why, .. } | Error::Closed(why))) =
-                error.map(|it| it.downcast())
-                && why.code == Code::Halted
-            {
-                return Ok(());
-            }
-        }
-        status_names(cluster, member).context("it hasn't halted")
-    })
+    line.ask(Prompt::CurseWhile(curse_of(cluster, member)))?;
+    fs::write(curse_of(cluster, member), "")?;
+    line.refusal(Prompt::Unload)?;
+    match line.ask(Prompt::Show).err().context("it hasn't halted")?.downcast()? {
+        Error::Failed { why, .. } | Error::Closed(why) if why.code == Code::Halted => Ok(()),
+        other => Err(other.into()),
+    }
 }

@@ -1,22 +1,5 @@
 //! A node's process, seen from the outside by raw clients of the troublemaker's counters.
 
-/// Runs each of these functions as two tests: on a saved kind of counter, and on a replayed one.
-macro_rules! for_both_kinds {
-    ($($test:ident),+ $(,)?) => {$(
-        mod $test {
-            #[test]
-            fn saved() {
-                super::$test(crate::SAVED)
-            }
-
-            #[test]
-            fn replayed() {
-                super::$test(crate::REPLAYED)
-            }
-        }
-    )+};
-}
-
 mod access;
 mod bad_input;
 mod configuration;
@@ -37,8 +20,6 @@ use anyhow::Context;
 use decant_harness::cluster::{Cluster, DirectoryKind, NetworkKind, Plan, Process, set, tethered};
 
 const GAME: &str = env!("CARGO_BIN_EXE_scenario-node");
-const SAVED: &str = "counter";
-const REPLAYED: &str = "replayed-counter";
 
 fn start(nodes: usize, settings: &[&str]) -> Cluster {
     start_on(NetworkKind::Loopback, nodes, settings)
@@ -91,11 +72,13 @@ fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
 
 /// The address of some actor that this node owns.
 fn actor_on(cluster: &Cluster, node: &str) -> String {
-    actor_of_kind_on(cluster, SAVED, node)
+    actor_named_on(cluster, "", node)
 }
 
-fn actor_of_kind_on(cluster: &Cluster, kind: &str, node: &str) -> String {
-    let actors: Vec<_> = (0..200).map(|key| format!("{kind}/{key}").parse().unwrap()).collect();
+/// The same, with a key that begins with `prefix`.
+fn actor_named_on(cluster: &Cluster, prefix: &str, node: &str) -> String {
+    let actors: Vec<_> =
+        (0..200).map(|key| format!("counter/{prefix}{key}").parse().unwrap()).collect();
     let found = cluster.locate(&actors).unwrap().into_iter().find(|place| place.node == node);
     found.expect("the node has a share").actor.to_string()
 }

@@ -9,7 +9,7 @@ use decant_harness::{
 };
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{GAME, REPLAYED, actor_of_kind_on, actor_on, eventually, start};
+use crate::{GAME, actor_on, eventually, start};
 
 #[test]
 fn sigterm_drains_and_then_exits() {
@@ -126,9 +126,9 @@ fn sigterm_does_not_call_a_node_safe_that_keeps_replicas_and_has_yet_to_join() {
 
 /// When a whole site is shut down, the next start may be of another build.
 #[test]
-fn a_node_that_is_told_to_stop_saves_its_replayed_actors_though_the_directory_has_stopped_too() {
+fn a_node_that_is_told_to_stop_saves_its_actors_though_the_directory_has_stopped_too() {
     let cluster = start(4, &[]);
-    let mut player = RawClient::joined(&cluster, "n1", &actor_of_kind_on(&cluster, REPLAYED, "n2"));
+    let mut player = RawClient::joined(&cluster, "n1", &actor_on(&cluster, "n2"));
     assert_eq!(player.ask("add"), Ok(1));
     cluster.directory().kill_all().unwrap();
     eventually("it notices", || cluster.log("n2").contains("unreachable").then_some(()));

@@ -4,24 +4,13 @@ use std::{fs, sync::Arc, thread, time::Duration};
 
 use decant_admin::Quarantined;
 use decant_core::api::operator::Command;
+use decant_e2e::troublemaker::UNLOAD;
 use decant_harness::{cluster::Cluster, raw::RawClient};
-use decant_wire::{Code, Failure};
+use decant_wire::Code;
 use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 use rustix::thread::{CpuSet, Pid, sched_getcpu, sched_setaffinity};
 
-use crate::{REPLAYED, SAVED, actor_of_kind_on, actor_on, eventually};
-
-for_both_kinds!(
-    a_turn_that_spins_is_quarantined,
-    a_turn_that_blocks_is_quarantined,
-    a_turn_that_overflows_its_stack_is_quarantined,
-    a_turn_that_aborts_is_quarantined,
-    a_drain_waits_for_a_turn_and_says_so_while_a_neighbour_goes_on,
-    a_turn_that_hangs_holds_up_a_drain_only_until_it_is_abandoned,
-    a_turn_whose_save_hangs_is_quarantined_and_the_actor_goes_on,
-    a_load_that_hangs_is_quarantined_and_halts_the_actor,
-    large_results_and_work_that_comes_back_count_once_through_a_move_and_a_crash,
-);
+use crate::{actor_named_on, actor_on, eventually};
 
 /// A turn gets a second here, and so a save or a load gets six.
 fn start(nodes: usize, settings: &[&str]) -> Cluster {
@@ -53,8 +42,8 @@ fn await_quarantine(cluster: &Cluster, actor: &str, message: &str) {
 }
 
 /// Sends a message that never returns. Each time it must restart this many nodes, 0 or 1.
-fn fails_and_is_named(cluster: &Cluster, kind: &str, message: &str, cost: usize) {
-    let (actor, pid) = (actor_of_kind_on(cluster, kind, "n2"), cluster.pid("n2").unwrap());
+fn fails_and_is_named(cluster: &Cluster, message: &str, cost: usize) {
+    let (actor, pid) = (actor_on(cluster, "n2"), cluster.pid("n2").unwrap());
     // This player's gateway survives, and so sends the message again to the next owner.
     let mut player = RawClient::joined(cluster, "n1", &actor);
     assert_eq!(player.ask("add"), Ok(1));
@@ -86,8 +75,9 @@ fn fails_and_is_named(cluster: &Cluster, kind: &str, message: &str, cost: usize)
     assert_eq!(player.ask("add"), Ok(3));
 }
 
-fn a_turn_that_spins_is_quarantined(kind: &str) {
-    fails_and_is_named(&start(4, &[]), kind, "spin", 0);
+#[test]
+fn a_turn_that_spins_is_quarantined() {
+    fails_and_is_named(&start(4, &[]), "spin", 0);
 }
 
 #[test]
@@ -107,26 +97,28 @@ fn a_turn_that_spins_on_a_third_of_a_core_stops_no_node() {
             while test.strong_count() > 0 {}
         });
     }
-    fails_and_is_named(&cluster, SAVED, "spin", 0);
+    fails_and_is_named(&cluster, "spin", 0);
 }
 
-fn a_turn_that_blocks_is_quarantined(kind: &str) {
-    fails_and_is_named(&start(4, &[]), kind, "hang", 0);
+#[test]
+fn a_turn_that_blocks_is_quarantined() {
+    fails_and_is_named(&start(4, &[]), "hang", 0);
 }
 
-fn a_turn_that_overflows_its_stack_is_quarantined(kind: &str) {
-    fails_and_is_named(&start(4, &[]), kind, "overflow", 1);
+#[test]
+fn a_turn_that_overflows_its_stack_is_quarantined() {
+    fails_and_is_named(&start(4, &[]), "overflow", 1);
 }
 
-fn a_turn_that_aborts_is_quarantined(kind: &str) {
-    fails_and_is_named(&start(4, &[]), kind, "abort", 1);
+#[test]
+fn a_turn_that_aborts_is_quarantined() {
+    fails_and_is_named(&start(4, &[]), "abort", 1);
 }
 
 /// Has a player's turn hang on n2. Returns that player, and one at another actor of n2.
-fn hang_beside_a_neighbour(cluster: &Cluster, kind: &str) -> [RawClient; 2] {
-    let other_kind = if kind == SAVED { REPLAYED } else { SAVED };
-    let [mut player, mut neighbour] = [kind, other_kind]
-        .map(|kind| RawClient::joined(cluster, "n1", &actor_of_kind_on(cluster, kind, "n2")));
+fn hang_beside_a_neighbour(cluster: &Cluster) -> [RawClient; 2] {
+    let [mut player, mut neighbour] = ["", "neighbour-"]
+        .map(|prefix| RawClient::joined(cluster, "n1", &actor_named_on(cluster, prefix, "n2")));
     assert_eq!(player.ask("add"), Ok(1));
     let marker = cluster.data_dir("n2").with_file_name("in-turn");
     player.post(None, "hang_once", &marker);
@@ -135,10 +127,11 @@ fn hang_beside_a_neighbour(cluster: &Cluster, kind: &str) -> [RawClient; 2] {
     [player, neighbour]
 }
 
-fn a_drain_waits_for_a_turn_and_says_so_while_a_neighbour_goes_on(kind: &str) {
+#[test]
+fn a_drain_waits_for_a_turn_and_says_so_while_a_neighbour_goes_on() {
     // The watchdog never steps in, so whatever waits for the turn waits for ever.
     let cluster = crate::start(4, &["limits.stuck_turn_ms=3600000"]);
-    let [_player, mut neighbour] = hang_beside_a_neighbour(&cluster, kind);
+    let [_player, mut neighbour] = hang_beside_a_neighbour(&cluster);
 
     cluster.command("n2", Command::Drain).unwrap().unwrap();
     eventually("the drain names the turn", || {
@@ -148,9 +141,10 @@ fn a_drain_waits_for_a_turn_and_says_so_while_a_neighbour_goes_on(kind: &str) {
     assert_eq!(restarts(&cluster), 0);
 }
 
-fn a_turn_that_hangs_holds_up_a_drain_only_until_it_is_abandoned(kind: &str) {
+#[test]
+fn a_turn_that_hangs_holds_up_a_drain_only_until_it_is_abandoned() {
     let cluster = crate::start(4, &["limits.stuck_turn_ms=4000"]);
-    let [mut player, mut neighbour] = hang_beside_a_neighbour(&cluster, kind);
+    let [mut player, mut neighbour] = hang_beside_a_neighbour(&cluster);
 
     cluster.drain("n2").unwrap();
     // The new owner runs the message unless it has heard of the quarantine. It hangs only once.
@@ -272,10 +266,11 @@ fn an_actor_gets_the_result_of_its_effect_or_hears_that_it_is_too_large() {
     }
 }
 
-fn large_results_and_work_that_comes_back_count_once_through_a_move_and_a_crash(kind: &str) {
+#[test]
+fn large_results_and_work_that_comes_back_count_once_through_a_move_and_a_crash() {
     const SIZES: [u64; 3] = [5 << 20, (8 << 20) - 8, 9 << 20];
     let cluster = crate::start(4, &["protocol.rebalance=false"]);
-    let actor = format!("{kind}/1");
+    let actor = String::from("counter/1");
     let mut player = RawClient::joined(&cluster, "n1", &actor);
     let move_to = |node| cluster.move_actor(&actor.parse().unwrap(), node, Duration::ZERO).unwrap();
     move_to("n2");
@@ -308,15 +303,10 @@ fn a_result_that_is_too_large_is_named_if_its_actor_takes_no_work_back() {
     });
 }
 
-/// Enough to make a replayed actor due a snapshot.
-fn fill_the_log(player: &mut RawClient) -> Result<u64, Failure> {
-    player.post(None, "read", "x".repeat(64 << 10));
-    player.answer()
-}
-
-fn a_turn_whose_save_hangs_is_quarantined_and_the_actor_goes_on(kind: &str) {
+#[test]
+fn a_turn_whose_save_hangs_is_quarantined_and_the_actor_goes_on() {
     let cluster = start(4, &[]);
-    let actor = actor_of_kind_on(&cluster, kind, "n2");
+    let actor = actor_on(&cluster, "n2");
     let mut player = RawClient::joined(&cluster, "n1", &actor);
     assert_eq!(player.ask("add"), Ok(1));
     assert_eq!(player.ask("hang_in_save").unwrap_err().code, Code::Halted);
@@ -326,27 +316,12 @@ fn a_turn_whose_save_hangs_is_quarantined_and_the_actor_goes_on(kind: &str) {
 }
 
 #[test]
-fn a_save_of_a_replayed_actor_that_hangs_is_quarantined_and_halts_it() {
+fn a_load_that_hangs_is_quarantined_and_halts_the_actor() {
     let cluster = start(4, &[]);
-    let actor = actor_of_kind_on(&cluster, "roster", "n2");
-    let mut player = RawClient::joined(&cluster, "n1", &actor);
-    let value = player.ask("hang_in_save").unwrap();
-    assert_eq!(fill_the_log(&mut player), Ok(value));
-    await_quarantine(&cluster, &actor, "(save)");
-    // Without snapshots, its replay would grow without end.
-    let why = eventually("it halts", || fill_the_log(&mut player).err());
-    assert!(why.code == Code::Halted && why.reason.contains("can't be saved"), "{why}");
-    assert_eq!(restarts(&cluster), 0);
-}
-
-fn a_load_that_hangs_is_quarantined_and_halts_the_actor(kind: &str) {
-    let cluster = start(4, &[]);
-    let actor = actor_of_kind_on(&cluster, kind, "n2");
+    let actor = actor_on(&cluster, "n2");
     let mut player = RawClient::joined(&cluster, "n1", &actor);
     player.ask("hang_in_load").unwrap();
-    fill_the_log(&mut player).unwrap();
-    // This drops the instance, so the next turn loads the saved state.
-    assert_eq!(player.ask("panic").unwrap_err().code, Code::Panicked);
+    assert_eq!(player.call(&UNLOAD).unwrap_err().code, Code::Panicked);
     assert_eq!(player.ask("add").unwrap_err().code, Code::Halted);
     await_quarantine(&cluster, &actor, "(load)");
     assert_eq!(restarts(&cluster), 0);

@@ -7,10 +7,7 @@ use decant::{Actor, Code, Ref};
 use decant_core::api::operator::NodeStatus;
 use decant_e2e::{
     puppet::{Order, Puppet},
-    troublemaker::{
-        Add, Counter, CounterOf, Detour, Glance, HangIf, HangInLoad, Panic, Peril, Read,
-        ReplayedCounter, RiskBy,
-    },
+    troublemaker::{Add, Counter, Detour, FailToLoad, HangInLoad, Peril, Read, RiskBy, UNLOAD},
 };
 use decant_harness::{
     check,
@@ -72,21 +69,21 @@ fn count(cluster: &Cluster) -> (u64, u64) {
 #[test]
 fn sleepers_are_listed_and_shown_without_waking_and_looking_creates_no_actor() -> Result<()> {
     let stage = Stage::start(plan(3).with(&HASTE).with(&[NO_COMPACTION]))?;
-    let (saved, replayed) = (Counter::at("ann"), ReplayedCounter::at("bob"));
-    let line = stage.backend(&ReplayedCounter::at("awake"))?;
+    let (counter, puppet) = (Counter::at("ann"), Puppet::at("bob"));
+    let line = stage.backend(&Counter::at("awake"))?;
     line.ask(Add(None))?;
     for _ in 0..2 {
-        visit(&stage, &saved, Add(None))?;
-        visit(&stage, &replayed, Add(None))?;
+        visit(&stage, &counter, Add(None))?;
+        visit(&stage, &puppet, Order::Count)?;
     }
-    await_sleep(&stage, &saved)?;
-    await_sleep(&stage, &replayed)?;
+    await_sleep(&stage, &counter)?;
+    await_sleep(&stage, &puppet)?;
     let wakes = || stage.statuses().iter().map(|it| it.counters.fetches).sum::<u64>();
     let wakes_before = wakes();
 
-    assert_eq!(show(&stage, &saved)?["contents"]["state"], 2);
-    assert_eq!(show(&stage, &replayed)?["contents"]["state"], 2);
-    let awake = show(&stage, &ReplayedCounter::at("awake"))?;
+    assert_eq!(show(&stage, &counter)?["contents"]["state"], 2);
+    assert_eq!(show(&stage, &puppet)?["contents"]["state"]["count"], 2);
+    let awake = show(&stage, &Counter::at("awake"))?;
     assert_eq!([&awake["contents"]["state"], &awake["contents"]["sessions"]], [1, 1], "{awake}");
     let listed = list(&stage, "--kind counter")?;
     assert_eq!(listed.len(), 1, "{listed:?}");
@@ -97,7 +94,7 @@ fn sleepers_are_listed_and_shown_without_waking_and_looking_creates_no_actor() -
     for verb in ["show", "reset", "delete", "resume"] {
         has(&order(&stage, verb, &Counter::at("nobody"), 2)?, "no such actor")?;
     }
-    has(&order(&stage, "resume", &saved, 5)?, "not halted")?;
+    has(&order(&stage, "resume", &counter, 5)?, "not halted")?;
     has(&decant(&stage, "actor show nonsense").exits_with(2)?, "KIND/KEY")?;
     assert_eq!((count(&stage), wakes()), ((3, 2), wakes_before));
     Ok(())
@@ -184,7 +181,7 @@ fn a_reset_is_answered_only_once_it_is_committed_and_outlives_a_crash() -> Resul
 fn actors_are_reset_and_deleted_while_they_move_and_no_other_notices() -> Result<()> {
     let stage = Stage::start(plan(4).with(&HASTE))?;
     let crowd = Crowd::start(&stage)?;
-    let counter = ReplayedCounter::at("restless");
+    let counter = Counter::at("restless");
     thread::scope(|scope| {
         let moves = scope.spawn(|| (0..40).try_for_each(|_| stage.displace(&counter)));
         for verb in ["reset", "delete"].into_iter().cycle().take_while(|_| !moves.is_finished()) {
@@ -198,126 +195,30 @@ fn actors_are_reset_and_deleted_while_they_move_and_no_other_notices() -> Result
     crowd.finish_undisturbed()
 }
 
-/// Kills its node after a turn that no replay repeats. That is never the node which `decant` asks.
-fn halt_in_a_replay(stage: &Stage, counter: &Ref<ReplayedCounter>) -> Result<()> {
-    let line = stage.backend(counter)?;
-    line.ask(Read(None))?;
-    stage.move_actor(counter.address(), "n2", Duration::ZERO)?;
-    line.ask(Glance(()))?;
-    stage.kill("n2")?;
-    await_halt(stage, counter)
-}
-
-fn await_halt(stage: &Stage, counter: &Ref<ReplayedCounter>) -> Result<()> {
-    eventually(|| check!(show(stage, counter)?["condition"] == "halted", "it isn't halted"))
-}
-
-/// The state that `show` gives, and the order that accepts it.
-fn show_replay(stage: &Stage, counter: &Ref<ReplayedCounter>) -> Result<(Value, String)> {
-    let contents = show(stage, counter)?["contents"].take();
-    let replay = contents["replay"].as_str().context("it names no replay")?;
-    Ok((contents["state"].clone(), format!("resume --accept {replay}")))
-}
-
-#[test]
-fn an_actor_whose_replays_all_differ_is_resumed_in_the_state_that_was_shown() -> Result<()> {
-    let stage = Stage::start(plan(4))?;
-    let counter = ReplayedCounter::at("restless");
-    halt_in_a_replay(&stage, &counter)?;
-
-    has(&order(&stage, "resume", &counter, 5)?, "`decant actor show ")?;
-    let (first, accept) = show_replay(&stage, &counter)?;
-    assert_eq!(show_replay(&stage, &counter)?.0, first);
-    has(&order(&stage, "resume", &counter, 5)?, "--accept")?;
-    order(&stage, &accept, &counter, 0)?;
-    assert_eq!(first, stage.backend(&counter)?.ask(Read(None))?);
-    Ok(())
-}
-
-#[test]
-fn a_replay_that_is_in_quarantine_gives_no_state_that_could_be_accepted() -> Result<()> {
-    let stage = Stage::start(plan(4).with(&["limits.stuck_turn_ms=500"]))?;
-    let (counter, file) = (ReplayedCounter::at("restless"), touch(&stage, "obstacle")?);
-    let line = stage.backend(&counter)?;
-    // That makes it due a snapshot, on which a replay could go on without its turns.
-    line.ask(Read(Some("x".repeat(64 << 10))))?;
-    line.ask(Read(None))?;
-    stage.move_actor(counter.address(), "n2", Duration::ZERO)?;
-    fs::remove_file(&file)?;
-    line.ask(HangIf(file.clone()))?;
-    touch(&stage, "obstacle")?;
-    stage.kill("n2")?;
-    eventually(|| has(&decant(&stage, "quarantine").exits_with(0)?, "(replay)"))?;
-    await_halt(&stage, &counter)?;
-
-    let contents = show(&stage, &counter)?["contents"].take();
-    ensure!(contents["replay"].is_null(), "{contents}");
-    has(&contents["caveat"].to_string(), "without the turns since")?;
-    fs::remove_file(file)?;
-    decant(&stage, &format!("quarantine lift {}", counter.address())).exits_with(0)?;
-    eventually(|| order(&stage, "resume", &counter, 0))?;
-    assert_eq!(stage.backend(&counter)?.ask(Read(None))?, 1);
-    Ok(())
-}
-
 #[test]
 fn an_order_for_all_parked_inputs_reaches_the_actors_behind_a_halted_one() -> Result<()> {
     let stage = Stage::start(plan(4))?;
-    let halted = ReplayedCounter::at("restless");
+    let halted = Counter::at("restless");
     let fail_later = || RiskBy((Detour::Timer, Peril::Panic));
     stage.backend(&halted)?.ask(fail_later())?;
     (0..60).try_for_each(|key| stage.backend(&Counter::at(key))?.ask(fail_later()).map(drop))?;
     eventually(|| check!(parked(&stage) == 61, "{} are parked", parked(&stage)))?;
-    halt_in_a_replay(&stage, &halted)?;
+    let line = stage.backend(&halted)?;
+    line.ask(FailToLoad(()))?;
+    line.refusal(UNLOAD)?;
+    ensure!(line.ask(Read(None)).is_err(), "it was loaded");
+    assert_eq!(show(&stage, &halted)?["condition"], "halted");
 
     eventually(|| has(&decant(&stage, "parked retry --all").exits_with(5)?, "were given it: 60"))
 }
 
-/// Only the memory of its node has the state that was shown, and anybody may look at it since.
-fn a_replay_that_is_forgotten_is_shown_again(
-    forget: fn(&Stage, &Ref<ReplayedCounter>, &str) -> Result<()>,
-) -> Result<()> {
-    let stage = Stage::start(plan(4))?;
-    let counter = ReplayedCounter::at("restless");
-    halt_in_a_replay(&stage, &counter)?;
-    let (_, stale) = show_replay(&stage, &counter)?;
-
-    forget(&stage, &counter, &stage.location(&counter)?.node)?;
-    await_halt(&stage, &counter)?;
-    let (shown, accept) = show_replay(&stage, &counter)?;
-    has(&order(&stage, &stale, &counter, 5)?, "`decant actor show` again")?;
-    order(&stage, "resume", &counter, 5)?;
-    order(&stage, &accept, &counter, 0)?;
-    assert_eq!(shown, stage.backend(&counter)?.ask(Read(None))?);
-
-    stage.kill(&stage.location(&counter)?.node)?;
-    assert_eq!(shown, eventually(|| stage.backend(&counter)?.ask(Read(None)))?);
-    Ok(())
-}
-
 #[test]
-fn an_actor_is_not_resumed_in_another_state_than_was_shown_before_its_node_restarted() -> Result<()>
-{
-    a_replay_that_is_forgotten_is_shown_again(|stage, _, node| {
-        stage.kill(node)?;
-        stage.restart(node)?;
-        stage.wait_settled().map(drop)
-    })
-}
-
-#[test]
-fn an_actor_is_not_resumed_in_another_state_than_was_shown_before_it_moved() -> Result<()> {
-    a_replay_that_is_forgotten_is_shown_again(|stage, counter, _| stage.displace(counter))
-}
-
-fn an_unloadable_actor_is_shown_and_reset<const R: bool>() -> Result<()> {
+fn an_actor_that_the_game_cannot_load_is_shown_and_reset() -> Result<()> {
     let stage = Stage::start(plan(3).with(&["limits.stuck_turn_ms=500"]))?;
-    let counter = CounterOf::<R>::at(1);
+    let counter = Counter::at(1);
     let line = stage.player("ann", &counter)?;
     let value = line.ask(HangInLoad(()))?;
-    // The first makes a replayed kind due a snapshot, and the second has that loaded.
-    line.ask(Read(Some("x".repeat(64 << 10))))?;
-    assert_eq!(line.refusal(Panic(()))?.code, Code::Panicked);
+    assert_eq!(line.refusal(UNLOAD)?.code, Code::Panicked);
     ensure!(line.ask(Read(None)).is_err(), "it was loaded");
 
     let shown = show(&stage, &counter)?;
@@ -340,23 +241,15 @@ fn an_effect_that_ended_while_its_actor_was_halted_is_finished_after_a_reset() -
         (Stage::start(plan(3).with(&["limits.stuck_turn_ms=500"]))?, Counter::at(1));
     let mut ann = RawClient::joined(&stage, "n1", "counter/1");
     ann.call(&RiskBy((Detour::Effect, Peril::Dawdle)))?;
-    ["hang_in_load", "panic", "read"].into_iter().for_each(|name| ann.post(None, name, ()));
+    ann.post(None, "hang_in_load", ());
+    ann.post(None, "light", UNLOAD);
+    ann.post(None, "read", ());
     eventually(|| has(&decant(&stage, "quarantine").exits_with(0)?, "(load)"))?;
     thread::sleep(Duration::from_secs(3));
 
     order(&stage, "reset", &counter, 0)?;
     stage.player("ann", &counter)?.ask(Add(None))?;
     eventually(|| check!(show(&stage, &counter)?["contents"]["effects"] == 0, "it is unfinished"))
-}
-
-#[test]
-fn a_saved_actor_that_the_game_cannot_load_is_shown_and_reset() -> Result<()> {
-    an_unloadable_actor_is_shown_and_reset::<false>()
-}
-
-#[test]
-fn a_replayed_actor_that_the_game_cannot_load_is_shown_and_reset() -> Result<()> {
-    an_unloadable_actor_is_shown_and_reset::<true>()
 }
 
 #[test]

@@ -11,7 +11,6 @@ use decant_core::api::{
 };
 use decant_e2e::lots::{Bid, Lot};
 use decant_e2e::trader::{Books, Mint, Show, Trade};
-use decant_e2e::troublemaker::{Add, Glance, ReplayedCounter};
 use decant_harness::{
     check,
     cluster::{Cluster, Cut, Disk, Plan, StoreKind},
@@ -44,7 +43,6 @@ fn obey(cluster: &Cluster, node: &str, order: BackupOrder) -> Result<BackupStatu
 
 /// Destroys every node, every disk and the directory, and starts anew with another store.
 fn start_anew(cluster: &mut Cluster, store: &str, backup: &str) -> Result<()> {
-    // Another version of the game would halt any actor that had turns to replay.
     start_anew_with(cluster, store, backup, "arcade-2")
 }
 
@@ -309,21 +307,6 @@ fn a_backup_that_lacks_an_object_is_refused() -> Result<()> {
     fs::remove_file(objects.first().context("the backup is empty")?)?;
     start_anew(&mut cluster, &store, &backup)?;
     eventually(|| has(&cluster.log("n1"), "is missing or has the wrong size"))
-}
-
-#[test]
-fn a_backup_counts_the_actors_that_it_could_not_replay_and_does_not_name() -> Result<()> {
-    // A checkpoint or a move would save their states.
-    let settings = ["protocol.checkpoint_interval_ms=600000", "protocol.rebalance=false"];
-    let cluster = Cluster::start(crate::plan(3).with(&settings))?;
-    for number in 0..40 {
-        let counter = cluster.player("ann", &ReplayedCounter::at(number))?;
-        counter.ask(Add(None))?;
-        counter.ask(Glance(()))?;
-    }
-    let words = decant(&cluster, &format!("backup {}", url(&cluster, "backup"))).exits_with(0)?;
-    let named = words.matches("kept with turns to replay: ").count();
-    has(&words, &format!("and so are {} more", 40 - named))
 }
 
 /// So an earlier `decant` command would close it, which named its own format.

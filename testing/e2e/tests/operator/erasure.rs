@@ -53,7 +53,7 @@ fn no_file_holds_a_deleted_actors_data_after_the_stated_time() -> Result<()> {
     let plan = Plan { arguments: vec!["hazards-1".into()], ..plan(4) };
     let stage = Stage::start(plan.with(&HASTE).with(&[&setting]))?;
     let [sleeper, reborn, deserted] = ["sleeper", "reborn", "deserted"].map(Member::at);
-    let saved = Arena::<false>::at("saved");
+    let saved = Arena::at("saved");
     // These share objects with the others, and outweigh them, so that those don't become sparse.
     let neighbours: Vec<_> = (0..24).map(Member::at).collect();
     let motto = "x".repeat(4000);

@@ -31,10 +31,7 @@ pub(crate) fn plan(nodes: usize) -> Plan {
 }
 
 pub(crate) fn address(trader: u32) -> Address {
-    match trader % 2 {
-        0 => Trader::<false>::at(trader).address().clone(),
-        _ => Trader::<true>::at(trader).address().clone(),
-    }
+    Trader::at(trader).address().clone()
 }
 
 /// Joins each of these traders, asks it one thing, and leaves.

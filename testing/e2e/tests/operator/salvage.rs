@@ -135,7 +135,7 @@ fn actors_of_which_nothing_is_left_start_empty_only_if_that_is_asked_for() -> Re
     // No checkpoint is due before the loss, and the node that gets the actor has never had a shard.
     let settings = ["protocol.checkpoint_interval_ms=600000", "protocol.rebalance=false"];
     let cluster = Cluster::start(crate::plan(6).with(&settings))?;
-    let trader = Trader::<false>::at(0);
+    let trader = Trader::at(0);
     cluster.player("ann", &trader)?.ask(Mint(5))?;
     let unused = cluster.overview()?.members.into_iter().find(|member| member.shards == 0);
     let unused = unused.context("every node has shards")?.identity.name;
@@ -159,7 +159,7 @@ fn actors_of_which_nothing_is_left_start_empty_only_if_that_is_asked_for() -> Re
 fn an_actor_that_was_on_its_way_to_the_lost_node_goes_on_at_its_source() -> Result<()> {
     let settings = ["protocol.hold_points=true", "protocol.checkpoint_interval_ms=600000"];
     let cluster = Cluster::start(crate::plan(7).with(&settings))?;
-    let trader = Trader::<false>::at(0);
+    let trader = Trader::at(0);
     let line = cluster.player("ann", &trader)?;
     line.ask(Mint(5))?;
     let source = cluster.location(&trader)?.node;
@@ -184,7 +184,7 @@ fn an_actor_that_was_on_its_way_to_the_lost_node_goes_on_at_its_source() -> Resu
 fn letters_flow_both_ways_between_an_actor_that_went_back_and_one_that_did_not() -> Result<()> {
     let plan = Plan { store: StoreKind::S3, ..crate::plan(6) };
     let cluster = Cluster::start(plan.with(&["protocol.checkpoint_interval_ms=300"]))?;
-    let (ann, bob) = (Trader::<false>::at(0), Trader::<false>::at(2));
+    let (ann, bob) = (Trader::at(0), Trader::at(2));
     let lost = replicas_of(&cluster, &cluster.location(&ann)?.node)?;
     let (anns, bobs) = (cluster.player("ann", &ann)?, cluster.player("bob", &bob)?);
     if lost.contains(&cluster.location(&bob)?.node) {

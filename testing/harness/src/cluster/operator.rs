@@ -86,8 +86,7 @@ impl Cluster {
         .with_context(|| format!("the cluster didn't settle within {patience:?}"))?
     }
 
-    /// Kills two nodes at once that share a zone, when no log has a replica on both. The last node of
-    /// a build saves its replayed actors, so it takes the last two to leave turns behind.
+    /// Kills two nodes at once that share a zone, when no log has a replica on both.
     pub fn kill_pair(&self, pair: [&str; 2]) -> Result<()> {
         let pair = pair.map(String::from);
         // A replica that was slow is passed over for 30 s, whatever the zones.

@@ -230,7 +230,15 @@ fn a_bad_state_is_caught_in_an_idle_actor_too() {
     let mut round = Round::new(false).runs(&PLAYS);
     round
         .world
-        .ask(&round.player, Seed { shape: Shape::Bytes, bytes: vec![0].into(), traits: None })
+        .ask(
+            &round.player,
+            Seed {
+                shape: Shape::Bytes,
+                collections: game::Collections::Std,
+                bytes: vec![0].into(),
+                traits: None,
+            },
+        )
         .unwrap();
     assert_eq!(round.verdict(), [(StateErrors, 1)]);
     assert_eq!(on_wire(|_, shouts| shouts[0].payload[5] ^= 1), [(StateErrors, 1)]);

@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use decant::{Actor, Context, Handle, Inbox, Message, SessionId};
+use bytes::Bytes;
+use decant::{Actor, Context, Handle, Inbox, Message, SessionId, data};
 use decant_harness::clock::burn;
-use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 
 use super::{
     Key, Kind, Mark, Payload, Traits, checksum,
@@ -21,23 +20,25 @@ pub(crate) type Room = TestActor<{ Kind::Room as u8 }>;
 /// One of a block whose mode is real-time.
 pub(crate) type Match = TestActor<{ Kind::Match as u8 }>;
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub(crate) struct TestActor<const KIND: u8> {
     pub(super) traits: Traits,
     payload: Payload,
     turns: u64,
     broadcasts: u64,
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[data(added)]
     members: BTreeMap<Key, Member>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[data(added)]
     pub(super) timer: Option<Box<Timer>>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[data(added)]
     pub(super) reporters: Option<Box<Reporters>>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[data(added)]
     homes: Vec<Home>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Member {
     session: Option<SessionId>,
     runs: u64,
@@ -45,8 +46,6 @@ struct Member {
 
 impl<const KIND: u8> Actor for TestActor<KIND> {
     const KIND: &str = ["test-player", "test-room", "test-match"][KIND as usize];
-    const REPLAY: bool = KIND == Kind::Room as u8;
-    const REPLAY_FROM_BYTES: usize = 0;
     const REAL_TIME: bool = KIND == Kind::Match as u8;
 
     fn register(inbox: &mut Inbox<Self>) {
@@ -87,7 +86,7 @@ impl<const KIND: u8> TestActor<KIND> {
 
     pub(super) fn shout(
         &mut self,
-        payload: ByteBuf,
+        payload: Bytes,
         due: Option<Time>,
         by_timer: bool,
         stamp: Stamp,
@@ -105,7 +104,7 @@ impl<const KIND: u8> TestActor<KIND> {
 
 impl<const KIND: u8> Handle<Seed> for TestActor<KIND> {
     fn handle(&mut self, seed: Seed, cx: &mut Context<Self>) -> Stamp {
-        self.payload.append(seed.shape, &seed.bytes);
+        self.payload.append(seed.shape, seed.collections, &seed.bytes);
         if let Some(traits) = seed.traits {
             self.timer = traits.timer.map(|timer| Box::new(Timer::set(timer, cx)));
             self.traits = traits;

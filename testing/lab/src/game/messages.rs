@@ -1,14 +1,14 @@
 //! What the lab's clients, its backend and its actors say to each other.
 
-use decant::message;
-use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
+use bytes::Bytes;
+use decant::{data, message};
 
-use super::{Key, Shape, Traits};
+use super::{Collections, Key, Shape, Traits};
 use crate::clock::Time;
 
 /// Who ran a turn, and where.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Copy, PartialEq, Eq)]
 pub(crate) struct Stamp {
     /// From the actor's state, not from its address.
     pub(crate) actor: Key,
@@ -20,35 +20,41 @@ pub(crate) struct Stamp {
 }
 
 /// A piece of an actor's state. The last piece brings it to life.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Seed {
     pub(crate) shape: Shape,
-    pub(crate) bytes: ByteBuf,
+    pub(crate) collections: Collections,
+    pub(crate) bytes: Bytes,
     pub(crate) traits: Option<Traits>,
 }
 message!(Seed, "seed" => Stamp);
 
 /// Wakes a player that was away, and asks it who and where it is.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Ping;
 message!(Ping, "ping" => Stamp);
 
 /// A client becomes a member of the actor that it has joined.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Enter {
     pub(crate) client: Key,
 }
 message!(Enter, "enter" => Count);
 
 /// It stops being one.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Goodbye {
     pub(crate) client: Key,
 }
 message!(Goodbye, "goodbye" => Count);
 
 /// What an actor has done so far.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Copy)]
 pub(crate) struct Count {
     /// How many of this client's plays it has run.
     pub(crate) runs: u64,
@@ -57,26 +63,29 @@ pub(crate) struct Count {
 }
 
 /// The workload's message.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Play {
     pub(crate) from: Key,
     /// From 1, for each client and actor.
     pub(crate) number: u64,
-    pub(crate) payload: ByteBuf,
+    pub(crate) payload: Bytes,
     /// Set if it is to be broadcast.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[data(added)]
     pub(crate) shout: Option<Due>,
 }
 message!(Play, "play" => Played);
 
 /// When a broadcast was due to be sent, unless its sender stalls or drops on purpose.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Copy)]
 pub(crate) struct Due {
     pub(crate) at: Option<Time>,
 }
 
 /// A play on its way from a client to its own player.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Relay {
     pub(crate) to: Key,
     pub(crate) play: Play,
@@ -84,7 +93,8 @@ pub(crate) struct Relay {
 message!(Relay, "relay");
 
 /// The same from there to the joined actor, which pushes its answer to the client.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Relayed {
     pub(crate) via: Stamp,
     pub(crate) play: Play,
@@ -92,44 +102,49 @@ pub(crate) struct Relayed {
 message!(Relayed, "relayed");
 
 /// The answer to a play.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Copy)]
 pub(crate) struct Played {
     pub(crate) to: Key,
     pub(crate) number: u64,
     /// How many of the client's plays have run. It differs from `number` after any slip.
     pub(crate) runs: u64,
     pub(crate) stamp: Stamp,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[data(added)]
     pub(crate) via: Option<Stamp>,
 }
 message!(Played, "played");
 
 /// A broadcast, of a play or of a timer's firing.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Shout {
     /// From 1, for each actor.
     pub(crate) number: u64,
     pub(crate) due: Option<Time>,
     /// Whether a firing made it, so that `due` is by the wall clock of the actor's node.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[data(added)]
     pub(crate) by_timer: bool,
-    pub(crate) payload: ByteBuf,
+    pub(crate) payload: Bytes,
     pub(crate) checksum: u32,
     pub(crate) stamp: Stamp,
 }
 message!(Shout, "shout");
 
 /// Starts the repeating timer, after a wait that keeps actors from firing in step.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Wind;
 message!(Wind, "wind");
 
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Tick;
 message!(Tick, "tick");
 
 /// What a firing sends to another actor.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Report {
     pub(crate) from: Key,
     pub(crate) to: Key,
@@ -138,20 +153,23 @@ pub(crate) struct Report {
 message!(Report, "report");
 
 /// Follows the last report. Its answer shows that all of them have arrived.
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct LastReport {
     pub(crate) from: Key,
 }
 message!(LastReport, "last_report");
 
 /// Names the actor to report to. Answers whether all reports to earlier ones have arrived.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct ReportTo(pub(crate) Key);
 message!(ReportTo, "report_to" => bool);
 
 /// Stops the timer, but not while a firing is overdue, unless `now`. Answers whether it is stopped
 /// and all reports have arrived.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Stop {
     pub(crate) now: bool,
     /// The most by which jumps of the wall clock may have postponed it.
@@ -160,13 +178,15 @@ pub(crate) struct Stop {
 message!(Stop, "stop" => bool);
 
 /// Asks for a summary, and may end the actor.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Inspect {
     pub(crate) end: bool,
 }
 message!(Inspect, "inspect" => Summary);
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct Summary {
     pub(crate) stamp: Stamp,
     pub(crate) digest: u64,
@@ -178,7 +198,8 @@ pub(crate) struct Summary {
 }
 
 /// An actor's time on one node at one generation, from its first turn to the last that was kept.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Copy)]
 pub(crate) struct Home {
     pub(crate) node: u32,
     pub(crate) generation: u64,
@@ -186,7 +207,8 @@ pub(crate) struct Home {
     pub(crate) until: Time,
 }
 
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Copy, Default)]
 pub(crate) struct Firings {
     pub(crate) count: u64,
     /// How many were due when the timer was stopped.
@@ -196,7 +218,8 @@ pub(crate) struct Firings {
 }
 
 /// The reports that an actor got.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Reports {
     pub(crate) count: u64,
     pub(crate) out_of_turn: u64,

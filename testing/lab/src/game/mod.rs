@@ -10,13 +10,13 @@ mod timer;
 
 use std::fmt;
 
-use decant::{Actor, Address, Game, Ref};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Address, Game, Opaque, Ref, data};
+use serde::Deserialize;
 
 pub(crate) use self::{
     actor::{Match, Player, Room, TestActor},
     messages::*,
-    payload::{Mark, Payload, Shape, checksum},
+    payload::{Collections, Mark, Payload, Shape, checksum},
 };
 use crate::workload::Size;
 
@@ -45,7 +45,8 @@ pub(crate) enum Kind {
 }
 
 /// Names an actor or a client: its kind, a slot in the population, and which life in that slot.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[data(key)]
+#[derive(Copy)]
 pub(crate) struct Key(pub(crate) u64);
 
 impl Key {
@@ -117,27 +118,34 @@ impl fmt::Debug for Key {
 }
 
 /// How a test actor behaves.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Default)]
 pub(crate) struct Traits {
     pub(crate) key: Key,
     pub(crate) shape: Shape,
+    /// If the workload doesn't say, the size of the state decides.
+    #[data(added)]
+    pub(crate) collections: Option<Collections>,
     pub(crate) dirty: usize,
     pub(crate) turn_us: u64,
     pub(crate) timer: Option<TimerTraits>,
 }
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub(crate) struct TimerTraits {
     pub(crate) period_us: u64,
     /// The wait before it is wound.
     pub(crate) first_us: u64,
-    pub(crate) broadcast: Size,
+    pub(crate) broadcast: Opaque<Size>,
 }
 
 /// The messages that give an actor this state and these traits.
 pub(crate) fn seeds(state: &[u8], traits: Traits) -> Vec<Seed> {
     let shape = traits.shape;
-    let piece = |bytes: &[u8], traits| Seed { shape, bytes: bytes.to_vec().into(), traits };
+    let collections = traits.collections.unwrap_or(Collections::usual_for(state.len()));
+    let piece =
+        |bytes: &[u8], traits| Seed { shape, collections, bytes: bytes.to_vec().into(), traits };
     let mut pieces = state.chunks(SEED_BYTES);
     let last = piece(pieces.next_back().unwrap_or_default(), Some(traits));
     pieces.map(|bytes| piece(bytes, None)).chain([last]).collect()

@@ -3,10 +3,10 @@
 //! Each turn adds numbers at a place that depends on its message. Sums don't depend on order, so the
 //! checker can rebuild the state from what was sent, without knowing how senders interleaved.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter, mem};
 
-use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
+use bytes::Bytes;
+use decant::{Blob, Map, data};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
 use super::Key;
@@ -15,8 +15,8 @@ use super::Key;
 pub(super) const RECORD_BYTES: usize = 50;
 
 /// What a payload is made of.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[data(rename_all = "snake_case")]
+#[derive(Debug, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Shape {
     /// One blob, whose save is a copy.
     #[default]
@@ -25,13 +25,34 @@ pub(crate) enum Shape {
     Structs,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Payload {
-    Bytes(ByteBuf),
-    Structs(BTreeMap<u32, Record>),
+/// Whose types hold a payload.
+#[data(rename_all = "snake_case")]
+#[derive(Debug, Copy)]
+pub(crate) enum Collections {
+    /// `Bytes` or a `BTreeMap`, which each turn compares whole.
+    Std,
+    /// Decant's `Blob` or `Map`.
+    Shared,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+impl Collections {
+    /// What a game would choose for a state of this size.
+    pub(super) fn usual_for(bytes: usize) -> Self {
+        if bytes < 64_000 { Self::Std } else { Self::Shared }
+    }
+}
+
+#[data]
+#[derive(Debug)]
+pub(crate) enum Payload {
+    Bytes(Bytes),
+    SharedBytes(Blob),
+    Structs(BTreeMap<u32, Record>),
+    SharedStructs(Map<u32, Record>),
+}
+
+#[data]
+#[derive(Debug)]
 pub(crate) struct Record {
     score: u64,
     level: u32,
@@ -62,68 +83,85 @@ impl Mark {
 
 impl Default for Payload {
     fn default() -> Self {
-        Self::Bytes(ByteBuf::new())
+        Self::Bytes(Bytes::new())
     }
 }
 
 impl Payload {
+    /// The checker's copy. It is of standard types, so it shares no bug with Decant's collections.
     pub(crate) fn new(shape: Shape, bytes: &[u8]) -> Self {
         let mut payload = Self::default();
-        payload.append(shape, bytes);
+        payload.append(shape, Collections::Std, bytes);
         payload
     }
 
     /// Grows by these bytes, or by a record for every [`RECORD_BYTES`] of them.
-    pub(crate) fn append(&mut self, shape: Shape, bytes: &[u8]) {
-        if shape == Shape::Structs && matches!(self, Self::Bytes(blob) if blob.is_empty()) {
-            *self = Self::Structs(BTreeMap::new());
+    pub(crate) fn append(&mut self, shape: Shape, collections: Collections, more: &[u8]) {
+        if matches!(self, Self::Bytes(bytes) if bytes.is_empty()) {
+            *self = match (shape, collections) {
+                (Shape::Bytes, Collections::Std) => Self::default(),
+                (Shape::Bytes, Collections::Shared) => Self::SharedBytes(Blob::new()),
+                (Shape::Structs, Collections::Std) => Self::Structs(BTreeMap::new()),
+                (Shape::Structs, Collections::Shared) => Self::SharedStructs(Map::new()),
+            };
         }
+        let records_from =
+            |key: usize| (key as u32..).zip(more.chunks(RECORD_BYTES).map(Record::drawn_from));
         match self {
-            Self::Bytes(blob) => {
-                blob.reserve_exact(bytes.len());
-                blob.extend_from_slice(bytes);
-            }
-            Self::Structs(records) => {
-                let keys = records.len() as u32..;
-                records.extend(keys.zip(bytes.chunks(RECORD_BYTES).map(Record::drawn_from)));
-            }
+            Self::Bytes(bytes) => *bytes = [bytes, more].concat().into(),
+            Self::SharedBytes(blob) => blob.extend_from_slice(more),
+            Self::Structs(records) => records.extend(records_from(records.len())),
+            Self::SharedStructs(records) => records.extend(records_from(records.len())),
         }
     }
 
     pub(crate) fn rewrite(&mut self, dirty: usize, mark: Mark) {
-        let mut random = fastrand::Rng::with_seed(mark.0);
+        let random = &mut fastrand::Rng::with_seed(mark.0);
+        let (len, dirty) = match self {
+            Self::Bytes(bytes) => (bytes.len(), dirty),
+            Self::SharedBytes(blob) => (blob.len(), dirty),
+            Self::Structs(records) => (records.len(), dirty.div_ceil(RECORD_BYTES)),
+            Self::SharedStructs(records) => (records.len(), dirty.div_ceil(RECORD_BYTES)),
+        };
+        let start = random.usize(..=len.saturating_sub(dirty));
+        let end = len.min(start + dirty);
+        let keys = start as u32..end as u32;
+        let mut noise = iter::repeat_with(|| random.u64(..)).flat_map(u64::to_le_bytes);
+        let mut add_noise = |bytes: &mut [u8]| {
+            bytes
+                .iter_mut()
+                .zip(&mut noise)
+                .for_each(|(byte, more)| *byte = byte.wrapping_add(more));
+        };
         match self {
-            Self::Bytes(blob) => {
-                let dirty = dirty.min(blob.len());
-                let start = random.usize(..=blob.len() - dirty);
-                for word in blob[start..start + dirty].chunks_mut(8) {
-                    for (byte, more) in word.iter_mut().zip(random.u64(..).to_le_bytes()) {
-                        *byte = byte.wrapping_add(more);
-                    }
-                }
+            Self::Bytes(bytes) => {
+                let mut own = Vec::from(mem::take(bytes));
+                add_noise(&mut own[start..end]);
+                *bytes = own.into();
             }
+            Self::SharedBytes(blob) => blob.update(start..end, add_noise),
             Self::Structs(records) => {
-                let dirty = dirty.div_ceil(RECORD_BYTES).min(records.len());
-                let start = random.usize(..=records.len() - dirty) as u32;
-                for (_, record) in records.range_mut(start..).take(dirty) {
-                    record.score = record.score.wrapping_add(random.u64(..));
-                    record.level = record.level.wrapping_add(random.u32(..));
-                }
+                records.range_mut(keys).for_each(|(_, it)| it.add_noise(random))
+            }
+            Self::SharedStructs(records) => {
+                records.range_mut(keys).for_each(|(_, it)| it.add_noise(random))
             }
         }
     }
 
     pub(crate) fn digest(&self) -> u64 {
-        let records = match self {
-            Self::Bytes(blob) => return xxh3_64(blob),
-            Self::Structs(records) => records,
-        };
         let mut digest = Xxh3::new();
-        for (key, Record { score, level, name }) in records {
+        let add_record = |(key, Record { score, level, name }): (&u32, &Record)| {
             digest.update(&key.to_le_bytes());
             digest.update(&score.to_le_bytes());
             digest.update(&level.to_le_bytes());
             digest.update(name.as_bytes());
+        };
+        match self {
+            Self::Bytes(bytes) => digest.update(bytes),
+            Self::SharedBytes(blob) => blob.slices(..).for_each(|bytes| digest.update(bytes)),
+            Self::Structs(records) => records.iter().for_each(add_record),
+            Self::SharedStructs(records) => records.iter().for_each(add_record),
         }
         digest.digest()
     }
@@ -136,6 +174,11 @@ impl Record {
         let name = (0..NAME_LETTERS).map(|_| random.alphanumeric()).collect();
         Self { score: random.u64(..), level: random.u32(..), name }
     }
+
+    fn add_noise(&mut self, random: &mut fastrand::Rng) {
+        self.score = self.score.wrapping_add(random.u64(..));
+        self.level = self.level.wrapping_add(random.u32(..));
+    }
 }
 
 pub(crate) fn checksum(payload: &[u8]) -> u32 {
@@ -145,6 +188,22 @@ pub(crate) fn checksum(payload: &[u8]) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_turn_does_the_same_to_a_payload_in_either_collections() {
+        let bytes = Vec::from_iter((0..20_000).map(|it| it as u8));
+        for shape in [Shape::Bytes, Shape::Structs] {
+            let (mut std, mut shared) = (Payload::new(shape, &bytes), Payload::default());
+            bytes.chunks(5000).for_each(|piece| shared.append(shape, Collections::Shared, piece));
+            for dirty in [1, 64, 3001, 50_000] {
+                let before = std.digest();
+                [&mut std, &mut shared]
+                    .into_iter()
+                    .for_each(|it| it.rewrite(dirty, Mark::of_firing(1)));
+                assert!(std.digest() != before && shared.digest() == std.digest());
+            }
+        }
+    }
 
     #[test]
     fn a_payload_of_structs_is_saved_in_about_the_bytes_that_were_asked_for() {

@@ -2,8 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use decant::{Actor, Context, Failure, Handle, HandleAnswer, TimerId};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Failure, Handle, HandleAnswer, TimerId, data};
 
 use super::{
     Key, Kind, Mark, Match, Player, Room, TestActor, TimerTraits, actor::tell, messages::*,
@@ -13,7 +12,7 @@ use crate::{
     workload::Size,
 };
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub(super) struct Timer {
     traits: TimerTraits,
     /// None once it is stopped.
@@ -26,7 +25,8 @@ pub(super) struct Timer {
     unconfirmed: u32,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub(super) struct Reporters {
     pub(super) all: Reports,
     each: BTreeMap<Key, u64>,
@@ -84,11 +84,12 @@ impl<const KIND: u8> Handle<Tick> for TestActor<KIND> {
             *number += 1;
             tell(*to, Report { from: self.traits.key, to: *to, number: *number }, cx);
         }
-        let (number, traits) = (timer.firings.count, timer.traits);
-        let due = timer.wound_at.map(|at| at + Duration::from_micros(number * traits.period_us));
+        let (number, period_us, broadcast) =
+            (timer.firings.count, timer.traits.period_us, *timer.traits.broadcast);
+        let due = timer.wound_at.map(|at| at + Duration::from_micros(number * period_us));
         let stamp = self.work(Mark::of_firing(number), cx);
-        if traits.broadcast != Size::Fixed(0) {
-            let mut payload = vec![0; traits.broadcast.draw(cx.random())];
+        if broadcast != Size::Fixed(0) {
+            let mut payload = vec![0; broadcast.draw(cx.random())];
             cx.random().fill(&mut payload);
             self.shout(payload.into(), due, true, stamp, cx);
         }

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::{Schedule, Totals};
 use crate::{
     clock::{self, Time, seconds},
-    game::{Inspect, Key, Mark, Payload, Play, Played, Seed, Shape, Stamp, Traits},
+    game::{Collections, Inspect, Key, Mark, Payload, Play, Played, Seed, Shape, Stamp, Traits},
     workload::exponential,
 };
 
@@ -45,8 +45,14 @@ impl Sender {
         random.fill(&mut state);
         let actor = client.join(key.address()).await?;
         let traits = Some(Traits { key, dirty: DIRTY_BYTES, ..Traits::default() });
-        let last =
-            actor.ask(&Seed { shape: Shape::Bytes, bytes: state.clone().into(), traits }).await?;
+        let last = actor
+            .ask(&Seed {
+                shape: Shape::Bytes,
+                collections: Collections::usual_for(state.len()),
+                bytes: state.clone().into(),
+                traits,
+            })
+            .await?;
         Ok(Self {
             actor,
             key,

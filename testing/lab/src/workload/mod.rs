@@ -19,7 +19,7 @@ pub(crate) use self::{
 };
 use crate::{
     cluster::NetworkKind,
-    game::{Kind, Shape},
+    game::{Collections, Kind, Shape},
 };
 
 /// What `dirty` is unless a block says otherwise, and always for a client's own player.
@@ -77,11 +77,13 @@ impl ClusterBlock {
 pub(crate) struct ActorBlock {
     pub(crate) name: String,
     pub(crate) kind: Kind,
-    pub(crate) mode: Option<Mode>,
+    #[serde(default)]
+    pub(crate) mode: Mode,
     pub(crate) count: u32,
     pub(crate) state: Size,
     #[serde(default)]
     pub(crate) shape: Shape,
+    pub(crate) collections: Option<Collections>,
     #[serde(default = "default_dirty")]
     pub(crate) dirty: usize,
     #[serde(default)]
@@ -97,22 +99,20 @@ pub(crate) struct ActorBlock {
 }
 
 /// How an actor's turns are made durable.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Mode {
+    #[default]
     Saved,
-    Replayed,
     RealTime,
 }
 
 impl ActorBlock {
-    /// Which of the game's actors the block is made of. They differ only in their mode.
+    /// Which of the game's actors the block is made of.
     pub(crate) fn runs_as(&self) -> Kind {
         match self.mode {
-            None => self.kind,
-            Some(Mode::Saved) => Kind::Player,
-            Some(Mode::Replayed) => Kind::Room,
-            Some(Mode::RealTime) => Kind::Match,
+            Mode::Saved => self.kind,
+            Mode::RealTime => Kind::Match,
         }
     }
 }

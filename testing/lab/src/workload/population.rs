@@ -248,7 +248,14 @@ impl Population {
             first_us: self.draws.of(Purpose::Traits, [actor.0]).u64(1..=block.timer_ms * 1000),
             broadcast: block.timer_broadcast,
         });
-        Traits { key: actor, shape: block.shape, dirty: block.dirty, turn_us: block.turn_us, timer }
+        Traits {
+            key: actor,
+            shape: block.shape,
+            collections: block.collections,
+            dirty: block.dirty,
+            turn_us: block.turn_us,
+            timer,
+        }
     }
 
     /// The slot that the actors in this slot send their reports to.

@@ -1,15 +1,15 @@
 //! A node with one kind of actor, which counts its messages and keeps the last one's text.
 
-use decant::{Actor, Context, Game, Handle, Inbox, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Game, Handle, Inbox, data, message};
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Counter {
     count: u64,
     text: String,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Add {
     seq: u64,
     text: String,
