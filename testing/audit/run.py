@@ -127,7 +127,7 @@ def audit(options, cluster):
         verdict.judge_bounds(summary, episode)
     verdict.judge_store(summary, stage.episodes, time.time())
     verdict.judge_breaks(summary, stage.episodes)
-    verdict.judge_rewinds(summary, stage.episodes, log)
+    verdict.judge_rewinds(summary, stage.episodes)
     verdict.judge_logs(summary, log, secrets_of(cluster), time.time())
     report = verdict.report(summary, stage.episodes)
     return {"seed": options.seed, **report, "passed": report["passed"] and not unfinished, "unfinished": unfinished}

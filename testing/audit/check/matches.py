@@ -10,10 +10,8 @@ from .record import Record, Wait, entry_of, is_match
 
 # `to` is the ask that it answered, if any.
 Shown = collections.namedtuple("Shown", "time n chain generation at to")
-# A match went back between `start` and `end`, on one of `nodes`. `panics` are those sent before, if it is wild.
-Rewind = collections.namedtuple("Rewind", "start end what nodes actor panics")
-# Its sender knew no more of it after `last_heard`. One that `is_open` may have run at any time since.
-Panic = collections.namedtuple("Panic", "sent last_heard is_open")
+# A match went back between `start` and `end`, on one of `nodes`.
+Rewind = collections.namedtuple("Rewind", "start end what nodes")
 # An acknowledgement waits for the next save, so only longer waits are kept.
 NOTABLE_ACK_S = 0.5
 # The time between saves, a lease, and half a second for a commit.
@@ -42,10 +40,8 @@ class MatchRecord(Record):
         self.rewinds, self.joined_at = [], {}
         super().__init__(lines, findings, damages)
         channels = [channel for channel in self.channels.values() if is_match(channel.key)]
-        self.panics = collections.defaultdict(list)
         for channel in channels:
             self.keep_pages(channel)
-            self.note_panics(channel)
         for channel in channels:
             self.judge_spells(channel)
         self.compare_rewinds(channels)
@@ -137,14 +133,6 @@ class MatchRecord(Record):
                 super().keep(channel, entry, to)
                 self.owners[channel.key].setdefault(entry.generation, (entry.node, entry.at / 1e6))
 
-    def note_panics(self, channel):
-        for seq, sent in enumerate(channel.sent, 1):
-            if sent.deed == "panic":
-                # A plain client that the rewind closes never hears of its failure.
-                gone = self.spells[channel.name][-1].began if channel.closed else sent.time
-                failed = self.failures.get((channel.name, seq))
-                self.panics[channel.key].append(Panic(sent.time, failed or gone, not failed and seq > channel.ack))
-
     def judge_spells(self, channel):
         spells, generation = self.spells[channel.name], 0
         for spell in spells:
@@ -193,12 +181,11 @@ class MatchRecord(Record):
                     self.flag("rewound", channel, f"it heard of {len(spells) - 1} rewinds, and another of {len(fullest) - 1}")
 
     def note_rewind(self, channel, before, after):
-        """Finds the nodes that can have lost the turns, and the panics that may explain it."""
+        """Finds the nodes that can have lost the turns."""
         last = next((spell.shown[-1] for spell in reversed(before) if spell.shown), None)
         first = next((spell.shown[0] for spell in after if spell.shown), None)
         # By the turn's own time, since a client may read it seconds late.
         start, end = last.at if last else before[0].began, before[-1].ended
-        panics = [it for it in self.panics[channel.key] if it.sent <= end and channel.key.endswith("w")]
         least, most = last.generation if last else 0, first.generation if first else float("inf")
         nodes = {node for it, (node, since) in self.owners[channel.key].items() if least <= it < most and since <= end}
-        self.rewinds.append(Rewind(start, end, f"{channel.key}, as {channel.name} heard,", nodes, channel.actor, panics))
+        self.rewinds.append(Rewind(start, end, f"{channel.key}, as {channel.name} heard,", nodes))

@@ -5,9 +5,6 @@ The record is of four ledgers as `drive --matches --plain --steady` loads them. 
 
 import copy
 import json
-import re
-from datetime import datetime, timezone
-from pathlib import Path
 
 from . import verdict
 from .findings import Findings
@@ -15,8 +12,6 @@ from .matches import MatchRecord
 from .test_planted import Planting, lines_of
 
 MATCH, VICTIM = "d-0m", "n3"
-# The node's own words, so that these tests notice when they change.
-WARNING = re.search(r'"(.*)"\s*\)]\s*TakenBack', (Path(__file__).parents[3] / "crates/core/src/api/warning.rs").read_text())[1]
 
 
 class Rewinds(Planting):
@@ -164,37 +159,3 @@ class Rewinds(Planting):
             for entry in self.tellings(lambda entry: (entry["kind"], entry["id"]) == (kind, loot)):
                 entry["value"] += 1
             self.expect("taken_back", "it comes of another run")
-
-    def complaints_after_a_panic(self, key="d-0w", warned=("d-0w", 0), ago_s=0, bound_s=2, is_open=True):
-        """A plain client sent a panic so long before the rewind, and was closed. The node warned of some match, so much later."""
-        rewound_at = min(event[0] for event in self.got("rewound"))
-        at, sent = rewound_at - ago_s, {"type": "ask", "channel": 0, "seq": 1, "name": "note", "body": {"deed": "panic"}}
-        ann = [
-            ("client", {"plain": True, "timed": False}),
-            ("join", {"channel": 0, "actor": f"match/{MATCH}", "subscribe": False}),
-            ("got", {"type": "joined", "channel": 0, "binding": 1}),
-            ("sent", sent),
-            ("got", {"type": "closed", "channel": 0, "code": "expired", "ack": 0 if is_open else 1}),
-        ]
-        events = [[at - 0.1, "ann", *it] for it in ann] + self.events
-        summary = verdict.judge_lines(json.dumps(event).replace(MATCH, key) for event in events)
-        summary.rewinds = [it for it in summary.rewinds if "witness" in it.what]
-        stamp = datetime.fromtimestamp(rewound_at - 0.05 + warned[1], timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
-        log = f"{stamp}  WARN {WARNING.format(actor=f'match/{warned[0]}', why='why')}\n"
-        whole = {"start": 0, "end": self.events[-1][0]}
-        before = summary.findings.violations["rewound"]
-        verdict.judge_rewinds(summary, [{**whole, "victims": [], "bounds": [{**whole, "seconds": bound_s}]}], log)
-        return summary.findings.violations["rewound"] - before
-
-    def test_a_panic_explains_a_rewind_only_at_a_wild_match_whose_node_has_warned(self):
-        self.assertEqual(self.complaints_after_a_panic(), 0)
-        self.assertEqual(self.complaints_after_a_panic(key=MATCH, warned=(MATCH, 0)), 1)
-        for warned in (("d-1w", 0), ("d-0w", -60), ("d-0w", 60)):
-            self.assertEqual(self.complaints_after_a_panic(warned=warned), 1, warned)
-
-    def test_an_old_panic_explains_a_rewind_only_if_it_can_still_have_waited_in_a_queue(self):
-        self.assertEqual(self.complaints_after_a_panic(ago_s=30, bound_s=None), 0)
-        self.assertEqual(self.complaints_after_a_panic(ago_s=30), 1)
-        self.assertEqual(self.complaints_after_a_panic(ago_s=30, bound_s=None, is_open=False), 1)
-        self.assertEqual(self.complaints_after_a_panic(ago_s=30, bound_s=None, warned=("d-1w", 0)), 1)
-        self.assertEqual(self.complaints_after_a_panic(ago_s=-30, bound_s=None), 1)

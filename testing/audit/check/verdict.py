@@ -3,15 +3,11 @@
 import collections
 import multiprocessing
 import re
-from datetime import datetime
 
 from .findings import PROMISES, Findings
 from .history import Histories
 from .matches import MatchRecord
 from .record import STORE
-
-# How long a panic may take to run whose sender never heard of it, while a time is promised.
-PANIC_SLACK_S = 1
 
 
 class Summary:
@@ -88,28 +84,11 @@ def judge_breaks(summary, episodes):
             summary.findings.add("connection_broke", broken.end, f"{broken.client} at {broken.node}: {broken.why} {broken.details}".strip())
 
 
-def follows_a_panic(rewind, warnings, episodes):
-    """A panic explains a rewind only if the node warned of it. Where no time is promised, one can wait for long in a queue."""
-    unbounded = [bound for episode in episodes for bound in episode.get("bounds", ()) if not bound["seconds"]]
-
-    def may_have_run(panic, warned):
-        in_queue = panic.is_open and any(it["start"] <= panic.last_heard <= warned <= it["end"] for it in unbounded)
-        return panic.sent <= warned and (rewind.start - PANIC_SLACK_S <= panic.last_heard or in_queue)
-
-    meanwhile = [at for at in warnings if rewind.start - PANIC_SLACK_S <= at <= rewind.end]
-    return any(may_have_run(panic, warned) for warned in meanwhile for panic in rewind.panics)
-
-
-def judge_rewinds(summary, episodes, log=""):
-    """A match may go back only after a panic, or if a node that ran it was harmed meanwhile. A clean stop is no such harm."""
-    warnings = collections.defaultdict(list)
-    for at, actor in re.findall(r"(\d{4}-[\d-]+T[\d:.]+Z) +WARN (\S+) goes back to what its log has", log):
-        warnings[actor].append(datetime.fromisoformat(at).timestamp())
+def judge_rewinds(summary, episodes):
+    """A match may go back only if a node that ran it was harmed meanwhile. A clean stop is no such harm."""
     for rewind in summary.rewinds:
         during = [each for each in episodes if each["start"] <= rewind.end and rewind.start <= each["end"]]
-        if follows_a_panic(rewind, warnings[rewind.actor], episodes):
-            summary.findings.checked["rewinds_after_panics"] += 1
-        elif all(episode.get("is_clean") or rewind.nodes.isdisjoint(episode["victims"]) for episode in during):
+        if all(episode.get("is_clean") or rewind.nodes.isdisjoint(episode["victims"]) for episode in during):
             summary.findings.add("rewound", rewind.end, f"{rewind.what} went back, and nothing was done to {sorted(rewind.nodes)}")
 
 

@@ -17,8 +17,8 @@ class MatchPlan(Plan):
         return Matches(self)
 
     def keys(self):
-        """Of each eight, two are durable, and one is a wild match."""
-        return [f"{self.group}-{index}{('m', 'r', 'm', 'w', 'm', '', 'm', 'm')[index % 8]}" for index in range(self.ledgers)]
+        """Of each eight, two are durable."""
+        return [f"{self.group}-{index}{('m', 'r', 'm', 'm', 'm', '', 'm', 'm')[index % 8]}" for index in range(self.ledgers)]
 
     def matches(self):
         return [address for address in map(address_of, self.keys()) if address.startswith("match/")]

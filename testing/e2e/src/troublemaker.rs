@@ -14,7 +14,7 @@ use std::{
 
 use decant::internals::data::shape::{Builder, Format};
 use decant::{Actor, Address, Client, Code, Context, Failure, Game, Handle, HandleUndelivered};
-use decant::{Data, Inbox, Job, SessionId, message};
+use decant::{Data, Inbox, Job, SessionId, data, message};
 use decant_harness::clock::burn;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::Error};
 
@@ -102,7 +102,7 @@ impl Serialize for Counter {
     }
 }
 
-impl<'de, const R: bool> Deserialize<'de> for Counter {
+impl<'de> Deserialize<'de> for Counter {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match u64::deserialize(deserializer)? {
             LOAD_HANGS => hang(),

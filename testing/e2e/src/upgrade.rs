@@ -3,7 +3,7 @@
 use arcade::player::{GetProfile, Matched, Play, Profile};
 use arcade::{At, Room, lobby::Enqueue};
 use decant::{Actor, Context, Handle, Inbox, Ref, Saved, data};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 /// Version 2 greets each player with these coins, so its answers differ from those of version 1.
 pub const GIFT: u64 = 100;

@@ -4,12 +4,14 @@ use decant_data::shape::Format;
 
 use crate::api::game::Client;
 use crate::ids::{AskId, EffectId, SessionId, TimerId};
+use crate::time::WallTime;
 
 decant_data::keys! {
     AskId => |_| Format::String.restricted("AskId"),
     EffectId => |_| Format::String.restricted("EffectId"),
     SessionId => |_| Format::String.restricted("SessionId"),
     TimerId => |_| Format::String.restricted("TimerId"),
+    WallTime => |_| Format::Unsigned(64),
 }
 
 decant_data::scalars! {

@@ -8,7 +8,7 @@ use decant::internals::data::shape::{Builder, Format};
 use decant::{
     Actor, Address, Client, Context, Failure, Handle, HandleAnswer, Inbox, Job, TimerId, message,
 };
-use decant::{Data, List};
+use decant::{Data, List, data};
 use serde::{Deserialize, Serialize};
 
 use crate::sleeper::{Count, Sleeper};
@@ -236,8 +236,8 @@ impl<const MODE: u8> Ledger<MODE> {
             self.chain,
             &format!("{n} {node} {generation} {at} {kind} {id} {by} {to} {value}"),
         );
-        let at = (n as usize * 7919) % (self.cells.len() + self.shared_cells.len()).max(1);
-        if let Some(cell) = self.cells.get_mut(at).or(self.shared_cells.get_mut(at)) {
+        let index = (n as usize * 7919) % (self.cells.len() + self.shared_cells.len()).max(1);
+        if let Some(cell) = self.cells.get_mut(index).or(self.shared_cells.get_mut(index)) {
             *cell ^= self.chain;
         }
         let (actor, node, pad) = (cx.key().into(), node.into(), String::new());

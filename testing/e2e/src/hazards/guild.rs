@@ -118,7 +118,7 @@ impl Actor for Member {
 }
 
 impl Handle<Prompt> for Member {
-    fn handle(&mut self, prompt: Prompt, cx: &mut Context<Self>) -> Profile {
+    fn handle(&mut self, prompt: Prompt, _: &mut Context<Self>) -> Profile {
         let profile = &mut self.profile;
         match prompt {
             Prompt::Show => {}

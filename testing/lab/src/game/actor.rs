@@ -106,7 +106,7 @@ impl<const KIND: u8> Handle<Seed> for TestActor<KIND> {
     fn handle(&mut self, seed: Seed, cx: &mut Context<Self>) -> Stamp {
         self.payload.append(seed.shape, seed.collections, &seed.bytes);
         if let Some(traits) = seed.traits {
-            self.timer = traits.timer.map(|timer| Box::new(Timer::set(timer, cx)));
+            self.timer = traits.timer.clone().map(|timer| Box::new(Timer::set(timer, cx)));
             self.traits = traits;
         }
         self.stamp(cx)

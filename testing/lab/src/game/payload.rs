@@ -37,7 +37,7 @@ pub(crate) enum Collections {
 
 impl Collections {
     /// What a game would choose for a state of this size.
-    pub(super) fn usual_for(bytes: usize) -> Self {
+    pub(crate) fn usual_for(bytes: usize) -> Self {
         if bytes < 64_000 { Self::Std } else { Self::Shared }
     }
 }

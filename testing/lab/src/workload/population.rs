@@ -246,7 +246,7 @@ impl Population {
         let timer = (block.timer_ms > 0).then(|| TimerTraits {
             period_us: block.timer_ms * 1000,
             first_us: self.draws.of(Purpose::Traits, [actor.0]).u64(1..=block.timer_ms * 1000),
-            broadcast: block.timer_broadcast,
+            broadcast: block.timer_broadcast.into(),
         });
         Traits {
             key: actor,
