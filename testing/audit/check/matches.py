@@ -34,7 +34,7 @@ class Spell:
 
 class MatchRecord(Record):
     def __init__(self, lines, findings, damages=()):
-        self.spells, self.pages, self.failures = {}, collections.defaultdict(dict), {}
+        self.spells, self.pages = {}, collections.defaultdict(dict)
         # For each match and generation, its node and when a client first heard of it.
         self.owners = collections.defaultdict(dict)
         self.rewinds, self.joined_at = [], {}
@@ -105,9 +105,7 @@ class MatchRecord(Record):
 
     def reply(self, channel, kind, frame):
         super().reply(channel, kind, frame)
-        if kind == "failed":
-            self.failures[channel.name, frame["to"]] = self.now
-        elif isinstance(frame["body"], list):
+        if kind != "failed" and isinstance(frame["body"], list):
             self.pages[channel.name][frame["to"]] = [entry_of(body) for body in frame["body"]]
 
     def learn(self, channel, body, to=None):

@@ -2,7 +2,7 @@
 
 use std::{fs, thread, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use decant_e2e::troublemaker::{
     AbortInSave, Add, Detour, Ending, Light, Peril, Read, Risk, RiskBy,
 };

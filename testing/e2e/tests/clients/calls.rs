@@ -122,9 +122,9 @@ fn a_channel_whose_number_is_used_again_acknowledges_nothing_of_the_earlier_one(
 #[test]
 fn no_failure_is_taken_for_a_success() -> Result<()> {
     /// A client that is behind the game, and doesn't know that buying can fail.
-    #[derive(serde::Serialize, serde::Deserialize)]
+    #[data]
     struct OldBuy(u64);
-    #[derive(serde::Serialize, serde::Deserialize)]
+    #[data]
     struct Receipt {
         change: Option<u64>,
     }

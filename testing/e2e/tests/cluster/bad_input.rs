@@ -2,7 +2,6 @@
 
 use anyhow::{Result, bail};
 use decant::{Actor, Code, Ref, data, message};
-use decant_client::Error;
 use decant_e2e::puppet::{ChoreDone, Noise, Order, Puppet};
 use decant_e2e::troublemaker::{Cheat, Counter, Read};
 use decant_harness::cluster::Plan;

@@ -1,6 +1,6 @@
 //! What these tests share.
 
-use std::{fs, path::PathBuf, process::Command, time::Duration};
+use std::{fs, path::PathBuf, process::Command};
 
 use anyhow::{Context, Result, bail, ensure};
 use decant::{Actor, Code, Ref};

@@ -15,10 +15,7 @@ use decant_harness::{
 };
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{
-    command::{Exits, has},
-    support::{NODE, actor_on, actors_on, await_no_problems, decant, plan, start},
-};
+use crate::support::{NODE, actor_on, actors_on, await_no_problems, plan, start};
 
 const PURCHASES: u64 = 3;
 const PAID: u64 = PURCHASES * OLD_PRICE;

@@ -23,7 +23,7 @@ use crate::{
     HASTE,
     command::{Exits, decant, has},
     erasure::files_with,
-    heroes::{parked, touch},
+    heroes::parked,
     plan,
 };
 
