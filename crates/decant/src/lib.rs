@@ -70,3 +70,7 @@ pub use inbox::Inbox;
 pub use later::{Asker, HandleLater};
 pub use reference::Ref;
 pub use state::Saved;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/states.md")]
+struct StatesPage;
