@@ -33,6 +33,19 @@ The figures are a prototype's, in µs of CPU time to change five records. Its ma
 - **Depth is bounded from the shape.** Only the reader used to measure its stack. Now the levels times the size of the largest recursive type may be 2 MiB.
 - **Traced shapes count only until a part has an exact one,** and a ported type need fit only one of them. Aliases are gone, so no type could fit both sides of a rename.
 
+## What standard collections cost
+
+These are µs for a patch and the shadow's advance, the best of nine rounds of an optimized build on a busy machine. One record changes.
+
+| state | `BTreeMap` | `HashMap` | `Map` |
+| --- | ---: | ---: | ---: |
+| 16 records, 0.8 KB | 1.0 | 1.1 | 2.4 |
+| 1,000 records, 54 KB | 45 | 61 | 2.5 to 3.9 |
+
+A standard collection is walked twice, since the shadow may advance only after the turn is accepted. A `Vec<u8>` of 64 KB took 110 to 150 µs, element by element.
+Comparing blocks of small values without branches, and copying them whole, made that 5 µs. Writing the markers of short names directly brought a snapshot from
+about 1.35 times `rmp-serde`'s time to about 1.15.
+
 ## What the tests found or guard
 
 `Some(None)` became `None` in the prototype's patches; the patch writer now counts the options around a value, as the codec does. `Option<Opaque<Option<T>>>` has the

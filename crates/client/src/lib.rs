@@ -5,10 +5,9 @@
 //! real-time actor.
 //!
 //! ```no_run
-//! use decant_client::{Client, Config, message};
-//! use serde::{Deserialize, Serialize};
+//! use decant_client::{Client, Config, data, message};
 //!
-//! #[derive(Serialize, Deserialize)]
+//! #[data]
 //! struct Add { amount: u64 }
 //! message!(Add, "add" => u64);
 //!

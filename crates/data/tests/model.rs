@@ -142,6 +142,7 @@ fn all_short_lists_sets_and_maps_become_each_other() {
     let lists: Vec<Vec<_>> =
         lists.map(|(len, n)| (0..len).map(|at| n / 3_u32.pow(at) % 3).collect()).collect();
     all_come_back(&lists);
+    all_come_back(&[0, 127, 128, 129, 256, 300].map(|len| vec![7_u8; len]));
     all_come_back(&Vec::from_iter(lists.iter().cloned().map(VecDeque::from)));
     let rows = || {
         lists
@@ -170,6 +171,7 @@ fn a_small_change_to_a_standard_collection_makes_a_small_patch() {
         let mut new = old.clone();
         change(&mut new);
         assert!(diff(&new, &old).unwrap().len() < 24);
+        all_come_back(&[old.clone(), new]);
     }
 }
 

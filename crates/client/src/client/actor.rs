@@ -88,9 +88,9 @@ impl Actor {
     ///
     /// ```no_run
     /// # use decant_client::{Actor, Error, message};
-    /// # #[derive(serde::Serialize, serde::Deserialize)] struct Total;
+    /// # #[decant_client::data] struct Total;
     /// # message!(Total, "total" => u64);
-    /// # #[derive(serde::Serialize, serde::Deserialize)] struct Add { amount: u64 }
+    /// # #[decant_client::data] struct Add { amount: u64 }
     /// # message!(Add, "add" => u64);
     /// # async fn follow(counter: Actor) -> Result<(), Error> {
     /// let (asked, mut total) = (counter.ask_among_pushes(&Total).await?, 0);

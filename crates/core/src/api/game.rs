@@ -292,7 +292,7 @@ pub(crate) fn check_size(answer: Option<&Bytes>, outputs: &[Output]) -> Result<(
     let mut sizes = sizes.chain(answer.map(Bytes::len));
     let Some(bytes) = sizes.find(|bytes| *bytes > MAX_BODY_BYTES) else { return Ok(()) };
     let reason = format!(
-        "the handler made a message of {bytes} bytes; send it in parts of {MAX_BODY_BYTES} at most"
+        "the handler made a message of at least {bytes} bytes; send it in parts of {MAX_BODY_BYTES} at most"
     );
     Err(Failure::new(Code::TooLarge, reason))
 }

@@ -1,5 +1,6 @@
 //! Writes MessagePack with named fields.
 
+use rmp::Marker;
 use rmp::encode::{self, ValueWriteError, write_bool, write_f32, write_f64, write_sint};
 use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
 use serde::ser::{self, Serialize, Serializer};
@@ -114,7 +115,7 @@ fn length(count: usize) -> Result<u32> {
     count.try_into().map_err(|_| Error::new("a part of it is too long"))
 }
 
-type Head = fn(&mut Vec<u8>, u32) -> Result<rmp::Marker, ValueWriteError>;
+type Head = fn(&mut Vec<u8>, u32) -> Result<Marker, ValueWriteError>;
 const LIST: Head = encode::write_array_len;
 const MAP: Head = encode::write_map_len;
 
@@ -175,10 +176,16 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
         self.serialize_str(letter.encode_utf8(&mut [0; 4]))
     }
 
-    #[inline]
+    #[inline(always)]
     fn serialize_str(self, text: &str) -> Result {
-        length(text.len())?;
-        self.put(|out| encode::write_str(out, text))
+        // Most texts are the names of fields, whose length fits into their marker.
+        match length(text.len())? {
+            short @ ..32 => self.out.push(Marker::FixStr(short as u8).to_u8()),
+            long => self.put(|out| encode::write_str_len(out, long))?,
+        }
+        self.somes = 0;
+        self.out.extend_from_slice(text.as_bytes());
+        Ok(())
     }
 
     fn serialize_bytes(self, bytes: &[u8]) -> Result {

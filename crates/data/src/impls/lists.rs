@@ -1,6 +1,6 @@
 //! The standard lists, arrays and bytes. A diff compares them whole.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem::needs_drop};
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
@@ -38,8 +38,23 @@ pub(crate) fn diff_elements<'a, T: Data>(
     to.splice(offset + end, old_len - shorter, (end..new_len - back).map(new))
 }
 
+/// How many numbers at the front and at the back are the same, at least. It compares blocks of them without
+/// branches, which the compiler turns into vector instructions.
+fn same_ends<T: Data>(new: &[T], old: &[T]) -> (usize, usize) {
+    const BLOCK: usize = 128;
+    if needs_drop::<T>() || size_of::<T>() > size_of::<u64>() {
+        return (0, 0);
+    }
+    let is_same =
+        |(new, old): &(&[T], &[T])| new.iter().zip(*old).fold(true, |all, (a, b)| all & a.same(b));
+    let front =
+        BLOCK * new.chunks_exact(BLOCK).zip(old.chunks_exact(BLOCK)).take_while(is_same).count();
+    let backs = new[front..].rchunks_exact(BLOCK).zip(old[front..].rchunks_exact(BLOCK));
+    (front, BLOCK * backs.take_while(is_same).count())
+}
+
 macro_rules! lists {
-    ($($type:ident),*) => {$(
+    ($($type:ident: $same_ends:expr),*) => {$(
         impl<T: Data> Data for $type<T> {
             fn format(shape: &mut Builder) -> Format {
                 Format::List(shape.of::<T>().into())
@@ -50,12 +65,16 @@ macro_rules! lists {
             }
 
             fn diff(&self, old: &Self, to: &mut Writer) -> Result {
-                to.elements(|to| {
-                    diff_elements(0, (|at| &self[at], self.len()), (|at| &old[at], old.len()), to)
-                })
+                let (front, back) = $same_ends(self, old);
+                let new = (|at| &self[front + at], self.len() - front - back);
+                let old = (|at| &old[front + at], old.len() - front - back);
+                to.elements(|to| diff_elements(front, new, old, to))
             }
 
             fn follow(&mut self, new: &Self) {
+                if !needs_drop::<T>() {
+                    return self.clone_from(new);
+                }
                 self.truncate(new.len());
                 self.iter_mut().zip(new).for_each(|(old, new)| old.follow(new));
                 self.extend(new.iter().skip(self.len()).cloned());
@@ -95,7 +114,7 @@ macro_rules! lists {
     )*};
 }
 
-lists!(Vec, VecDeque);
+lists!(Vec: same_ends, VecDeque: |_, _| (0, 0));
 
 /// Serde has arrays of up to 32 elements.
 impl<T: Data, const N: usize> Data for [T; N]
