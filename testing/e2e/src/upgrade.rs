@@ -2,8 +2,8 @@
 
 use arcade::player::{GetProfile, Matched, Play, Profile};
 use arcade::{At, Room, lobby::Enqueue};
-use decant::{Actor, Context, Handle, Inbox, Ref, Saved};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Handle, Inbox, Ref, Saved, data};
+use serde::Deserialize;
 
 /// Version 2 greets each player with these coins, so its answers differ from those of version 1.
 pub const GIFT: u64 = 100;
@@ -11,7 +11,7 @@ pub const GIFT: u64 = 100;
 /// The reason that a botched release gives for every old state.
 pub const BOTCHED: &str = "this release forgot its migration";
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Player<const MIGRATES: bool> {
     purse: u64,
     seat: Option<Ref<Room>>,
