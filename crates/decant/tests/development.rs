@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, ExitCode, Stdio};
 use std::{env, time::Duration};
 
-use decant::{Actor, Context, Game, Handle, Inbox, Job, message};
+use decant::{Actor, Context, Game, Handle, Inbox, Job, data, message};
 use decant_client::{Client, Config};
 use libtest_mimic::{Arguments, Trial};
 use tokio::runtime::{Builder, Runtime};
