@@ -26,7 +26,8 @@ The figures are a prototype's, in µs of CPU time to change five records. Its ma
 - **An unused added field is left out of stored bytes only.** The prototype used `skip_serializing_if`, which would have shown a JavaScript client `undefined` for
   zero. A patch sets such a field when it comes into use, and removes it afterwards, so folding needs no shape.
 - **An `Opaque` is read back when it is changed,** not when the turn ends. That would need a mutable walk through shared trees after each turn. It keeps its bytes too,
-  since to write the value again could lose more at each move.
+  since to write the value again could lose more at each move. At first that was all, and an old build's next update dropped a newer build's field. A test
+  of rollbacks had guarded against that, so a load now counts the items that the value would be written with.
 - **An old build carries the root's unknown fields** as bytes and patches, and folds them only for a snapshot. Deeper ones can't be carried, since old code moves rows.
 - **To retire a field of a state needs a new `VERSION`.** The first plan allowed it within one. But a snapshot isn't logged: a new build could write one without the field
   while an old one, as the target of a move, still had it and then changed it. That patch would fit no snapshot.

@@ -1,13 +1,13 @@
 //! Any serde value within a state or a message.
 
-use std::{fmt, marker::PhantomData, ops::Deref, sync::Arc};
+use std::{any::type_name, fmt, iter, marker::PhantomData, ops::Deref, sync::Arc};
 
 use bytes::Bytes;
 use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::shape::{Builder, Format};
-use crate::{Data, Result, codec};
+use crate::{Data, Error, Result, codec, item};
 
 /// A value of any serde type, such as a physics engine's world or a `serde_json::Value`.
 ///
@@ -16,7 +16,8 @@ use crate::{Data, Result, codec};
 /// later. Don't change it through a lock or an atomic within it, since that is never saved.
 ///
 /// Each change writes and reads the whole value, and the log gets all of it. It may nest 128 levels deep. A
-/// cluster can't check a release that changes the type.
+/// cluster can't check a release that changes the type. A build only refuses to load a value of which it would
+/// write fewer parts.
 ///
 /// ```
 /// # use decant_data::Opaque;
@@ -41,13 +42,18 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
     pub fn new(value: T) -> Self {
         match Self::try_new(&value) {
             Ok(opaque) => opaque,
-            Err(why) => panic!("a `{}` can't be saved: {why}", std::any::type_name::<T>()),
+            Err(why) => panic!("a `{}` can't be saved: {why}", type_name::<T>()),
         }
     }
 
     /// The same as [`new`](Self::new), with an error instead of a panic.
     pub fn try_new(value: &T) -> Result<Self> {
-        Self::from_bytes(codec::write_raw(value)?.into_boxed_slice().into())
+        let first = Self::from_bytes(codec::write_raw(value)?)?;
+        // What the type writes and doesn't read is left out, or it would pass for another release's field.
+        match first.shrunk()? {
+            Some(bytes) => Self::load(bytes),
+            None => Ok(first),
+        }
     }
 
     /// Changes a copy of the value, and then keeps that as [`new`](Self::new) does.
@@ -64,8 +70,28 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
         codec::read(&self.0.bytes).expect("these bytes were read before")
     }
 
-    fn from_bytes(bytes: Bytes) -> Result<Self> {
+    fn from_bytes(bytes: Vec<u8>) -> Result<Self> {
+        let bytes = Bytes::from(bytes.into_boxed_slice());
         Ok(Self(Arc::new(ReadBack { value: codec::read(&bytes)?, bytes })))
+    }
+
+    /// It fails if the next update would lose a part, as it would a field that only another release has.
+    fn load(bytes: Vec<u8>) -> Result<Self> {
+        let loaded = Self::from_bytes(bytes)?;
+        match loaded.shrunk()? {
+            Some(_) => Err(Error::new(format!(
+                "this build's `{}` would drop a part of its value",
+                type_name::<T>()
+            ))),
+            None => Ok(loaded),
+        }
+    }
+
+    /// The bytes of the value, if they have fewer items than those that it was read from.
+    fn shrunk(&self) -> Result<Option<Vec<u8>>> {
+        let items = |mut bytes: &[u8]| iter::from_fn(|| item::take(&mut bytes).map(drop)).count();
+        Ok(Some(codec::write_raw(&self.0.value)?)
+            .filter(|it| *it != self.0.bytes && items(it) < items(&self.0.bytes)))
     }
 }
 
@@ -153,7 +179,7 @@ impl<'de, T: Serialize + DeserializeOwned> de::Visitor<'de> for Visitor<T> {
 
     /// The bytes that a game has saved.
     fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Opaque<T>, E> {
-        Opaque::from_bytes(Bytes::copy_from_slice(bytes)).map_err(E::custom)
+        Opaque::load(bytes.into()).map_err(E::custom)
     }
 
     /// A client's value. Its own bytes aren't kept, since they may have more than the game can see.

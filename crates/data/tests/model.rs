@@ -329,6 +329,22 @@ fn an_opaque_value_keeps_nothing_of_a_clients_that_the_game_cannot_see() {
 }
 
 #[test]
+fn an_opaque_value_is_not_loaded_by_a_release_that_would_drop_a_field() {
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Item {
+        Sword {
+            #[serde(skip_deserializing)]
+            shown: Vec<u8>,
+        },
+    }
+    let newer = written(&json!({ "type": "Sword", "shown": [], "level": 3 }));
+    assert!(codec::load::<Opaque<Item>>(&newer).unwrap_err().to_string().contains("would drop"));
+    assert!(codec::load::<Opaque<Item>>(&written(&json!({ "type": "Sword" }))).is_ok());
+    all_come_back(&[Opaque::new(Item::Sword { shown: vec![1, 2] })]);
+}
+
+#[test]
 fn an_opaque_value_that_cannot_be_read_back_is_refused_at_once() {
     assert!(Opaque::try_new(&(0..200).fold(json!(0), |it, _| json!([it]))).is_err());
     #[derive(Serialize, Deserialize)]

@@ -11,7 +11,7 @@ pub fn game(name: &str) -> Option<Game> {
     Some(match name {
         "lots-1" => release::<Gold, Close, 1>(1),
         "lots-2-gems" => release::<Gems, Close, 2>(2),
-        "lots-2-gems-unversioned" => release::<Gems, Close, 1>(2),
+        "lots-2-gems-unversioned" => release::<NeededGems, Close, 1>(2),
         "lots-2-pearls" => release::<Pearls, Close, 2>(2),
         "lots-2-reason" => release::<Gold, CloseWithReason, 1>(2),
         "lots-2-optional-reason" => release::<Gold, CloseWithOptionalReason, 1>(2),
@@ -63,6 +63,19 @@ impl Purse for Gems {
 
 #[data]
 #[derive(Default)]
+struct NeededGems {
+    gold: u64,
+    gems: u64,
+}
+
+impl Purse for NeededGems {
+    fn add(&mut self, _: u64) -> (u64, Option<u64>) {
+        (self.gold, Some(self.gems))
+    }
+}
+
+#[data]
+#[derive(Default)]
 struct Pearls {
     gold: u64,
     #[data(added)]
@@ -100,12 +113,17 @@ struct CloseWithReason {
 message!(CloseWithReason, "close");
 
 #[data]
-#[derive(Default)]
 struct CloseWithOptionalReason {
     #[data(added)]
     reason: String,
 }
 message!(CloseWithOptionalReason, "close");
+
+impl Default for CloseWithOptionalReason {
+    fn default() -> Self {
+        Self { reason: "sold".into() }
+    }
+}
 
 /// Is answered with the gold and the gems so far.
 #[data]

@@ -35,7 +35,9 @@ fn while_striking(lines: &[Line], work: impl FnOnce() -> Result<()>) -> Result<(
     thread::scope(|scope| {
         let striker = scope.spawn(|| {
             (1..).take_while(|_| !is_over.load(Relaxed)).try_for_each(|round| {
-                lines.iter().try_for_each(|line| check!(line.ask(Strike)? == round, "a strike was lost or repeated"))
+                lines.iter().try_for_each(|line| {
+                    check!(line.ask(Strike)? == round, "a strike was lost or repeated")
+                })
             })
         });
         let outcome = work();
@@ -45,14 +47,16 @@ fn while_striking(lines: &[Line], work: impl FnOnce() -> Result<()>) -> Result<(
 }
 
 #[test]
-fn a_release_that_added_fields_rolls_back_and_only_the_actor_that_used_an_inner_one_waits() -> Result<()> {
+fn a_release_that_added_fields_rolls_back_and_only_the_actor_that_used_an_inner_one_waits()
+-> Result<()> {
     let stage = Stage::start(plan_of("knights-1", 4, &["protocol.sleep_after_ms=500"]))?;
     let crowd = Crowd::start(&stage)?;
     let busy = BUSY.map(|key| stage.player(&format!("ann{key}"), &Knight::at(key)));
     let busy = busy.collect::<Result<Vec<_>>>()?;
     let enchanted = stage.player("cat", &Knight::at("enchanted"))?;
     let tame = |key, line: &Line| check!(line.ask(Tame(key))? == [key], "{key} had a pet");
-    let has_kept_its_pet = |key, line: &Line| check!(line.ask(Tame(0))? == [key, 0], "{key} has lost its pet");
+    let has_kept_its_pet =
+        |key, line: &Line| check!(line.ask(Tame(0))? == [key, 0], "{key} has lost its pet");
 
     while_striking(&busy, || {
         roll(&stage, &["n1", "n2", "n3", "n4"], "knights-2")?;

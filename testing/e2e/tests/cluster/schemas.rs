@@ -12,8 +12,7 @@ use crate::support::{
 };
 
 #[test]
-fn a_state_that_gains_a_field_without_a_new_version_is_refused_even_after_a_full_stop() -> Result<()>
-{
+fn a_state_that_gains_an_unmarked_field_is_refused_even_after_a_full_stop() -> Result<()> {
     let stage = Stage::start(plan_of("lots-1", 4, &[]))?;
     let crowd = Crowd::start(&stage)?;
     let lot = stage.player("ann", &<Lot>::at(1))?;
@@ -38,14 +37,14 @@ fn a_state_that_gains_a_field_without_a_new_version_is_refused_even_after_a_full
 }
 
 #[test]
-fn a_timer_that_gains_a_field_is_refused_unless_it_has_a_default_and_can_then_go_back() -> Result<()>
+fn a_timer_that_gains_a_field_is_refused_unless_that_is_marked_and_can_then_go_back() -> Result<()>
 {
     let stage = Stage::start(plan_of("lots-1", 4, &[]))?;
     let crowd = Crowd::start(&stage)?;
     stage.drain("n1")?;
     stage.switch_off("n1", Disk::Kept)?;
     let said = refusal(&stage, "n1", "lots-2-reason")?;
-    let words = ["close", "to a lot can't be read", "`reason` is new, and has no default"];
+    let words = ["close", "to a lot can't be read", "`reason` is new, and lacks `#[data(added)]`"];
     ensure!(words.iter().all(|it| said.contains(it)), "{said}");
 
     stage.restart_with("n1", NODE, &["lots-2-optional-reason"])?;
@@ -109,7 +108,7 @@ fn of_two_builds_that_start_at_once_with_two_shapes_for_one_version_only_one_joi
 }
 
 #[test]
-fn a_state_whose_shape_cannot_be_known_halts_rather_than_lose_a_field() -> Result<()> {
+fn an_opaque_state_waits_rather_than_lose_a_field() -> Result<()> {
     let stage = Stage::start(plan_of("lots-1-opaque", 4, &[]))?;
     replace(&stage, "n4", "lots-2-opaque")?;
     stage.wait_settled()?;
@@ -118,7 +117,7 @@ fn a_state_whose_shape_cannot_be_known_halts_rather_than_lose_a_field() -> Resul
 
     stage.kill("n4")?;
     ensure!(stage.player("bob", &address).is_err(), "the old build runs it");
-    wait_for_problem(&stage, "doesn't know its field `purse.gems`")?;
+    wait_for_problem(&stage, "Gold` would drop a part of its value")?;
 
     stage.restart("n4")?;
     stage.wait_settled()?;

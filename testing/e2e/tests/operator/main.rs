@@ -13,6 +13,7 @@ mod parked;
 mod recovery;
 mod roll;
 mod salvage;
+mod shapes;
 mod status;
 mod storage;
 mod timers;

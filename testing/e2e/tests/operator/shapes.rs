@@ -18,7 +18,8 @@ fn run(game: &str, arguments: &[&str], code: i32) -> Result<String> {
 
 #[test]
 fn a_build_is_checked_against_the_shapes_of_a_cluster_or_of_a_release() -> Result<()> {
-    let stage = Stage::start(Plan { nodes: 3, arguments: vec!["knights-1".into()], ..Plan::new(NODE) })?;
+    let stage =
+        Stage::start(Plan { nodes: 3, arguments: vec!["knights-1".into()], ..Plan::new(NODE) })?;
     let file = tempfile::NamedTempFile::new()?;
     let check = |game, code| run(game, &["--check-shapes", file.path().to_str().unwrap()], code);
     let save = |output: String| fs::write(&file, output.split('\0').next().unwrap());
