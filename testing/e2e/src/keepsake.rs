@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, SystemTime};
 
-use decant::{Actor, Context, Game, Handle, Inbox, Job, Ref, TimerId, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Game, Handle, Inbox, Job, Ref, TimerId, data, message};
 
 pub const SAVED: usize = 0;
 /// The old release replayed this kind.
@@ -16,7 +15,8 @@ pub fn game() -> Game {
     game.actor::<Keepsake<REAL_TIME>>().effect(work)
 }
 
-#[derive(Debug, Default, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Default)]
 pub struct Keepsake<const SORT: usize> {
     rows: BTreeMap<u32, Row>,
     rung: Vec<String>,
@@ -27,7 +27,8 @@ pub struct Keepsake<const SORT: usize> {
 }
 
 /// Has each sort of value that a state commonly has.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, PartialEq)]
 pub struct Row {
     numbers: (i8, u64, u128, f32, f64),
     text: String,
@@ -40,8 +41,8 @@ pub struct Row {
     times: (Duration, SystemTime),
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[data(rename_all = "snake_case")]
+#[derive(Debug, PartialEq)]
 enum Item {
     OldKey,
     Coins(u32),
@@ -67,7 +68,7 @@ impl Row {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub enum Order {
     AddRows(u32),
     /// Notes these words, and broadcasts them.
@@ -79,11 +80,12 @@ pub enum Order {
 }
 message!(Order, "order" => u64);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Look {}
 message!(Look, "look" => Seen);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 pub struct Seen {
     pub rows: Vec<Row>,
     pub rung: Vec<String>,
@@ -92,7 +94,7 @@ pub struct Seen {
     pub fumbled: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Work(String);
 message!(Work, "work" => Order);
 
