@@ -104,7 +104,6 @@ async fn work(Work(words): Work, _: Job) -> Order {
 
 impl<const SORT: usize> Actor for Keepsake<SORT> {
     const KIND: &str = ["saved", "large", "real-time"][SORT];
-    const REPLAY: bool = SORT == LARGE;
     const REAL_TIME: bool = SORT == REAL_TIME;
 
     fn register(inbox: &mut Inbox<Self>) {
