@@ -174,6 +174,5 @@ impl Host {
     pub(crate) fn turn_away(&mut self, cx: &mut Context, log: &mut Log, range: Range) {
         self.moves.end_arrival(range);
         self.clear(cx, log, range);
-        self.last_turned_away = log.next_batch();
     }
 }

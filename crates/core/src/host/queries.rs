@@ -101,7 +101,6 @@ impl Host {
         let is_saved = |slot: &Slot| slot.has_caught_up() && slot.last_batch <= log.committed();
         let mut slots = self.actors.within(Range::ALL);
         self.saves_all
-            && self.last_turned_away <= log.committed()
             && slots.all(|(id, slot)| is_saved(slot) || self.actors.stopped(id).is_some())
     }
 

@@ -15,7 +15,7 @@ use crate::game::{Deed, Occasion, RealTime, address};
 use crate::world::{Host, World};
 use crate::{Fault, Plan};
 
-/// A real-time actor that is deterministic, and one that isn't.
+/// Two real-time actors.
 const MATCH: u32 = 2;
 const FICKLE: u32 = 3;
 const WALLET: u32 = SAVED;
