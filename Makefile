@@ -3,7 +3,7 @@
 export PATH := $(CURDIR)/target/tools/bin:$(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
 .PHONY: build check test clients networks packages dependencies simulate mutants audit demo
-.PHONY: lint formatting clippy rustdoc test-kit mutant-patches build-tools lab-tools test-tools
+.PHONY: lint formatting clippy rustdoc mutant-patches build-tools lab-tools test-tools
 
 # Link-time optimization generates a whole node anew for each program, so this builds only these two.
 build: lab-tools
@@ -49,7 +49,7 @@ audit: lab-tools
 	python3 -m unittest testing.audit.check.test_planted testing.audit.check.test_rewinds
 	python3 -m testing.audit run $(AUDIT)
 
-lint: formatting clippy rustdoc test-kit mutant-patches
+lint: formatting clippy rustdoc mutant-patches
 
 # The tests of real clusters look at etcd with a library that is built with protoc.
 ifeq ($(shell command -v "$${PROTOC:-protoc}"),)
@@ -66,9 +66,6 @@ clippy:
 
 rustdoc:
 	RUSTDOCFLAGS=-Dwarnings cargo doc $(linted) --no-deps --locked
-
-test-kit:
-	scripts/check-test-kit
 
 mutant-patches:
 	scripts/mutants --check

@@ -1,22 +1,12 @@
-//! A game whose every turn is checked against the rule of its kind.
+//! A game whose every turn is checked against what the log gets of it.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use decant::{Address, Code, Failure, Rng};
-use decant_core::api::game::{Call, Game, Instance, Output, Turn, catching};
-use decant_wire::typed::{Digest, Summary};
+use decant::{Address, Failure};
+use decant_core::api::game::{Call, Frozen, Game, Instance, LoadError, Turn};
 
-use crate::clock;
 use crate::envoy::{self, Envoy};
-
-const ADVICE: &str = "Keep all of the state in serialized fields, take time and randomness from \
-                      the context, and use BTreeMap and BTreeSet rather than their hashed kin; \
-                      or take `REPLAY` or `REAL_TIME` off its kind.";
-
-/// What a turn answered and did.
-type Outcome = Result<(Option<Bytes>, Vec<Output>), Failure>;
 
 /// What a test and its actors' turns tell each other. Clones share it.
 #[derive(Clone, Default)]
@@ -28,22 +18,11 @@ pub(crate) struct Notes {
     pub(crate) fault: Option<String>,
     /// The receivers that the test has declared backlogged.
     pub(crate) backlogged: Vec<Address>,
-    /// Which those were for each turn that may be replayed, by the turn's seed.
-    backlogged_then: BTreeMap<u64, Vec<Address>>,
 }
 
 impl Board {
     pub(crate) fn notes(&self) -> MutexGuard<'_, Notes> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn backlogged(&self, turn: &Turn, may_be_replayed: bool) -> Vec<Address> {
-        let Notes { backlogged, backlogged_then, .. } = &mut *self.notes();
-        let declared = match may_be_replayed {
-            true => backlogged_then.entry(turn.random.get_seed()).or_insert(backlogged.clone()),
-            false => backlogged,
-        };
-        [turn.backlogged, declared].concat()
     }
 }
 
@@ -58,35 +37,38 @@ impl CheckedGame {
     fn instance<E>(
         &self,
         address: &Address,
+        logged: Option<&[u8]>,
         make: impl FnOnce() -> Result<Box<dyn Instance>, E>,
     ) -> Result<Box<dyn Instance>, E> {
         if address.as_str() == envoy::ADDRESS {
             return Ok(Box::new(Envoy));
         }
-        Ok(Box::new(Checked { instance: make()?, of: self.clone() }))
+        let (address, logged) = (address.clone(), logged.map(Vec::from));
+        Ok(Box::new(Checked { instance: make()?, of: self.clone(), address, logged }))
     }
 }
 
 #[deny(clippy::missing_trait_methods, reason = "a default would hide what the game says")]
 impl Game for CheckedGame {
     fn create(&self, address: &Address) -> Result<Box<dyn Instance>, Failure> {
-        self.instance(address, || self.game.create(address))
+        self.instance(address, None, || self.game.create(address))
     }
 
-    fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, String> {
-        self.instance(address, || self.game.load(address, state))
+    fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
+        let logged = Some(state).filter(|_| !self.migrates(address, state));
+        self.instance(address, logged, || self.game.load(address, state))
     }
 
     fn foreign_version(&self, address: &Address, state: &[u8]) -> Option<u32> {
         self.game.foreign_version(address, state)
     }
 
-    fn replays(&self, address: &Address) -> bool {
-        self.game.replays(address)
+    fn migrates(&self, address: &Address, state: &[u8]) -> bool {
+        self.game.migrates(address, state)
     }
 
-    fn replays_from_bytes(&self, address: &Address) -> usize {
-        self.game.replays_from_bytes(address)
+    fn fold(&self, state: &[u8], patches: &[&[u8]]) -> Result<Vec<u8>, String> {
+        self.game.fold(state, patches)
     }
 
     fn is_real_time(&self, address: &Address) -> bool {
@@ -103,116 +85,93 @@ impl Game for CheckedGame {
 }
 
 struct Checked {
-    /// The instance of a kind that may be replayed stays in memory, as if it never moved, so it keeps what
-    /// saving would lose. Any other instance is reloaded after each turn, as if it moved every
-    /// time.
     instance: Box<dyn Instance>,
     of: CheckedGame,
+    address: Address,
+    /// Its snapshot with all patches folded in, unless the next turn is to log it whole.
+    logged: Option<Vec<u8>>,
 }
 
-#[deny(clippy::missing_trait_methods, reason = "a default would hide what the game says")]
 impl Instance for Checked {
     fn turn(&mut self, call: Call, turn: &mut Turn) -> Result<Option<Bytes>, Failure> {
-        let (address, game) = (turn.address, &self.of.game);
-        // A real-time actor's unsaved turns are replayed to undo one that has failed.
-        let replays = game.replays(address) || game.is_real_time(address);
-        let backlogged = &self.of.board.backlogged(turn, replays);
-        let surroundings = || {
-            let random = Rng::with_seed(turn.random.get_seed());
-            Turn { backlogged, random, outputs: Vec::new(), ..*turn }
-        };
-        let before = replays.then(|| save(&*self.instance));
-        let first = run(&mut *self.instance, call, surroundings())?;
-        let checked = match before {
-            Some(before) => {
-                before.and_then(|it| self.check_replay(&it, call, surroundings(), &first))
-            }
-            None => self.reload(address),
-        };
-        if let Err(fault) = checked {
-            self.of.board.notes().fault.get_or_insert(fault);
+        let backlogged = &[turn.backlogged, &self.of.board.notes().backlogged].concat();
+        let mut inner =
+            Turn { backlogged, random: turn.random.clone(), outputs: Vec::new(), ..*turn };
+        let answer = self.instance.turn(call, &mut inner)?;
+        turn.outputs = inner.outputs;
+        self.recover();
+        Ok(answer)
+    }
+
+    fn write_patch(&mut self, out: &mut Vec<u8>) -> Result<(), String> {
+        self.instance.write_patch(out)
+    }
+
+    fn write_whole(&mut self, out: &mut Vec<u8>) -> Result<(), String> {
+        self.instance.write_whole(out)
+    }
+
+    /// The actor goes on from what the log has, as if it moved after every save.
+    fn commit(&mut self) {
+        match self.recover() {
+            Some((logged, copy)) => (self.logged, self.instance) = (Some(logged), copy),
+            None => self.instance.commit(),
         }
-        turn.outputs = first.1;
-        Ok(first.0)
     }
 
-    fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
-        self.instance.save(out)
+    fn keep(&mut self) -> Result<(), String> {
+        self.instance.keep()
     }
 
-    fn is_migrated(&self) -> bool {
-        self.instance.is_migrated()
+    fn undo(&mut self) {
+        self.instance.undo();
     }
 
-    fn check(&mut self) -> Result<Summary, String> {
-        self.instance.check()
+    fn apply(&mut self, patches: &[&[u8]]) -> Result<(), String> {
+        self.logged = self.logged.take().map(|it| self.of.game.fold(&it, patches)).transpose()?;
+        self.instance.apply(patches)
     }
 
-    fn digest(&mut self) -> Result<Digest, String> {
-        self.instance.digest()
+    fn freeze(&self) -> Arc<dyn Frozen> {
+        self.instance.freeze()
     }
 }
+
+/// A state as the log gives it, and the actor that was loaded from that.
+type Recovered = (Vec<u8>, Box<dyn Instance>);
 
 impl Checked {
-    fn reload(&mut self, address: &Address) -> Result<(), String> {
-        self.instance = self.load(address, &save(&*self.instance)?)?;
-        Ok(())
-    }
-
-    /// Runs the turn again, on a copy that is loaded from the state `before` it.
-    fn check_replay(
-        &self,
-        before: &[u8],
-        call: Call,
-        turn: Turn,
-        first: &(Option<Bytes>, Vec<Output>),
-    ) -> Result<(), String> {
-        let (address, name, after) = (turn.address, describe(call), save(&*self.instance)?);
-        self.load(address, &after)?;
-        let mut copy = self.load(address, before)?;
-        let (replayed, read_clock) = clock::watching(|| {
-            catching(|| run(&mut *copy, call, turn))
-                .unwrap_or_else(|panic| Err(Failure::new(Code::Panicked, panic)))
+    /// What a crash would leave once the live state is logged. Anything but that state fails the test.
+    fn recover(&mut self) -> Option<Recovered> {
+        let recovered = self.try_to_recover().map_err(|why| {
+            let fault = format!("{} wouldn't outlast a move or a crash: {why}", self.address);
+            self.of.board.notes().fault.get_or_insert(fault);
         });
-        if read_clock && replayed.is_ok() {
-            Err(format!(
-                "{address} read the system's clock in {name}, and a replay would read another \
-                 time. Use `cx.now()`, or take `REPLAY` or `REAL_TIME` off its kind."
-            ))
-        } else if replayed.as_ref() != Ok(first) {
-            Err(format!(
-                "{address} did something else when {name} was replayed on its saved state. \
-                 {ADVICE}\n first: Ok({first:?})\nreplay: {replayed:?}"
-            ))
-        } else if after != save(&*copy)? {
-            Err(format!(
-                "{address} reached another state when {name} was replayed on its saved state. \
-                 {ADVICE}"
-            ))
-        } else {
-            Ok(())
+        recovered.ok()
+    }
+
+    fn try_to_recover(&mut self) -> Result<Recovered, String> {
+        let (mut live, mut patch, mut again) = Default::default();
+        self.instance.write_whole(&mut live)?;
+        let logged = match &self.logged {
+            Some(before) => {
+                self.instance.write_patch(&mut patch)?;
+                self.of.game.fold(before, &[&patch])?
+            }
+            None => live.clone(),
+        };
+        let mut copy = self.of.game.load(&self.address, &logged).map_err(|why| why.to_string())?;
+        copy.write_whole(&mut again)?;
+        if tally(&again) != tally(&live) {
+            return Err("its snapshot and patches give another state".into());
         }
-    }
-
-    fn load(&self, address: &Address, saved: &[u8]) -> Result<Box<dyn Instance>, String> {
-        self.of.game.load(address, saved).map_err(|why| format!("{address} couldn't move: {why}"))
+        Ok((logged, copy))
     }
 }
 
-fn run(instance: &mut dyn Instance, call: Call, mut turn: Turn) -> Outcome {
-    Ok((instance.turn(call, &mut turn)?, turn.outputs))
-}
-
-fn save(instance: &dyn Instance) -> Result<Vec<u8>, String> {
-    let mut saved = Vec::new();
-    catching(|| instance.save(&mut saved)).flatten().map(|()| saved)
-}
-
-/// The handler that a call runs, as a message would name it.
-fn describe(call: Call) -> String {
-    match call {
-        Call::Message { message, .. } => format!("{:?}", message.name),
-        Call::Answer { then, .. } => format!("the answer to {:?}", then.name),
-        _ => call.name().into(),
-    }
+/// How often each byte occurs. Their order can't be compared, since hashed collections have none.
+fn tally(bytes: &[u8]) -> [usize; 256] {
+    let mut counts = [0; 256];
+    bytes.iter().for_each(|&byte| counts[usize::from(byte)] += 1);
+    counts
 }

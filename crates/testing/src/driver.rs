@@ -225,7 +225,7 @@ impl Driver {
             for actor in actors.filter(|actor| actor.as_str() != envoy::ADDRESS) {
                 let saved = self.show(&actor).saved;
                 if !saved.is_empty() {
-                    app.game.load(&actor, &saved)?;
+                    app.game.load(&actor, &saved).map_err(|why| why.to_string())?;
                 }
             }
             next = page.next;

@@ -1,10 +1,11 @@
 //! The actor that writes letters on a test's behalf. It has no state.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use decant::{Address, Failure};
-use decant_core::api::game::{Call, Instance, Output, Turn};
+use decant_core::api::game::{Call, Frozen, Instance, Output, Turn};
 use decant_core::ids::AskId;
 use decant_wire::Message;
 
@@ -42,7 +43,35 @@ impl Instance for Envoy {
         Ok(None)
     }
 
-    fn save(&self, _: &mut Vec<u8>) -> Result<(), String> {
+    fn write_patch(&mut self, _: &mut Vec<u8>) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn write_whole(&mut self, out: &mut Vec<u8>) -> Result<(), String> {
+        Frozen::write_whole(self, out)
+    }
+
+    fn commit(&mut self) {}
+
+    fn keep(&mut self) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn undo(&mut self) {}
+
+    fn apply(&mut self, _: &[&[u8]]) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn freeze(&self) -> Arc<dyn Frozen> {
+        Arc::new(Self)
+    }
+}
+
+impl Frozen for Envoy {
+    /// A whole state is never empty.
+    fn write_whole(&self, out: &mut Vec<u8>) -> Result<(), String> {
+        out.push(0);
         Ok(())
     }
 }

@@ -5,23 +5,16 @@
 //! sessions, parking and the limits on sizes are those of a cluster with the default settings. It has
 //! no sockets or tokens, and it doesn't slow down a client that sends fast.
 //!
-//! It also checks every turn, with no assertion of the test's own:
-//!
-//! - An actor is saved and loaded after each turn, as if it moved every time. A state that doesn't
-//!   come back as it was fails the test, and a field that isn't saved is lost at once.
-//! - A kind that chose [`REPLAY`](Actor::REPLAY) or [`REAL_TIME`](Actor::REAL_TIME) runs each turn
-//!   twice: on the actor, and on a copy that was saved and loaded. If the two differ in what they
-//!   send or in the state that they reach, the test fails and names the handler. So it does if the
-//!   handler reads the system's clock at all. That takes Linux; elsewhere the two runs only see
-//!   different milliseconds.
+//! It also checks every turn, with no assertion of the test's own. A state that can't be saved fails
+//! the test, and so does one that differs from its snapshot plus its patches. After each save the actor
+//! goes on from those, as if it had moved, so a [`Local`](decant::Local) field is emptied at once.
 //!
 //! ```
 //! # use std::time::Duration;
 //! # use decant::*;
-//! # use serde::{Deserialize, Serialize};
-//! # #[derive(Default, Serialize, Deserialize)] struct Bomb { lit: bool }
-//! # #[derive(Serialize, Deserialize)] struct Light;
-//! # #[derive(Debug, PartialEq, Serialize, Deserialize)] struct Boom;
+//! # #[data] #[derive(Default)] struct Bomb { lit: bool }
+//! # #[data] struct Light;
+//! # #[data] #[derive(Debug, PartialEq)] struct Boom;
 //! # message!(Light, "light");
 //! # message!(Boom, "boom");
 //! # impl Actor for Bomb {
@@ -52,7 +45,6 @@
 
 mod bodies;
 mod checked;
-mod clock;
 mod cluster;
 mod driver;
 mod envoy;

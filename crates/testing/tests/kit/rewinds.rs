@@ -2,19 +2,21 @@
 
 use std::time::{Duration, SystemTime};
 
-use decant::{Actor, Client, Code, Context, Failure, Game, Handle, Inbox, SessionId, message};
+use decant::{
+    Actor, Client, Code, Context, Failure, Game, Handle, Inbox, SessionId, data, message,
+};
 use decant_testing::{Session, World};
-use serde::{Deserialize, Serialize};
 
 const SAVE: Duration = Duration::from_millis(250);
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Duel<const REAL_TIME: bool = true> {
     hits: u32,
     leavers: u32,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 enum Do {
     Hit,
     HitSoon,
@@ -24,7 +26,8 @@ enum Do {
 }
 message!(Do, "do" => u64);
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, PartialEq)]
 struct Hits(u32);
 message!(Hits, "hits");
 
@@ -55,13 +58,14 @@ impl<const REAL_TIME: bool> Handle<Do> for Duel<REAL_TIME> {
                 self.hits = 1000;
                 panic!("as asked");
             }
-            Do::ReadClock => _ = SystemTime::now(),
+            Do::ReadClock => self.hits = SystemTime::UNIX_EPOCH.elapsed().unwrap().subsec_nanos(),
         }
         cx.generation()
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Wallet {
     coins: u32,
 }
@@ -200,9 +204,10 @@ fn a_crash_takes_nothing_back_from_a_saved_kind() {
 }
 
 #[test]
-#[cfg(all(target_os = "linux", feature = "linux"))]
-#[should_panic(expected = "read the system's clock")]
-fn a_real_time_handler_must_be_deterministic() {
+fn a_panic_takes_back_no_turn_that_has_read_the_clock() {
     let (mut world, ann) = duel();
-    _ = world.ask(&ann, Do::ReadClock);
+    world.ask(&ann, Do::ReadClock).unwrap();
+    let hits = state(&world).hits;
+    world.ask(&ann, Do::Panic).unwrap_err();
+    assert_eq!((state(&world).hits, world.rewinds(&ann)), (hits, 0));
 }

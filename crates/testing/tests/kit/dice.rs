@@ -2,25 +2,25 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use decant::{Actor, Context, EffectId, Game, Handle, Inbox, Job, message};
+use decant::{Actor, Context, EffectId, Game, Handle, Inbox, Job, data, message};
 use decant_testing::World;
-use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Daily {
     rings: u32,
     effects: Vec<EffectId>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Deal;
 message!(Deal, "deal");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Ring;
 message!(Ring, "ring");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Call;
 message!(Call, "call" => Ring);
 

@@ -7,39 +7,40 @@ use std::time::Duration;
 
 use decant::{
     Actor, Asker, Code, Context, EffectId, Failure, Game, Handle, HandleAnswer, HandleLater, Inbox,
-    Job, SessionId, TimerId, message,
+    Job, Opaque, SessionId, TimerId, data, message,
 };
 use decant_testing::World;
-use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(tag = "type")]
+#[data]
+#[derive(Debug)]
 enum Thing {
     Ids { session: Option<SessionId>, timer: TimerId, effect: EffectId, ip: IpAddr },
-    Nils { asker: Option<Asker<Make>>, best: Option<Option<u8>>, value: Option<Value> },
-    Json { value: Value },
+    Nils { asker: Option<Asker<Make>>, best: Option<Option<u8>>, value: Option<Opaque<Value>> },
+    Json { value: Opaque<Value> },
     Chain { first: Link },
     Wide { number: u128 },
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[data]
+#[derive(Debug)]
 struct Link {
     next: Option<Box<Link>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 enum Sort {
     Ids,
     Nils,
-    Json(Value),
+    Json(Opaque<Value>),
     /// A `Value` with this key, backwards.
     Keyed(String),
     Chain(usize),
     Wide,
 }
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, Copy)]
 enum Way {
     State,
     Letter,
@@ -51,32 +52,31 @@ enum Way {
 const WAYS: [Way; 5] = [Way::State, Way::Letter, Way::Timer, Way::Ask, Way::Effect];
 
 /// It is answered with what was made, in words.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Make(Sort, Way);
 message!(Make, "make" => String);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Relay(Make);
 message!(Relay, "relay");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Store(Thing);
 message!(Store, "store");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Echo(Thing);
 message!(Echo, "echo" => Store);
 
-#[derive(Default, Serialize, Deserialize)]
-struct Chest<const REPLAY: bool> {
+#[data]
+#[derive(Default)]
+struct Chest {
     made: Vec<String>,
     things: Vec<Thing>,
 }
 
-impl<const REPLAY: bool> Actor for Chest<REPLAY> {
+impl Actor for Chest {
     const KIND: &str = "chest";
-    const REPLAY: bool = REPLAY;
-    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Make>().public::<Relay>();
@@ -84,25 +84,27 @@ impl<const REPLAY: bool> Actor for Chest<REPLAY> {
     }
 }
 
-impl<const REPLAY: bool> HandleLater<Make> for Chest<REPLAY> {
+impl HandleLater<Make> for Chest {
     fn handle_later(&mut self, Make(sort, way): Make, asker: Asker<Make>, cx: &mut Context<Self>) {
         let thing = match sort {
             Sort::Ids => {
                 let (timer, effect) = (TimerId(7), EffectId(u128::MAX));
                 Thing::Ids { session: cx.session(), timer, effect, ip: [10, 0, 0, 1].into() }
             }
-            Sort::Nils => {
-                Thing::Nils { asker: Some(asker), best: Some(None), value: Some(Value::Null) }
-            }
-            Sort::Json(value) => Thing::Json { value: json!({ "said": [value] }) },
-            Sort::Keyed(key) => {
-                Thing::Json { value: Value::from_iter([(String::from_iter(key.chars().rev()), 1)]) }
-            }
+            Sort::Nils => Thing::Nils {
+                asker: Some(asker),
+                best: Some(None),
+                value: Some(Value::Null.into()),
+            },
+            Sort::Json(value) => Thing::Json { value: json!({ "said": [*value] }).into() },
+            Sort::Keyed(key) => Thing::Json {
+                value: Value::from_iter([(String::from_iter(key.chars().rev()), 1)]).into(),
+            },
             Sort::Chain(links) => {
                 let link = |next, _| Link { next: Some(Box::new(next)) };
                 Thing::Chain { first: (1..links).fold(Link { next: None }, link) }
             }
-            Sort::Wide => Thing::Wide { number: 1 },
+            Sort::Wide => Thing::Wide { number: u128::MAX },
         };
         self.made.push(format!("{thing:?}"));
         cx.answer(asker, format!("{thing:?}"));
@@ -117,25 +119,25 @@ impl<const REPLAY: bool> HandleLater<Make> for Chest<REPLAY> {
     }
 }
 
-impl<const REPLAY: bool> Handle<Relay> for Chest<REPLAY> {
+impl Handle<Relay> for Chest {
     fn handle(&mut self, Relay(make): Relay, cx: &mut Context<Self>) {
         cx.tell(&Self::at(cx.key()), make).unwrap();
     }
 }
 
-impl<const REPLAY: bool> Handle<Store> for Chest<REPLAY> {
+impl Handle<Store> for Chest {
     fn handle(&mut self, Store(thing): Store, _: &mut Context<Self>) {
         self.things.push(thing);
     }
 }
 
-impl<const REPLAY: bool> Handle<Echo> for Chest<REPLAY> {
+impl Handle<Echo> for Chest {
     fn handle(&mut self, Echo(thing): Echo, _: &mut Context<Self>) -> Store {
         Store(thing)
     }
 }
 
-impl<const REPLAY: bool> HandleAnswer<Echo> for Chest<REPLAY> {
+impl HandleAnswer<Echo> for Chest {
     type Then = Thing;
 
     fn handle_answer(&mut self, it: Result<Store, Failure>, then: Thing, _: &mut Context<Self>) {
@@ -145,10 +147,10 @@ impl<const REPLAY: bool> HandleAnswer<Echo> for Chest<REPLAY> {
 }
 
 /// Asks for a thing, and checks that the actor ends up with just that, or else with nothing.
-fn make<const REPLAY: bool>(sort: Sort, way: Way) -> Result<(), Failure> {
+fn make(sort: Sort, way: Way) -> Result<(), Failure> {
     let echo = |Echo(thing), _: Job| async { Store(thing) };
-    let mut world = World::new(Game::new(1).actor::<Chest<REPLAY>>().effect(echo));
-    let chest = Chest::<REPLAY>::at(1);
+    let mut world = World::new(Game::new(1).actor::<Chest>().effect(echo));
+    let chest = Chest::at(1);
     let ann = world.join(&chest, "ann").unwrap();
     let made = world.ask(&ann, Make(sort, way));
     world.run_effects();
@@ -161,19 +163,18 @@ fn make<const REPLAY: bool>(sort: Sort, way: Way) -> Result<(), Failure> {
 
 fn comes_back(sort: impl Fn() -> Sort) {
     for way in WAYS {
-        assert_eq!((make::<false>(sort(), way), make::<true>(sort(), way)), (Ok(()), Ok(())));
+        assert_eq!(make(sort(), way), Ok(()));
     }
 }
 
 fn fails_its_turn(sort: impl Fn() -> Sort, words: &str) {
     // A node fails the turn of any state that can't be saved, and the kit fails the test.
-    let why = catch_unwind(AssertUnwindSafe(|| make::<false>(sort(), Way::State))).unwrap_err();
+    let why = catch_unwind(AssertUnwindSafe(|| make(sort(), Way::State))).unwrap_err();
     let why = why.downcast::<String>().unwrap();
     assert!(why.contains("can't be saved") && why.contains(words), "{why}");
     for &way in &WAYS[1..] {
-        for why in [make::<false>(sort(), way), make::<true>(sort(), way)].map(Result::unwrap_err) {
-            assert!(why.code == Code::Panicked && why.reason.contains(words), "{way:?}: {why}");
-        }
+        let why = make(sort(), way).unwrap_err();
+        assert!(why.code == Code::Panicked && why.reason.contains(words), "{way:?}: {why}");
     }
 }
 
@@ -184,8 +185,9 @@ fn on_a_deep_stack(test: impl FnOnce() + Send + 'static) {
 }
 
 #[test]
-fn ids_and_addresses_come_back_from_a_tagged_enum() {
+fn ids_addresses_and_wide_numbers_come_back() {
     comes_back(|| Sort::Ids);
+    comes_back(|| Sort::Wide);
 }
 
 #[test]
@@ -195,8 +197,8 @@ fn some_of_nothing_comes_back_as_some() {
 
 #[test]
 fn the_asker_of_a_message_that_was_only_told_comes_back_from_an_option() {
-    let (mut world, chest) = (World::new(Game::new(1).actor::<Chest<false>>()), Chest::at(1));
-    let ann = world.join::<Chest<false>>(&chest, "ann").unwrap();
+    let (mut world, chest) = (World::new(Game::new(1).actor::<Chest>()), Chest::at(1));
+    let ann = world.join::<Chest>(&chest, "ann").unwrap();
     world.ask(&ann, Relay(Make(Sort::Nils, Way::State))).unwrap();
     assert!(matches!(
         world.state(&chest).unwrap().things[..],
@@ -206,7 +208,7 @@ fn the_asker_of_a_message_that_was_only_told_comes_back_from_an_option() {
 
 #[test]
 fn the_deepest_body_of_a_client_can_be_passed_on() {
-    comes_back(|| Sort::Json((0..61).fold(json!(1), |inner, _| json!([inner]))));
+    comes_back(|| Sort::Json((0..61).fold(json!(1), |inner, _| json!([inner])).into()));
 }
 
 #[test]
@@ -218,36 +220,38 @@ fn a_long_chain_comes_back_and_one_that_is_too_long_fails_its_turn() {
 }
 
 #[test]
-fn a_value_that_serde_cannot_read_again_fails_its_turn() {
-    fails_its_turn(|| Sort::Wide, "couldn't be read again");
-    let key = || String::from_iter("$serde_json::private::RawValue".chars().rev());
-    fails_its_turn(|| Sort::Keyed(key()), "couldn't be read again");
+fn an_opaque_value_that_serde_cannot_read_again_fails_its_turn() {
+    for way in WAYS {
+        let key = String::from_iter("$serde_json::private::RawValue".chars().rev());
+        let why = make(Sort::Keyed(key), way).unwrap_err();
+        assert!(why.code == Code::Panicked && why.reason.contains("can't be saved"), "{why}");
+    }
 }
 
 #[test]
 fn no_key_in_a_players_body_makes_a_state_unloadable() {
     // The key that sorts first is the one that counts, in a body as in a state.
-    #[derive(Serialize, Deserialize)]
+    #[data]
     enum Unsorted {
         Json {
             a: u8,
-            #[serde(rename = "$serde_json::private::RawValue")]
+            #[data(name = "$serde_json::private::RawValue")]
             b: u8,
         },
     }
 
-    #[derive(Serialize, Deserialize)]
+    #[data]
     struct Forged(Unsorted, Way);
     message!(Forged, "make" => String);
 
-    impl Handle<Forged> for Chest<true> {
+    impl Handle<Forged> for Chest {
         fn handle(&mut self, _: Forged, _: &mut Context<Self>) -> String {
             unreachable!("it isn't registered")
         }
     }
 
-    let (mut world, chest) = (World::new(Game::new(1).actor::<Chest<true>>()), Chest::at(1));
-    let ann = world.join::<Chest<true>>(&chest, "ann").unwrap();
+    let (mut world, chest) = (World::new(Game::new(1).actor::<Chest>()), Chest::at(1));
+    let ann = world.join::<Chest>(&chest, "ann").unwrap();
     let answer = world.ask(&ann, Forged(Unsorted::Json { a: 1, b: 2 }, Way::State));
     assert_eq!(answer.map_err(|why| why.code), Err(Code::Malformed));
     assert!(world.state(&chest).unwrap().things.is_empty());

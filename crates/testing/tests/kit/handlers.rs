@@ -5,21 +5,21 @@ use std::time::Duration;
 
 use decant::{
     Actor, Address, Client, Code, Context, Failure, Game, Handle, HandleAnswer, Inbox, Job, Ref,
-    SessionId, TimerId, message,
+    SessionId, TimerId, data, message,
 };
 use decant_testing::{Session, World};
-use serde::{Deserialize, Serialize};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Does as it is told, and writes down what happens to it.
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Diary {
     lines: Vec<String>,
     timer: Option<TimerId>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 enum Do {
     Panic,
     Repeat,
@@ -40,24 +40,25 @@ enum Do {
 }
 message!(Do, "do");
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, PartialEq)]
 struct Note(String);
 message!(Note, "note" => usize);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Audit;
 message!(Audit, "audit");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Unlisted;
 message!(Unlisted, "unlisted");
 
 /// Shares a name with [`Do`], but not its shape.
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Garbage(f64);
 message!(Garbage, "do");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Fetch;
 message!(Fetch, "fetch" => Note);
 

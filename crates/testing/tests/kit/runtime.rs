@@ -2,23 +2,25 @@
 
 use std::time::{Duration, SystemTime};
 
-use decant::{Actor, Client, Code, Context, Failure, Game, Handle, Inbox, Ref, SessionId, message};
+use decant::{
+    Actor, Client, Code, Context, Failure, Game, Handle, Inbox, Ref, SessionId, data, message,
+};
 use decant_testing::{ParkedSort, Session, World};
-use serde::{Deserialize, Serialize};
 
 const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const START_OF_2030: Duration = Duration::from_secs(1_893_456_000);
 
 /// Until it is `MENDED`, it can't take a [`Gift`], and its timers fail at 13.
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Farm<const MENDED: bool = true> {
     news: Vec<String>,
     /// When each timer fired.
     harvests: Vec<Duration>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 enum Do {
     After(Duration, u8),
     Every(Duration),
@@ -28,22 +30,20 @@ enum Do {
 }
 message!(Do, "do" => String);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Harvest(u8);
 message!(Harvest, "harvest");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Gift;
 message!(Gift, "gift");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Shout(String);
 message!(Shout, "shout");
 
 impl<const MENDED: bool> Actor for Farm<MENDED> {
     const KIND: &str = "farm";
-    const REPLAY: bool = true;
-    const REPLAY_FROM_BYTES: usize = 0;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Do>().internal::<Harvest>().undelivered::<Gift>();
@@ -207,7 +207,7 @@ fn drains_take_clients_and_timers_along_and_are_no_drop() {
 }
 
 #[test]
-fn a_replay_sees_the_backlog_that_its_turn_saw() {
+fn a_move_sends_no_letter_that_a_backlog_had_held_back() {
     let (mut world, ann) = start::<true>();
     for is_backlogged in [false, true, false] {
         world.set_backlogged(&farm("b"), is_backlogged);

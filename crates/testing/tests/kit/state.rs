@@ -1,22 +1,22 @@
-//! States across versions, and the mistakes that the test kit must catch.
+//! States across versions.
 
 use std::collections::{HashMap, HashSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Instant, SystemTime};
 
-use decant::{Actor, Context, Game, Handle, Inbox, Saved, message};
+use decant::{Actor, Context, Game, Handle, Inbox, Local, Saved, data, message};
 use decant_testing::World;
-use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Poke;
 message!(Poke, "poke" => u64);
 
 /// An actor of the kind `thing` with one handler.
 macro_rules! thing {
     ($name:ident { $($fields:tt)* }, |$this:ident| $handler:expr $(, { $($more:tt)* })?) => {
-        #[derive(Default, Serialize, Deserialize)]
+        #[data]
+#[derive(Default)]
         struct $name { $($fields)* }
 
         impl Actor for $name {
@@ -93,89 +93,12 @@ fn a_kind_cannot_be_added_twice() {
     let _ = Game::new(2).actor::<Dollars>().actor::<Cents>();
 }
 
-#[test]
-#[should_panic(expected = "thing/1 did something else when \"poke\" was replayed")]
-fn the_kit_catches_a_field_of_a_replayed_kind_that_is_not_saved() {
-    thing!(
-        Forgetful {
-            #[serde(skip)]
-            count: u64
-        },
-        |this| bump(&mut this.count),
-        {
-            const REPLAY: bool = true;
-        }
-    );
-    poked::<Forgetful>(2);
-}
-
-#[test]
-#[should_panic(expected = "thing/1 reached another state when \"poke\" was replayed")]
-fn the_kit_catches_a_handler_that_looks_outside_even_if_it_sends_nothing_of_it() {
-    static OUTSIDE: AtomicU64 = AtomicU64::new(0);
-    thing!(
-        Nosy { seen: u64 },
-        |this| {
-            this.seen = OUTSIDE.fetch_add(1, Ordering::Relaxed);
-            0
-        },
-        {
-            const REPLAY: bool = true;
-        }
-    );
-    poked::<Nosy>(1);
-}
-
 fn since_1970() -> std::time::Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap()
 }
 
 #[test]
-#[should_panic(expected = "thing/1")]
-fn the_kit_catches_a_replayed_handler_that_reads_milliseconds() {
-    thing!(Hasty {}, |_this| since_1970().as_millis() as u64, {
-        const REPLAY: bool = true;
-    });
-    poked::<Hasty>(1);
-}
-
-#[test]
-#[cfg(all(target_os = "linux", feature = "linux"))]
-#[should_panic(expected = "thing/1 read the system's clock in \"poke\"")]
-fn the_kit_catches_a_replayed_handler_that_reads_only_the_day() {
-    thing!(Daily {}, |_this| since_1970().as_secs() / 86_400, {
-        const REPLAY: bool = true;
-    });
-    poked::<Daily>(1);
-}
-
-#[test]
-#[cfg(all(target_os = "linux", feature = "linux"))]
-#[should_panic(expected = "thing/1 read the system's clock in \"poke\"")]
-fn the_kit_catches_a_replayed_handler_that_times_itself() {
-    thing!(Timed {}, |_this| Instant::now().elapsed().as_secs(), {
-        const REPLAY: bool = true;
-    });
-    poked::<Timed>(1);
-}
-
-#[test]
-fn the_kit_does_not_blame_a_replayed_handler_for_the_clock_of_the_allocator() {
-    thing!(
-        Hungry {},
-        |_this| {
-            let lists: Vec<Vec<u8>> = (0..3000).map(|size| vec![1; size * 10]).collect();
-            std::hint::black_box(lists).len() as u64
-        },
-        {
-            const REPLAY: bool = true;
-        }
-    );
-    poked::<Hungry>(20);
-}
-
-#[test]
-fn a_saved_kind_may_use_any_rust_and_runs_each_turn_once() {
+fn a_kind_may_use_any_rust_and_runs_each_turn_once() {
     static TURNS: AtomicU64 = AtomicU64::new(0);
     thing!(Free { times: HashMap<u64, u64>, turns: HashSet<u64> }, |this| {
         let turn = TURNS.fetch_add(1, Ordering::Relaxed);
@@ -188,59 +111,45 @@ fn a_saved_kind_may_use_any_rust_and_runs_each_turn_once() {
 }
 
 #[test]
-fn a_saved_kind_loses_a_field_that_is_not_saved_at_once() {
-    thing!(
-        Forgetful {
-            #[serde(skip)]
-            count: u64
-        },
-        |this| bump(&mut this.count)
-    );
+fn a_field_that_is_not_saved_is_lost_at_once() {
+    thing!(Forgetful { count: Local<u64> }, |this| bump(&mut this.count));
     assert_eq!(poked::<Forgetful>(2).ask_as_actor(&Forgetful::at(1), Poke), Ok(1));
 }
 
 #[test]
-#[should_panic(expected = "a thing can't be saved: it would be read again as another value")]
-fn the_kit_catches_a_state_that_loads_as_another() {
+fn a_field_that_a_release_has_added_outlasts_its_rollback() {
     thing!(
-        Leaky {
-            #[serde(skip_deserializing)]
-            count: u64
+        Richer {
+            dollars: u64,
+            #[data(added)]
+            gems: u64
         },
-        |this| bump(&mut this.count)
+        |this| 100 * this.dollars + bump(&mut this.gems)
     );
-    poked::<Leaky>(1);
-}
-
-#[test]
-#[should_panic(expected = "a thing can't be saved: it couldn't be read again: missing field")]
-fn the_kit_catches_a_state_that_saves_but_does_not_load() {
-    thing!(
-        Lopsided {
-            #[serde(skip_serializing_if = "is_one")]
-            count: u64
-        },
-        |this| bump(&mut this.count)
-    );
-    fn is_one(count: &u64) -> bool {
-        *count == 1
+    let mut world = poked::<Dollars>(1);
+    for dollars in 1..3 {
+        world.move_to(Game::new(2).actor::<Richer>()).unwrap();
+        assert_eq!(world.ask_as_actor(&Richer::at(1), Poke), Ok(101 * dollars));
+        world.move_to(Game::new(1).actor::<Dollars>()).unwrap();
+        assert_eq!(world.ask_as_actor(&Dollars::at(1), Poke), Ok(dollars + 1));
+        world.crash();
     }
-    poked::<Lopsided>(1);
 }
 
 #[test]
 fn a_letter_with_a_field_of_a_newer_build_does_not_run_but_a_clients_message_does() {
-    #[derive(Serialize, Deserialize)]
+    #[data]
     struct Tip {}
     message!(Tip, "tip");
 
-    #[derive(Serialize, Deserialize)]
+    #[data]
     struct NewerTip {
         gems: u64,
     }
     message!(NewerTip, "tip");
 
-    #[derive(Default, Serialize, Deserialize)]
+    #[data]
+    #[derive(Default)]
     struct Jar(u64);
 
     impl Actor for Jar {
@@ -276,7 +185,7 @@ fn a_letter_with_a_field_of_a_newer_build_does_not_run_but_a_clients_message_doe
 fn a_higher_version_alone_drops_no_field_of_a_state() {
     thing!(
         Renamed {
-            #[serde(default)]
+            #[data(added)]
             bucks: u64
         },
         |this| this.bucks,
@@ -290,9 +199,9 @@ fn a_higher_version_alone_drops_no_field_of_a_state() {
 
     thing!(
         Aliased {
-            #[serde(alias = "dollars")]
+            #[data(name = "dollars")]
             bucks: u64,
-            #[serde(default)]
+            #[data(added)]
             gems: u64
         },
         |this| this.bucks,
@@ -303,7 +212,7 @@ fn a_higher_version_alone_drops_no_field_of_a_state() {
     world.move_to(Game::new(2).actor::<Aliased>()).unwrap();
     assert_eq!(world.ask_as_actor(&Aliased::at(1), Poke), Ok(3));
 
-    thing!(Gemless { bucks: u64 }, |this| this.bucks, {
+    thing!(Gemless { dollars: u64 }, |this| this.dollars, {
         const VERSION: u32 = 3;
 
         fn migrate(saved: Saved) -> Result<Self, String> {

@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use decant::{
     Actor, Asker, Client, Code, Context, Failure, Game, Handle, HandleAnswer, HandleLater, Inbox,
-    Ref, SessionId, message,
+    Ref, SessionId, data, message,
 };
 use decant_testing::{Session, World};
-use serde::{Deserialize, Serialize};
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Table {
     news: Vec<String>,
     waiting: Vec<Asker<Wait>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 enum Do {
     Broadcast(Option<String>, Note),
     Push(SessionId, String, Note),
@@ -24,11 +24,12 @@ enum Do {
 }
 message!(Do, "do");
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[data]
+#[derive(Debug, PartialEq)]
 struct Note(u32);
 message!(Note, "note");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 enum Wait {
     Not,
     ForRelease,
@@ -41,18 +42,17 @@ enum Wait {
 }
 message!(Wait, "wait" => String);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Work(Asker<Wait>);
 message!(Work, "work" => Worked);
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Worked(Asker<Wait>);
 message!(Worked, "worked");
 
 impl Actor for Table {
     const KIND: &str = "table";
     const PRESENCE: bool = true;
-    const REPLAY: bool = true;
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Do>().public::<Wait>().internal::<Worked>().answer::<Wait>();

@@ -2,22 +2,22 @@
 
 use std::time::Duration;
 
-use decant::{Actor, Context, Game, Handle, Inbox, message};
+use decant::{Actor, Context, Game, Handle, Inbox, data, message};
 use decant_testing::World;
-use serde::{Deserialize, Serialize};
 
 const DELAY: Duration = Duration::from_millis(500);
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 struct Stage {
     shown: Vec<u32>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Say(Vec<u32>);
 message!(Say, "say");
 
-#[derive(Serialize, Deserialize)]
+#[data]
 struct Show(u32);
 message!(Show, "show");
 

@@ -1,0 +1,11 @@
+//! The test kit, and what a game sees of the runtime through it.
+
+mod dice;
+mod handlers;
+mod realtime;
+mod releases;
+mod rewinds;
+mod runtime;
+mod state;
+mod timers;
+mod values;
