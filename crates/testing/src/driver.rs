@@ -12,6 +12,7 @@ use decant_core::api::operator::{Command, NodeStatus, Notice, Refusal, Reply, Ti
 use decant_core::driver::{Action, Event};
 use decant_core::ids::{ActorId, ConnectionId, DiskId, NodeId};
 use decant_core::time::{Instant, WallTime};
+use decant_schema::{History, Record};
 use decant_wire::{ClientFrame, Message};
 
 use crate::checked::{Board, CheckedGame};
@@ -31,6 +32,8 @@ pub(crate) struct Driver {
     /// The node that has the actors and the clients, and its game.
     node: Identity,
     app: App,
+    /// The shapes of the games that have run.
+    shapes: History,
     seed: u64,
     pub(crate) board: Board,
     pub(crate) players: Vec<Player>,
@@ -58,6 +61,7 @@ impl Driver {
             cluster: Cluster::new(WallTime(START_OF_2030.0 - LONGEST_WAIT.as_micros() as u64)),
             node: identity(NodeId(1), &app),
             app,
+            shapes: History::default(),
             seed,
             board: Board::default(),
             players: Vec::new(),
@@ -74,6 +78,9 @@ impl Driver {
     }
 
     fn start_node(&mut self, disk: Disk) {
+        let news = self.shapes.news(&self.app.schema);
+        let parts = news.map(|(part, shape)| (part.clone(), shape.clone())).collect();
+        self.shapes.push(Record { game_version: self.app.version, exact: true, parts });
         let game = CheckedGame { game: self.app.game.clone(), board: self.board.clone() };
         let seed = self.seed.rotate_left(32) ^ self.node.id.0;
         self.cluster.start(config(), self.node.clone(), std::sync::Arc::new(game), seed, disk);
@@ -178,6 +185,9 @@ impl Driver {
     pub(crate) fn move_to(&mut self, game: Game) -> Result<(), String> {
         let app = App::from(game);
         let node = identity(NodeId(self.node.id.0 + 1), &app);
+        if let Some(conflict) = self.shapes.conflicts(&app.schema, app.version).first() {
+            return Err(format!("a cluster would refuse this build: {conflict}"));
+        }
         self.check_states(&app)?;
         if let Some(kind) = node.unreadable_kind(&self.node) {
             return Err(format!("version {} of the game can't read a {kind}", app.version));

@@ -277,8 +277,8 @@ impl World {
     }
 
     /// Drains the node into a new one that runs `game`, which takes a second or so of the world's
-    /// time. With a newer game this tests [`Actor::migrate`]. If a state can't be loaded nothing
-    /// moves, and the error says why.
+    /// time. With a newer game this tests [`Actor::migrate`]. If a cluster would refuse the game's
+    /// shapes, or a state can't be loaded, nothing moves, and the error says why.
     #[track_caller]
     pub fn move_to(&mut self, game: Game) -> Result<(), String> {
         self.driver.get_mut().move_to(game)

@@ -84,7 +84,8 @@ impl<const GIFT: u8> Handle<Rich> for Hero<GIFT> {
 
 /// Version 2 sets a timer with gems, which comes due under `next`.
 fn due_under(next: Game) -> World {
-    let mut world = World::new(Game::new(2).actor::<Hero<RICH>>());
+    let mut world = World::new(Game::new(1).actor::<Hero<PLAIN>>());
+    world.move_to(Game::new(2).actor::<Hero<RICH>>()).unwrap();
     world.allow_warnings();
     world.ask_as_actor(&Hero::<RICH>::at(1), Promise).unwrap();
     world.move_to(next).unwrap();
@@ -98,7 +99,7 @@ fn wealth(world: &World) -> (u32, u32) {
 
 #[test]
 fn a_timer_waits_for_a_build_that_has_its_fields() {
-    let mut world = due_under(Game::new(3).actor::<Hero<PLAIN>>());
+    let mut world = due_under(Game::new(1).actor::<Hero<PLAIN>>());
     assert_eq!((wealth(&world), world.parked(&Hero::<RICH>::at(1)).len()), ((0, 0), 1));
     world.move_to(Game::new(4).actor::<Hero<RICH>>()).unwrap();
     assert_eq!(wealth(&world), (1, 2));
@@ -291,11 +292,11 @@ impl<C: Data + Default + Extend<u8>, const VERSION: u32> Handle<Promise> for Pot
 fn a_list_is_not_merged_into_a_set_under_any_version() {
     let mut world = World::new(Game::new(1).actor::<Potions<Vec<u8>, 1>>());
     world.ask_as_actor(&Potions::<Vec<u8>, 1>::at(1), Promise).unwrap();
-    for game in [
-        Game::new(2).actor::<Potions<BTreeSet<u8>, 1>>(),
-        Game::new(2).actor::<Potions<BTreeSet<u8>, 2>>(),
+    for (game, words) in [
+        (Game::new(2).actor::<Potions<BTreeSet<u8>, 1>>(), "would refuse this build"),
+        (Game::new(2).actor::<Potions<BTreeSet<u8>, 2>>(), "would become one"),
     ] {
         let why = world.move_to(game).expect_err("a potion is gone");
-        assert!(why.contains("can't be loaded"), "{why}");
+        assert!(why.contains(words), "{why}");
     }
 }
