@@ -178,6 +178,8 @@ impl Note {
 pub(crate) struct Witness {
     pub(crate) node: NodeId,
     pub(crate) version: u32,
+    /// The version of the [`CHANGED_KIND`].
+    pub(crate) rooms: u32,
     pub(crate) real_time: RealTime,
     pub(crate) history: Arc<Mutex<History>>,
 }
@@ -188,7 +190,7 @@ impl Witness {
     }
 
     fn version_of_kind(&self, address: &Address) -> u32 {
-        if address.kind() == CHANGED_KIND { self.version } else { 1 }
+        if address.kind() == CHANGED_KIND { self.rooms } else { 1 }
     }
 }
 

@@ -61,6 +61,8 @@ pub struct Plan {
     pub early: bool,
     /// Whether a release leaves the game's version as it was.
     pub keeps_version: bool,
+    /// Whether it raises the version of rooms. If not, the older game can read all that it writes.
+    pub changes_rooms: bool,
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
@@ -125,6 +127,7 @@ impl Plan {
             long_timers: false,
             early: false,
             keeps_version: seed % 2 == 1,
+            changes_rooms: true,
             turn_time: None,
         };
         plan.early = !plan.is_gentle() && rng.u8(..8) == 0;

@@ -46,6 +46,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         heavy: false,
         early: false,
         keeps_version: false,
+        changes_rooms: true,
         flawed: false,
         long_timers: false,
         real_time: Default::default(),

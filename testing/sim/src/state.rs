@@ -3,7 +3,7 @@
 //! The judge notes a fingerprint of the state that each turn leaves. Every other way to that state must
 //! give the same one: an undo, a load, patches that a target follows, a snapshot, and a fold.
 //!
-//! The newer game has raised the version of rooms, which the older one then can't read. To every kind it
+//! The newer game may have raised the version of rooms, which the older one then can't read. To every kind it
 //! has added a field, which the older one must carry along.
 
 use std::hash::{Hash, Hasher};

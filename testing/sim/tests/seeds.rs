@@ -229,6 +229,19 @@ fn an_actor_that_only_a_newer_game_can_read_waits_for_it() {
     assert!(waits >= Some(&10), "only {waits:?} waited");
 }
 
+#[test]
+fn no_actor_waits_if_a_release_that_only_added_a_field_is_undone() {
+    let totals = keeps_every_promise(40, |seed| Plan {
+        storm: 10_000_000,
+        fault_gap: 1_000_000,
+        changes_rooms: false,
+        real_time: RealTime(0b1001),
+        ..family(seed, &[Fault::Move, Fault::Drain, Fault::Upgrade])
+    });
+    assert_eq!(totals.covered.get("actors that waited for a reader"), None);
+    assert!(totals.covered.contains_key("releases undone"));
+}
+
 /// A check proves nothing about what never happens.
 fn assert_every_rare_path_was_reached(totals: &Totals) {
     let rare = [

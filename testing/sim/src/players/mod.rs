@@ -363,6 +363,9 @@ impl World {
                 has_small_backlogs && failed.len() >= LAST_FAILURES && failing > failed.len()
             }
             Code::Halted if self.plan.may_fill_parking(&why.reason) => true,
+            Code::Halted if self.history().outgrown.contains(&self.players.logs[index].actor) => {
+                true
+            }
             Code::Halted => self.objects.was_damaged || self.plan.is_ruinous(),
             Code::Expired if tells_of_a_rewind(why) => self.players.all[number].session.is_none(),
             Code::Expired if why.reason.contains("an earlier state") => self.operator.has_salvaged,

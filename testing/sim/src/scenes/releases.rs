@@ -19,7 +19,7 @@ const UNTOUCHED: u32 = 3;
 /// The snapshots of a state of so many bytes are written by another thread.
 const LARGE: u32 = 70_000;
 
-fn upgrade(world: &mut World, host: usize) -> Verdict {
+pub(super) fn upgrade(world: &mut World, host: usize) -> Verdict {
     world.operator.upgraded = true;
     world.stop_cleanly(host);
     world.run_for(A_ROUND)
@@ -38,7 +38,7 @@ fn go_back(world: &mut World) -> Verdict {
 }
 
 /// Demands that the statuses name just these actors as waiting.
-fn expect_waiting(world: &mut World, actors: &[u32]) -> Verdict {
+pub(super) fn expect_waiting(world: &mut World, actors: &[u32]) -> Verdict {
     world.ask_for_statuses()?;
     let problems = world.operator.statuses.values().flat_map(|it| &it.problems);
     let waiting: Vec<_> = problems.filter(|it| names_a_wait(it)).collect();

@@ -135,6 +135,7 @@ impl World {
         // The last digits name the machine, for those who read traces.
         let id = NodeId(self.rng.u64(..) << 8 | host as u64 & 0xff);
         let (disk, version) = (&self.machines[host].disk, 1 + u32::from(upgraded));
+        let rooms = if self.plan.changes_rooms { version } else { 1 };
         let identity = Identity {
             id,
             name: name(host),
@@ -146,14 +147,14 @@ impl World {
             max_actors: 1_000_000,
             game_version: if self.plan.keeps_version { 1 } else { version },
             build: BuildId(version.into()),
-            kinds: [(CHANGED_KIND.into(), version), ("match".into(), 1)].into(),
+            kinds: [(CHANGED_KIND.into(), rooms), ("match".into(), 1)].into(),
             cores: self.plan.config.workers,
             canary_millionths: self.machines[host].canary_millionths,
             takes_doors: !self.plan.config.doors.doors.is_empty(),
             terms: (&self.plan.config).into(),
         };
         let (real_time, history) = (self.plan.real_time, self.history.clone());
-        let game = Arc::new(Witness { node: id, version, real_time, history });
+        let game = Arc::new(Witness { node: id, version, rooms, real_time, history });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND as i64]);
         let (config, now) = (self.plan.config.clone(), self.clocks(host, uptime));
         let inventory = disk.inventory();
