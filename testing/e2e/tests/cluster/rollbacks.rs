@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
 use anyhow::{Result, ensure};
-use decant::{Actor, Code};
+use decant::Actor;
 use decant_e2e::knights::{Enchant, Knight, Strike, Tame};
 
 use crate::support::{Crowd, Line, Stage, eventually, plan_of, replace, share, wait_for_problem};
@@ -69,8 +69,11 @@ fn a_release_that_added_fields_rolls_back_and_only_the_actor_that_used_an_inner_
         ensure!(last < 0.35, "the last new node has {last} of all actors");
         ensure!(enchanted.ask(Enchant)? == 2, "it stopped while a new node was left");
         replace(&stage, "n4", "knights-1")?;
-        let refusal = enchanted.refusal(Strike)?;
-        ensure!(refusal.code == Code::Halted && refusal.reason.contains("`charms`"), "{refusal}");
+        let join = || stage.player("cat", &Knight::at("enchanted"));
+        for told in [enchanted.ask(Strike).err(), join().err()] {
+            let told = told.map(|it| format!("{it:#}")).unwrap_or_default();
+            ensure!(told.contains("closed: Halted") && told.contains("`charms`"), "{told:?}");
+        }
         wait_for_problem(&stage, "knight/enchanted")?;
         visit_sleepers(&stage, |_, line| check!(line.ask(Strike)? == 1, "it had struck"))?;
         stage.kill("n2")?;
@@ -78,7 +81,7 @@ fn a_release_that_added_fields_rolls_back_and_only_the_actor_that_used_an_inner_
         stage.wait_settled()?;
 
         roll(&stage, &["n1"], "knights-2")?;
-        eventually(|| enchanted.ask(Tame(1)))?;
+        let enchanted = eventually(join)?;
         ensure!(enchanted.ask(Enchant)? == 3 && enchanted.ask(Strike)? == 1);
         roll(&stage, &["n2", "n3", "n4"], "knights-2")?;
         BUSY.zip(&busy).try_for_each(|(key, line)| has_kept_its_pet(key, line))?;
