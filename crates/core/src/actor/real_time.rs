@@ -131,9 +131,7 @@ impl Actor {
         if is_due || must_save || !report.leaves_early {
             self.save_unsaved(runner, report)?;
         } else if report.handlers > 0 {
-            let frozen =
-                unsaved.has_changes.then(|| self.state.freeze(runner, &self.runtime.address));
-            unsaved.turns.state = frozen.transpose()?;
+            unsaved.turns.state = self.state.freeze().filter(|_| unsaved.has_changes);
         }
         Ok(())
     }

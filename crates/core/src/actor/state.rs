@@ -367,33 +367,23 @@ impl State {
         Ok(())
     }
 
-    /// The last good state.
-    pub(super) fn freeze(
-        &self,
-        runner: &mut GameRunner,
-        address: &Address,
-    ) -> Result<Arc<dyn Frozen>, Halt> {
-        let instance = self.instance.as_ref().ok_or_else(not_loaded);
-        let frozen = instance.and_then(|it| runner.run(address, SAVE, || it.freeze()));
-        frozen.map_err(|why| Halt::Broken(why.reason))
+    /// The last good state, if it is loaded.
+    pub(super) fn freeze(&self) -> Option<Arc<dyn Frozen>> {
+        self.instance.as_ref().map(|instance| instance.freeze())
     }
 
-    /// The logged state, for a snapshot. Every turn must be logged.
-    pub(super) fn draft(
-        &mut self,
-        runner: &mut GameRunner,
-        address: &Address,
-    ) -> Result<Draft, Halt> {
+    /// The logged state, for a snapshot, unless only the image has it. Every turn must be logged.
+    pub(super) fn draft(&mut self, address: &Address) -> Option<Draft> {
         if !self.is_in_step {
             // Snapshots aren't logged, so one of a migrated state would give later patches two bases.
             self.unload();
         }
         // Kept here, it would hold on to the buffers of the old image.
         match self.saved.take().filter(|it| it.patches.is_empty() || !self.is_loaded()) {
-            Some(saved) => Ok(Draft::Saved(saved)),
+            Some(saved) => Some(Draft::Saved(saved)),
             None => {
-                let (state, most_bytes) = (self.freeze(runner, address)?, self.most_bytes);
-                Ok(Draft::Frozen { address: address.clone(), state, most_bytes })
+                let (state, most_bytes) = (self.freeze()?, self.most_bytes);
+                Some(Draft::Frozen { address: address.clone(), state, most_bytes })
             }
         }
     }

@@ -209,13 +209,12 @@ impl Node {
         let Actor { runtime, state, .. } = &mut self.actor;
         state.load(runner, &runtime.address);
         state.halt().cloned().map_or(Ok(()), Err)?;
-        state.freeze(runner, &runtime.address)?.write_whole(&mut text).unwrap();
+        state.freeze().unwrap().write_whole(&mut text).unwrap();
         Ok(String::from_utf8(text).unwrap())
     }
 
     fn snapshot(&mut self) -> Snapshot {
-        let runner = &mut GameRunner { setup: &self.setup, worker: &mut Unwatched };
-        let draft = self.actor.state.draft(runner, &self.actor.runtime.address).unwrap();
+        let draft = self.actor.state.draft(&self.actor.runtime.address).unwrap();
         let state = draft.write(&self.setup, &mut Unwatched).unwrap();
         Snapshot { runtime: self.actor.encode_runtime_state(), state }
     }

@@ -112,8 +112,8 @@ pub trait Instance: Send {
     /// After an `Err` the instance is dropped, and the [folded](Game::fold) state is loaded.
     fn apply(&mut self, patches: &[&[u8]]) -> Result<(), String>;
 
-    /// The last good state, which later turns leave as it is. A real-time actor is frozen after each
-    /// visit, so this should share that clone and not copy it.
+    /// The last good state, which later turns leave as it is. It shares that clone, and runs none of
+    /// the game's own code.
     fn freeze(&self) -> Arc<dyn Frozen>;
 }
 

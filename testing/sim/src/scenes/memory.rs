@@ -110,9 +110,10 @@ fn the_more_actors_write_to_a_silent_one_the_less_each_may_leave_waiting() {
         for &seat in seats.iter().cycle().take(letters as usize) {
             world.ask(seat, Deed::Tell(WRITERS, Deed::bulk().into()))?;
         }
-        // The pool is sixteen times the limit for one stream.
+        // The pool is sixteen times the limit for one stream, which is 80 letters. The writers' own
+        // allowances make room for two more.
         let written = letters - world.history().backlogged;
-        ensure!((70..=81).contains(&written), Progress, "{written} letters of 100 KB wait");
+        ensure!(written == 82, Progress, "{written} letters of 100 KB wait");
         Ok(())
     });
 }

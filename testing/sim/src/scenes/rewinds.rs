@@ -369,16 +369,16 @@ fn a_turn_that_panics_or_hangs_takes_back_no_other() {
 }
 
 #[test]
-fn turns_that_cannot_be_replayed_are_taken_back_and_the_next_panic_only_fails() {
+fn turns_that_cannot_be_saved_are_taken_back_and_the_next_such_turn_only_fails() {
     tell(|world| {
         let seat = world.sit_at_home(FICKLE)?;
-        world.keep_asking(seat, SECOND / 10)?;
-        world.ask(seat, Deed::Panic)?;
-        ensure!(world.rewinds(seat) == 1, Rewinds, "it went back {} times", world.rewinds(seat));
-
-        world.keep_asking(seat, SECOND / 10)?;
-        world.ask(seat, Deed::Panic)?;
-        ensure!(world.rewinds(seat) == 1, Rewinds, "it went back again");
+        for _ in 0..2 {
+            world.keep_asking(seat, SECOND / 10)?;
+            world.send_from(seat, Deed::Spoil)?;
+            world.until_acknowledged(seat)?;
+            let rewinds = world.rewinds(seat);
+            ensure!(rewinds == 1, Rewinds, "it went back {rewinds} times");
+        }
         Ok(())
     });
 }
@@ -400,7 +400,7 @@ fn a_slow_effect_whose_result_panics_rewinds_its_actor_once_at_most() {
 
 /// It has waited behind a long turn, so by now its sender repeats it only every four seconds.
 #[test]
-fn so_does_a_letter_that_panics_and_is_slow_to_come_again() {
+fn so_does_a_letter_that_spoils_the_state_and_is_slow_to_come_again() {
     tell(|world| {
         let seat = world.sit_at_home(FICKLE)?;
         world.place(WALLET, 2)?;
@@ -408,7 +408,7 @@ fn so_does_a_letter_that_panics_and_is_slow_to_come_again() {
         world.keep_asking(seat, SECOND / 10)?;
         world.machines[HOME].next_turn_takes = Some(4500 * MILLISECOND);
         world.keep_asking(seat, SECOND / 10)?;
-        world.ask(writer, Deed::Tell(FICKLE, Deed::Panic.into()))?;
+        world.ask(writer, Deed::Tell(FICKLE, Deed::Spoil.into()))?;
         world.keep_asking(seat, 20 * SECOND)?;
         ensure!(world.rewinds(seat) <= 1, Rewinds, "it went back {} times", world.rewinds(seat));
         Ok(())
@@ -452,7 +452,7 @@ fn turns_that_are_taken_back_leave_no_client_away_that_has_changed_nodes() {
         world.keep_asking(seat, SECOND / 10)?;
         world.machines[owner].next_turn_takes = Some(7 * SECOND);
         world.keep_asking(seat, SECOND / 10)?;
-        world.send_from(seat, Deed::Panic)?;
+        world.send_from(seat, Deed::Spoil)?;
         world.drain(gateway);
         world.run_for(12 * SECOND)?;
         assert_eq!((world.totals.drains, world.rewinds(seat)), (1, 1));
