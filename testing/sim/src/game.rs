@@ -146,7 +146,7 @@ impl Deed {
     }
 
     pub(crate) fn always_fails(&self) -> bool {
-        matches!(self, Self::Refuse | Self::Panic | Self::Bounce(_))
+        matches!(self, Self::Refuse | Self::Panic | Self::Spoil | Self::Bounce(_))
     }
 
     pub(crate) fn may_fail(&self) -> bool {

@@ -240,13 +240,11 @@ impl State {
         // Applying patches is quicker than folding them. But this build may be unable to read a state
         // on the way, though it can read the last.
         if !migrates && !saved.patches.is_empty() {
-            self.instance = load_whole(runner, address, &saved.whole).ok();
-            self.is_in_step = true;
-            self.apply_from(runner, address, 0);
+            (self.instance, self.is_in_step) = (load_saved(runner, address, saved).ok(), true);
         }
         let Some(saved) = self.to_load() else { return Ok(()) };
         let saved = self.saved.insert(Saved::new(saved.fold(&*runner.setup.game)?));
-        self.instance = Some(load_whole(runner, address, &saved.whole)?);
+        self.instance = Some(load_saved(runner, address, saved)?);
         self.is_in_step = !migrates;
         Ok(())
     }
@@ -261,7 +259,8 @@ impl State {
         let draft = Draft::Frozen { address: address.clone(), state, most_bytes: self.most_bytes };
         let whole = draft.write(runner.setup, runner.worker)?;
         self.unload();
-        (self.instance, self.is_in_step) = (Some(load_whole(runner, address, &whole)?), false);
+        (self.instance, self.is_in_step) =
+            (Some(load_saved(runner, address, &Saved::new(whole))?), false);
         Ok(())
     }
 
@@ -273,16 +272,10 @@ impl State {
         // A target that couldn't load the last state may be able to load this one.
         self.halt.take_if(|why| !matches!(**why, Halt::Unreadable(_)));
         self.most_bytes += new.iter().map(Bytes::len).sum::<usize>();
-        let Some(Saved { patches, .. }) = &mut self.saved else { return self.unload() };
-        let first = patches.len();
-        patches.extend(new);
-        self.apply_from(runner, address, first);
-    }
-
-    /// Applies the saved patches from `first` on to the instance, or else gives that up.
-    fn apply_from(&mut self, runner: &mut GameRunner, address: &Address, first: usize) {
-        let (Some(instance), Some(saved)) = (&mut self.instance, &self.saved) else { return };
-        if self.is_in_step {
+        let Some(saved) = &mut self.saved else { return self.unload() };
+        let first = saved.patches.len();
+        saved.patches.extend(new);
+        if let Some(instance) = self.instance.as_mut().filter(|_| self.is_in_step) {
             let patches = saved.patches_from(first);
             runner.worker.expect_state(patches.iter().map(|patch| patch.len()).sum());
             if let Ok(Ok(())) = runner.run(address, LOAD, || instance.apply(&patches)) {
@@ -394,14 +387,20 @@ impl State {
     }
 }
 
-fn load_whole(
+fn load_saved(
     runner: &mut GameRunner,
     address: &Address,
-    whole: &[u8],
+    saved: &Saved,
 ) -> Result<Box<dyn Instance>, Halt> {
     let game = &runner.setup.game;
-    runner.worker.expect_state(whole.len());
-    let loaded = runner.run(address, LOAD, || game.load(address, whole));
+    runner.worker.expect_state(saved.bytes());
+    let loaded = runner.run(address, LOAD, || {
+        let mut instance = game.load(address, &saved.whole)?;
+        if !saved.patches.is_empty() {
+            instance.apply(&saved.patches_from(0)).map_err(LoadError::Broken)?;
+        }
+        Ok(instance)
+    });
     loaded.map_err(|why| LoadError::Broken(why.reason)).flatten().map_err(|why| match why {
         LoadError::Foreign(why) => Halt::WaitsForRelease(why),
         LoadError::Broken(why) => Halt::Broken(format!("its state can't be loaded: {why}")),

@@ -374,7 +374,8 @@ fn turns_that_cannot_be_saved_are_taken_back_and_the_next_such_turn_only_fails()
         let seat = world.sit_at_home(FICKLE)?;
         for _ in 0..2 {
             world.keep_asking(seat, SECOND / 10)?;
-            world.send_from(seat, Deed::Spoil)?;
+            world.say(seat.player, seat.channel, Deed::Spoil, false);
+            world.drive(seat.player)?;
             world.until_acknowledged(seat)?;
             let rewinds = world.rewinds(seat);
             ensure!(rewinds == 1, Rewinds, "it went back {rewinds} times");
@@ -452,7 +453,8 @@ fn turns_that_are_taken_back_leave_no_client_away_that_has_changed_nodes() {
         world.keep_asking(seat, SECOND / 10)?;
         world.machines[owner].next_turn_takes = Some(7 * SECOND);
         world.keep_asking(seat, SECOND / 10)?;
-        world.send_from(seat, Deed::Spoil)?;
+        world.say(seat.player, seat.channel, Deed::Spoil, false);
+        world.drive(seat.player)?;
         world.drain(gateway);
         world.run_for(12 * SECOND)?;
         assert_eq!((world.totals.drains, world.rewinds(seat)), (1, 1));
