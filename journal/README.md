@@ -35,6 +35,10 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Stalls](stalls.md): the four causes of the rare bad drain. *Partly superseded.*
 - [Rolls](rolls.md): why the worst moment of a roll came after its last drain. *Partly superseded.*
 - [Overload](overload.md): what a starved cluster does, and what kept it from coming back. *Partly superseded.*
+- [One clock for the cluster](cluster-clock.md): why timers no longer guess whether a clock has jumped.
+- [Disks that go back together](old-disks.md): the object store as the witness of a log's last checkpoint.
+- [Erasure beside a stopped actor](erasure-beside-stopped-actors.md): blanking an object that can't be deleted.
+- [Copies](copies.md): why none can be told from its original, and what is assumed instead.
 
 **Around it**
 
@@ -48,6 +52,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The directory](directory.md): trusting etcd as little as possible.
 - [Doors](doors.md): moving TCP, TLS and WebSocket without dropping a packet. *Partly superseded.*
 - [Doors on real networks](doors-on-real-networks.md): handshakes, strangers, path MTUs, and knowing that an address has moved.
+- [One public address](fronts.md): doors in a tunnel, forwarders, and an address that moves without a pause.
 - [Behind a load balancer](load-balancers.md): handovers through one URL, slow health checks, and the doctor. *Partly superseded.*
 - [The node](node.md): the event loop, the links and the watchdog. *Partly superseded.*
 - [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another. *Superseded.*

@@ -9,7 +9,6 @@ pub mod api;
 pub mod driver;
 pub mod ids;
 pub mod time;
-mod uptime;
 
 mod actor;
 mod backup;
@@ -20,6 +19,7 @@ mod doors;
 mod encoding;
 #[cfg(test)]
 mod formats;
+mod front;
 mod gateway;
 mod handoff;
 mod health;
@@ -41,4 +41,5 @@ mod requests;
 mod snapshots;
 mod stored;
 
+pub use front::{Ending as ForwarderEnding, Forwarder};
 pub use node::Node;

@@ -6,7 +6,7 @@ use decant_layers::{faults, sources};
 const LAYERS: &[&[&str]] = &[
     &["time", "encoding"],
     &["ids"],
-    &["range_map", "pool", "uptime"],
+    &["range_map", "pool"],
     &["api"],
     &["mail", "cluster", "stored"],
     &["load", "actor", "requests"],
@@ -17,7 +17,7 @@ const LAYERS: &[&[&str]] = &[
     &["log"],
     &["host", "gateway"],
     &["handoff", "doors"],
-    &["placement"],
+    &["placement", "front"],
     &["recovery"],
     &["backup"],
     &["node"],

@@ -35,6 +35,7 @@ mod error;
 mod event_loop;
 mod files;
 mod findings;
+mod forwarder;
 mod health;
 mod inbox;
 mod logging;
@@ -58,9 +59,10 @@ use std::{
 use admission::schema;
 use clap::{ArgGroup, Parser};
 use config::Mode;
-pub use config::{Config, ConfigError};
+pub use config::{Config, ConfigError, ForwarderConfig};
 pub use effects::EffectRunner;
 pub use error::Error;
+pub use forwarder::forward;
 pub use start::App;
 use start::{Started, in_process};
 

@@ -75,7 +75,8 @@ impl<'a> Entry<'a> {
             Self::LinesCleared(action) => New::LinesCleared(action),
             Self::RetryOrdered(only) => New::RetryOrdered(only),
             Self::Refused(session, attempt, why) => New::Refused(session, attempt, why),
-            Self::Anchor(anchor) => New::Anchor(recode(&anchor)?),
+            // An anchor changed no due time.
+            Self::Anchor(_anchor) => New::Obsolete,
         })
     }
 }
@@ -123,6 +124,8 @@ pub(crate) struct RuntimeState {
     timers: BTreeMap<TimerId, Timer>,
     schedule: BTreeMap<Due, TimerId>,
     scheduled: u64,
+    #[serde(skip_serializing)]
+    #[expect(dead_code, reason = "it is only read past")]
     anchor: Option<Anchor>,
     effects: BTreeMap<EffectId, Effect>,
     tabs: Tabs,

@@ -39,7 +39,7 @@ pub(super) struct Run<'a, 'b> {
     pub(super) room_for_letters: usize,
     pub(super) room_to_linger: usize,
     pub(super) is_outflow_short: bool,
-    pub(super) is_short_of_room: bool,
+    pub(super) room_to_retain: usize,
     pub(super) slowed: Arc<Vec<SubjectId>>,
     pub(super) crowding: Arc<FxHashSet<SubjectId>>,
     pub(super) overspent: Arc<FxHashSet<SubjectId>>,
@@ -94,16 +94,14 @@ impl Actor {
             && self.state.halt().is_none()
             && !self.state.is_only_in_image()
             && !self.has_lost_unsaved_turns()
-            && !self.is_held()
             && !self.must_become_careful(run)
             && let Some(input) = self.next_input(run.runner.setup, run.time, run.report)
         {
             if let Some(turn) = self.run_turn(run, input) {
                 self.book(run, turn);
             }
-            // If it is held now, it has just closed sessions, and they may have been the reason.
-            if self.runtime.sessions.is_due_a_look(run.runner.setup) || self.is_held() {
-                self.shed_slow_clients(run, false);
+            if self.runtime.sessions.is_due_a_look() {
+                self.shed_slow_clients(run);
             }
             let ended = run.runner.worker.now();
             run.report.longest_turn = run.report.longest_turn.max(ended.since(began));
@@ -133,7 +131,7 @@ impl Actor {
             state.stop(Halt::Broken(why.into()));
             return None;
         }
-        if runtime.sessions.holds_back(setup, &input, run.now) {
+        if runtime.sessions.holds_back(&input) {
             mailbox.postpone(input);
             return None;
         }

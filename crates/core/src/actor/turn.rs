@@ -19,7 +19,6 @@ use crate::encoding::{stored, take_stored};
 use crate::ids::{ActorId, EffectId, Life, ParkedId, SessionId, TimerId};
 use crate::mail::{Attempt, Bearer, Content, Instigator, Letter, Origin, message_weight};
 use crate::time::WallTime;
-use crate::uptime::Anchor;
 
 /// The input of a turn. The mailbox has already dropped duplicates and messages that came out of
 /// order.
@@ -115,7 +114,8 @@ pub(crate) enum Entry<'a> {
     Runtime(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Another token holds the session now.
     Bearer(SessionId, Arc<Bearer>),
-    /// The actor's time has jumped ahead to this time, by this much, and so have its timers.
+    /// The actor's time has jumped ahead to this time, by this much, and so have its timers. Only format 8
+    /// wrote this.
     Postponed(WallTime, Duration),
     /// Other actors haven't gone back with it, and may long have forgotten its letters.
     Salvaged,
@@ -125,8 +125,6 @@ pub(crate) enum Entry<'a> {
     RetryOrdered(Option<ParkedId>),
     /// A join was refused.
     Refused(SessionId, Attempt, Failure),
-    /// The actor's timers agree with this time now.
-    Anchor(Anchor),
     /// The game's whole state.
     Whole(#[serde(with = "serde_bytes")] &'a [u8]),
     /// A change to the game's state. It fits only the state that has this hash.

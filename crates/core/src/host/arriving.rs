@@ -164,7 +164,7 @@ impl Host {
             let slot = self.actors.get_mut(id).expect("it was just listed");
             slot.chores.resend |= slot.actor.as_ref().is_none_or(|it| it.has_unfinished_outputs());
             if !slot.is_asleep() {
-                self.actors.look_ahead(cx, &self.shards, id);
+                self.actors.look_ahead(&self.shards, id);
             }
         }
         cx.wake_now();

@@ -21,7 +21,7 @@ use crate::mail::Outgoing;
 impl Host {
     /// Hands out as many visits as the workers have room for.
     pub(super) fn dispatch(&mut self, cx: &mut Context, log: &Log) {
-        let may_run = log.has_lease(cx) && !log.is_over_its_limit(cx) && !cx.is_time_held_back;
+        let may_run = log.has_lease(cx) && !log.is_over_its_limit(cx) && cx.clock.is_set();
         if may_run {
             self.actors.unblock(Obstacle::Log, Range::ALL);
         }
@@ -68,16 +68,15 @@ impl Host {
     fn visit(&mut self, cx: &mut Context, log: &Log, id: ActorId, lane: Lane, runs_turns: bool) {
         let deadline = log.lease_until().min(cx.after(START_WITHIN));
         let shard = self.shards.get(id).filter(|_| runs_turns);
-        let clock = self.actors.agenda.clock_of_sleeper(id);
         let room_for_letters = self.actors.room_for_letters(cx);
         let room_to_linger = self.actors.room_to_linger();
+        let room_to_retain = self.actors.room_to_retain(cx, id);
         let slot = self.actors.enter(id, State::Visited);
         let mut visit = Visit {
             setup: self.setup.clone(),
             now: cx.now,
-            uptime: cx.uptime,
+            time: cx.clock.time(),
             seed: cx.random.u64(..),
-            clock,
             unsaved: slot.unsaved.as_ref().filter(|_| slot.actor.is_none()).cloned(),
             may_run_ahead: shard.is_some_and(|shard| matches!(shard.gate(), Gate::Open))
                 && !self.saves_all,
@@ -93,7 +92,7 @@ impl Host {
             slowed: self.rates.slowed.clone(),
             crowding: self.rates.crowding.clone(),
             overspent: self.rates.overspent.clone(),
-            is_short_of_room: self.hoards.runs_low(cx),
+            room_to_retain,
             is_outflow_short: self.outflow.is_short(cx),
             lease: shard.map(|shard| (shard.record().generation, deadline)),
             slice: if lane == Lane::Quick { SLICE } else { LONG_SLICE },
@@ -165,8 +164,7 @@ impl Host {
             return self.lose(cx, log, id, why);
         }
         let actor = report.actor.take().expect("only an unreadable actor stays away");
-        // An actor may have to look at its sessions though no mail comes.
-        if actor.has_postponed() || (actor.needs_looks() && actor.halt().is_none()) {
+        if actor.has_postponed() {
             self.scheduler.note_postponed(id);
         }
         if actor.has_unacked_letters() {
@@ -185,9 +183,8 @@ impl Host {
         self.moves.arrival_mut(id).into_iter().for_each(|it| it.note_followed(id));
         self.storage.take_snapshot(parts!(self, cx, log), &self.setup, id, report);
         self.actors.call_back(cx, log, &self.shards, id);
-        self.hoards.review(cx, &mut self.actors, id);
         self.resends.catch_up(parts!(self, cx, log), id);
-        self.actors.look_ahead(cx, &self.shards, id);
+        self.actors.look_ahead(&self.shards, id);
         self.storage.note_if_idle(parts!(self, cx, log), id);
     }
 

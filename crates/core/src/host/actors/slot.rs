@@ -46,8 +46,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) unsaved: Option<UnsavedTurns>,
     /// Whether a turn of its own has had those taken back.
     pub(in crate::host) was_taken_back: bool,
-    /// When its next timer is due by its own clock, and when that is on the agenda.
-    pub(super) alarm: Option<(WallTime, Instant)>,
+    /// When its next timer is due, as the agenda has it.
+    pub(super) alarm: Option<WallTime>,
     /// The checkpoint that is to upload its changes.
     pub(in crate::host) dirty_for: Option<u32>,
     pub(in crate::host) is_in_catalog: bool,
@@ -163,8 +163,7 @@ impl Slot {
 
     /// Whether a visit would have anything to do, timers aside.
     pub(in crate::host) fn has_work(&self) -> bool {
-        let of_actor =
-            |actor: &Actor| actor.halt().is_none() && actor.waiting() > 0 && !actor.is_held();
+        let of_actor = |actor: &Actor| actor.halt().is_none() && actor.waiting() > 0;
         !self.mail.envelopes().is_empty()
             || !self.followed.is_empty()
             || self.remedy.is_some()
