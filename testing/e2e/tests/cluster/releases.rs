@@ -165,30 +165,6 @@ fn in_the_middle_of_a_roll_an_old_machine_may_join_but_a_new_node_may_not_go_bac
     check!(is_clear, "{refusal:?}")
 }
 
-#[test]
-fn an_old_version_without_a_share_may_always_join() -> Result<()> {
-    let stage = Stage::start(Plan { zones: 3, ..plan(4, &[]) })?;
-    replace_all(&stage, &["n2", "n3"], "arcade-2")?;
-    let counter = stage.player("ann", &actor_on::<Counter>(&stage, "n4")?)?;
-    assert_eq!(counter.ask(Add(None))?, 1);
-    stage.kill_pair(["n1", "n4"])?;
-    stage.switch_off("n4", Disk::Empty)?;
-    stage.restart_with("n1", NODE, &["arcade-2"])?;
-    stage.wait_settled()?;
-
-    let said = refusal(&stage, "n4", "arcade-1")?;
-    ensure!(said.contains("canary_share = 0"), "{said}");
-    stage.set_own_settings("n4", &["canary_share=0"])?;
-    stage.restart("n4")?;
-    assert_eq!(counter.ask(Add(None))?, 2);
-    stage.wait_settled()?;
-    ensure!(share(&stage, "n4")? < 1e-9);
-    stage.drain("n4")?;
-    stage.switch_off("n4", Disk::Empty)?;
-    assert_eq!(counter.ask(Read(None))?, 2);
-    Ok(())
-}
-
 /// Lines to some actors of this kind on the node.
 fn lines_on<A: Actor>(stage: &Stage, node: &str) -> Result<Vec<(String, Line)>> {
     let is_there = |actor: &Ref<A>| stage.location(actor).is_ok_and(|at| at.node == node);

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use decant::Actor;
+use decant_e2e::keepsake::{Keepsake, Order, SAVED};
 use decant_e2e::lots::{Bid, CloseIn, IsClosed, Lot};
 use decant_harness::cluster::Disk;
 
@@ -124,4 +125,21 @@ fn an_opaque_state_waits_rather_than_lose_a_field() -> Result<()> {
     stage.move_actor(address.address(), "n4", Duration::ZERO)?;
     assert_eq!(stage.player("bob", &address)?.ask(Bid(1))?, (2, Some(2)));
     Ok(())
+}
+
+#[test]
+fn a_node_names_a_field_that_has_outgrown_the_standard_collections_once() -> Result<()> {
+    let stage = Stage::start(plan_of("keepsake", 3, &["protocol.rebalance=false"]))?;
+    let line = stage.backend(&actor_on::<Keepsake<SAVED>>(&stage, "n1")?)?;
+    let warnings = || {
+        Vec::from_iter(
+            stage.log("n1").lines().filter(|it| it.contains("outgrown")).map(String::from),
+        )
+    };
+    line.ask(Order::AddRows(100))?;
+    assert_eq!(warnings(), [""; 0]);
+    (0..600).try_for_each(|_| line.ask(Order::AddRows(2)).map(drop))?;
+    eventually(|| {
+        check!(matches!(&warnings()[..], [one] if one.contains("rows")), "{:?}", warnings())
+    })
 }
