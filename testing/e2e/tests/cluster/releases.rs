@@ -9,7 +9,6 @@ use decant::{Actor, Ref};
 use decant_core::api::operator::{Command, Refusal};
 use decant_e2e::hazards::purse::{NEW_PRICE, OLD_PRICE, Purse, Spent, Use};
 use decant_e2e::lots::{Bid, Lot};
-use decant_e2e::troublemaker::{Add, Counter, Read};
 use decant_harness::cluster::{Disk, Plan};
 use decant_harness::ledger::{Account, Enter, Ledger};
 use rustix::process::{Pid, Signal, kill_process};

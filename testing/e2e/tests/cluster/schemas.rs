@@ -130,10 +130,11 @@ fn an_opaque_state_waits_rather_than_lose_a_field() -> Result<()> {
 #[test]
 fn a_node_names_a_field_that_has_outgrown_the_standard_collections_once() -> Result<()> {
     let stage = Stage::start(plan_of("keepsake", 3, &["protocol.rebalance=false"]))?;
-    let line = stage.backend(&actor_on::<Keepsake<SAVED>>(&stage, "n1")?)?;
+    let actor = Keepsake::<SAVED>::at(1);
+    let (line, node) = (stage.backend(&actor)?, stage.location(&actor)?.node);
     let warnings = || {
         Vec::from_iter(
-            stage.log("n1").lines().filter(|it| it.contains("outgrown")).map(String::from),
+            stage.log(&node).lines().filter(|it| it.contains("outgrown")).map(String::from),
         )
     };
     line.ask(Order::AddRows(100))?;
