@@ -184,7 +184,7 @@ fn change_a_setting<const TEST: usize>(padding: usize, leave: fn(&mut World, Gam
     let (mut world, _) = score_before_a_change::<TEST>(padding);
     leave(&mut world, Game::new(1).actor::<Flagged<TEST>>());
     let score = world.state(&Flagged::<TEST>::at(1)).unwrap().0;
-    assert_eq!(score, 1, "the replay changed an acknowledged score");
+    assert_eq!(score, 1, "an acknowledged score has changed");
 }
 
 #[test]

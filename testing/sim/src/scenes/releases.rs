@@ -56,19 +56,19 @@ fn going_back_stops_only_what_the_old_game_cannot_read_until_the_release_returns
             let untouched = world.sit(UNTOUCHED)?;
             upgrade(world, 1)?;
             world.place(UNTOUCHED, 1)?;
-            let (saved, replayed) = (sit_on_n1(world, SAVED)?, sit_on_n1(world, REPLAYED)?);
+            let (saved, keeper) = (sit_on_n1(world, SAVED)?, sit_on_n1(world, REPLAYED)?);
             let other_kind = sit_on_n1(world, MATCH)?;
 
             go_back(world)?;
             expect_waiting(world, &[SAVED, REPLAYED])?;
             world.send_from(saved, Deed::Nothing)?;
-            world.send_from(replayed, Deed::Nothing)?;
+            world.send_from(keeper, Deed::Nothing)?;
             world.ask(other_kind, Deed::Tell(SAVED, Deed::Nothing.into()))?;
             world.ask(untouched, Deed::Nothing)?;
 
             upgrade(world, 2)?;
             world.ask(saved, Deed::Nothing)?;
-            world.ask(replayed, Deed::Nothing)?;
+            world.ask(keeper, Deed::Nothing)?;
             world.run_for(2 * A_ROUND)?;
             expect_waiting(world, &[])
         },
