@@ -7,6 +7,7 @@ use arcade::{
     chat::{LONGEST_LINE, Said, Say},
     player::GetProfile,
 };
+use decant::data;
 use decant_client::{Client, Code, Config, Error, Failure};
 use decant_e2e::shop::{Buy, Offend, Shut};
 use decant_harness::{

@@ -241,7 +241,12 @@ fn a_bad_state_is_caught_in_an_idle_actor_too() {
         )
         .unwrap();
     assert_eq!(round.verdict(), [(StateErrors, 1)]);
-    assert_eq!(on_wire(|_, shouts| shouts[0].payload[5] ^= 1), [(StateErrors, 1)]);
+    let flipped = on_wire(|_, shouts| {
+        let mut payload = shouts[0].payload.to_vec();
+        payload[5] ^= 1;
+        shouts[0].payload = payload.into();
+    });
+    assert_eq!(flipped, [(StateErrors, 1)]);
 }
 
 #[test]
