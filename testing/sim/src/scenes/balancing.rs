@@ -175,7 +175,7 @@ fn nodes_that_drain_at_once_send_their_hot_rooms_to_different_idle_nodes() {
     for seed in 0..5 {
         let config = Config { rebalance: false, ..plan_of_slow_turns(0).config };
         let mut arena = Arena::new(Plan { seed, config, ..plan_of_slow_turns(8) });
-        // Even rooms are replayed, and cost alike. The odd ones between them stay quiet.
+        // Even rooms cost alike. The odd ones between them stay quiet.
         for host in [0, 0, 1, 1, 2, 3] {
             arena.open_room(host, 3);
             arena.open_room(7, 0);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use decant_core::api::operator::Command;
 
 use super::inputs::is_timer;
-use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
+use super::stage::{A_ROUND, KEEPER, SAVED, tell, tell_with};
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Input, Verdict, ensure};
 use crate::game::{Deed, REPEATS};
@@ -499,7 +499,7 @@ fn the_time_does_not_go_back_though_all_nodes_stop_and_the_clocks_are_set_back()
             (0..5).try_for_each(|host| world.crash(host, SECOND))?;
             set_all_clocks(world, -700);
             world.run_for(SECOND)?;
-            world.sit(REPLAYED)?;
+            world.sit(KEEPER)?;
             let restarted = world.now();
             world.until("the timer", |world| world.has_run(is_timer))?;
             let took = world.now() - restarted;
@@ -597,8 +597,8 @@ fn a_jump_of_all_clocks_loses_nothing_and_ends_no_session() {
         tell_with(
             |plan| plan.config.erase_within = Duration::from_secs(30),
             |world| {
-                world.place(REPLAYED, 1)?;
-                world.put_to_bed(REPLAYED)?;
+                world.place(KEEPER, 1)?;
+                world.put_to_bed(KEEPER)?;
                 world.place(SAVED, 2)?;
                 let seat = world.sit_at(0, SAVED)?;
                 world.ask(seat, Deed::Tell(ENDED, Deed::End.into()))?;
@@ -607,7 +607,7 @@ fn a_jump_of_all_clocks_loses_nothing_and_ends_no_session() {
                 for seconds in [years * 365 * 24 * 3600, 0] {
                     set_all_clocks(world, seconds);
                     world.run_for(2 * A_ROUND)?;
-                    world.ask(seat, Deed::Tell(REPLAYED, Deed::Nothing.into()))?;
+                    world.ask(seat, Deed::Tell(KEEPER, Deed::Nothing.into()))?;
                 }
                 let firings = world.history().count_turns(|turn| is_timer(&turn.input));
                 ensure!(firings == usize::from(REPEATS), Timers, "it fired {firings} times");

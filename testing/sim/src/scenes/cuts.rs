@@ -6,7 +6,7 @@ use std::time::Duration;
 use decant_core::api::door::DoorId;
 use decant_core::api::operator::{Command, Phase};
 
-use super::stage::{REPLAYED, SAVED, Seat, tell, tell_with};
+use super::stage::{KEEPER, SAVED, Seat, tell, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::{Deed, address};
@@ -42,8 +42,8 @@ impl World {
 
 fn send_across(world: &mut World, cut: fn(&mut World)) -> Verdict {
     world.place(SAVED, 2)?;
-    world.place(REPLAYED, 1)?;
-    let (player, writer) = (world.sit_at(1, SAVED)?, world.sit_at(3, REPLAYED)?);
+    world.place(KEEPER, 1)?;
+    let (player, writer) = (world.sit_at(1, SAVED)?, world.sit_at(3, KEEPER)?);
     cut(world);
     world.ask(writer, Deed::Tell(SAVED, Deed::Nothing.into()))?;
     let [waited] = world.longest_waits([player], 150 * SECOND)?;

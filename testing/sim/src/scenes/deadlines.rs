@@ -5,7 +5,7 @@ use std::time::Duration;
 use decant_core::api::config::Balancer;
 use decant_core::api::operator::{Command, Phase};
 
-use super::stage::{REPLAYED, SAVED, tell, tell_balanced, tell_with};
+use super::stage::{KEEPER, SAVED, tell, tell_balanced, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
@@ -242,11 +242,11 @@ fn a_drain_waits_for_its_load_balancer_only_if_it_has_the_time() {
 #[test]
 fn a_directory_that_fails_under_a_claim_costs_its_players_a_moment_and_stops_no_other_shard() {
     tell(|world| {
-        let seats = [world.sit_at(0, SAVED)?, world.sit_at(0, REPLAYED)?];
+        let seats = [world.sit_at(0, SAVED)?, world.sit_at(0, KEEPER)?];
         // A first move gives each a shard of its own, or the directory would be slow before the claim.
         for host in [3, 1] {
             world.place(SAVED, host)?;
-            world.place(REPLAYED, host)?;
+            world.place(KEEPER, host)?;
         }
         world.directory.slow_for_all_but = Some((4, 5 * SECOND));
         world.order_move(SAVED, 2)?;
@@ -255,7 +255,7 @@ fn a_directory_that_fails_under_a_claim_costs_its_players_a_moment_and_stops_no_
         let is_brief = moved < 150 * MILLISECOND && bystander < 20 * MILLISECOND;
         ensure!(is_brief, Undisturbed, "they waited {moved} and {bystander} µs");
         let fenced = world.count_steps("fenced");
-        world.order_move(REPLAYED, 3)?;
+        world.order_move(KEEPER, 3)?;
         world.longest_waits(seats, 2 * SECOND)?;
         world.directory.slow_for_all_but = None;
         ensure!(world.count_steps("fenced") == fenced, Undisturbed, "a shard was stopped in vain");

@@ -11,7 +11,7 @@ use decant_core::api::config::Config;
 use decant_core::api::operator::Command;
 use decant_wire::Code;
 
-use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
+use super::stage::{A_ROUND, KEEPER, SAVED, tell, tell_with};
 use crate::Plan;
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, ensure};
@@ -102,8 +102,8 @@ fn the_store_levels_off_while_a_dead_node_awaits_its_recovery() {
             let (collector, others) = world.collector_and_others()?;
             world.place(SAVED, others[0])?;
             world.put_to_bed(SAVED)?;
-            world.place(REPLAYED, others[1])?;
-            let seat = world.sit_at(others[1], REPLAYED)?;
+            world.place(KEEPER, others[1])?;
+            let seat = world.sit_at(others[1], KEEPER)?;
 
             world.objects.fails_gets = true;
             world.power_off(others[0])?;
@@ -150,8 +150,8 @@ fn a_round_that_meets_a_death_is_soon_made_up_for() {
 
 /// An actor at `host` is uploaded again and again, beside a sleeper that must outlast it all.
 fn require_collection(world: &mut World, host: Host, strike: impl Fn(&mut World)) -> Verdict {
-    [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.place(actor, host))?;
-    world.put_to_bed(REPLAYED)?;
+    [SAVED, KEEPER].into_iter().try_for_each(|actor| world.place(actor, host))?;
+    world.put_to_bed(KEEPER)?;
     let seat = world.sit_at(host, SAVED)?;
     world.run_for(A_ROUND)?;
     let before = world.packs();
@@ -309,15 +309,15 @@ fn a_sparse_object_is_compacted_though_the_store_is_slow() {
     tell_with(
         |plan| plan.config.checkpoint_interval = std::time::Duration::from_secs(2),
         |world| {
-            [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.place(actor, 1))?;
-            let (small, large) = (world.sit(SAVED)?, world.sit(REPLAYED)?);
+            [SAVED, KEEPER].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+            let (small, large) = (world.sit(SAVED)?, world.sit(KEEPER)?);
             world.ask(large, Deed::Resize(20_000))?;
             [small, large].into_iter().try_for_each(|seat| world.stand_up(seat))?;
             world.run_for(2 * A_ROUND)?;
             let shared = world.packs();
 
             world.objects.gets_take = SECOND;
-            world.put_to_bed(REPLAYED)?;
+            world.put_to_bed(KEEPER)?;
             world.until("the deletion", |world| !world.packs().iter().any(|it| shared.contains(it)))
         },
     );
@@ -326,19 +326,19 @@ fn a_sparse_object_is_compacted_though_the_store_is_slow() {
 #[test]
 fn a_damaged_object_stops_only_its_own_actors_until_it_is_restored() {
     tell(|world| {
-        [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+        [SAVED, KEEPER].into_iter().try_for_each(|actor| world.place(actor, 1))?;
         world.put_to_bed(SAVED)?;
         let packs = world.packs();
-        world.put_to_bed(REPLAYED)?;
+        world.put_to_bed(KEEPER)?;
         packs.iter().for_each(|key| world.objects.damage(key, &mut world.rng));
 
         let player = world.add_player(false);
         let refused = world.try_to_sit(player, SAVED)?;
         world.until("the refusal", |world| world.closing_code(refused) == Some(Code::Halted))?;
         assert!(world.status(1)?.problems.iter().any(|problem| problem.contains("the store")));
-        world.sit(REPLAYED)?;
+        world.sit(KEEPER)?;
         world.power_off(1)?;
-        world.sit_at(2, REPLAYED)?;
+        world.sit_at(2, KEEPER)?;
 
         world.objects.heal();
         world.run_for(SECOND)?;
@@ -369,7 +369,7 @@ fn end_the_neighbour_of_a_damaged_actor(
     world.objects.damage(&key, &mut world.rng);
     world.objects.replace_by_damaged(&key, damaged.into());
 
-    let seat = world.sit(REPLAYED)?;
+    let seat = world.sit(KEEPER)?;
     world.ask(seat, Deed::Tell(MATCH, Deed::End.into()))?;
     let erase_within = world.plan.config.erase_within.as_micros() as u64;
     world.run_for(erase_within)?;
@@ -441,8 +441,8 @@ fn an_ended_life_is_erased_though_the_next_one_waits_for_a_build() {
 #[test]
 fn a_damaged_index_holds_up_no_actor() {
     tell(|world| {
-        [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.place(actor, 1))?;
-        [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.put_to_bed(actor))?;
+        [SAVED, KEEPER].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+        [SAVED, KEEPER].into_iter().try_for_each(|actor| world.put_to_bed(actor))?;
         world.run_for(A_ROUND)?;
         world.power_off(1)?;
         let indexes = world.objects.stored.keys().filter(|key| key.ends_with("-0"));
@@ -451,7 +451,7 @@ fn a_damaged_index_holds_up_no_actor() {
             world.objects.damage(&key, &mut world.rng);
         }
 
-        [SAVED, REPLAYED].into_iter().try_for_each(|actor| world.sit_at(2, actor).map(drop))
+        [SAVED, KEEPER].into_iter().try_for_each(|actor| world.sit_at(2, actor).map(drop))
     });
 }
 

@@ -2,7 +2,7 @@
 
 use decant_core::api::operator::{Command, Phase};
 
-use super::stage::{REPLAYED, SAVED, Seat, tell, tell_with};
+use super::stage::{KEEPER, SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
@@ -17,18 +17,18 @@ fn one_slow_worker(plan: &mut Plan) {
 #[test]
 fn a_move_does_not_wait_behind_the_backlog_of_its_target() {
     tell_with(one_slow_worker, |world| {
-        world.place(REPLAYED, 1)?;
-        let mover = world.sit(REPLAYED)?;
+        world.place(KEEPER, 1)?;
+        let mover = world.sit(KEEPER)?;
         world.ask(mover, Deed::Resize(200_000))?;
         let seats = (10..90).map(|actor| world.place(actor, 0).and_then(|()| world.sit(actor)));
         for seat in seats.collect::<Result<Vec<_>, _>>()? {
             (0..4).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
         }
-        // With this much to replay, it is rebuilt in the same lane as those with the backlogs.
+        // With this much to follow, it is rebuilt in the same lane as those with the backlogs.
         world.ask(mover, Deed::Bulk(vec![0; 8 << 10].into()))?;
 
         let began = world.now();
-        world.order_move(REPLAYED, 0)?;
+        world.order_move(KEEPER, 0)?;
         world.until_step("handed")?;
         let took = world.now() - began;
         ensure!(took < SECOND / 2, Progress, "the move took {took} µs");
@@ -80,10 +80,10 @@ fn a_claim_that_lands_after_its_target_has_renounced_changes_nothing() {
 #[test]
 fn a_target_that_claims_after_its_source_was_recovered_loses() {
     tell(|world| {
-        world.place(REPLAYED, 1)?;
-        let seat = world.sit(REPLAYED)?;
+        world.place(KEEPER, 1)?;
+        let seat = world.sit(KEEPER)?;
         world.order(2, Command::Park(Phase::Transferred));
-        world.order_move(REPLAYED, 2)?;
+        world.order_move(KEEPER, 2)?;
         world.until_step("fenced")?;
         world.run_for(SECOND / 10)?;
         world.power_off(1)?;
@@ -92,7 +92,7 @@ fn a_target_that_claims_after_its_source_was_recovered_loses() {
         world.order(2, Command::Unpark);
         world.until_step("renouncing")?;
         world.ask(seat, Deed::Nothing)?;
-        assert_ne!(world.owner(REPLAYED)?, 2);
+        assert_ne!(world.owner(KEEPER)?, 2);
         Ok(())
     });
 }
@@ -116,9 +116,8 @@ fn a_sleeper_that_wakes_while_it_moves_arrives_with_its_new_turns() {
     });
 }
 
-/// The target runs another version, so it gets the state of this slow actor as one change from the
-/// image that it was sent. A snapshot falls due meanwhile, and must not replace that image at the
-/// source.
+/// The target runs another version, and follows this slow actor from the image that it was sent. A
+/// snapshot falls due at the source meanwhile.
 #[test]
 fn snapshots_that_fall_due_during_a_move_confuse_no_target() {
     tell_with(slow_game, |world| {
@@ -130,21 +129,21 @@ fn snapshots_that_fall_due_during_a_move_confuse_no_target() {
 
 /// The same for a quick actor, whose state the target gets again and again.
 #[test]
-fn snapshots_that_fall_due_between_exports_confuse_no_target() {
+fn snapshots_that_fall_due_between_quick_turns_confuse_no_target() {
     tell(|world| {
         let seat = sit_beside_the_next_version(world)?;
         move_while_a_snapshot_falls_due(world, seat, 0)
     });
 }
 
-/// The same for a slow actor so busy that no twin keeps up with it, which then saves itself.
+/// The same for a slow actor that is busy throughout.
 #[test]
-fn a_snapshot_that_no_twin_could_take_confuses_no_target() {
+fn a_snapshot_of_a_busy_actor_confuses_no_target() {
     tell_with(slow_game, |world| {
         let seat = sit_beside_the_next_version(world)?;
         world.ask(seat, Deed::Nothing)?;
         world.order(1, Command::Park(Phase::Prepared));
-        world.order_move(REPLAYED, 2)?;
+        world.order_move(KEEPER, 2)?;
         world.until_step("accepted")?;
         for size in 0..100 {
             world.ask(seat, Deed::Resize(500 + 10 * size))?;
@@ -162,7 +161,7 @@ fn move_while_a_snapshot_falls_due(
     rest: Micros,
 ) -> Result<(), Violation> {
     world.order(1, Command::Park(Phase::Prepared));
-    world.order_move(REPLAYED, 2)?;
+    world.order_move(KEEPER, 2)?;
     world.until_step("accepted")?;
     for deed in [Deed::Resize(500), Deed::bulk(), Deed::Nothing, Deed::Nothing] {
         world.ask(seat, deed)?;
@@ -174,10 +173,10 @@ fn move_while_a_snapshot_falls_due(
     world.ask(seat, Deed::Nothing)
 }
 
-/// Seats a player at a replayed actor on the source, and upgrades the target.
+/// Seats a player at an actor on the source, and upgrades the target.
 fn sit_beside_the_next_version(world: &mut World) -> Result<Seat, Violation> {
-    world.place(REPLAYED, 1)?;
-    let seat = world.sit(REPLAYED)?;
+    world.place(KEEPER, 1)?;
+    let seat = world.sit(KEEPER)?;
     world.operator.upgraded = true;
     world.stop_cleanly(2);
     world.run_for(4 * SECOND)?;
@@ -190,13 +189,13 @@ fn slow_game(plan: &mut Plan) {
     plan.turn_time = Some(SLOW_CALL);
 }
 
-/// The actor's last turn ends just before the fence. The target replays it first, because behind
+/// The actor's last turn ends just before the fence. The target follows it first, because behind
 /// the fence the whole shard would wait for that.
 #[test]
-fn a_slow_turn_is_replayed_before_the_fence() {
+fn a_slow_turn_is_followed_before_the_fence() {
     tell_with(slow_game, |world| {
-        world.place(REPLAYED, 1)?;
-        let seat = world.sit(REPLAYED)?;
+        world.place(KEEPER, 1)?;
+        let seat = world.sit(KEEPER)?;
         (0..150).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
         move_with_a_short_pause(world)
     });
@@ -206,65 +205,53 @@ pub(super) fn quick_game(plan: &mut Plan) {
     plan.turn_time = Some(20);
 }
 
-/// Seats a player at the replayed actor, and one at an actor that is all but sure to share its shard.
+/// Seats a player at the keeper, and one at an actor that is all but sure to share its shard.
 pub(super) fn sit_at_neighbours(world: &mut World) -> Result<[Seat; 2], Violation> {
     let key = world.status(0)?.address_key;
     let stretch = |actor| key.id_of(&address(actor)).0 >> 118;
-    let neighbour = (REPLAYED + 1..).find(|it| stretch(*it) == stretch(REPLAYED));
-    Ok([world.sit(REPLAYED)?, world.sit(neighbour.expect("ids are hashes"))?])
+    let neighbour = (KEEPER + 1..).find(|it| stretch(*it) == stretch(KEEPER));
+    Ok([world.sit(KEEPER)?, world.sit(neighbour.expect("ids are hashes"))?])
 }
 
 /// A drain moves the two in one shard. The slow one stops first, so only its own players wait for its
-/// last turn and for the replay of that.
+/// last turn.
 #[test]
 fn a_slow_actor_does_not_keep_its_neighbour_waiting() {
     const SLOW_TURN: Micros = 300 * MILLISECOND;
     tell_with(quick_game, |world| {
         let seats = sit_at_neighbours(world)?;
-        let source = world.owner(REPLAYED)?;
+        let source = world.owner(KEEPER)?;
 
         // It is slow only from now on. Once it had been measured as hot, it would move alone.
-        world.slow_actor = Some((address(REPLAYED), SLOW_TURN));
+        world.slow_actor = Some((address(KEEPER), SLOW_TURN));
         world.order_drain(source, Command::DrainWithin { ms: 3000 });
         let [_, waited] = world.longest_waits(seats, 10 * SECOND)?;
-        ensure!(world.owner(REPLAYED)? != source, Progress, "the drain hasn't moved them");
+        ensure!(world.owner(KEEPER)? != source, Progress, "the drain hasn't moved them");
         ensure!(waited < SLOW_TURN / 3, Undisturbed, "the neighbour waited {waited} µs");
         Ok(())
     });
 }
 
-/// Its turns are quick, but the next version needs its state.
-#[test]
-fn an_actor_that_is_slow_to_export_does_not_keep_its_neighbour_waiting() {
-    drain_an_actor_that_is_slow_to_save(1);
-}
-
-/// A node that is alone in its build saves it after each turn.
 #[test]
 fn an_actor_that_is_slow_to_save_does_not_keep_its_neighbour_waiting() {
-    drain_an_actor_that_is_slow_to_save(0);
-}
-
-fn drain_an_actor_that_is_slow_to_save(other_old_nodes: usize) {
     const SLOW_SAVE: Micros = 300 * MILLISECOND;
     tell_with(quick_game, |world| {
         let seats = sit_at_neighbours(world)?;
-        let source = world.owner(REPLAYED)?;
+        let source = world.owner(KEEPER)?;
         world.operator.upgraded = true;
         let others = world.running().into_iter().filter(|host| *host != source);
-        for host in others.skip(other_old_nodes) {
+        for host in others {
             world.stop_cleanly(host);
             world.run_for(4 * SECOND)?;
         }
-        (world.slow_actor, world.only_saves_are_slow) =
-            (Some((address(REPLAYED), SLOW_SAVE)), true);
+        (world.slow_actor, world.only_saves_are_slow) = (Some((address(KEEPER), SLOW_SAVE)), true);
         // This earns it a snapshot, which shows how long a save takes.
         world.ask(seats[0], Deed::bulk())?;
         world.run_for(5 * SECOND)?;
 
         world.order_drain(source, Command::DrainWithin { ms: 3000 });
         let [_, waited] = world.longest_waits(seats, 10 * SECOND)?;
-        ensure!(world.owner(REPLAYED)? != source, Progress, "the drain hasn't moved them");
+        ensure!(world.owner(KEEPER)? != source, Progress, "the drain hasn't moved them");
         ensure!(waited < SLOW_SAVE / 3, Undisturbed, "the neighbour waited {waited} µs");
         Ok(())
     });
@@ -272,7 +259,7 @@ fn drain_an_actor_that_is_slow_to_save(other_old_nodes: usize) {
 
 /// So is a state that the source is slow to save, and the next version slow to load.
 #[test]
-fn a_slow_export_is_loaded_before_the_fence() {
+fn a_state_is_loaded_by_the_next_version_before_the_fence() {
     tell_with(slow_game, |world| {
         let seat = sit_beside_the_next_version(world)?;
         (0..150).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
@@ -281,11 +268,11 @@ fn a_slow_export_is_loaded_before_the_fence() {
 }
 
 #[test]
-fn a_move_waits_for_an_export_of_over_a_second() {
+fn a_move_has_a_short_pause_though_each_call_takes_over_a_second() {
     tell_with(slow_game, |world| {
         let seat = sit_beside_the_next_version(world)?;
         world.order(1, Command::Park(Phase::Prepared));
-        world.order_move(REPLAYED, 2)?;
+        world.order_move(KEEPER, 2)?;
         world.until_step("accepted")?;
         world.ask(seat, Deed::Nothing)?;
         world.run_for(SECOND / 10)?;
@@ -298,9 +285,9 @@ fn a_move_waits_for_an_export_of_over_a_second() {
     });
 }
 
-/// The store is away, so the log stays full. The last turn that it took is not in any saved state.
+/// The store is away, so the log stays full.
 #[test]
-fn a_move_gets_its_export_though_a_full_log_lets_no_turn_start() {
+fn a_move_ends_though_a_full_log_lets_no_turn_start() {
     let small_log = |plan: &mut Plan| plan.config.log_limit_bytes = 64 << 10;
     tell_with(small_log, |world| {
         let seat = sit_beside_the_next_version(world)?;
@@ -310,7 +297,7 @@ fn a_move_gets_its_export_though_a_full_log_lets_no_turn_start() {
             world.send_from(seat, Deed::Bulk(vec![0; 1 << 10].into()))?;
             world.run_for(SECOND / 10)?;
         }
-        world.order_move(REPLAYED, 2)?;
+        world.order_move(KEEPER, 2)?;
         world.until_step("handed")
     });
 }
@@ -324,7 +311,7 @@ fn a_move_to_the_next_version_ends_though_every_turn_takes_too_long() {
         (0..30).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
         world.run_for(SECOND / 10)?;
 
-        world.order_move(REPLAYED, 2)?;
+        world.order_move(KEEPER, 2)?;
         world.until_step("handed")?;
         world.plan.turn_time = None;
         Ok(())
@@ -332,7 +319,7 @@ fn a_move_to_the_next_version_ends_though_every_turn_takes_too_long() {
 }
 
 fn move_with_a_short_pause(world: &mut World) -> Verdict {
-    world.order_move(REPLAYED, 2)?;
+    world.order_move(KEEPER, 2)?;
     expect_a_short_pause(world)
 }
 
@@ -351,13 +338,13 @@ fn mail_that_waits_through_several_aborted_moves_is_redirected_once_for_each() {
     tell(|world| {
         world.place(SAVED, 1)?;
         let seat = world.sit(SAVED)?;
-        world.place(REPLAYED, 1)?;
-        world.put_to_bed(REPLAYED)?;
+        world.place(KEEPER, 1)?;
+        world.put_to_bed(KEEPER)?;
         world.objects.down_until = u64::MAX;
-        world.ask(seat, Deed::Tell(REPLAYED, Deed::Nothing.into()))?;
+        world.ask(seat, Deed::Tell(KEEPER, Deed::Nothing.into()))?;
         for target in [2, 3, 4] {
             world.directory.delays_writes_of = Some(target);
-            world.order_move(REPLAYED, target)?;
+            world.order_move(KEEPER, target)?;
             world.until_step("aborted")?;
             world.run_for(SECOND / 10)?;
         }
@@ -374,12 +361,12 @@ fn the_copies_of_a_letter_that_reach_its_old_owner_together_are_redirected_once(
     let patient = |plan: &mut Plan| plan.config.failure_timeout *= 4;
     tell_with(patient, |world| {
         world.place(SAVED, 0)?;
-        world.place(REPLAYED, 1)?;
+        world.place(KEEPER, 1)?;
         let seat = world.sit_at(0, SAVED)?;
         world.delay_packets(0, 1, 2500 * MILLISECOND);
-        world.send_from(seat, Deed::Tell(REPLAYED, Deed::Nothing.into()))?;
+        world.send_from(seat, Deed::Tell(KEEPER, Deed::Nothing.into()))?;
         world.run_for(2 * SECOND)?;
-        world.place(REPLAYED, 2)?;
+        world.place(KEEPER, 2)?;
         world.run_for(SECOND)?;
         let redirects = world.status(0)?.counters.max_redirects_per_move;
         ensure!(redirects == 1, Routes, "{redirects} redirects for a move");
@@ -426,14 +413,14 @@ fn slow_network(plan: &mut Plan) {
 
 /// Runs a large turn after each `gap`. The move must get past its copying within 7.5 s.
 fn move_during_large_turns(world: &mut World, gap: Micros) -> Verdict {
-    world.place(REPLAYED, 1)?;
-    let seat = world.sit_at(1, REPLAYED)?;
+    world.place(KEEPER, 1)?;
+    let seat = world.sit_at(1, KEEPER)?;
     let ends =
         |world: &World| ["fenced", "aborted"].map(|it| world.totals.move_steps.get(it).copied());
     let before = ends(world);
     for turn in 0..8 * SECOND / gap {
         if turn == SECOND / 2 / gap {
-            world.order_move(REPLAYED, 2)?;
+            world.order_move(KEEPER, 2)?;
         }
         world.send_from(seat, Deed::bulk())?;
         world.run_for(gap)?;

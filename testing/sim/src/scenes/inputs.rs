@@ -9,7 +9,7 @@ use decant_core::ids::ParkedId;
 use decant_wire::Code;
 
 use super::handoff::quick_game;
-use super::stage::{A_ROUND, REPLAYED, SAVED, tell, tell_with};
+use super::stage::{A_ROUND, KEEPER, SAVED, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
@@ -44,12 +44,12 @@ impl World {
 #[test]
 fn a_turn_whose_state_cannot_be_saved_fails_by_itself_even_during_a_move() {
     tell_with(quick_game, |world| {
-        world.place(REPLAYED, 1)?;
-        let seat = world.sit(REPLAYED)?;
+        world.place(KEEPER, 1)?;
+        let seat = world.sit(KEEPER)?;
         let later =
             |deed: Deed| Deed::Later(Occasion::Timer { ms: 1000, repeats: false }, deed.into());
         world.order(1, Command::Park(Phase::Prepared));
-        world.order_move(REPLAYED, 2)?;
+        world.order_move(KEEPER, 2)?;
         world.until_step("accepted")?;
         world.ask(seat, Deed::Both(later(Deed::Spoil).into(), later(Deed::Nothing).into()))?;
         world.until("the good timer", |world| world.has_run(is_timer))?;
@@ -82,10 +82,10 @@ fn an_actor_that_starts_anew_within_a_visit_keeps_its_new_state() {
 fn panics_in_a_row_do_not_each_cost_a_long_restore() {
     let slow_turns = |plan: &mut Plan| plan.turn_time = Some(MILLISECOND);
     tell_with(slow_turns, |world| {
-        world.place(REPLAYED, 1)?;
-        let seat = world.sit(REPLAYED)?;
+        world.place(KEEPER, 1)?;
+        let seat = world.sit(KEEPER)?;
         world.order(1, Command::Park(Phase::Prepared));
-        world.order_move(REPLAYED, 2)?;
+        world.order_move(KEEPER, 2)?;
         world.until_step("accepted")?;
         (0..80).try_for_each(|_| world.ask(seat, Deed::Nothing))?;
         (0..50).try_for_each(|_| world.send_from(seat, Deed::Panic))?;
@@ -104,8 +104,8 @@ fn panics_in_a_row_do_not_each_cost_a_long_restore() {
 fn an_image_does_not_grow_while_every_visit_ends_in_a_panic() {
     let short_turns = |plan: &mut Plan| plan.turn_time = Some(50);
     tell_with(short_turns, |world| {
-        world.place(REPLAYED, 1)?;
-        let seat = world.sit(REPLAYED)?;
+        world.place(KEEPER, 1)?;
+        let seat = world.sit(KEEPER)?;
         for _ in 0..1000 {
             world.send_from(seat, Deed::Bulk(vec![0; 1 << 10].into()))?;
             world.send_from(seat, Deed::Panic)?;
@@ -161,21 +161,21 @@ fn a_sleepers_timer_fires_though_it_was_due_behind_the_fence_of_a_move_that_was_
 #[test]
 fn a_parked_letter_sleeps_with_its_actor_and_runs_once_that_reaches_the_new_version() {
     tell(|world| {
-        world.place(REPLAYED, 1)?;
-        world.ask_and_let_sleep(SAVED, new_letter_and_old(REPLAYED))?;
-        world.until_asleep(REPLAYED)?;
+        world.place(KEEPER, 1)?;
+        world.ask_and_let_sleep(SAVED, new_letter_and_old(KEEPER))?;
+        world.until_asleep(KEEPER)?;
         world.lose_all_memory()?;
-        world.until_asleep(REPLAYED)?;
-        assert_eq!(world.parked_at(REPLAYED)?, 2);
+        world.until_asleep(KEEPER)?;
+        assert_eq!(world.parked_at(KEEPER)?, 2);
         assert!(!world.has_run(is_letter));
 
         let newer = world.add_machine();
         world.operator.upgraded = true;
         world.start(newer);
-        world.place(REPLAYED, newer)?;
+        world.place(KEEPER, newer)?;
         world.until("the letter", |world| world.has_run(is_letter))?;
         world.run_for(SECOND)?;
-        assert_eq!(world.parked_at(REPLAYED)?, 0);
+        assert_eq!(world.parked_at(KEEPER)?, 0);
         Ok(())
     });
 }
@@ -184,13 +184,13 @@ fn a_parked_letter_sleeps_with_its_actor_and_runs_once_that_reaches_the_new_vers
 fn a_parked_letter_goes_back_in_the_end_and_those_behind_it_go_on() {
     let adjust = |plan: &mut Plan| plan.config.parked_letter_timeout = Duration::from_secs(8);
     tell_with(adjust, |world| {
-        world.ask_and_let_sleep(SAVED, new_letter_and_old(REPLAYED))?;
-        world.until_asleep(REPLAYED)?;
+        world.ask_and_let_sleep(SAVED, new_letter_and_old(KEEPER))?;
+        world.until_asleep(KEEPER)?;
         assert!(!world.has_run(is_letter) && !world.has_run(has_come_back));
 
         world.until("the returned letter", |world| world.has_run(has_come_back))?;
         assert!(world.has_run(is_letter));
-        assert_eq!(world.parked_at(REPLAYED)?, 0);
+        assert_eq!(world.parked_at(KEEPER)?, 0);
         Ok(())
     });
 }
@@ -198,8 +198,8 @@ fn a_parked_letter_goes_back_in_the_end_and_those_behind_it_go_on() {
 #[test]
 fn a_parked_letter_goes_back_when_an_operator_says_so() {
     tell(|world| {
-        world.ask_and_let_sleep(SAVED, Deed::Tell(REPLAYED, Deed::OnlyIn(2).into()))?;
-        world.treat_parked(ActorName::Address(address(REPLAYED)), ParkedAction::Return)?;
+        world.ask_and_let_sleep(SAVED, Deed::Tell(KEEPER, Deed::OnlyIn(2).into()))?;
+        world.treat_parked(ActorName::Address(address(KEEPER)), ParkedAction::Return)?;
         world.until("the returned letter", |world| world.has_run(has_come_back))
     });
 }
@@ -208,15 +208,15 @@ fn a_parked_letter_goes_back_when_an_operator_says_so() {
 fn an_order_about_many_parked_letters_outlasts_a_crash() {
     let slow_turns = |plan: &mut Plan| plan.turn_time = Some(20 * MILLISECOND);
     tell_with(slow_turns, |world| {
-        world.place(REPLAYED, 1)?;
-        let one = Deed::Tell(REPLAYED, Deed::OnlyIn(2).into());
+        world.place(KEEPER, 1)?;
+        let one = Deed::Tell(KEEPER, Deed::OnlyIn(2).into());
         let many = (0..5).fold(one, |it, _| Deed::Both(it.clone().into(), it.into()));
         world.ask_and_let_sleep(SAVED, many)?;
-        world.treat_parked(ActorName::Address(address(REPLAYED)), ParkedAction::Return)?;
+        world.treat_parked(ActorName::Address(address(KEEPER)), ParkedAction::Return)?;
         world.power_off(1)?;
         world.start(1);
         world.run_for(10 * SECOND)?;
-        let left = world.parked_at(REPLAYED)?;
+        let left = world.parked_at(KEEPER)?;
         ensure!(left == 0, Progress, "{left} letters are still parked");
         Ok(())
     });
@@ -225,17 +225,17 @@ fn an_order_about_many_parked_letters_outlasts_a_crash() {
 #[test]
 fn an_order_about_parked_letters_spares_a_good_one_whose_try_has_to_wait() {
     tell(|world| {
-        world.sit(REPLAYED)?;
-        world.ask_and_let_sleep(SAVED, new_letter_and_old(REPLAYED))?;
+        world.sit(KEEPER)?;
+        world.ask_and_let_sleep(SAVED, new_letter_and_old(KEEPER))?;
         world.history().rations_are_used_up = true;
-        world.treat_parked(ActorName::Address(address(REPLAYED)), ParkedAction::Return)?;
+        world.treat_parked(ActorName::Address(address(KEEPER)), ParkedAction::Return)?;
         world.run_for(SECOND)?;
-        world.place(REPLAYED, 1)?;
-        world.place(REPLAYED, 2)?;
+        world.place(KEEPER, 1)?;
+        world.place(KEEPER, 2)?;
         world.history().rations_are_used_up = false;
         world.until("the good letter", |world| world.has_run(is_letter))?;
         world.run_for(SECOND)?;
-        assert_eq!(world.parked_at(REPLAYED)?, 0);
+        assert_eq!(world.parked_at(KEEPER)?, 0);
         Ok(())
     });
 }
@@ -267,7 +267,7 @@ fn park_letters_of_an_earlier_life(world: &mut World) -> Result<ActorName, Viola
     world.place(MATCH, 1)?;
     let one = Deed::Later(Occasion::ReturnFrom(SAVED), Deed::Nothing.into());
     let many = (0..4).fold(one, |it, _| Deed::Both(it.clone().into(), it.into()));
-    let seat = world.sit(REPLAYED)?;
+    let seat = world.sit(KEEPER)?;
     world.ask(seat, Deed::Tell(MATCH, Deed::Both(many.into(), Deed::End.into()).into()))?;
     world.run_for(2 * SECOND)?;
     world.sit(MATCH)?;
@@ -320,7 +320,7 @@ fn an_order_to_retry_one_parked_letter_runs_no_other() {
 #[test]
 fn an_actor_halts_before_it_parks_more_than_an_image_holds_and_loses_nothing() {
     let little_room = |plan: &mut Plan| plan.config.tuning.credit.stranded_bytes = 2000;
-    for actor in [SAVED, REPLAYED] {
+    for actor in [SAVED, KEEPER] {
         for occasion in [Occasion::Result, Occasion::AnswerOf(1 - actor)] {
             tell_with(little_room, |world| {
                 let (seat, one) = (world.sit(actor)?, Deed::Later(occasion, Deed::Bug.into()));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use decant_wire::Code;
 
-use super::stage::{REPLAYED, SAVED, tell_with};
+use super::stage::{KEEPER, SAVED, tell_with};
 use crate::Plan;
 use crate::agenda::{Micros, SECOND};
 use crate::check::{Input, ensure};
@@ -88,13 +88,13 @@ fn known_issue_a_join_that_lies_unread_outlasts_a_change_of_connection() {
         let busy = world.sit(SAVED)?;
         let gateway = world.gateway_of(busy.player).expect("it is connected");
         world.place(SAVED, (gateway + 1) % 5)?;
-        world.place(REPLAYED, gateway)?;
+        world.place(KEEPER, gateway)?;
         world.ask(busy, Deed::Nothing)?;
         (0..5).for_each(|host| world.cut_directory(host, Micros::MAX));
         world.machines[(gateway + 1) % 5].paused_until = world.now() + 2 * TIMEOUT;
         (0..100).try_for_each(|_| world.send_from(busy, Deed::Nothing))?;
         world.run_for(SECOND)?;
-        let (before, seat) = (joins(world), world.try_to_sit(busy.player, REPLAYED)?);
+        let (before, seat) = (joins(world), world.try_to_sit(busy.player, KEEPER)?);
         world.run_for(TIMEOUT + SECOND)?;
         ensure!(joins(world) == before, Progress, "the join has been read");
         world.player_hangs_up(busy.player)?;

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use super::stage::{REPLAYED, SAVED, Seat, tell, tell_with};
+use super::stage::{KEEPER, SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
@@ -80,13 +80,13 @@ fn letters_between_two_full_nodes_wait_at_their_writers_and_all_run() {
 #[test]
 fn a_writer_sends_a_slow_receiver_no_second_copy_of_its_backlog() {
     tell(|world| {
-        world.place(REPLAYED, 1)?;
+        world.place(KEEPER, 1)?;
         world.place(SAVED, 2)?;
-        let (writer, receiver) = (world.sit(SAVED)?, world.sit(REPLAYED)?);
+        let (writer, receiver) = (world.sit(SAVED)?, world.sit(KEEPER)?);
         world.machines[1].next_turn_takes = Some(5 * SECOND);
         world.send_from(receiver, Deed::Nothing)?;
         for _ in 0..30 {
-            world.ask(writer, Deed::Tell(REPLAYED, Deed::Nothing.into()))?;
+            world.ask(writer, Deed::Tell(KEEPER, Deed::Nothing.into()))?;
         }
         world.run_for(3 * SECOND)?;
         let waiting = world.status(1)?.backlog;
@@ -124,13 +124,13 @@ fn a_large_letter_reaches_an_actor_that_sleeps_as_soon_as_it_can() {
         (plan.config.max_idle_bytes, plan.config.tuning.credit.mail_pool_bytes) = (0, 1);
     };
     tell_with(adjust, |world| {
-        world.place(REPLAYED, 1)?;
+        world.place(KEEPER, 1)?;
         world.place(SAVED, 2)?;
         let seat = world.sit(SAVED)?;
         for _ in 0..2 {
-            world.put_to_bed(REPLAYED)?;
+            world.put_to_bed(KEEPER)?;
             let before = world.history().len();
-            world.ask(seat, Deed::Tell(REPLAYED, bulky().into()))?;
+            world.ask(seat, Deed::Tell(KEEPER, bulky().into()))?;
             world.until("the letter", |world| world.history().len() >= before + 2)?;
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use decant_core::api::operator::{Command, Health};
 
-use super::stage::{A_ROUND, REPLAYED, SAVED, Seat, tell, tell_with};
+use super::stage::{A_ROUND, KEEPER, SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, ensure};
@@ -12,7 +12,7 @@ use crate::game::Deed;
 use crate::world::{Death, Machine, World};
 
 const HOUR: Micros = 3600 * SECOND;
-/// A replayed actor, whose messages are logged whole.
+/// An actor that keeps bulky messages, so that they are logged whole.
 const BULKY: u32 = 4;
 
 /// n1 dies just as the trouble begins, so that nobody has called its coordinator sick.
@@ -352,7 +352,7 @@ fn a_copy_that_was_made_as_they_stopped_passes_for_the_store() {
 fn they_wait_for_it_on_a_copy_that_lacks_a_neighbours_last_object() {
     tell(|world| {
         let neighbour = *world.ring_after(2).last().expect("five run");
-        world.place(REPLAYED, 2)?;
+        world.place(KEEPER, 2)?;
         world.place(SAVED, neighbour)?;
         world.run_for(A_ROUND)?;
         let copy = world.objects.copy();
@@ -391,7 +391,7 @@ fn they_go_on_with_the_real_store_though_it_has_long_lacked_that() {
 fn they_go_on_though_the_clocks_were_once_ahead() {
     tell(|world| {
         let neighbour = *world.ring_after(2).last().expect("five run");
-        world.place(REPLAYED, 2)?;
+        world.place(KEEPER, 2)?;
         world.place(SAVED, neighbour)?;
         for offset in [HOUR as i64, 0, 0] {
             world.machines.iter_mut().for_each(|it| it.wall_offset = offset);

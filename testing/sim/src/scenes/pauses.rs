@@ -4,7 +4,7 @@
 use decant_core::api::operator::{Command, Phase};
 
 use super::handoff::{quick_game, sit_at_neighbours};
-use super::stage::{REPLAYED, SAVED, Seat, tell, tell_with};
+use super::stage::{KEEPER, SAVED, Seat, tell, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::Deed;
@@ -101,7 +101,7 @@ fn a_move_ends_though_a_turn_hangs() {
 fn a_turn_that_grows_long_behind_the_fence_runs_once_and_keeps_no_neighbour_waiting() {
     tell_with(quick_game, |world| {
         let [seat, neighbour] = sit_at_neighbours(world)?;
-        let source = world.owner(REPLAYED)?;
+        let source = world.owner(KEEPER)?;
         world.order(source, Command::Park(Phase::Prepared));
         world.ask(seat, Deed::Nothing)?;
         world.order_drain(source, Command::Drain);
@@ -121,10 +121,10 @@ fn a_turn_that_grows_long_behind_the_fence_runs_once_and_keeps_no_neighbour_wait
 
 /// The actor runs 200 turns a second, and each takes any other node a tenth of a second.
 #[test]
-fn a_drain_fences_no_shard_for_a_target_that_replays_very_slowly() {
+fn a_drain_fences_no_shard_for_a_target_that_follows_very_slowly() {
     tell_with(quick_game, |world| {
         let [busy, neighbour] = sit_at_neighbours(world)?;
-        let source = world.owner(REPLAYED)?;
+        let source = world.owner(KEEPER)?;
         world.ask(busy, Deed::Resize(100_000))?;
         world.run_for(SECOND)?;
         for host in world.running().into_iter().filter(|host| *host != source) {
@@ -140,20 +140,20 @@ fn a_drain_fences_no_shard_for_a_target_that_replays_very_slowly() {
     });
 }
 
-/// The replay of the image alone would take the target a minute.
+/// The target would need a minute if it took the image's turns one by one.
 #[test]
-fn an_ordered_move_soon_does_without_a_replay_that_takes_long() {
+fn an_ordered_move_to_a_slow_target_soon_ends() {
     tell_with(quick_game, |world| {
-        world.place(REPLAYED, 1)?;
-        let seat = world.sit(REPLAYED)?;
+        world.place(KEEPER, 1)?;
+        let seat = world.sit(KEEPER)?;
         world.ask(seat, Deed::Resize(100_000))?;
         world.run_for(SECOND)?;
         (0..300).try_for_each(|_| world.ask(seat, Deed::Nothing))?;
         world.machines[2].turn_time = Some(200 * MILLISECOND);
-        world.order_move(REPLAYED, 2)?;
+        world.order_move(KEEPER, 2)?;
         world.run_for(8 * SECOND)?;
         world.feed_all();
-        ensure!(world.owner(REPLAYED)? == 2, Progress, "the actor hasn't moved");
+        ensure!(world.owner(KEEPER)? == 2, Progress, "the actor hasn't moved");
         Ok(())
     });
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use decant_core::api::operator::{Command, Phase};
 
-use super::stage::{A_ROUND, REPLAYED, SAVED, Seat, tell, tell_with};
+use super::stage::{A_ROUND, KEEPER, SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, Violation, ensure};
@@ -56,11 +56,11 @@ fn going_back_stops_only_what_the_old_game_cannot_read_until_the_release_returns
             let untouched = world.sit(UNTOUCHED)?;
             upgrade(world, 1)?;
             world.place(UNTOUCHED, 1)?;
-            let (saved, keeper) = (sit_on_n1(world, SAVED)?, sit_on_n1(world, REPLAYED)?);
+            let (saved, keeper) = (sit_on_n1(world, SAVED)?, sit_on_n1(world, KEEPER)?);
             let other_kind = sit_on_n1(world, MATCH)?;
 
             go_back(world)?;
-            expect_waiting(world, &[SAVED, REPLAYED])?;
+            expect_waiting(world, &[SAVED, KEEPER])?;
             world.send_from(saved, Deed::Nothing)?;
             world.send_from(keeper, Deed::Nothing)?;
             world.ask(other_kind, Deed::Tell(SAVED, Deed::Nothing.into()))?;
@@ -105,8 +105,8 @@ fn a_sleeper_that_wakes_on_the_old_game_goes_to_a_node_that_reads_it() {
 
 fn lose_the_last_two_nodes_of_a_build(world: &mut World, deeds: &[Deed]) -> Verdict {
     [0, 3, 4].into_iter().try_for_each(|host| upgrade(world, host))?;
-    world.place(REPLAYED, 2)?;
-    let seat = world.sit_at(0, REPLAYED)?;
+    world.place(KEEPER, 2)?;
+    let seat = world.sit_at(0, KEEPER)?;
     for deed in deeds {
         world.ask(seat, deed.clone())?;
         world.run_for(SECOND / 2)?;
@@ -120,7 +120,7 @@ fn lose_the_last_two_nodes_of_a_build(world: &mut World, deeds: &[Deed]) -> Verd
     world.send_from(seat, Deed::Nothing)?;
     world.run_for(30 * SECOND)?;
     if !world.is_answered(seat) {
-        expect_waiting(world, &[REPLAYED])?;
+        expect_waiting(world, &[KEEPER])?;
     }
     ensure!(world.is_answered(seat), Progress, "it waits for a build of which no node is left");
     Ok(())
@@ -138,7 +138,7 @@ fn a_state_outlives_a_crash_whenever_it_has_grown_large_or_shrunk_again() {
         tell_with(
             |_| {},
             |world| {
-                let seat = sit_on_n1(world, REPLAYED)?;
+                let seat = sit_on_n1(world, KEEPER)?;
                 // The bulk makes it due a snapshot.
                 let (grow, shrink) = (Deed::Resize(LARGE), Deed::Resize(10));
                 for deed in
@@ -166,13 +166,13 @@ fn a_state_may_grow_large_or_shrink_again_while_it_moves() {
             if is_upgraded {
                 upgrade(world, 2)?;
             }
-            let seat = sit_on_n1(world, REPLAYED)?;
+            let seat = sit_on_n1(world, KEEPER)?;
             let (grow, shrink) = (Deed::Resize(LARGE), Deed::Resize(10));
             let mut deeds =
                 [grow, Deed::Push, shrink, Deed::bulk(), Deed::Push, Deed::Push].into_iter();
             deeds.by_ref().take(deeds_before).try_for_each(|deed| world.ask(seat, deed))?;
             world.order(1, Command::Park(Phase::Prepared));
-            world.order_move(REPLAYED, 2)?;
+            world.order_move(KEEPER, 2)?;
             world.until_step("accepted")?;
             deeds.try_for_each(|deed| world.ask(seat, deed))?;
             world.order(1, Command::Unpark);
@@ -209,8 +209,8 @@ fn no_actor_waits_if_one_of_the_last_two_nodes_of_a_build_dies_while_the_other_d
             |plan| (plan.nodes, plan.config.checkpoint_interval) = (8, Duration::from_secs(1)),
             |world| {
                 [0, 3, 4, 5, 6, 7].into_iter().try_for_each(|host| upgrade(world, host))?;
-                world.place(REPLAYED, 1)?;
-                let seat = world.sit_at(0, REPLAYED)?;
+                world.place(KEEPER, 1)?;
+                let seat = world.sit_at(0, KEEPER)?;
                 world.run_for(A_ROUND)?;
                 world.ask(seat, Deed::Nothing)?;
                 world.objects.down_until = world.now() + store_is_away_for;
@@ -234,17 +234,17 @@ fn an_actor_that_has_just_been_recovered_moves_to_another_build() {
         |plan| (plan.nodes, plan.config.sleep_after) = (6, Duration::from_secs(600)),
         |world| {
             [0, 3, 4, 5].into_iter().try_for_each(|host| upgrade(world, host))?;
-            world.place(REPLAYED, 1)?;
-            let seat = world.sit_at(0, REPLAYED)?;
+            world.place(KEEPER, 1)?;
+            let seat = world.sit_at(0, KEEPER)?;
             world.run_for(A_ROUND)?;
             world.objects.gets_take = 400 * MILLISECOND;
             world.ask(seat, Deed::Nothing)?;
             world.power_off(1)?;
-            while world.owner(REPLAYED)? == 1 {
+            while world.owner(KEEPER)? == 1 {
                 world.run_for(10 * MILLISECOND)?;
             }
             world.drain(2);
-            world.order_move(REPLAYED, 3)?;
+            world.order_move(KEEPER, 3)?;
             world.run_for(5 * SECOND)?;
             expect_waiting(world, &[])
         },
@@ -285,8 +285,8 @@ fn expect_the_actor_to_go_on(trouble: impl Fn(&mut World) -> Verdict) {
         },
         |world| {
             [0, 3, 4, 5].into_iter().try_for_each(|host| upgrade(world, host))?;
-            world.place(REPLAYED, 1)?;
-            let seat = world.sit_at(0, REPLAYED)?;
+            world.place(KEEPER, 1)?;
+            let seat = world.sit_at(0, KEEPER)?;
             world.run_for(A_ROUND)?;
             world.ask(seat, Deed::Nothing)?;
             world.objects.gets_take = 4 * SECOND;
@@ -296,11 +296,11 @@ fn expect_the_actor_to_go_on(trouble: impl Fn(&mut World) -> Verdict) {
             world.start(1);
             // The first player doesn't resume, and its node may have died.
             let player = world.add_player(false);
-            let seat = world.try_to_sit(player, REPLAYED)?;
+            let seat = world.try_to_sit(player, KEEPER)?;
             world.send_from(seat, Deed::Nothing)?;
             world.run_for(15 * SECOND)?;
             if !world.is_answered(seat) {
-                expect_waiting(world, &[REPLAYED])?;
+                expect_waiting(world, &[KEEPER])?;
             }
             let why = "it waits for a build whose last node was called safe";
             ensure!(world.is_answered(seat), Progress, "{why}");
@@ -314,11 +314,11 @@ fn recover_past_that_node(world: &mut World) -> Result<usize, Violation> {
     world.drain(2);
     world.power_off(1)?;
     world.run_for(SECOND / 2)?;
-    while world.owner(REPLAYED)? == 1 {
+    while world.owner(KEEPER)? == 1 {
         world.cut_directory(2, world.now() + SECOND / 2);
         world.run_for(100 * MILLISECOND)?;
     }
-    world.owner(REPLAYED)
+    world.owner(KEEPER)
 }
 
 /// One that can't read empties itself, so the actor comes to a second owner before it is loaded.
@@ -362,7 +362,7 @@ fn an_actor_outlives_its_build_though_it_is_loaded_only_after_the_last_drain() {
         world.power_off(1)?;
         world.until_step("offered")?;
         world.objects.down_until = world.now() + 75 * SECOND;
-        while world.owner(REPLAYED)? == 1 {
+        while world.owner(KEEPER)? == 1 {
             world.run_for(10 * MILLISECOND)?;
         }
         world.cut_directory(2, 0);
@@ -414,11 +414,11 @@ fn the_last_node_of_a_build_drains_though_it_has_just_handed_a_shard_to_a_dead_o
         |plan| plan.nodes = 6,
         |world| {
             [0, 3, 4, 5].into_iter().try_for_each(|host| upgrade(world, host))?;
-            world.place(REPLAYED, 2)?;
-            let seat = world.sit_at(0, REPLAYED)?;
+            world.place(KEEPER, 2)?;
+            let seat = world.sit_at(0, KEEPER)?;
             world.ask(seat, Deed::Nothing)?;
             world.order(1, Command::Park(Phase::Claimed));
-            world.order_move(REPLAYED, 1)?;
+            world.order_move(KEEPER, 1)?;
             world.run_for(SECOND / 5)?;
             world.power_off(1)?;
             world.drain(2);

@@ -236,6 +236,20 @@ fn no_clean_stop_rewinds_a_busy_match() {
     });
 }
 
+#[test]
+fn a_node_that_has_saved_all_lets_no_match_run_ahead_again() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.be_shown(seat, Deed::Push)?;
+        world.order(HOME, Command::SaveAll);
+        world.keep_asking(seat, SECOND)?;
+        world.power_off(HOME)?;
+        world.ask(seat, Deed::Nothing)?;
+        ensure!(world.rewinds(seat) == 0, Rewinds, "it went back");
+        Ok(())
+    });
+}
+
 /// When its own turn to stop comes, the last node's log has no replica left to commit with.
 #[test]
 fn no_match_goes_back_if_all_nodes_are_stopped_one_after_the_other() {

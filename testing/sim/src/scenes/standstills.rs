@@ -5,7 +5,7 @@ use std::time::Duration;
 use decant_core::api::backup::{BackupOrder, CutNumber};
 use decant_core::api::operator::{Command, Phase};
 
-use super::stage::{REPLAYED, SAVED, tell, tell_with};
+use super::stage::{KEEPER, SAVED, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
@@ -141,8 +141,8 @@ fn messages_and_letters_that_stand_still_are_named() {
             |_| {},
             |world| {
                 world.place(SAVED, 1)?;
-                world.place(REPLAYED, 3)?;
-                let seat = world.sit_at(2, if deed == Deed::Nothing { SAVED } else { REPLAYED })?;
+                world.place(KEEPER, 3)?;
+                let seat = world.sit_at(2, if deed == Deed::Nothing { SAVED } else { KEEPER })?;
                 world.sit_at(2, SAVED)?;
                 world.order(4, Command::Park(Phase::Claimed));
                 world.order_move(SAVED, 4)?;
