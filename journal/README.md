@@ -12,13 +12,14 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Two stops](two-stops.md): keeping a slow actor from holding up its shard, and sending states in place of replays. *Partly superseded.*
 - [One remedy for slow actors](slow-actors.md): five were switched off in turn, and three were deleted.
 - [The host](host.md): one state for an actor, three owners, and no circle of imports.
-- [Saved or replayed](saved-or-replayed.md): why a state is saved after each turn by default, and what that costs.
+- [Saved or replayed](saved-or-replayed.md): why a state is saved after each turn by default, and what that costs. *Superseded.*
+- [Patches in place of replay](patches.md): a turn costs what it changed, and a clone gives undo, snapshots and warm moves.
 - [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
 - [State at rest](checkpoints.md): checkpoints, sleeping actors and garbage in the object store.
 - [One measure of load](pressure.md): one budget for bulk work, in place of four mechanisms. *Partly superseded.*
 - [Deadlines](deadlines.md): one pacer that plans back from a drain's end, and the seven mechanisms that it replaced.
 - [Real-time play](realtime.md): noticing a silent client, dropping old positions, and answering later.
-- [Real-time kinds](real-time-kinds.md): showing a turn before it is saved, and what a crash may then take back.
+- [Real-time kinds](real-time-kinds.md): showing a turn before it is saved, and what a crash may then take back. *Partly superseded.*
 - [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
 - [Segments](segments.md): a log whose replicas are listed in the directory. *Partly superseded.*
 - [Replication](replication.md): why plain quorum appends replaced raft-rs. *Partly superseded.*

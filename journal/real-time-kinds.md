@@ -1,5 +1,7 @@
 # Real-time kinds
 
+*Since [patches](patches.md), a turn is undone from a clone, and these kinds need not be deterministic.*
+
 **The problem.** A position that is replaced 20 times a second was written to three disks, and its answer waited for two of them. A fast match would rather
 lose a moment in a crash. But it must not cost the rest of the game its promises: acknowledged still means exactly once, a drain still loses nothing, and
 loot that a match gives to a wallet is given once.

@@ -1,5 +1,7 @@
 # Saved or replayed
 
+*Superseded by [patches](patches.md).*
+
 ## The problem
 
 At first every actor was recovered by running its logged turns again. That is cheap, and it changed acknowledged state in silence:

@@ -1,5 +1,7 @@
 # Two stops in a handoff
 
+*Exports went with replay: see [patches](patches.md).*
+
 *Partly superseded by [one remedy for slow actors](slow-actors.md). The two stops remain. Exports are now used only where a replay isn't possible, and no worker
 reads an image in advance. A shard for each slow actor, which the table calls not built, was built later and has been deleted again.*
 
