@@ -7,7 +7,7 @@ mod worlds;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use decant_data::{Data, codec, fold, patch};
+use decant_data::{Data, Frozen, Shadowed, codec, fold};
 use fastrand::Rng;
 
 use crate::play::Play;
@@ -27,6 +27,12 @@ fn saved(value: &impl Data) -> Vec<u8> {
     bytes
 }
 
+fn written<T: Data>(frozen: &Frozen<T>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frozen.write_whole(&mut bytes).unwrap();
+    bytes
+}
+
 /// A world's bytes with its maps and sets in order. Comparing those doesn't rely on `Data::same`, which is under test.
 fn canonical(bytes: &[u8]) -> Vec<u8> {
     saved(&codec::load::<sorted::World>(bytes).unwrap())
@@ -37,62 +43,61 @@ fn all_agree<Live: Play, Target: Data>() {
     for seed in seeds(40) {
         // From values that often repeat, to trees of three levels.
         let (random, size) = (&mut Rng::with_seed(seed), [2, 5, 40, 40, 700][seed as usize % 5]);
-        let mut live = Live::draw(random, size);
-        let (mut good, mut snapshot, mut patches) = (live.clone(), saved(&live), Vec::new());
-        let mut target: Target = codec::load(&snapshot).unwrap();
-        let (mut frozen, mut expected) = (live.clone(), canonical(&snapshot));
+        let mut state = Shadowed::new(Live::draw(random, size));
+        let (mut frozen, mut snapshot, mut patches) = (None, saved(&state.live), Vec::new());
+        let mut target = Shadowed::<Target>::load(&snapshot).unwrap();
+        let (mut good, mut logged) = (canonical(&snapshot), canonical(&snapshot));
+        let is_real_time = seed % 3 == 2;
 
         for turn in 0..TURNS {
             let outcome = catch_unwind(AssertUnwindSafe(|| {
                 for _ in 0..[0, 1, 1, 2, 5, 20][random.usize(..6)] {
-                    live.play(random, size);
+                    state.live.play(random, size);
                     if random.u8(..40) == 0 {
                         resume_unwind(Box::new("the turn panics"));
                     }
                 }
             }));
             if outcome.is_err() {
-                live.follow(&good);
+                state.undo();
+            } else if is_real_time && random.u8(..4) > 0 {
+                good = canonical(&saved(&state.live));
+                state.keep(usize::MAX).unwrap();
             } else {
+                good = canonical(&saved(&state.live));
                 let mut bytes = Vec::new();
-                patch::diff(&mut bytes, &live, &good, usize::MAX).unwrap();
-                let before = std::mem::replace(&mut expected, canonical(&saved(&live)));
-                let is_unchanged = expected == before;
-                assert_eq!(
-                    [bytes.is_empty(), live.same(&good)],
-                    [is_unchanged; 2],
-                    "seed {seed}, turn {turn}"
-                );
-                good.follow(&live);
-                patch::apply(&mut target, &bytes).unwrap();
+                state.write_patch(&mut bytes, usize::MAX).unwrap();
+                assert_eq!(bytes.is_empty(), good == logged, "seed {seed}, turn {turn}");
+                state.commit();
+                logged.clone_from(&good);
+                target.apply([&*bytes]).unwrap();
                 patches.push(bytes);
             }
 
             let folded = fold(&snapshot, patches.iter().map(Vec::as_slice)).unwrap();
             let views = [
-                ("live", &saved(&live)),
-                ("last good", &saved(&good)),
-                ("target's", &saved(&target)),
-                ("folded", &folded),
+                ("live", &saved(&state.live), &good),
+                ("last good", &written(&state.freeze()), &good),
+                ("target's", &saved(&target.live), &logged),
+                ("folded", &folded, &logged),
             ];
-            for (name, bytes) in views {
+            for (name, bytes, expected) in views {
                 assert!(
-                    canonical(bytes) == expected,
+                    canonical(bytes) == *expected,
                     "seed {seed}, turn {turn}: the {name} state differs"
                 );
             }
             if random.u8(..20) == 0 {
-                assert!(
-                    canonical(&saved(&frozen)) == canonical(&snapshot),
-                    "seed {seed}: a frozen clone has changed"
-                );
-                frozen = good.clone();
-                snapshot = random.choice([folded, saved(&frozen), saved(&target)]).unwrap();
+                snapshot = random.choice([folded, written(&target.freeze())]).unwrap();
                 patches.clear();
-                assert!(
-                    codec::load::<Live>(&snapshot).unwrap().same(&live),
-                    "seed {seed}, turn {turn}"
-                );
+                let is_same = codec::load::<Live>(&snapshot).unwrap().same(&state.live);
+                assert_eq!(is_same, good == logged, "seed {seed}, turn {turn}");
+                if let Some((clone, then)) = frozen.replace((state.freeze(), good.clone())) {
+                    assert!(
+                        canonical(&written(&clone)) == then,
+                        "seed {seed}: a frozen clone has changed"
+                    );
+                }
             }
         }
     }
