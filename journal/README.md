@@ -30,6 +30,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Schemas](schemas.md): knowing the shapes of a game without another derive, and refusing a build that would lose a field. *Partly superseded.*
 - [Reading format 8](old-formats.md): why each stored value tells its own format.
 - [A closed data model](closed-data.md): why a state that could lose a value doesn't compile, and what a release may change.
+- [Copy-on-write collections](collections.md): one tree under `Map`, `Set`, `List` and `Blob`, the fold, and what a turn costs.
 - [Going back](going-back.md): why one changed kind no longer stops a quarter of all actors.
 - [Backups](backups.md): a consistent cut that nobody waits for, and going on when a log is lost.
 - [The baseline](baseline.md): the first commit that did the whole job, and its figures.
