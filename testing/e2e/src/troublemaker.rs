@@ -106,7 +106,7 @@ impl<'de> Deserialize<'de> for Counter {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match u64::deserialize(deserializer)? {
             LOAD_HANGS => hang(),
-            LOAD_FAILS => Err(serde::de::Error::custom("as requested")),
+            LOAD_FAILS => panic!("as requested"),
             value => Ok(Self(value, Fuse::default())),
         }
     }

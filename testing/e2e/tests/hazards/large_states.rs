@@ -65,7 +65,7 @@ fn a_turn_that_takes_a_state_beyond_its_limit_is_refused_and_undone<E: Entries>(
     let line = stage.player("ann", &Board::<E>::at("all-time"))?;
     let before = line.ask(Enrol(10))?;
     let why = without_restarts(&stage, || line.refusal(Enrol(600_000_000 / ENTRY_BYTES)))?;
-    let limit = format!("{MAX_STATE_BYTES} is the limit");
+    let limit = format!("the limit of {MAX_STATE_BYTES} bytes");
     assert!(why.code == Code::TooLarge && why.reason.contains(&limit), "{why}");
     assert_eq!(line.ask(Enrol(0))?, before);
     Ok(())

@@ -70,8 +70,8 @@ fn count(cluster: &Cluster) -> (u64, u64) {
 fn sleepers_are_listed_and_shown_without_waking_and_looking_creates_no_actor() -> Result<()> {
     let stage = Stage::start(plan(3).with(&HASTE).with(&[NO_COMPACTION]))?;
     let (counter, puppet) = (Counter::at("ann"), Puppet::at("bob"));
-    let line = stage.backend(&Counter::at("awake"))?;
-    line.ask(Add(None))?;
+    let line = stage.backend(&Puppet::at("awake"))?;
+    line.ask(Order::Count)?;
     for _ in 0..2 {
         visit(&stage, &counter, Add(None))?;
         visit(&stage, &puppet, Order::Count)?;
@@ -83,8 +83,12 @@ fn sleepers_are_listed_and_shown_without_waking_and_looking_creates_no_actor() -
 
     assert_eq!(show(&stage, &counter)?["contents"]["state"], 2);
     assert_eq!(show(&stage, &puppet)?["contents"]["state"]["count"], 2);
-    let awake = show(&stage, &Counter::at("awake"))?;
-    assert_eq!([&awake["contents"]["state"], &awake["contents"]["sessions"]], [1, 1], "{awake}");
+    let awake = show(&stage, &Puppet::at("awake"))?;
+    assert_eq!(
+        [&awake["contents"]["state"]["count"], &awake["contents"]["sessions"]],
+        [1, 1],
+        "{awake}"
+    );
     let listed = list(&stage, "--kind counter")?;
     assert_eq!(listed.len(), 1, "{listed:?}");
     assert_eq!([&listed[0]["actor"], &listed[0]["condition"]], ["counter/ann", "asleep"]);

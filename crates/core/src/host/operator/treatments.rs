@@ -4,6 +4,7 @@
 //! visit that is given up.
 
 use crate::api::actors::{ActorName, ParkedAction, Remedy};
+use crate::api::errors::Halt;
 use crate::api::operator::{Notice, Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use crate::context::Context;
@@ -79,7 +80,8 @@ impl Host {
         match (remedy, self.actors.stopped(id)) {
             _ if !self.has(id) => return Err(Refusal::NoSuchActor),
             (Remedy::Resume, None) => return Err(Refusal::NotHalted),
-            (Remedy::Resume, Some(it)) if it.why.is_wait() => {
+            // Any other halt came from trying to load, which may work now.
+            (Remedy::Resume, Some(it)) if matches!(it.why, Halt::WaitsForReader(_)) => {
                 return Err(Refusal::StillStopped(it.advise(id)));
             }
             _ => {}
