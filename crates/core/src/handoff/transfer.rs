@@ -25,14 +25,28 @@ pub(crate) struct Transfer {
     progress: Option<Progress>,
     /// For each chunk that it has yet to follow, its bytes of images, and when it was sent.
     unfollowed: VecDeque<(usize, Instant)>,
+    /// When it last followed one.
+    followed_at: Instant,
+    /// The longest that it has spent on one chunk with images, as it does to log and load a large state.
+    longest_load: Duration,
 }
 
 impl Transfer {
     pub(crate) fn offer(cx: &mut Context, id: MoveId, target: NodeId, offer: Offer) -> Self {
         let (range, now) = (offer.record.range, cx.now.instant);
         let unfollowed = VecDeque::new();
-        let transfer =
-            Self { id, target, range, began: now, heard: now, sent: 0, progress: None, unfollowed };
+        let transfer = Self {
+            id,
+            target,
+            range,
+            began: now,
+            heard: now,
+            sent: 0,
+            progress: None,
+            unfollowed,
+            followed_at: now,
+            longest_load: Duration::ZERO,
+        };
         transfer.send(cx, ToTarget::Offer(Box::new(offer)));
         transfer.notice(cx, "offered");
         transfer
@@ -46,6 +60,9 @@ impl Transfer {
         let known = self.progress.unwrap_or_default();
         let logged = told.logged.clamp(known.logged, self.sent);
         let followed = told.followed.clamp(known.followed, logged);
+        if followed > known.followed {
+            (self.longest_load, self.followed_at) = (self.longest_load(cx), cx.now.instant);
+        }
         self.unfollowed.drain(..(followed - known.followed) as usize);
         (self.progress, self.heard) = (Some(Progress { logged, followed }), cx.now.instant);
     }
@@ -91,6 +108,13 @@ impl Transfer {
     /// How far the target is behind.
     pub(crate) fn lag(&self, cx: &Context) -> Duration {
         self.unfollowed.front().map_or(Duration::ZERO, |(_, sent)| cx.now.instant.since(*sent))
+    }
+
+    /// How much of that lag the size of one state may explain.
+    pub(crate) fn longest_load(&self, cx: &Context) -> Duration {
+        let loading = self.unfollowed.front().filter(|(image_bytes, _)| *image_bytes > 0);
+        let time = loading.map(|(_, sent)| cx.now.instant.since(self.followed_at.max(*sent)));
+        time.unwrap_or_default().max(self.longest_load)
     }
 
     pub(crate) fn is_lost(&self, cx: &Context) -> bool {

@@ -43,6 +43,11 @@ impl Copier {
         self.outrun_bytes > 4 * PIECE_BYTES
     }
 
+    /// The bytes of all turns that have had to wait, since nothing last did.
+    pub(crate) fn outrun_bytes(&self) -> usize {
+        self.outrun_bytes
+    }
+
     /// The bytes of images and turns that wait to go out.
     pub(crate) fn backlog_bytes(&self) -> usize {
         self.paced.iter().map(Pieces::bytes_left).sum()

@@ -40,7 +40,7 @@ pub(crate) const LONGEST_SOURCE_SILENCE: Duration = SOURCE_SIGN_OF_LIFE.saturati
 pub(crate) const TARGET_SIGN_OF_LIFE: Duration = ms(500);
 /// The deadline on each step before the fence: a target that is silent for this long is given up.
 pub(crate) const LONGEST_TARGET_SILENCE: Duration = TARGET_SIGN_OF_LIFE.saturating_mul(4);
-/// If what waits to go out hasn't shrunk by a quarter in this time, the actors write about as fast as
+/// If what waits to go out has hardly shrunk in this time, the actors write about as fast as
 /// the link carries, or faster.
 pub(crate) const CATCH_UP: Duration = secs(4);
 /// A turn that goes on for this long behind the fence has the fence lifted, so that only its own

@@ -1,0 +1,56 @@
+//! A state's size makes its move take longer, and must not lengthen its pause.
+
+use decant_core::api::operator::Command;
+
+use super::stage::{KEEPER, SAVED, tell, tell_with};
+use crate::agenda::{MILLISECOND, SECOND};
+use crate::check::ensure;
+use crate::game::Deed;
+use crate::plan::Plan;
+
+#[test]
+fn an_actor_runs_on_while_the_target_of_its_drain_takes_long_to_load_it() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.ask(seat, Deed::Resize(100_000))?;
+        for host in [0, 2, 3, 4] {
+            world.machines[host].turn_time = Some(15 * SECOND);
+        }
+        let (loads, mut longest) = (world.history().loads, 0);
+        world.order_drain(1, Command::Drain);
+        world.until("the target's load", |world| world.history().loads > loads)?;
+        world.machines.iter_mut().for_each(|machine| machine.turn_time = None);
+        for _ in 0..20 {
+            let began = world.now();
+            world.ask(seat, Deed::Nothing)?;
+            longest = longest.max(world.now() - began);
+            world.run_for(SECOND)?;
+        }
+        ensure!(longest < 100 * MILLISECOND, Undisturbed, "its player waited {longest} µs");
+        ensure!(world.owner(SAVED)? != 1, Progress, "it has not moved");
+        Ok(())
+    });
+}
+
+/// A few large turns wait behind the image, though the actor writes far less than the link carries.
+#[test]
+fn an_actor_runs_on_while_a_slow_link_carries_its_large_image() {
+    let slow_link = |plan: &mut Plan| {
+        (plan.latency, plan.config.tuning.handoff.window_bytes) = (100 * MILLISECOND, 4 << 10);
+    };
+    tell_with(slow_link, |world| {
+        world.place(KEEPER, 1)?;
+        let seat = world.sit_at(1, KEEPER)?;
+        world.ask(seat, Deed::Resize(4 << 20))?;
+        let fenced = world.count_steps("fenced");
+        world.order_move(KEEPER, 2)?;
+        world.run_for(2 * SECOND)?;
+        (0..3).try_for_each(|_| world.ask(seat, Deed::bulk()))?;
+        world.run_for(8 * SECOND)?;
+        ensure!(world.count_steps("fenced") == fenced, Undisturbed, "it was stopped for its image");
+        world.run_for(30 * SECOND)?;
+        ensure!(world.owner(KEEPER)? == 2, Progress, "it has not moved");
+        Ok(())
+    });
+}
