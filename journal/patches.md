@@ -52,6 +52,9 @@ kind undo one turn without running the others again. [The data model](closed-dat
 - To keep patches as slices of the image, each buffer of an image was read by itself. That assumed that buffers end between entries. A recovery cuts
   a long tail anywhere, as a story showed at once. Buffers are now joined from the first such cut on.
 - A target that could not load one state stayed halted, though the next patch had made it readable. It now tries again.
+- A warm target was not enough for `giants`: on a busy machine its players still waited 5.0 s. The source took a backlog that had not shrunk by a
+  quarter in 4 s, or a target 4 s behind, for actors that write too fast, and stopped them. One large image does both. Now the backlog only has to
+  shrink by more than the actors add, and the time that a target spends on one large image is excused.
 - A story allowed 70 to 81 letters in a pool whose rule gives exactly 82. Its count of refusals was made inside the handler, which replays ran again.
 - Two stories that fill a disk had relied on half of their actors logging no state. With all of them logging 10 KB, a recovery overran a disk of
   300 KB in 81 of 100 draws. They now log as many bytes as before. A game that logged small inputs and now logs large patches needs more disk.

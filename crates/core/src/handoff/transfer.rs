@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::api::operator::{MoveStatus, Notice};
 use crate::api::tuning::handoff::LONGEST_TARGET_SILENCE;
+use crate::api::tuning::turns::LARGE_BYTES;
 use crate::context::Context;
 use crate::ids::{MoveId, NodeId, Range};
 use crate::peer::handoff::{Offer, Progress, ToTarget};
@@ -25,6 +26,8 @@ pub(crate) struct Transfer {
     progress: Option<Progress>,
     /// For each chunk that it has yet to follow, its bytes of images, and when it was sent.
     unfollowed: VecDeque<(usize, Instant)>,
+    /// The bytes of images in all chunks.
+    image_bytes: usize,
     /// When it last followed one.
     followed_at: Instant,
     /// The longest that it has spent on one chunk with images, as it does to log and load a large state.
@@ -44,6 +47,7 @@ impl Transfer {
             sent: 0,
             progress: None,
             unfollowed,
+            image_bytes: 0,
             followed_at: now,
             longest_load: Duration::ZERO,
         };
@@ -76,6 +80,7 @@ impl Transfer {
     ) -> u32 {
         if let Some(records) = records {
             self.sent += 1;
+            self.image_bytes += image_bytes;
             self.unfollowed.push_back((image_bytes, cx.now.instant));
             self.send(cx, ToTarget::Chunk(self.sent, records));
         }
@@ -112,7 +117,10 @@ impl Transfer {
 
     /// How much of that lag the size of one state may explain.
     pub(crate) fn longest_load(&self, cx: &Context) -> Duration {
-        let loading = self.unfollowed.front().filter(|(image_bytes, _)| *image_bytes > 0);
+        let loading = self
+            .unfollowed
+            .front()
+            .filter(|(bytes, _)| *bytes > 0 && self.image_bytes > LARGE_BYTES);
         let time = loading.map(|(_, sent)| cx.now.instant.since(self.followed_at.max(*sent)));
         time.unwrap_or_default().max(self.longest_load)
     }

@@ -13,7 +13,7 @@ fn an_actor_runs_on_while_the_target_of_its_drain_takes_long_to_load_it() {
     tell(|world| {
         world.place(SAVED, 1)?;
         let seat = world.sit_at(0, SAVED)?;
-        world.ask(seat, Deed::Resize(100_000))?;
+        world.ask(seat, Deed::Resize(1_100_000))?;
         for host in [0, 2, 3, 4] {
             world.machines[host].turn_time = Some(15 * SECOND);
         }
