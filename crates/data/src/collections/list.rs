@@ -243,8 +243,11 @@ impl<T: Clone> List<T> {
     ) -> IntoIter<T> {
         let range = bounded(range, self.len());
         let removed = self.drain(range.clone());
-        if self.is_empty() {
-            *self = Self::from_iter(elements);
+        let elements = elements.into_iter();
+        // A list that at least doubles is built anew, which is many times quicker than inserting each element.
+        if elements.size_hint().0 >= self.len() {
+            let rest = self.split_off(range.start);
+            *self = mem::take(self).into_iter().chain(elements).chain(rest).collect();
         } else {
             (range.start..).zip(elements).for_each(|(index, element)| self.insert(index, element));
         }
