@@ -279,7 +279,7 @@ impl Actor {
         let why = match self.halt() {
             Some(Halt::WaitsForReader(_)) => return false,
             Some(Halt::WaitsForRelease(_)) if setup.knows_newer_release => return false,
-            Some(halt) => Failure::new(Code::Halted, format!("{}: {halt}", self.runtime.address)),
+            Some(halt) => halt.refusal(&self.runtime.address),
             None if binding.is_some() && known.is_none() => match self.runtime.sessions.get(id) {
                 Some(session) if session.binding == VOID => went_back(),
                 _ => expired(),

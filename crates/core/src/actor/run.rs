@@ -20,6 +20,7 @@ use crate::api::actors::{ParkedAction, ParkedOrder};
 use crate::api::errors::Halt;
 use crate::api::game::{Client, Output, Turn, check_size};
 use crate::api::tuning::credit::{DELIVERIES_PER_VISIT, PRICE_OF_OPENING};
+use crate::api::work::Caller;
 use crate::encoding::encode_into;
 use crate::ids::{Generation, ParkedId};
 use crate::mail::Outgoing;
@@ -185,26 +186,42 @@ impl Actor {
             random: fastrand::Rng::with_seed(seed),
             outputs: Vec::new(),
         };
-        let result = state.run_handler(run.runner, culprit, call, turn).and_then(|turn| {
-            let mut accept = || {
-                check_size(turn.answer.as_ref(), &turn.outputs)?;
-                let limits = (run.room_to_linger, &*run.overspent);
-                runtime.check_tabs(limits, (&input, call), &turn.outputs)?;
-                runtime.check_clocks(setup, (&input, call), &turn.outputs)?;
-                room.take(runtime, &input, &turn)?;
-                if turn.outputs.contains(&Output::End) {
-                    state.unload();
-                    return Ok(());
+        // A panic's words may quote any part of the state, so they are only for the node's log.
+        let tells_a_player = matches!(input, Input::Send { .. } | Input::Join { .. })
+            && matches!(caller, Caller::Player(_));
+        let hide_panic = |why: Failure, words: &str| match why.code {
+            Code::Panicked if tells_a_player => Failure::new(Code::Panicked, words),
+            _ => why,
+        };
+        let result = state.run_handler(run.runner, culprit, call, turn);
+        let result =
+            result.map_err(|why| hide_panic(why, "the handler panicked")).and_then(|turn| {
+                let mut accept = || {
+                    check_size(turn.answer.as_ref(), &turn.outputs)?;
+                    let limits = (run.room_to_linger, &*run.overspent);
+                    runtime.check_tabs(limits, (&input, call), &turn.outputs)?;
+                    runtime.check_clocks(setup, (&input, call), &turn.outputs)?;
+                    room.take(runtime, &input, &turn)?;
+                    if turn.outputs.contains(&Output::End) {
+                        state.unload();
+                        return Ok(());
+                    }
+                    // With the save itself in quarantine, no message of the actor could run any more.
+                    run.runner.worker.blame(culprit.handler, caller);
+                    match unsaved {
+                        Some(_) => state.keep(run.runner, address),
+                        None => {
+                            state.log(run.runner, (address, &mut hash), &mut run.report.entries)
+                        }
+                    }
+                };
+                let Err(why) = accept() else { return Ok(turn) };
+                state.undo(run.runner.worker, culprit);
+                if why.code == Code::Panicked {
+                    run.runner.worker.note_unsaved(address, culprit.handler, &why.reason);
                 }
-                // With the save itself in quarantine, no message of the actor could run any more.
-                run.runner.worker.blame(culprit.handler, caller);
-                match unsaved {
-                    Some(_) => state.keep(run.runner, address),
-                    None => state.log(run.runner, (address, &mut hash), &mut run.report.entries),
-                }
-            };
-            accept().inspect_err(|_| state.undo(run.runner.worker, culprit)).map(|()| turn)
-        });
+                Err(hide_panic(why, "the handler left a state that can't be saved"))
+            });
         state.drop_unloaded_for(run.runner.worker, culprit);
         runtime.state_hash = hash;
         if let Ok(turn) = &result {

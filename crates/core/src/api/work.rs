@@ -56,6 +56,9 @@ pub trait Worker {
     /// The next call reads a state of this many bytes, and may take its time for that.
     fn expect_state(&mut self, _bytes: usize) {}
 
+    /// A turn has failed, because the state that this handler left can't be saved.
+    fn note_unsaved(&mut self, _actor: &Address, _handler: &str, _why: &str) {}
+
     /// The game's code has returned or panicked.
     fn leave(&mut self);
 }

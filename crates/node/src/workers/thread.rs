@@ -12,6 +12,7 @@ use std::{
     thread,
 };
 
+use decant_core::api::tuning::limits::PANIC_CHARS;
 use decant_core::{
     api::work::{Admission, Caller, JobId, Lane, Worker},
     api::{aborts::Abort, access::SubjectId},
@@ -32,6 +33,8 @@ use crate::{allocator, clock::Clock, inbox::Inbox};
 
 thread_local! {
     pub(super) static IN_TURN: Cell<bool> = const { Cell::new(false) };
+    /// Where the call under way has panicked, and why.
+    static PANIC: Cell<Option<(String, String)>> = const { Cell::new(None) };
 }
 
 /// The call of the game's code that a thread is in, or else its last one.
@@ -319,9 +322,24 @@ impl Worker for Runner {
         call.set_caller(caller);
     }
 
+    fn note_unsaved(&mut self, actor: &Address, handler: &str, reason: &str) {
+        tracing::warn!(actor = actor.as_str(), handler, reason, "a turn's state can't be saved");
+    }
+
     fn leave(&mut self) {
         IN_TURN.set(false);
         let mut call = self.notes.call();
+        if let Some(((at, reason), actor)) = PANIC.take().zip(call.actor.as_ref()) {
+            let (handler, player) = (call.task.as_str(), call.player.as_str());
+            tracing::warn!(
+                actor = actor.as_str(),
+                handler,
+                player,
+                reason,
+                at,
+                "a handler panicked"
+            );
+        }
         let late = call.is_overdue.then(|| call.handler()).flatten();
         // Every attacker has joined.
         let counts = self.roster.0.has_abandoned.load(Relaxed)
@@ -378,7 +396,10 @@ fn work(pool: &Pool, number: usize) -> io::Result<()> {
 pub(crate) fn quieten_panics_in_turns() {
     let usual = panic::take_hook();
     panic::set_hook(Box::new(move |panic| match panic.location() {
-        Some(at) if IN_TURN.get() => tracing::warn!(%at, "a handler panicked"),
+        Some(at) if IN_TURN.get() => {
+            let reason = panic.payload_as_str().unwrap_or_default();
+            PANIC.set(Some((at.to_string(), reason.chars().take(PANIC_CHARS).collect())));
+        }
         _ => usual(panic),
     }));
 }

@@ -57,11 +57,14 @@ fn an_unknown_message_or_a_panic_fails_only_that_message() {
     let mut player = RawClient::joined(&cluster, "n1", "counter/1");
     assert_eq!(player.ask("add"), Ok(1));
     assert_eq!(player.ask("fly").unwrap_err().code, Code::Unknown);
-    assert_eq!(player.ask("panic").unwrap_err().code, Code::Panicked);
+    let why = player.ask("panic").unwrap_err();
+    assert_eq!((why.code, why.reason.as_str()), (Code::Panicked, "the handler panicked"));
     assert_eq!(player.ask("add"), Ok(2));
     let log = eventually("the panic is logged", || {
         Some(cluster.log("n1")).filter(|log| log.contains("a handler panicked"))
     });
+    let words = r#"actor="counter/1" handler="panic" player="#;
+    assert!(log.contains(words) && log.contains(r#"reason="as requested""#), "{log}");
     assert!(!log.contains("backtrace"), "{log}");
 }
 

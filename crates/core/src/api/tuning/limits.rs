@@ -18,7 +18,7 @@ pub(crate) const MAX_RUNTIME_BYTES: usize = 1 << 30;
 /// About the most that keeping a turn's output takes besides the output itself.
 pub(crate) const KEEPING_BYTES: usize = 64;
 /// How much of a panic's message is kept. It is logged, and may quote a whole state.
-pub(crate) const PANIC_CHARS: usize = 1000;
+pub const PANIC_CHARS: usize = 1000;
 /// Limiting the size of a token or a pass limits what it costs to check one from a stranger.
 pub const MAX_TOKEN_BYTES: usize = decant_wire::MAX_TOKEN_BYTES;
 /// A timer that repeats comes no more often than this.

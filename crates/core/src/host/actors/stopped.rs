@@ -1,6 +1,6 @@
 //! What an operator and a client are told of an actor that is halted or lost.
 
-use decant_wire::{Address, Code, Failure};
+use decant_wire::Address;
 
 use crate::api::actors::ActorName;
 use crate::api::errors::Halt;
@@ -41,6 +41,6 @@ impl Stopped {
     /// The refusal for a client that tries to join. A client that has already joined waits instead.
     pub(in crate::host) fn refusal(&self, envelope: &Envelope) -> Option<Outgoing> {
         let Mail::Join { actor, .. } = &envelope.mail else { return None };
-        envelope.refusal(0, Failure::new(Code::Halted, format!("{actor}: {}", self.why)))
+        envelope.refusal(0, self.why.refusal(actor))
     }
 }
