@@ -15,6 +15,8 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Saved or replayed](saved-or-replayed.md): why a state is saved after each turn by default, and what that costs. *Superseded.*
 - [Patches in place of replay](patches.md): a turn costs what it changed, and a clone gives undo, snapshots and warm moves.
 - [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
+- [Fair overload](fair-overload.md): why some rooms starved, and putting players before background work.
+- [Effects in moves](effects-in-moves.md): letting an effect finish at the node that its actor has left.
 - [State at rest](checkpoints.md): checkpoints, sleeping actors and garbage in the object store.
 - [One measure of load](pressure.md): one budget for bulk work, in place of four mechanisms. *Partly superseded.*
 - [Deadlines](deadlines.md): one pacer that plans back from a drain's end, and the seven mechanisms that it replaced.

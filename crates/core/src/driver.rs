@@ -48,6 +48,8 @@ pub enum Event {
     Overdue(work::JobId),
     /// The thread that drives the node has used this much more CPU time. A driver needn't say.
     CpuUsed(Duration),
+    /// For lack of time, the driver has yet to hand in mail that came this long ago. It needn't say.
+    MailPutOff(Duration),
     /// A client connection did something.
     Client(ConnectionId, client::ClientEvent),
     /// The node has read its credentials. Until this first comes it accepts every grant, and gives

@@ -136,7 +136,7 @@ impl Host {
     }
 
     /// Has the actor visited, as soon as its shard runs.
-    fn ring(&mut self, id: ActorId) {
+    pub(super) fn ring(&mut self, id: ActorId) {
         if !self.shards.runs(id) {
             self.actors.agenda.put_off(id);
         } else if self.storage.wake(&mut self.actors, id) {

@@ -5,7 +5,7 @@ use decant_wire::Address;
 use super::Host;
 use super::actors::{Obstacle, SnapshotJob, State};
 use super::moves::Moves;
-use super::scheduler::Running;
+use super::scheduler::{Class, Running};
 use super::shard::Gate;
 use super::writes::Then;
 use crate::actor::{Chores, Report, Visit};
@@ -28,10 +28,11 @@ impl Host {
         if self.outflow.release(log.committed()) {
             self.actors.unblock(Obstacle::Outflow, Range::ALL);
         }
-        self.scheduler.queue_ready(&mut self.actors, |id| self.moves.arrival(id).is_some());
+        self.scheduler
+            .queue_ready(&mut self.actors, cx.now.instant, |id| self.moves.arrival(id).is_some());
         for lane in Lane::ALL {
             while log.has_room()
-                && let Some(id) = self.scheduler.next(&mut self.actors, lane, cx.config.workers)
+                && let Some((id, class)) = self.scheduler.next(cx, &self.actors, lane)
             {
                 // Catching up is no turn, so a move gets it even from an actor that can't run.
                 let catches_up = || self.actors.get(id).is_some_and(|slot| slot.chores.catch_up);
@@ -42,7 +43,7 @@ impl Host {
                         }
                         self.actors.enter(id, State::Blocked(obstacle));
                     }
-                    obstacle => self.visit(cx, log, id, lane, obstacle.is_none()),
+                    obstacle => self.visit(cx, log, id, (lane, class), obstacle.is_none()),
                 }
             }
         }
@@ -65,7 +66,14 @@ impl Host {
         }
     }
 
-    fn visit(&mut self, cx: &mut Context, log: &Log, id: ActorId, lane: Lane, runs_turns: bool) {
+    fn visit(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        id: ActorId,
+        (lane, class): (Lane, Class),
+        runs_turns: bool,
+    ) {
         let deadline = log.lease_until().min(cx.after(START_WITHIN));
         let shard = self.shards.get(id).filter(|_| runs_turns);
         let room_for_letters = self.actors.room_for_letters(cx);
@@ -118,7 +126,7 @@ impl Host {
         if visit.needs_image() {
             visit.image = slot.image.contents();
         }
-        self.scheduler.begin(cx, (id, &slot.usage), lane, visit);
+        self.scheduler.begin(cx, (id, &slot.usage), (lane, class), visit);
     }
 
     pub(crate) fn take_report(
@@ -147,6 +155,7 @@ impl Host {
         cx.counters.turns += u64::from(report.turns);
         let slot = self.actors.get_mut(id).expect("it is visited");
         slot.usage.note_visit(&report, lane, self.shards.is_closing(id));
+        self.scheduler.charge(&mut slot.usage, lane);
         self.storage.note_use(cx, slot, &report);
         let entries = std::mem::take(&mut report.entries);
         self.write_entries(cx, log, id, entries, Then::Report(report));
@@ -173,7 +182,14 @@ impl Host {
         if actor.halt().is_some() {
             self.actors.get_mut(id).expect("it was visited").note_dropped_mail(cx.now.instant);
         }
+        if self.shards.runs(id) {
+            let waits_for = |effect| actor.waits_for(effect);
+            self.effects.review((id, cx.now.instant), waits_for, &mut report.outputs);
+        }
+        let has_clients = actor.has_clients();
         self.actors.take_back(cx, id, actor, self.shards.get(id).is_some());
+        let slot = self.actors.get_mut(id).expect("it was visited");
+        slot.is_urgent = has_clients || (slot.is_urgent && slot.has_work());
         if report.was_treated {
             let slot = self.actors.get_mut(id).expect("it was visited");
             // A snapshot erases the state that a reset has ended.
@@ -192,11 +208,15 @@ impl Host {
     fn hold_outputs(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, report: &mut Report) {
         let slot = self.actors.get_mut(id).expect("it was visited");
         report.outputs.retain(|output| {
-            let Outgoing::Effect { address, work, instigator, .. } = output else { return true };
+            let Outgoing::Effect { address, effect, work, instigator, .. } = output else {
+                return true;
+            };
             let caller = Caller::Other.set_off_by(instigator.player());
             let is_held_back = self.setup.holds_back(address, &work.name, caller);
             slot.holds_back_effects |= is_held_back;
-            !is_held_back
+            // A visit asks for its unfinished effects before it runs the results in its mail.
+            let is_done = slot.actor.as_ref().is_some_and(|actor| !actor.waits_for(*effect));
+            !is_held_back && !is_done && self.effects.admits((id, *effect), output, cx.now.instant)
         });
         if !report.refusals.is_empty() {
             // A node that has lost the shard doesn't know of newer sessions. So the refusal waits
@@ -232,6 +252,7 @@ impl Host {
 
     /// Has the actor's effects started anew once their quarantine is lifted.
     pub(crate) fn handle_hung_effect(&mut self, actor: &Address) {
+        self.effects.give_up_on(self.setup.key.id_of(actor));
         if let Some(slot) = self.actors.get_mut(self.setup.key.id_of(actor)) {
             slot.holds_back_effects = true;
         }

@@ -5,9 +5,10 @@
 //! allows. Recoveries, checkpoints and backups are not paced.
 //!
 //! `usage` measures the CPU time and memory that actors use. `peers` has what the others use.
-//! `vitals` measures how quick the machine is.
+//! `vitals` measures how quick the machine is. `overload` says when players' work queues for too long.
 
 mod deadline;
+mod overload;
 mod pace;
 mod peers;
 mod pressure;
@@ -16,6 +17,7 @@ mod usage;
 mod vitals;
 
 pub(crate) use deadline::Deadline;
+pub(crate) use overload::Overload;
 pub(crate) use pace::{Holdings, Pace, Urgency, Work};
 pub(crate) use peers::{Cargo, Peers};
 pub(crate) use pressure::Pressure;

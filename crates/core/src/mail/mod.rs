@@ -378,6 +378,15 @@ impl Envelope {
 }
 
 impl Mail {
+    /// Whether a client has sent it, or a player has set it off.
+    pub(crate) fn is_for_a_client(&self) -> bool {
+        match self {
+            Self::Join { .. } | Self::Session(..) => true,
+            Self::Letter { letter, .. } => letter.instigator.player().is_some(),
+            _ => false,
+        }
+    }
+
     /// Whether it says which node has a session's client now.
     pub(crate) fn names_a_holder(&self) -> bool {
         matches!(self, Self::Join { .. } | Self::Session(.., SessionMail::Attach { .. }))
@@ -437,7 +446,7 @@ pub(crate) fn delivery_weight(delivery: &Delivery) -> usize {
 }
 
 /// An output of an actor, which may leave once the actor's last turn is committed.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) enum Outgoing {
     ToGateway(NodeId, Dispatch),
     ToActor(ActorId, Mail),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::records::ShardRecord;
-use crate::ids::{ActorId, NodeId};
+use crate::ids::{ActorId, EffectId, NodeId};
 use crate::load::Load;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub(crate) enum ToTarget {
     Chunk(u32, Bytes),
     /// The shard is stopped, and this was the last chunk. The target waits this long for the
     /// directory to answer its claim.
-    Fence(u32, Duration),
+    Fence(u32, Duration, Vec<EffectUnderWay>),
     /// Please renounce, if it isn't too late.
     Abort,
 }
@@ -97,4 +97,12 @@ impl Offer {
         };
         ShardRecord { range, owner: target, generation, source }
     }
+}
+
+/// An effect that the target needn't start, since its result should come `within` this time.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct EffectUnderWay {
+    pub(crate) actor: ActorId,
+    pub(crate) effect: EffectId,
+    pub(crate) within: Duration,
 }

@@ -33,7 +33,7 @@ pub(crate) struct Remains {
     pub(crate) awake: u64,
     pub(crate) connections: u64,
     pub(crate) doors: usize,
-    /// Whether it still has a shard, a move, a door or a log of its own, or waits for a load balancer.
+    /// Whether it still has a shard, a move, a door or a log of its own, or waits for effects or a load balancer.
     pub(crate) working: bool,
     /// Whether it has doors that are to move.
     pub(crate) moves_sockets: bool,

@@ -49,6 +49,11 @@ impl<M> Intake<M> {
         self.fresh.is_empty() && self.put_off.is_empty()
     }
 
+    /// How long the oldest mail that is put off has waited.
+    pub(super) fn longest_wait(&self) -> Option<Duration> {
+        self.put_off.front().map(|(.., due)| self.pass_began + self.patience - *due)
+    }
+
     /// Whether it holds too much, or mail that is too old. A letter that came very late could run twice.
     pub(super) fn is_full(&self) -> bool {
         self.bytes > MOST_PUT_OFF_BYTES

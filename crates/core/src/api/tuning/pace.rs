@@ -35,3 +35,7 @@ pub(crate) const LEAST_SHARE: f64 = 1e-6;
 pub(crate) const LEAST_BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
 /// How many bytes of unused budget may build up, and half of how far the budget may be overdrawn.
 pub(crate) const BURST_BYTES: f64 = 128.0 * 1024.0;
+/// A node is overloaded once players' work has waited at least this long, for all of this span. It then
+/// refuses new logins, until the waits have been shorter for such a span.
+pub(crate) const OVERLOAD_WAIT: Duration = ms(250);
+pub(crate) const OVERLOAD_SPAN: Duration = ms(2000);

@@ -43,9 +43,12 @@ pub(crate) const LONG_VISIT: Duration = SLICE.saturating_mul(5);
 pub(crate) const COST_OF_A_TURN: Duration = us(100);
 /// How many slices of work each worker is given in advance.
 pub(crate) const SLICES_AHEAD: u32 = 2;
-/// How much unused time an actor can save up. Among a hundred actors with backlogs, a virtual
-/// millisecond lasts a hundred times as long. Without savings, one visit whose thread had to wait
-/// for a core would cost a quiet actor's players half a second.
+/// While clients wait, background work gets one part of the workers' time for this many of theirs.
+pub(crate) const BACKGROUND_STRIDE: u32 = 8;
+/// How many background visits a lane has out at once, unless it has more workers. Their turns cost
+/// the event loop about a millisecond or two, which is what they add to a pass.
+pub(crate) const BACKGROUND_VISITS: usize = 16;
+/// How much CPU time an actor may use beyond its share before others overtake it.
 pub(crate) const SAVINGS: Duration = SLICE.saturating_mul(32);
 /// The least cost that is assumed for a visit.
 pub(crate) const SHORTEST_VISIT: Duration = us(5);

@@ -190,8 +190,12 @@ impl Actors {
     pub(in crate::host) fn deliver(&mut self, cx: &Context, envelope: Envelope) {
         let id = envelope.to;
         let Some(slot) = self.by_id.get_mut(&id) else { return };
+        let becomes_urgent = !slot.is_urgent && envelope.mail.is_for_a_client();
         if self.credit.admits(cx, slot, &envelope) {
             slot.mail.push(envelope);
+        }
+        if becomes_urgent {
+            self.make_urgent(id);
         }
         self.make_ready(id);
     }

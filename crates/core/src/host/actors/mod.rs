@@ -131,8 +131,17 @@ impl Actors {
         }
     }
 
+    /// Has the actor go before background work, even if it is queued as such already.
+    fn make_urgent(&mut self, id: ActorId) {
+        let Some(slot) = self.by_id.get_mut(&id) else { return };
+        if !std::mem::replace(&mut slot.is_urgent, true) && slot.state == State::Ready {
+            self.newly_ready.push(id);
+        }
+    }
+
     pub(super) fn ask_to_catch_up(&mut self, id: ActorId) {
         self.get_mut(id).into_iter().for_each(|slot| slot.chores.catch_up = true);
+        self.make_urgent(id);
         self.make_ready(id);
     }
 

@@ -30,6 +30,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) mail: Queue,
     pub(in crate::host) followed: Rope,
     pub(in crate::host) chores: Chores,
+    /// Whether a client or a move waits for it. If not, its visits are background work.
+    pub(in crate::host) is_urgent: bool,
     /// Whether one of its effects was not started, because of a quarantine.
     pub(in crate::host) holds_back_effects: bool,
     /// Until then a client's new node may still send an attach that was dropped while the actor was stopped.
@@ -96,6 +98,7 @@ impl Slot {
             mail: Queue::default(),
             followed: Rope::default(),
             chores: Chores::default(),
+            is_urgent: false,
             holds_back_effects: false,
             awaits_holders_until: Instant::default(),
             remedy: None,

@@ -11,6 +11,7 @@ pub(in crate::host) struct Usage {
     /// Where its last visit in each lane ended, on that lane's virtual clock.
     pub(in crate::host) virtual_ends: [Duration; Lane::ALL.len()],
     pub(in crate::host) last_visit: Duration,
+    pub(in crate::host) last_cpu_time: Duration,
     /// How many visits in a row have ended with messages left.
     visits_behind: u32,
     /// How many visits in a row have had a slow turn.
@@ -31,7 +32,7 @@ impl Usage {
     /// While its shard `is_closing`, an actor can only become slower, so that the move gets on.
     pub(in crate::host) fn note_visit(&mut self, report: &Report, lane: Lane, is_closing: bool) {
         self.last_visit = report.took;
-        self.virtual_ends[lane as usize] += report.took;
+        self.last_cpu_time = report.cpu_time;
         self.slowness = report.longest_turn.max(self.slowness / 2);
         if report.longest_turn > SLOW_TURN || (is_closing && lane != Lane::Quick) {
             self.slow_visits += 1;

@@ -1,88 +1,227 @@
-//! Shares the workers fairly among actors, by start-time fair queuing.
+//! Shares a lane's workers among its ready actors.
 //!
-//! Each lane has a virtual clock. A visit's virtual start is the end of the actor's last visit, or
-//! a little before the clock's present time if that is later, and the earliest start runs first. So
-//! an actor that has used little time overtakes those with a backlog. Workers are given only a
-//! little work in advance, so that this order holds.
+//! The actors wait in five queues, which share the time by stride scheduling, so that none starves.
+//! One has the actors that are moving here. The others go by whether a client waits for the actor, and
+//! by whether the actor has lately used more than its share of the CPU time. Background work gets a
+//! small part while others wait, and few of its visits are out at once, which keeps the loop's passes short.
 //!
-//! Actors that are moving here get every second visit instead. Their move waits for each of them,
-//! and among thousands of actors with backlogs a fair share would take seconds to come.
+//! The lane's virtual clock is the CPU time that each ready actor would have had with equal shares.
+//! Actors that are less than [`SAVINGS`] ahead of it run in the order in which they became ready, so
+//! under overload they all wait alike. Those further ahead run by start-time fair queuing.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use crate::api::tuning::turns::{SAVINGS, SLICE, SLICES_AHEAD};
+use crate::api::tuning::turns::{
+    BACKGROUND_STRIDE, BACKGROUND_VISITS, COST_OF_A_TURN, SAVINGS, SLICE, SLICES_AHEAD,
+};
 use crate::ids::ActorId;
+use crate::time::Instant;
+
+/// Who waits for a visit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(in crate::host) enum Class {
+    Move,
+    Client,
+    Background,
+}
+
+/// Each queue's class, and whether its actors are within their shares.
+const QUEUES: [(Class, bool); 5] = [
+    (Class::Client, true),
+    (Class::Move, true),
+    (Class::Client, false),
+    (Class::Background, true),
+    (Class::Background, false),
+];
 
 #[derive(Default)]
 pub(super) struct LaneQueue {
     clock: Duration,
-    /// The ready actors, ordered by virtual start and then by arrival.
-    ready: BinaryHeap<Reverse<(Duration, u64, ActorId)>>,
-    /// The ready actors of shards that are moving here, and whether one of them had the last visit.
-    arriving: VecDeque<ActorId>,
-    arrival_was_last: bool,
+    queues: [Queue; QUEUES.len()],
+    /// The pass of the queue that was served last. An empty queue saves up nothing beyond it.
+    pass: Duration,
     queued: u64,
-    /// What the visits under way are expected to cost.
-    pub(super) handed_out: Duration,
+    /// What the visits under way are expected to cost, and how many are background work.
+    handed_out: Duration,
+    background_visits: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// The time that it has had, weighted by its class. The least goes next.
+    pass: Duration,
+    ready: BinaryHeap<Reverse<Waiting>>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Waiting {
+    /// Zero for an actor that is within its share.
+    virtual_start: Duration,
+    number: u64,
+    actor: ActorId,
+    since: Instant,
+    cost: Duration,
+}
+
+/// An actor whose turn has come. It may no longer be ready.
+pub(super) struct Next {
+    pub(super) actor: ActorId,
+    pub(super) class: Class,
+    pub(super) is_modest: bool,
+    pub(super) since: Instant,
+}
+
+/// What a visit under way holds of its lane.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Place {
+    pub(super) class: Class,
+    pub(super) expected: Duration,
 }
 
 impl LaneQueue {
-    /// Queues an actor whose last visit in this lane ended at `virtual_end`.
-    pub(super) fn push(&mut self, actor: ActorId, virtual_end: Duration) {
+    /// Queues an actor whose last visit in this lane had this `cost`, and ended at `virtual_end`.
+    pub(super) fn push(
+        &mut self,
+        (actor, class): (ActorId, Class),
+        (cost, virtual_end): (Duration, Duration),
+        since: Instant,
+    ) {
+        let is_modest = class == Class::Move || virtual_end <= self.clock + SAVINGS;
+        let index = QUEUES.iter().position(|it| *it == (class, is_modest));
+        let queue = &mut self.queues[index.expect("every class has its queues")];
         self.queued += 1;
-        let start = virtual_end.max(self.clock.saturating_sub(SAVINGS));
-        self.ready.push(Reverse((start, self.queued, actor)));
+        queue.pass = queue.pass.max(self.pass);
+        let virtual_start = if is_modest { Duration::ZERO } else { virtual_end };
+        queue.ready.push(Reverse(Waiting {
+            virtual_start,
+            number: self.queued,
+            actor,
+            since,
+            cost,
+        }));
     }
 
-    pub(super) fn push_arriving(&mut self, actor: ActorId) {
-        self.arriving.push_back(actor);
-    }
-
-    /// The next actor and its virtual start, if the lane has room. The entry may be stale.
-    pub(super) fn pop(&mut self, workers: usize) -> Option<(ActorId, Duration)> {
+    /// The next actor, if the lane has room. Workers are given little in advance, so that the order holds.
+    pub(super) fn pop(&mut self, workers: usize) -> Option<Next> {
         if self.handed_out >= SLICE * SLICES_AHEAD * workers as u32 {
             return None;
         }
-        self.arrival_was_last =
-            !self.arriving.is_empty() && (!self.arrival_was_last || self.ready.is_empty());
-        if self.arrival_was_last {
-            return Some((self.arriving.pop_front()?, self.clock.saturating_sub(SAVINGS)));
-        }
-        let Reverse((start, _, actor)) = self.ready.pop()?;
-        self.clock = self.clock.max(start);
-        Some((actor, start))
+        let takes_background = self.background_visits < BACKGROUND_VISITS.max(workers);
+        let (queue, (class, is_modest)) = (self.queues.iter_mut().zip(QUEUES))
+            .filter(|(queue, _)| !queue.ready.is_empty())
+            .filter(|(_, (class, _))| takes_background || *class != Class::Background)
+            .min_by_key(|(queue, _)| queue.pass)?;
+        let Reverse(Waiting { actor, since, cost, .. }) = queue.ready.pop()?;
+        let stride = if class == Class::Background { BACKGROUND_STRIDE } else { 1 };
+        self.pass = self.pass.max(queue.pass);
+        queue.pass = self.pass + (cost + COST_OF_A_TURN) * stride;
+        Some(Next { actor, class, is_modest, since })
+    }
+
+    /// Charges a visit's CPU time to its actor, whose last visit ended at `virtual_end`.
+    pub(super) fn charge(&mut self, virtual_end: &mut Duration, cost: Duration) {
+        let others: usize = self.queues.iter().map(|queue| queue.ready.len()).sum();
+        *virtual_end = self.clock.max(*virtual_end) + cost;
+        self.clock += cost / (others as u32 + 1);
+    }
+
+    pub(super) fn hold(&mut self, place: Place) {
+        self.handed_out += place.expected;
+        self.background_visits += usize::from(place.class == Class::Background);
+    }
+
+    pub(super) fn free(&mut self, place: Place) {
+        self.handed_out -= place.expected;
+        self.background_visits -= usize::from(place.class == Class::Background);
+    }
+
+    pub(super) fn is_held(&self) -> bool {
+        !self.handed_out.is_zero()
     }
 
     pub(super) fn waiting(&self) -> impl Iterator<Item = ActorId> {
-        self.ready.iter().map(|Reverse((.., id))| *id).chain(self.arriving.iter().copied())
+        self.queues.iter().flat_map(|queue| &queue.ready).map(|waiting| waiting.0.actor)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::collections::BTreeMap;
+
+    use super::{Class::*, *};
+
+    const CHEAP: Duration = Duration::from_micros(20);
+
+    /// A lane with one worker.
+    #[derive(Default)]
+    struct Lane(LaneQueue, BTreeMap<u128, (Duration, Duration)>);
+
+    impl Lane {
+        fn push(&mut self, actor: u128, class: Class) {
+            let usage = *self.1.entry(actor).or_default();
+            self.0.push((ActorId(actor), class), usage, Instant::default());
+        }
+
+        fn visit(&mut self, cost_of: impl Fn(u128) -> Duration) -> u128 {
+            let ActorId(actor) = self.0.pop(1).expect("an actor is ready").actor;
+            let (cost, virtual_end) = self.1.get_mut(&actor).unwrap();
+            *cost = cost_of(actor);
+            self.0.charge(virtual_end, *cost);
+            actor
+        }
+
+        /// Queues actor 0, and counts the visits before its own. Each other actor is ready again at once.
+        fn wait_of_first(&mut self, (own, others): (Duration, Duration), class: Class) -> usize {
+            self.push(0, Client);
+            let mut visit_another = || {
+                let actor = self.visit(|actor| if actor == 0 { own } else { others });
+                (actor != 0).then(|| self.push(actor, class))
+            };
+            std::iter::from_fn(&mut visit_another).take(1_000_000).count()
+        }
+    }
 
     #[test]
-    fn a_quiet_actor_goes_first_though_its_last_visit_was_long() {
-        let (mut queue, mut quiet_end) = (LaneQueue::default(), Duration::ZERO);
-        // Runs the next visit. All actors but the first have backlogs.
-        let visit = |queue: &mut LaneQueue, quiet_end: &mut Duration, took: Duration| {
-            let (actor, start) = queue.pop(1).expect("an actor is ready");
-            match actor {
-                ActorId(0) => *quiet_end = start + took,
-                _ => queue.push(actor, start + took),
-            }
-            actor
-        };
-        (1..=10).for_each(|it| queue.push(ActorId(it), Duration::ZERO));
-        (0..200).for_each(|_| _ = visit(&mut queue, &mut quiet_end, 4 * SLICE));
+    fn a_quiet_actor_overtakes_those_with_backlogs_though_its_last_visit_was_long() {
+        let mut lane = Lane::default();
+        (1..=100).for_each(|actor| lane.push(actor, Client));
+        for _ in 0..5000 {
+            let actor = lane.visit(|_| 4 * SLICE);
+            lane.push(actor, Client);
+        }
+        let waits = [(); 2].map(|()| lane.wait_of_first((20 * SLICE, 4 * SLICE), Client));
+        assert_eq!(waits, [0, 0]);
+    }
 
-        let mut is_next = || {
-            queue.push(ActorId(0), quiet_end);
-            visit(&mut queue, &mut quiet_end, 20 * SLICE) == ActorId(0)
-        };
-        assert_eq!([is_next(), is_next(), is_next()], [true, true, false]);
+    #[test]
+    fn an_actor_waits_for_one_round_at_most_among_its_equals_even_after_a_dear_visit() {
+        let mut lane = Lane::default();
+        (1..=200).for_each(|actor| lane.push(actor, Client));
+        for own in [CHEAP, 80 * SLICE, CHEAP, 5 * SLICE, CHEAP, CHEAP] {
+            assert!(lane.wait_of_first((own, CHEAP), Client) <= 4 * 200);
+        }
+    }
+
+    #[test]
+    fn a_busy_room_goes_before_any_amount_of_background_work_which_still_gets_a_part() {
+        let mut lane = Lane::default();
+        (1..=10_000).for_each(|actor| lane.push(actor, Background));
+        let waits =
+            Vec::from_iter((0..900).map(|_| lane.wait_of_first((SLICE, CHEAP), Background)));
+        assert!(waits.iter().all(|wait| *wait <= 2), "{waits:?}");
+        assert!(waits.iter().sum::<usize>() >= 900);
+    }
+
+    #[test]
+    fn few_background_visits_are_out_at_once() {
+        let mut lane = Lane::default();
+        (0..BACKGROUND_VISITS)
+            .for_each(|_| lane.0.hold(Place { class: Background, expected: CHEAP }));
+        lane.push(1, Background);
+        assert!(lane.0.pop(1).is_none());
+        lane.push(2, Client);
+        assert_eq!(lane.visit(|_| CHEAP), 2);
     }
 }

@@ -4,9 +4,9 @@
 mod lanes;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use self::lanes::LaneQueue;
+pub(super) use self::lanes::Class;
+use self::lanes::{LaneQueue, Next, Place};
 use super::actors::{Actors, Slot, State, Usage};
 use super::parts::Parts;
 use crate::actor::Visit;
@@ -33,7 +33,8 @@ pub(super) struct Running {
     pub(super) since: Instant,
     /// If not, it only saves or follows its actor.
     pub(super) runs_turns: bool,
-    expected: Duration,
+    /// It gives this up when it is overdue.
+    place: Option<Place>,
 }
 
 impl Scheduler {
@@ -41,65 +42,78 @@ impl Scheduler {
     pub(super) fn queue_ready(
         &mut self,
         actors: &mut Actors,
+        now: Instant,
         is_arriving: impl Fn(ActorId) -> bool,
     ) {
-        actors.take_ready(|id, slot| match is_arriving(id) {
-            true => self.lanes[lane_for(slot) as usize].push_arriving(id),
-            false => self.queue(id, slot),
+        actors.take_ready(|id, slot| {
+            let class = if is_arriving(id) {
+                Class::Move
+            } else if slot.is_urgent || slot.remedy.is_some() {
+                Class::Client
+            } else {
+                Class::Background
+            };
+            let lane = lane_for(slot) as usize;
+            let usage = (slot.usage.last_cpu_time, slot.usage.virtual_ends[lane]);
+            self.lanes[lane].push((id, class), usage, now);
         });
-    }
-
-    fn queue(&mut self, id: ActorId, slot: &Slot) {
-        let lane = lane_for(slot) as usize;
-        self.lanes[lane].push(id, slot.usage.virtual_ends[lane]);
     }
 
     /// The ready actor that is next in `lane`, if the workers have room for it.
     pub(super) fn next(
         &mut self,
-        actors: &mut Actors,
+        cx: &mut Context,
+        actors: &Actors,
         lane: Lane,
-        workers: usize,
-    ) -> Option<ActorId> {
-        loop {
-            let (id, start) = self.lanes[lane as usize].pop(workers)?;
-            let Some(slot) = actors.get_mut(id).filter(|it| it.state() == State::Ready) else {
-                continue;
-            };
-            slot.usage.virtual_ends[lane as usize] = start;
-            return Some(id);
+    ) -> Option<(ActorId, Class)> {
+        let is_ready =
+            |it: &Next| actors.get(it.actor).is_some_and(|it| it.state() == State::Ready);
+        let pop = || self.lanes[lane as usize].pop(cx.config.workers);
+        let Next { actor, class, is_modest, since } = std::iter::from_fn(pop).find(is_ready)?;
+        if class == Class::Client {
+            let now = cx.now.instant;
+            cx.overload.note(now.since(since), is_modest && lane == Lane::Quick, now);
         }
+        Some((actor, class))
     }
 
     pub(super) fn begin(
         &mut self,
         cx: &mut Context,
         (actor, usage): (ActorId, &Usage),
-        lane: Lane,
+        (lane, class): (Lane, Class),
         visit: Visit,
     ) {
         let (since, runs_turns) = (cx.now.instant, visit.lease.is_some());
         let least = if lane == Lane::Quick { SHORTEST_VISIT } else { SLICE };
-        let expected = usage.last_visit.clamp(least, SLICE);
-        let job = cx.spawn_expecting(lane, expected, move |worker| {
+        let place = Place { class, expected: usage.last_visit.clamp(least, SLICE) };
+        let job = cx.spawn_expecting(lane, place.expected, move |worker| {
             JobResult::Visit(Box::new(visit.run(worker)))
         });
-        self.lanes[lane as usize].handed_out += expected;
-        self.running.insert(job, Running { actor, lane, since, runs_turns, expected });
+        self.lanes[lane as usize].hold(place);
+        self.running.insert(job, Running { actor, lane, since, runs_turns, place: Some(place) });
     }
 
     /// Returns whose visit it was, unless that was given up before.
     pub(super) fn end(&mut self, job: JobId) -> Option<Running> {
-        let running = self.running.remove(&job)?;
-        self.lanes[running.lane as usize].handed_out -= running.expected;
-        Some(running)
+        self.release(job);
+        self.running.remove(&job)
     }
 
     /// Gives the share of a visit to others, while it goes on.
     pub(super) fn release(&mut self, job: JobId) {
-        if let Some(running) = self.running.get_mut(&job) {
-            self.lanes[running.lane as usize].handed_out -= std::mem::take(&mut running.expected);
+        if let Some(running) = self.running.get_mut(&job)
+            && let Some(place) = running.place.take()
+        {
+            self.lanes[running.lane as usize].free(place);
         }
+    }
+
+    /// Counts an actor's last visit against its share. That goes by CPU time, or an actor whose
+    /// thread had once lost its core would wait for many rounds.
+    pub(super) fn charge(&mut self, usage: &mut Usage, lane: Lane) {
+        let virtual_end = &mut usage.virtual_ends[lane as usize];
+        self.lanes[lane as usize].charge(virtual_end, usage.last_cpu_time);
     }
 
     pub(super) fn note_postponed(&mut self, id: ActorId) {
@@ -127,7 +141,7 @@ impl Scheduler {
 
     /// Whether results are due within a moment.
     pub(super) fn expects_results(&self) -> bool {
-        !self.lanes[Lane::Quick as usize].handed_out.is_zero()
+        self.lanes[Lane::Quick as usize].is_held()
     }
 
     /// The actors that are in a lane or on a worker.

@@ -1,0 +1,126 @@
+//! Keeps a move from repeating the effects that are under way.
+//!
+//! An effect goes on at the node that started it, which posts the result to the actor's new owner. The
+//! source names such effects at the fence. The target starts one again only if its result hasn't come
+//! within [`TIME_TO_FINISH`], and a drain waits as long for it. Nothing here is logged, since an effect
+//! may always run twice.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use super::Host;
+use crate::api::tuning::effects::{MOST_NAMED, TIME_TO_FINISH};
+use crate::api::tuning::liveness::TICK;
+use crate::ids::{ActorId, EffectId, Range};
+use crate::mail::Outgoing;
+use crate::peer::handoff::EffectUnderWay;
+use crate::time::Instant;
+
+type Key = (ActorId, EffectId);
+
+#[derive(Default)]
+pub(crate) struct Effects {
+    /// Those that this node has started, each with the time until which a drain waits for it. That is
+    /// `NEVER` while it runs for an actor that is still here.
+    started: BTreeMap<Key, Instant>,
+    /// Those whose results should come without a new start.
+    awaited: BTreeMap<Key, Awaited>,
+}
+
+struct Awaited {
+    until: Instant,
+    /// The new start that its actor has asked for meanwhile.
+    restart: Option<Outgoing>,
+}
+
+fn keys_in(range: Range) -> RangeInclusive<Key> {
+    (range.first, EffectId(0))..=(range.last, EffectId(u128::MAX))
+}
+
+impl Effects {
+    /// After a visit, forgets the effects that the actor no longer `waits_for`, and adds the restarts
+    /// that are due to its `outputs`.
+    pub(super) fn review(
+        &mut self,
+        (actor, now): (ActorId, Instant),
+        waits_for: impl Fn(EffectId) -> bool,
+        outputs: &mut Vec<Outgoing>,
+    ) {
+        let is_over = |key: &Key, it: &mut Awaited| it.until <= now || !waits_for(key.1);
+        for (key, awaited) in self.awaited.extract_if(keys_in(Range::only(actor)), is_over) {
+            self.started.remove(&key);
+            outputs.extend(awaited.restart.filter(|_| waits_for(key.1)));
+        }
+    }
+
+    /// Whether this start of an effect goes ahead. If the effect is under way, it is put off.
+    pub(super) fn admits(&mut self, key: Key, start: &Outgoing, now: Instant) -> bool {
+        if !self.awaited.contains_key(&key) && !self.started.contains_key(&key) {
+            self.started.insert(key, Instant::NEVER);
+            return true;
+        }
+        let awaited = Awaited { until: now + TIME_TO_FINISH, restart: None };
+        self.awaited.entry(key).or_insert(awaited).restart = Some(start.clone());
+        false
+    }
+
+    /// Lets the actor's effects start again at once, since one of them will never end.
+    pub(super) fn give_up_on(&mut self, actor: ActorId) {
+        self.started.extract_if(keys_in(Range::only(actor)), |_, _| true).for_each(drop);
+    }
+
+    /// The actors in `range` are no longer here.
+    pub(super) fn leave(&mut self, range: Range, now: Instant) {
+        self.awaited.extract_if(keys_in(range), |_, _| true).for_each(drop);
+        for (_, until) in self.started.range_mut(keys_in(range)) {
+            *until = (now + TIME_TO_FINISH).min(*until);
+        }
+    }
+
+    /// Takes in what the source of a move has named.
+    pub(crate) fn expect(&mut self, effects: &[EffectUnderWay], now: Instant) {
+        for &EffectUnderWay { actor, effect, within } in effects {
+            let until = now + within.min(TIME_TO_FINISH);
+            self.awaited.insert((actor, effect), Awaited { until, restart: None });
+        }
+    }
+
+    /// Whether switching this node off now would make an effect run again.
+    pub(crate) fn hold_up_a_drain(&self) -> bool {
+        !self.started.is_empty()
+    }
+
+    /// Returns the actors that need a visit, because a restart is due.
+    pub(super) fn tick(&mut self, now: Instant) -> Vec<ActorId> {
+        self.started.retain(|_, until| now < *until);
+        self.awaited.retain(|_, it| now < it.until || it.restart.is_some());
+        self.awaited.iter().filter(|(_, it)| it.until <= now).map(|(key, _)| key.0).collect()
+    }
+}
+
+impl Host {
+    /// An effect has ended here, and its result is about to be posted.
+    pub(crate) fn note_effect_done(&mut self, key: Key, now: Instant) {
+        let Effects { started, awaited } = &mut self.effects;
+        if self.shards.get(key.0).is_some() {
+            started.remove(&key);
+            awaited.entry(key).or_insert(Awaited { until: now + TIME_TO_FINISH, restart: None });
+        } else if let Some(until) = started.get_mut(&key) {
+            // The result has yet to cross the link.
+            *until = now + TICK;
+        }
+    }
+
+    /// The effects of a fenced shard whose results need no new start.
+    pub(crate) fn effects_under_way(&self, range: Range, now: Instant) -> Vec<EffectUnderWay> {
+        let Effects { started, awaited } = &self.effects;
+        let started = started.range(keys_in(range)).map(|(key, until)| (key, *until));
+        let awaited = awaited.range(keys_in(range)).map(|(key, it)| (key, it.until));
+        let name = |(&(actor, effect), until): (&Key, Instant)| EffectUnderWay {
+            actor,
+            effect,
+            within: until.since(now).min(TIME_TO_FINISH),
+        };
+        started.chain(awaited).take(MOST_NAMED).map(name).collect()
+    }
+}

@@ -1,0 +1,98 @@
+//! Whether the work that players wait for has long been queuing on this node.
+//!
+//! As in CoDel, only a standing queue counts: a burst, a stall or a recovery is over too soon.
+
+use std::time::Duration;
+
+use crate::api::tuning::pace::{OVERLOAD_SPAN, OVERLOAD_WAIT};
+use crate::time::Instant;
+
+#[derive(Debug, Default)]
+pub(crate) struct Overload {
+    all: StandingQueue,
+    /// Without the actors that use more than their share, so that those can't keep logins out.
+    modest: StandingQueue,
+}
+
+/// A run of long waits, of which each began before the last had ended.
+#[derive(Debug, Default)]
+struct StandingQueue {
+    first: Instant,
+    last: Instant,
+    longest: Duration,
+}
+
+impl StandingQueue {
+    fn note(&mut self, wait: Duration, now: Instant) {
+        if now.since(self.last) >= wait || self.longest.is_zero() {
+            *self = Self { first: now, ..Self::default() };
+        }
+        (self.last, self.longest) = (now, self.longest.max(wait));
+    }
+
+    fn longest_wait(&self, now: Instant) -> Option<Duration> {
+        let has_lasted = self.last.since(self.first) >= OVERLOAD_SPAN;
+        (has_lasted && now.since(self.last) < OVERLOAD_SPAN).then_some(self.longest)
+    }
+}
+
+impl Overload {
+    /// Some work has waited this long so far. It `is_modest` unless its actor is over its share.
+    pub(crate) fn note(&mut self, wait: Duration, is_modest: bool, now: Instant) {
+        if wait >= OVERLOAD_WAIT {
+            self.all.note(wait, now);
+            if is_modest {
+                self.modest.note(wait, now);
+            }
+        }
+    }
+
+    /// If the node refuses new logins, when they may try again.
+    pub(crate) fn retry_after(&self, now: Instant) -> Option<Duration> {
+        self.modest.longest_wait(now).map(|_| OVERLOAD_SPAN)
+    }
+
+    pub(crate) fn problem(&self, now: Instant) -> Option<String> {
+        let wait = self.all.longest_wait(now)?;
+        let logins = self.retry_after(now).map_or("", |_| ", so it refuses new logins");
+        Some(format!(
+            "it is overloaded: players' work has waited for up to {wait:.1?}{logins}; add nodes or cores"
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn at(tenths: u64) -> Instant {
+        Instant(tenths * 100_000)
+    }
+
+    #[test]
+    fn stalls_are_no_overload_however_long_they_are() {
+        let mut overload = Overload::default();
+        for end in [100, 200, 300] {
+            overload.note(9 * SECOND, true, at(end));
+            assert_eq!(overload.problem(at(end)), None);
+        }
+    }
+
+    #[test]
+    fn a_standing_queue_is_named_with_its_longest_wait_until_it_has_gone() {
+        let mut overload = Overload::default();
+        overload.note(3 * SECOND, true, at(100));
+        (100..=120).for_each(|now| overload.note(SECOND, true, at(now)));
+        assert!(overload.problem(at(120)).unwrap().contains("3.0s, so it refuses new logins"));
+        assert_eq!((overload.problem(at(140)), overload.retry_after(at(140))), (None, None));
+    }
+
+    #[test]
+    fn actors_over_their_share_keep_no_login_out() {
+        let mut overload = Overload::default();
+        (100..=120).for_each(|now| overload.note(SECOND, false, at(now)));
+        assert!(overload.problem(at(120)).is_some() && overload.retry_after(at(120)).is_none());
+    }
+}

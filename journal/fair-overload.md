@@ -1,0 +1,27 @@
+# Sharing an overloaded node
+
+**Problem.** Two measurements at b810d9e1. In `starved-rooms.toml`, 800 equal rooms had a median wait of 1 s, and some waited 22 s. And a daily reset
+of 200,000 players made three live rooms wait for 4 to 48 s, while the status said "problems none".
+
+**Cause.** Lanes used start-time fair queuing, whose clock is the start of the last visit. Three things went wrong. The last two were found by reading.
+
+- A visit was charged its wall time. One that lost its core for 75 ms was then behind thousands of visits of 20 µs for each other actor. An earlier trial
+  that only charged CPU time cut the worst wait from 24.5 to 13.5 s.
+- Savings were given by starting a quiet actor 32 ms *before* the clock. When the queue ran empty for a moment, the clock jumped to the dearest actor. All
+  others were then 32 ms ahead of it, which is 1,600 cheap visits each.
+- Each woken actor also began 32 ms before the clock, and never advanced it. A stream of them so starved any room that had used some time.
+
+**What we do.**
+
+- The clock is now that of equal shares: each visit advances it by its CPU time over the number of ready actors.
+- Actors within 32 ms of their share run first come, first served. Only those beyond it are ordered by their use.
+- Actors that no client waits for have queues of their own, with a ninth of the time when both kinds wait. At most 16 of their visits are out at once,
+  since their cost is mostly on the event loop, where priorities can't help.
+- The queues share time by stride scheduling, so each makes progress whatever the others hold.
+
+A client waits for an actor that has an open session, a client's mail, or a letter that a player has set off. We chose that over a priority that
+the game declares, which every game would forget until its first incident.
+
+**Overload** is a standing queue, as in CoDel: waits of 250 ms or more that follow each other for 2 s. The waits are those in the lanes, and that of
+mail which the loop has put off. A stall or a recovery makes one long wait, and so doesn't count. Actors beyond their share show in the status but refuse no login,
+or a few players with slow turns could keep everybody out.
