@@ -165,6 +165,11 @@ impl Client {
         self.about_actor("delete", actor).await
     }
 
+    /// The same, and no message creates it again. It must be named by its address.
+    pub async fn delete_actor_for_good(&self, actor: &ActorName) -> Answer<()> {
+        self.about_actor("delete-for-good", actor).await
+    }
+
     /// Retries, returns or discards an actor's parked inputs.
     pub async fn treat_parked(&self, actor: &ActorName, order: ParkedOrder) -> Answer<()> {
         let request =

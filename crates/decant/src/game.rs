@@ -162,6 +162,10 @@ impl protocol::Game for Kinds {
         state.get(HEADER_BYTES..).unwrap_or_default()
     }
 
+    fn creates(&self, address: &Address, call: protocol::Call<'_>) -> bool {
+        self.0.get(address.kind()).is_none_or(|kind| kind.is_created_by(call))
+    }
+
     fn is_real_time(&self, address: &Address) -> bool {
         self.0.get(address.kind()).is_some_and(|kind| kind.is_real_time())
     }

@@ -115,6 +115,11 @@ impl<A: Actor> Inbox<A> {
         let mut inbox =
             Self { handlers: Vec::new(), answers: Vec::new(), returns: Vec::new(), shapes };
         A::register(&mut inbox);
+        if let crate::Create::OnlyBy(names) = A::CREATE
+            && let Some(name) = names.iter().find(|name| !inbox.takes(name))
+        {
+            panic!("{name:?} is to create a {}, so list it in its `Actor::register`", A::KIND);
+        }
         inbox
     }
 

@@ -11,7 +11,7 @@ use decant_wire::typed;
 use crate::effect::Returned;
 use crate::shapes::Role;
 use crate::state::State;
-use crate::{Actor, Code, Context, Failure, Inbox, Message, Sender};
+use crate::{Actor, Code, Context, Create, Failure, Inbox, Message, Sender};
 
 /// Makes and loads the actors of one kind.
 pub(crate) trait Kind: Send + Sync {
@@ -20,6 +20,7 @@ pub(crate) trait Kind: Send + Sync {
 
     fn is_real_time(&self) -> bool;
     fn watches_presence(&self) -> bool;
+    fn is_created_by(&self, call: Call<'_>) -> bool;
     fn takes_back(&self, name: &str) -> bool;
     fn version(&self) -> u32;
     fn type_name(&self) -> &'static str;
@@ -33,6 +34,14 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn watches_presence(&self) -> bool {
         A::PRESENCE
+    }
+
+    fn is_created_by(&self, call: Call<'_>) -> bool {
+        match (A::CREATE, call) {
+            (Create::ByAnything, _) => true,
+            (Create::OnlyBy(names), Call::Message { message, .. }) => names.contains(&&*message.name),
+            (Create::OnlyBy(_), _) => false,
+        }
     }
 
     fn takes_back(&self, name: &str) -> bool {
@@ -93,7 +102,7 @@ impl<A: Actor> Typed<A> {
 impl<A: Actor> Instance for Typed<A> {
     fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
         let (Self { state, inbox, .. }, address) = (self, turn.address);
-        let cx = &mut Context::new(turn, inbox, sender_of(call));
+        let cx = &mut Context::new(turn, inbox, sender_of(call, address));
         match call {
             Call::Message { from: Sender::Effect(_), message, .. }
                 if message.name == Returned::NAME =>
@@ -105,14 +114,17 @@ impl<A: Actor> Instance for Typed<A> {
             Call::Message { from, message, ask } => {
                 return inbox.handler(&message.name, from)?(state, &message.body, ask, cx);
             }
-            Call::Join { session, client } => {
+            Call::Join { session, client } | Call::Admit { session, client } => {
                 let admitted = state.actor.live.admit(cx.address(), client);
                 admitted.map_err(|reason| Failure::new(Code::Denied, reason))?;
-                state.start(cx).on_join(session, client, cx);
+                if let Call::Join { .. } = call {
+                    state.start(cx).on_join(session, client, cx);
+                }
             }
             // The other calls result from earlier turns. If the actor hasn't started, they were
             // meant for an earlier actor at this address, which has ended.
             _ if !state.started => {}
+            Call::Delete => state.actor.live.on_delete(cx),
             Call::Leave { session, client, why } => {
                 state.actor.live.on_leave(session, client, why, cx)
             }
@@ -159,10 +171,12 @@ impl<A: Actor> Instance for Typed<A> {
     }
 }
 
-fn sender_of(call: Call<'_>) -> Sender<'_> {
+fn sender_of<'a>(call: Call<'a>, own: &'a crate::Address) -> Sender<'a> {
     match call {
+        Call::Delete => Sender::Actor(own),
         Call::Message { from, .. } => from,
         Call::Join { session, client }
+        | Call::Admit { session, client }
         | Call::Away { session, client }
         | Call::Back { session, client }
         | Call::Leave { session, client, .. } => Sender::Session(session, client),

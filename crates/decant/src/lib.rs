@@ -52,7 +52,7 @@ mod reference;
 mod shapes;
 mod state;
 
-pub use actor::{Actor, Handle, HandleAnswer, HandleUndelivered};
+pub use actor::{Actor, Create, Handle, HandleAnswer, HandleUndelivered};
 pub use context::{Backlogged, Context};
 pub use decant_core::api::game::{Client, Sender};
 pub use decant_core::ids::{EffectId, SessionId, TimerId};

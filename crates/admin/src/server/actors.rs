@@ -69,7 +69,7 @@ impl Node {
     pub(super) async fn treat_actor(&self, actor: ActorName, remedy: Remedy) -> Answer<()> {
         self.ask_owner(Command::Treat(actor.clone(), remedy)).await?;
         // The quarantine applied to the actor's old state, which is now gone. Its effects are not.
-        if let (ActorName::Address(actor), Remedy::Reset | Remedy::Delete) = (actor, remedy) {
+        if let (ActorName::Address(actor), true) = (actor, remedy.ends_actor()) {
             let directory = self.directory()?;
             let value = |prefix: &str| {
                 let key = format!("{prefix}{actor}");

@@ -12,7 +12,7 @@ use axum::{
 };
 use decant_core::api::{
     access::{Ban, ConnectionFilter, ConnectionList},
-    actors::{ActorDetails, ActorPage, ListRequest, ParkedOrder, Remedy},
+    actors::{ActorDetails, ActorName, ActorPage, ListRequest, ParkedOrder, Remedy},
     directory::QUARANTINE,
     operator::{ClusterStatus, Command, Location, NodeStatus, Refusal, Reply},
     work::{Caller, Quarantine},
@@ -56,6 +56,7 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/actors/resume", post(|here, body| treat(here, body, Remedy::Resume)))
         .route("/v1/actors/reset", post(|here, body| treat(here, body, Remedy::Reset)))
         .route("/v1/actors/delete", post(|here, body| treat(here, body, Remedy::Delete)))
+        .route("/v1/actors/delete-for-good", post(delete_for_good))
         .route("/v1/actors/parked", post(treat_parked))
         .route("/v1/command", post(command))
         .route("/v1/nodes/{name}/status", get(node_status))
@@ -274,6 +275,18 @@ async fn treat(
 ) -> Answer<Json<()>> {
     tracing::info!(actor = %body.actor, ?remedy, "an operator gave an order");
     node.treat_actor(body.actor, remedy).await.map(Json)
+}
+
+/// An id won't do, since the mark that it leaves must have the address.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DeleteForGood {
+    actor: decant_wire::Address,
+}
+
+async fn delete_for_good(here: Here, Body(body): Body<DeleteForGood>) -> Answer<Json<()>> {
+    let actor = ActorName::Address(body.actor);
+    treat(here, Body(ActorRequest { actor }), Remedy::DeleteForGood).await
 }
 
 async fn treat_parked(here: Here, Body(body): Body<ParkedRequest>) -> Answer<Json<()>> {

@@ -27,8 +27,14 @@ pub(crate) enum Command {
     Resume(One),
     /// Drop an actor's state and close its sessions; its next message starts it anew
     Reset(One),
-    /// The same, and also erase what its clients haven't read
-    Delete(One),
+    /// Give an actor a last turn, do the same, and also erase what its clients haven't read
+    Delete {
+        #[command(flatten)]
+        one: One,
+        /// Let no message create it again, until it is reset
+        #[arg(long)]
+        for_good: bool,
+    },
 }
 
 #[derive(Args)]
@@ -59,7 +65,12 @@ impl Command {
             }
             Self::Resume(One { actor }) => ("resumed", node.resume_actor(&actor).await, actor),
             Self::Reset(One { actor }) => ("reset", node.reset_actor(&actor).await, actor),
-            Self::Delete(One { actor }) => ("deleted", node.delete_actor(&actor).await, actor),
+            Self::Delete { one: One { actor }, for_good: false } => {
+                ("deleted", node.delete_actor(&actor).await, actor)
+            }
+            Self::Delete { one: One { actor }, for_good: true } => {
+                ("deleted", node.delete_actor_for_good(&actor).await, actor)
+            }
         };
         changed.map_err(|error| explain(error, &actor, done))?;
         output.result(&json!({ done: actor }), || format!("{actor} was {done}."));

@@ -69,7 +69,7 @@ pub(crate) fn inspect(
     let runtime = &copy.runtime;
     let contents = ActorContents {
         state: state.unwrap_or_default(),
-        caveat,
+        caveat: caveat.or(runtime.is_deleted_for_good.then(|| "it is deleted for good".into())),
         state_bytes: saved.len(),
         saved,
         sessions: runtime.sessions.all.values().filter(|it| it.is_open()).count(),

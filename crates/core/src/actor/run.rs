@@ -18,7 +18,7 @@ use super::{Actor, Report, Used};
 use crate::api::access::SubjectId;
 use crate::api::actors::{ParkedAction, ParkedOrder};
 use crate::api::errors::Halt;
-use crate::api::game::{Client, Output, Turn, check_size};
+use crate::api::game::{Call, Client, Output, Turn, check_size};
 use crate::api::tuning::credit::{DELIVERIES_PER_VISIT, PRICE_OF_OPENING};
 use crate::api::work::Caller;
 use crate::encoding::encode_into;
@@ -121,7 +121,7 @@ impl Actor {
 
     /// Runs the handler of an input, if it has one, and logs what that changed in the state. Returns
     /// nothing if the actor halts, or if the input has to wait.
-    fn run_turn(&mut self, run: &mut Run, input: Input) -> Option<TurnRecord> {
+    pub(super) fn run_turn(&mut self, run: &mut Run, input: Input) -> Option<TurnRecord> {
         let Self { runtime, state, mailbox, fan_out, room, unsaved, .. } = self;
         let setup = run.runner.setup;
         let (time, seed) = (run.time.max(runtime.time), run.random.u64(..));
@@ -139,8 +139,12 @@ impl Actor {
         let obstacle = runtime
             .obstacle(setup, &input, time)
             .or_else(|| run.refusal_of(&input, &runtime.sessions));
-        let Some(call) = runtime.call_for(&input).filter(|_| obstacle.is_none()) else {
-            let result = obstacle.map_or(Ok(TurnResult::default()), Err);
+        let call = match (obstacle, runtime.call_for(&input)) {
+            (Some(why), _) => Err(why),
+            (None, call) => call.map_or(Ok(None), |call| runtime.screen(setup, call)),
+        };
+        let Ok(Some(call)) = call else {
+            let result = call.map(|_| TurnResult::default());
             return Some(TurnRecord { time, seed, input, result });
         };
         let payer = payer_of(&input, &runtime.sessions, run.is_outflow_short);
@@ -183,6 +187,7 @@ impl Actor {
             generation: run.generation,
             backlogged: &runtime
                 .backlogged(caller.player(), (run.room_for_letters, run.room_to_linger)),
+            early_clients: &runtime.early_clients(),
             random: fastrand::Rng::with_seed(seed),
             outputs: Vec::new(),
         };
@@ -195,14 +200,15 @@ impl Actor {
         };
         let result = state.run_handler(run.runner, culprit, call, turn);
         let result =
-            result.map_err(|why| hide_panic(why, "the handler panicked")).and_then(|turn| {
+            result.map_err(|why| hide_panic(why, "the handler panicked")).and_then(|mut turn| {
+                turn.handled = !matches!(call, Call::Admit { .. });
                 let mut accept = || {
                     check_size(turn.answer.as_ref(), &turn.outputs)?;
                     let limits = (run.room_to_linger, &*run.overspent);
                     runtime.check_tabs(limits, (&input, call), &turn.outputs)?;
                     runtime.check_clocks(setup, (&input, call), &turn.outputs)?;
                     room.take(runtime, &input, &turn)?;
-                    if turn.outputs.contains(&Output::End) {
+                    if !turn.handled || turn.outputs.contains(&Output::End) {
                         state.unload();
                         return Ok(());
                     }

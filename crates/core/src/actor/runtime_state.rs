@@ -69,6 +69,8 @@ pub(crate) struct RuntimeState {
     pub(super) address: Address,
     /// Whether the game's state exists: from the first handler that ran, until the actor ends.
     pub(super) started: bool,
+    /// Whether no message may start it again.
+    pub(super) is_deleted_for_good: bool,
     pub(super) life: Life,
     pub(super) time: WallTime,
     pub(super) sessions: Sessions,
@@ -145,6 +147,7 @@ impl RuntimeState {
         Self {
             address,
             started: false,
+            is_deleted_for_good: false,
             life: Life::default(),
             time: WallTime::default(),
             sessions: Sessions::default(),
@@ -331,11 +334,13 @@ impl RuntimeState {
                 let (letters, mut post) = self.post(sink.key, out);
                 letters.close(&mut post, to);
             }
-            Input::Retry(_) | Input::Reset => {}
+            Input::Retry(_) | Input::LastTurn => {}
+            Input::Reset => self.is_deleted_for_good = false,
             Input::GiveUp(id) => self.give_up_on(id, sink),
             Input::Discard(id) => self.discard(id, sink),
-            Input::Delete => {
+            Input::Delete | Input::DeleteForGood => {
                 sessions.erase_all(out);
+                self.is_deleted_for_good |= matches!(input, Input::DeleteForGood);
                 self.parking.remove_all(|it| !it.input.can_go_back() || it.may_have_run());
             }
         }

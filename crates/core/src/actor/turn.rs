@@ -63,6 +63,10 @@ pub(crate) enum Input {
     Reset,
     /// The same, and nothing is kept for its clients.
     Delete,
+    /// The same, and nothing starts it again until it is reset.
+    DeleteForGood,
+    /// The actor is about to be deleted.
+    LastTurn,
 }
 
 impl Input {
@@ -86,7 +90,7 @@ impl Input {
 
     /// Whether it has no sender whose order it must keep, so that it can be parked while it waits.
     pub(super) fn comes_from_the_actor(&self) -> bool {
-        matches!(self, Self::Timer(_) | Self::Retry(_) | Self::EffectDone { .. })
+        matches!(self, Self::Timer(_) | Self::Retry(_) | Self::EffectDone { .. } | Self::LastTurn)
     }
 }
 
@@ -251,7 +255,8 @@ impl RuntimeState {
                     Call::Leave { session, client, why }
                 }
             },
-            Input::GiveUp(_) | Input::Discard(_) => return None,
+            Input::LastTurn => Call::Delete,
+            Input::GiveUp(_) | Input::Discard(_) | Input::DeleteForGood => return None,
             Input::CloseStream(_) | Input::Reset | Input::Delete => return None,
         })
     }

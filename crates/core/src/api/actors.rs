@@ -60,6 +60,8 @@ pub enum Remedy {
     Reset,
     /// The same, and also drops what its clients haven't read, and who they were.
     Delete,
+    /// The same, and no message starts it again, unless it is reset.
+    DeleteForGood,
     /// Does something with the actor's parked inputs.
     Parked(ParkedOrder),
 }
@@ -147,8 +149,9 @@ impl fmt::Display for ParkedInput {
 }
 
 impl Remedy {
-    pub(crate) fn ends_actor(self) -> bool {
-        matches!(self, Self::Reset | Self::Delete)
+    /// Whether it drops the actor's state.
+    pub fn ends_actor(self) -> bool {
+        matches!(self, Self::Reset | Self::Delete | Self::DeleteForGood)
     }
 }
 

@@ -40,6 +40,11 @@ pub trait Game {
     /// own code, so it also works on a state that can't be loaded.
     fn fold(&self, state: &[u8], patches: &[&[u8]]) -> Result<Vec<u8>, String>;
 
+    /// Whether this call may create the actor, which doesn't exist.
+    fn creates(&self, _address: &Address, _call: Call<'_>) -> bool {
+        true
+    }
+
     /// Whether the actor's kind shows its turns before they are saved.
     fn is_real_time(&self, _address: &Address) -> bool {
         false
@@ -167,6 +172,11 @@ pub enum Call<'a> {
     Message { from: Sender<'a>, message: &'a Message, ask: bool },
     /// A client wants a session. An `Err` refuses it.
     Join { session: SessionId, client: &'a Client },
+    /// The same at an actor that doesn't exist, and that a join doesn't [create](Game::creates).
+    /// The state that it leaves is dropped.
+    Admit { session: SessionId, client: &'a Client },
+    /// An operator deletes the actor after this turn.
+    Delete,
     /// A session is over: it left, expired or was too slow. Not called for one that a turn closed.
     Leave { session: SessionId, client: &'a Client, why: &'a Failure },
     /// A session's client has dropped out. It may yet come back.
@@ -185,6 +195,7 @@ impl<'a> Call<'a> {
             Self::Message { from: Sender::Actor(sender), .. } => Caller::Actor(sender),
             Self::Message { from: Sender::Session(_, client), .. }
             | Self::Join { client, .. }
+            | Self::Admit { client, .. }
             | Self::Leave { client, .. }
             | Self::Away { client, .. }
             | Self::Back { client, .. }
@@ -200,7 +211,8 @@ impl<'a> Call<'a> {
     pub fn name(self) -> &'a str {
         match self {
             Self::Message { message, .. } | Self::Answer { then: message, .. } => &message.name,
-            Self::Join { .. } => "on_join",
+            Self::Join { .. } | Self::Admit { .. } => "on_join",
+            Self::Delete => "on_delete",
             Self::Leave { .. } => "on_leave",
             Self::Away { .. } => "on_away",
             Self::Back { .. } => "on_back",
@@ -222,6 +234,8 @@ pub struct Turn<'a> {
     pub generation: Generation,
     /// The receivers that have left so much unacknowledged that no more may be sent to them.
     pub backlogged: &'a [Address],
+    /// If the turn creates the actor, the clients that were [admitted](Call::Admit) before.
+    pub early_clients: &'a [(SessionId, &'a Client)],
     /// The turn's only source of randomness. The ids of timers and effects must come from a part of
     /// it that the game can't seed, since an equal id replaces the earlier one.
     pub random: fastrand::Rng,

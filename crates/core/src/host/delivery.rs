@@ -87,7 +87,7 @@ impl Host {
         true
     }
 
-    fn create(&mut self, log: &mut Log, id: ActorId, address: Address) {
+    pub(super) fn create(&mut self, log: &mut Log, id: ActorId, address: Address) {
         let (actor, snapshot) = Actor::new(address);
         let image = snapshot.encode(Rope::default()).joined();
         let last_batch = log.append(&Piece::whole(id, Payload::Image, &image));

@@ -4,6 +4,7 @@ mod actors;
 mod backups;
 mod command;
 mod daily;
+mod deletion;
 mod doctor;
 mod erasure;
 mod heroes;

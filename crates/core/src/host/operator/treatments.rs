@@ -3,6 +3,8 @@
 //! A remedy stays in its actor's slot until a visit has applied it and is logged, so it outlasts a
 //! visit that is given up.
 
+use decant_wire::Address;
+
 use crate::api::actors::{ActorName, ParkedAction, Remedy};
 use crate::api::errors::Halt;
 use crate::api::operator::{Notice, Refusal, Reply, Ticket};
@@ -18,6 +20,8 @@ pub(super) struct Treatment {
     remedy: Remedy,
     deadline: Instant,
     actor: ActorId,
+    /// Unless the operator has named only the id.
+    address: Option<Address>,
     /// Whether the actor's slot was given the remedy.
     is_under_way: bool,
 }
@@ -33,8 +37,12 @@ impl Host {
         actor: &ActorName,
         remedy: Remedy,
     ) {
+        let address = match actor {
+            ActorName::Address(address) => Some(address.clone()),
+            ActorName::Id(_) => None,
+        };
         let (actor, deadline) = (self.id_of(actor), cx.after(ACTOR_COMMAND_TIMEOUT));
-        let treatment = Treatment { ticket, remedy, deadline, actor, is_under_way: false };
+        let treatment = Treatment { ticket, remedy, deadline, actor, address, is_under_way: false };
         self.commands.treatments.push(treatment);
     }
 
@@ -63,7 +71,7 @@ impl Host {
     ) -> Progress {
         let is_late = cx.is_past(it.deadline);
         if it.is_under_way {
-            return self.follow_remedy(cx, log, (it.actor, it.remedy), is_late);
+            return self.follow_remedy(cx, log, it, is_late);
         }
         match self.give_remedy(cx, it.actor, it.remedy) {
             Ok(is_given) => it.is_under_way = is_given,
@@ -96,9 +104,10 @@ impl Host {
         &mut self,
         cx: &mut Context,
         log: &mut Log,
-        (id, remedy): (ActorId, Remedy),
+        treatment: &mut Treatment,
         is_late: bool,
     ) -> Progress {
+        let (id, remedy) = (treatment.actor, treatment.remedy);
         let still_stopped =
             self.actors.stopped(id).map(|it| Refusal::StillStopped(it.warning(id).to_string()));
         let Some(slot) = self.actors.get_mut(id) else {
@@ -118,7 +127,15 @@ impl Host {
             // Its counters are lost too. Senders go on from what was acknowledged to them.
             cx.notice(Notice::Info(format!("an operator gave up the lost image of actor {id}")));
             self.forget(cx, log, id);
-            Some(Ok(()))
+            let Some(address) = treatment.address.clone().filter(|_| remedy == Remedy::DeleteForGood)
+            else {
+                return Some(Ok(()));
+            };
+            // A blank actor takes its place, to bear the mark.
+            self.create(log, id, address);
+            self.actors.get_mut(id).expect("it was just made").remedy = Some(remedy);
+            self.actors.make_ready(id);
+            None
         } else if is_late && !slot.state().is_in_a_visit() {
             slot.remedy = None;
             Some(Err(self.delay(id)))

@@ -1,0 +1,56 @@
+//! Which calls may bring an actor into being, and how an operator ends it.
+
+use decant_wire::{Code, Failure};
+
+use super::run::Run;
+use super::runtime_state::RuntimeState;
+use super::turn::Input;
+use super::{Actor, Setup};
+use crate::api::game::{Call, Client};
+use crate::ids::SessionId;
+
+/// No later build could run a message that has failed so. A letter therefore goes back at once.
+pub(super) fn no_such_actor() -> Failure {
+    Failure::new(Code::Unknown, "there is no such actor")
+}
+
+impl RuntimeState {
+    /// What the game gets in place of `call`, if anything. An `Err` is the result of the turn.
+    pub(super) fn screen<'a>(
+        &self,
+        setup: &Setup,
+        call: Call<'a>,
+    ) -> Result<Option<Call<'a>>, Failure> {
+        assert!(!(self.started && self.is_deleted_for_good), "{} has come back", self.address);
+        let may_create = || !self.is_deleted_for_good && setup.game.creates(&self.address, call);
+        match call {
+            _ if self.started || may_create() => Ok(Some(call)),
+            // A client needs a session to send the message that creates the actor.
+            Call::Join { session, client } if !self.is_deleted_for_good => {
+                Ok(Some(Call::Admit { session, client }))
+            }
+            Call::Join { .. } | Call::Message { .. } => Err(no_such_actor()),
+            _ => Ok(None),
+        }
+    }
+
+    /// The clients that were only admitted, since the actor didn't exist.
+    pub(super) fn early_clients(&self) -> Vec<(SessionId, &Client)> {
+        let sessions = (!self.started).then_some(&self.sessions.all).into_iter().flatten();
+        sessions.filter(|(_, it)| it.is_open()).map(|(id, it)| (*id, &it.client)).collect()
+    }
+}
+
+impl Actor {
+    /// Gives the actor its last turn, and then ends it. No fault of the game's can prevent a deletion,
+    /// so a halted actor has no such turn, and one that fails isn't tried again.
+    pub(super) fn delete(&mut self, run: &mut Run, deletion: Input) {
+        if self.runtime.started
+            && self.halt().is_none()
+            && let Some(turn) = self.run_turn(run, Input::LastTurn)
+        {
+            self.book(run, turn);
+        }
+        self.end(run, deletion);
+    }
+}
