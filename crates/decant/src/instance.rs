@@ -39,7 +39,9 @@ impl<A: Actor> Kind for Inbox<A> {
     fn is_created_by(&self, call: Call<'_>) -> bool {
         match (A::CREATE, call) {
             (Create::ByAnything, _) => true,
-            (Create::OnlyBy(names), Call::Message { message, .. }) => names.contains(&&*message.name),
+            (Create::OnlyBy(names), Call::Message { message, .. }) => {
+                names.contains(&&*message.name)
+            }
             (Create::OnlyBy(_), _) => false,
         }
     }

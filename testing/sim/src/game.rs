@@ -342,6 +342,7 @@ fn read(call: Call<'_>) -> (Input, Deed) {
             return (input, deed);
         }
         Call::Join { session, client } => Input::Join { session, subscribed: client.subscribed },
+        Call::Admit { .. } | Call::Delete => unreachable!("a join creates any actor here"),
         Call::Leave { session, .. } => Input::Leave(session),
         Call::Away { session, .. } => Input::Away(session),
         Call::Back { session, .. } => Input::Back(session),

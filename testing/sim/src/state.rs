@@ -214,6 +214,9 @@ struct LastInState {
 
 impl<R: Root> Instance for Kept<R> {
     fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
+        if let Call::Delete = call {
+            return Ok(None);
+        }
         check(&self.witness, "the time between turns", &mut self.root.live);
         let (state, new) = self.root.live.parts();
         Actor { witness: &self.witness, state, new }.turn(call, turn)

@@ -116,6 +116,8 @@ pub(crate) struct Anchor {
 pub(crate) struct RuntimeState {
     address: Address,
     started: bool,
+    #[serde(skip_deserializing)]
+    is_deleted_for_good: bool,
     life: Life,
     time: WallTime,
     sessions: Sessions,

@@ -183,6 +183,7 @@ impl Node {
             node: "n1",
             generation: Generation(1),
             backlogged: &[],
+            early_clients: &[],
             random: fastrand::Rng::with_seed(0),
             outputs: Vec::new(),
         };

@@ -219,8 +219,10 @@ fn a_disk_that_has_lost_frames_never_has_its_old_id_again() {
         drop(disk);
         lose(folder.path());
 
-        let disk = Disk::open(folder.path());
+        let mut disk = Disk::open(folder.path());
         disk.store.submit(vec![DiskRequest::Forget(segment(1))]);
+        // A store that closes drops what it has yet to write, and only an append is answered.
+        assert!(disk.write(2, FIRST, SIZE));
         let new = disk.id;
         drop(disk);
         let disk = Disk::open(folder.path());

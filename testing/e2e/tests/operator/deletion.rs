@@ -95,7 +95,8 @@ fn a_deletion_for_good_outlasts_sleep_a_drain_a_kill_and_a_restore_until_a_reset
     comes_to(&bob, 105, &[])?;
     drop(bob);
     let register = |cluster: &Cluster| cluster.player("ann", &ann)?.ask(heir_bob(1));
-    let stays_deleted = |cluster: &Cluster| has(&format!("{:?}", register(cluster)), "no such actor");
+    let stays_deleted =
+        |cluster: &Cluster| has(&format!("{:?}", register(cluster)), "no such actor");
     stays_deleted(&cluster)?;
 
     let show = |cluster: &Cluster| decant(cluster, "actor show account/ann").exits_with(0);

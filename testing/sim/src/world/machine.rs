@@ -58,6 +58,7 @@ pub(crate) struct Machine {
     pub(super) effects: BTreeMap<EffectId, ActorId>,
     /// In a story, how long each effect takes.
     pub(crate) effect_time: Option<Micros>,
+    pub(crate) effects_started: u32,
     /// In a story, how long the next job that runs a turn takes.
     pub(crate) next_turn_takes: Option<Micros>,
     /// In a story, how long each call of the game's code takes here, whatever the plan says.
@@ -113,6 +114,7 @@ impl World {
             canary_millionths: None,
             effects: BTreeMap::new(),
             effect_time: None,
+            effects_started: 0,
             next_turn_takes: None,
             turn_time: None,
         });
@@ -369,6 +371,7 @@ impl World {
                 let delay = self.machines[host].effect_time.unwrap_or(delay);
                 let done = Event::EffectDone { actor, effect, result: work };
                 self.machines[host].effects.insert(effect, actor);
+                self.machines[host].effects_started += 1;
                 self.agenda.after(delay, Happening::EffectEnds(id, effect, done));
             }
             // Half of them were between two tries, and so give no result.

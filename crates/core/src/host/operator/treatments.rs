@@ -127,7 +127,8 @@ impl Host {
             // Its counters are lost too. Senders go on from what was acknowledged to them.
             cx.notice(Notice::Info(format!("an operator gave up the lost image of actor {id}")));
             self.forget(cx, log, id);
-            let Some(address) = treatment.address.clone().filter(|_| remedy == Remedy::DeleteForGood)
+            let Some(address) =
+                treatment.address.clone().filter(|_| remedy == Remedy::DeleteForGood)
             else {
                 return Some(Ok(()));
             };
