@@ -13,15 +13,18 @@ of 200,000 players made three live rooms wait for 4 to 48 s, while the status sa
 
 **What we do.**
 
-- The clock is now that of equal shares: each visit advances it by its CPU time over the number of ready actors.
-- Actors within 32 ms of their share run first come, first served. Only those beyond it are ordered by their use.
+- Actors whose last visit took under half a millisecond of CPU time run first come, first served. Among those, a fair order gains nothing.
+- The others keep the fair queuing, by CPU time, where 32 ms are a few rounds. Each of their visits now advances the clock by an equal share.
 - Actors that no client waits for have queues of their own, with a ninth of the time when both kinds wait. At most 16 of their visits are out at once,
   since their cost is mostly on the event loop, where priorities can't help.
 - The queues share time by stride scheduling, so each makes progress whatever the others hold.
+
+**A wrong guess.** We first called an actor modest while it was within 32 ms of an equal share. But a hundred equal actors with backlogs all have exactly that share, so
+a quiet actor waited behind all hundred. The lane's unit test showed it.
 
 A client waits for an actor that has an open session, a client's mail, or a letter that a player has set off. We chose that over a priority that
 the game declares, which every game would forget until its first incident.
 
 **Overload** is a standing queue, as in CoDel: waits of 250 ms or more that follow each other for 2 s. The waits are those in the lanes, and that of
-mail which the loop has put off. A stall or a recovery makes one long wait, and so doesn't count. Actors beyond their share show in the status but refuse no login,
+mail which the loop has put off. A stall or a recovery makes one long wait, and so doesn't count. Actors with long visits show in the status but refuse no login,
 or a few players with slow turns could keep everybody out.

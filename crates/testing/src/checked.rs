@@ -63,6 +63,10 @@ impl Game for CheckedGame {
         self.game.foreign_version(address, state)
     }
 
+    fn creates(&self, address: &Address, call: Call<'_>) -> bool {
+        self.game.creates(address, call)
+    }
+
     fn migrates(&self, address: &Address, state: &[u8]) -> bool {
         self.game.migrates(address, state)
     }

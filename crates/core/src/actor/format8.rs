@@ -21,12 +21,15 @@ use super::rights::Rights;
 use super::runtime_state::{Asker, Due, Effect, Timer};
 use super::session::Holder;
 use super::tabs::Tabs;
-use super::turn::{self, Input, StateHash, TurnResult};
+use super::turn::{self, StateHash, TurnResult};
 use crate::api::actors::ParkedAction;
 use crate::api::game::Client;
+use crate::api::trust::KeyName;
 use crate::encoding::{Stored, recode, recode_with};
-use crate::ids::{AskId, EffectId, Generation, Life, NodeId, ParkedId, SessionId, TimerId};
-use crate::mail::{Attempt, Bearer};
+use crate::ids::{
+    ActorId, AskId, EffectId, Generation, Life, NodeId, ParkedId, SessionId, TimerId,
+};
+use crate::mail::{Attempt, Bearer, Letter};
 use crate::time::WallTime;
 
 #[derive(Deserialize)]
@@ -214,4 +217,22 @@ struct Kept {
     by_number: BTreeMap<u64, (String, Message)>,
     numbers: BTreeMap<(String, String), u64>,
     bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Input {
+    Join { session: SessionId, client: Client, key: KeyName, holder: Holder, attempt: Attempt },
+    Send { session: SessionId, seq: u64, ask: bool, message: Message },
+    Leave { session: SessionId, why: Failure },
+    Away(SessionId),
+    Back(SessionId),
+    Letter(Letter),
+    Timer(TimerId),
+    EffectDone { effect: EffectId, result: Message },
+    Retry(ParkedId),
+    GiveUp(ParkedId),
+    Discard(ParkedId),
+    CloseStream(ActorId),
+    Reset,
+    Delete,
 }

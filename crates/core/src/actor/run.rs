@@ -128,8 +128,7 @@ impl Actor {
         if runtime.has_no_room_for(setup, &input) {
             // The input comes again when the actor goes on, and the parked ones are tried before it.
             runtime.parking.try_all_again();
-            let why = "it has too many parked inputs; mend or discard them, and then resume it";
-            state.stop(Halt::Broken(why.into()));
+            state.stop(Halt::TooManyParked);
             return None;
         }
         if runtime.sessions.holds_back(&input) {

@@ -64,9 +64,11 @@ impl Effects {
         false
     }
 
-    /// Lets the actor's effects start again at once, since one of them will never end.
+    /// Lets the actor's effects start again at once, since one of them hangs, or a result was dropped.
     pub(super) fn give_up_on(&mut self, actor: ActorId) {
-        self.started.extract_if(keys_in(Range::only(actor)), |_, _| true).for_each(drop);
+        let keys = keys_in(Range::only(actor));
+        self.awaited.range_mut(keys.clone()).for_each(|(_, it)| it.until = Instant::default());
+        self.started.extract_if(keys, |_, _| true).for_each(drop);
     }
 
     /// The actors in `range` are no longer here.

@@ -278,6 +278,7 @@ impl Host {
 
     /// Has an actor that didn't come back from its visit rebuilt, and its mail sent again.
     fn restore(&mut self, id: ActorId) {
+        self.effects.give_up_on(id);
         let slot = self.actors.enter(id, State::Ready);
         (slot.chores.resend, slot.chores.reattach) = (true, true);
         // The lost visit may have had that to do.

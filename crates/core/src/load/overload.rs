@@ -10,7 +10,7 @@ use crate::time::Instant;
 #[derive(Debug, Default)]
 pub(crate) struct Overload {
     all: StandingQueue,
-    /// Without the actors that use more than their share, so that those can't keep logins out.
+    /// Without the actors whose visits are long, so that those can't keep logins out.
     modest: StandingQueue,
 }
 
@@ -37,7 +37,7 @@ impl StandingQueue {
 }
 
 impl Overload {
-    /// Some work has waited this long so far. It `is_modest` unless its actor is over its share.
+    /// Some work has waited this long so far. It `is_modest` unless its actor's visits are long.
     pub(crate) fn note(&mut self, wait: Duration, is_modest: bool, now: Instant) {
         if wait >= OVERLOAD_WAIT {
             self.all.note(wait, now);
@@ -90,7 +90,7 @@ mod tests {
     }
 
     #[test]
-    fn actors_over_their_share_keep_no_login_out() {
+    fn actors_with_long_visits_keep_no_login_out() {
         let mut overload = Overload::default();
         (100..=120).for_each(|now| overload.note(SECOND, false, at(now)));
         assert!(overload.problem(at(120)).is_some() && overload.retry_after(at(120)).is_none());

@@ -374,7 +374,8 @@ impl World {
                 self.machines[host].effects_started += 1;
                 self.agenda.after(delay, Happening::EffectEnds(id, effect, done));
             }
-            // Half of them were between two tries, and so give no result.
+            // Half of them were between two tries, and so give no result. A story's all run on.
+            Action::DropEffects(_) if self.machines[host].effect_time.is_some() => {}
             Action::DropEffects(range) => {
                 let goes_on =
                     |it: &EffectId, actor| it.0.is_multiple_of(2) || !range.contains(actor);
@@ -427,7 +428,8 @@ impl World {
             self.operator.last_abort = Some(why.clone());
         }
         match warning {
-            Warning::Halted { why: Halt::Broken(why), .. } if self.plan.may_fill_parking(why) => {}
+            Warning::Halted { why: why @ Halt::TooManyParked, .. }
+                if self.plan.may_fill_parking(&why.to_string()) => {}
             Warning::Halted { actor, why } if why.is_wait() => {
                 self.hear_of_waiting_actor(host, actor, why)?;
             }

@@ -48,7 +48,9 @@ pub(crate) const BACKGROUND_STRIDE: u32 = 8;
 /// How many background visits a lane has out at once, unless it has more workers. Their turns cost
 /// the event loop about a millisecond or two, which is what they add to a pass.
 pub(crate) const BACKGROUND_VISITS: usize = 16;
-/// How much CPU time an actor may use beyond its share before others overtake it.
+/// How much unused time an actor can save up. Among a hundred actors with backlogs, a virtual
+/// millisecond lasts a hundred times as long. Without savings, one long visit would cost a quiet
+/// actor's players half a second.
 pub(crate) const SAVINGS: Duration = SLICE.saturating_mul(32);
 /// The least cost that is assumed for a visit.
 pub(crate) const SHORTEST_VISIT: Duration = us(5);

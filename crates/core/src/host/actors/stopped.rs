@@ -31,7 +31,7 @@ impl Stopped {
             Halt::WaitsForReader(_) | Halt::WaitsForRelease(_) => {
                 "start a node of such a build, and it goes on by itself".into()
             }
-            Halt::Unreadable(_) | Halt::Broken(_) => {
+            Halt::Unreadable(_) | Halt::Broken(_) | Halt::TooManyParked => {
                 format!("see `decant actor show {name}`, and then resume, reset or delete it")
             }
         };

@@ -87,7 +87,7 @@ impl Arrival {
                 _ if may_wait(it) => false,
                 // A source of this version can't run it either, though it may not have noticed yet.
                 Halt::WaitsForReader(_) | Halt::WaitsForRelease(_) => self.checks_states,
-                Halt::Unreadable(_) | Halt::Broken(_) => true,
+                Halt::Unreadable(_) | Halt::Broken(_) | Halt::TooManyParked => true,
             };
             is_unfit && actors.get(*id).is_some_and(is_followable) && !excused.contains(id)
         });

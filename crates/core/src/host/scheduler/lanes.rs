@@ -2,12 +2,13 @@
 //!
 //! The actors wait in five queues, which share the time by stride scheduling, so that none starves.
 //! One has the actors that are moving here. The others go by whether a client waits for the actor, and
-//! by whether the actor has lately used more than its share of the CPU time. Background work gets a
+//! by whether its last visit was modest, which is under half a slice of CPU time. Background work gets a
 //! small part while others wait, and few of its visits are out at once, which keeps the loop's passes short.
 //!
-//! The lane's virtual clock is the CPU time that each ready actor would have had with equal shares.
-//! Actors that are less than [`SAVINGS`] ahead of it run in the order in which they became ready, so
-//! under overload they all wait alike. Those further ahead run by start-time fair queuing.
+//! Modest actors run in the order in which they became ready, so under overload they all wait alike.
+//! The others run by start-time fair queuing. A visit's virtual start is the end of the actor's last
+//! one, or [`SAVINGS`] before the lane's virtual clock if that is later, and the earliest start runs
+//! first. So an actor that has used little time overtakes those with a backlog.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -27,7 +28,7 @@ pub(in crate::host) enum Class {
     Background,
 }
 
-/// Each queue's class, and whether its actors are within their shares.
+/// Each queue's class, and whether its actors are modest.
 const QUEUES: [(Class, bool); 5] = [
     (Class::Client, true),
     (Class::Move, true),
@@ -57,7 +58,7 @@ struct Queue {
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Waiting {
-    /// Zero for an actor that is within its share.
+    /// Zero for a modest actor.
     virtual_start: Duration,
     number: u64,
     actor: ActorId,
@@ -88,12 +89,13 @@ impl LaneQueue {
         (cost, virtual_end): (Duration, Duration),
         since: Instant,
     ) {
-        let is_modest = class == Class::Move || virtual_end <= self.clock + SAVINGS;
+        let is_modest = class == Class::Move || cost < SLICE / 2;
         let index = QUEUES.iter().position(|it| *it == (class, is_modest));
-        let queue = &mut self.queues[index.expect("every class has its queues")];
         self.queued += 1;
+        let virtual_start =
+            if is_modest { Duration::ZERO } else { self.virtual_start(virtual_end) };
+        let queue = &mut self.queues[index.expect("every class has its queues")];
         queue.pass = queue.pass.max(self.pass);
-        let virtual_start = if is_modest { Duration::ZERO } else { virtual_end };
         queue.ready.push(Reverse(Waiting {
             virtual_start,
             number: self.queued,
@@ -113,7 +115,10 @@ impl LaneQueue {
             .filter(|(queue, _)| !queue.ready.is_empty())
             .filter(|(_, (class, _))| takes_background || *class != Class::Background)
             .min_by_key(|(queue, _)| queue.pass)?;
-        let Reverse(Waiting { actor, since, cost, .. }) = queue.ready.pop()?;
+        let Reverse(Waiting { virtual_start, actor, since, cost, .. }) = queue.ready.pop()?;
+        // The clock runs on by equal shares, or a stream of newcomers would hold it, and overtake for ever.
+        let share = if is_modest { Duration::ZERO } else { cost / (queue.ready.len() as u32 + 1) };
+        self.clock = virtual_start.max(self.clock + share);
         let stride = if class == Class::Background { BACKGROUND_STRIDE } else { 1 };
         self.pass = self.pass.max(queue.pass);
         queue.pass = self.pass + (cost + COST_OF_A_TURN) * stride;
@@ -121,10 +126,12 @@ impl LaneQueue {
     }
 
     /// Charges a visit's CPU time to its actor, whose last visit ended at `virtual_end`.
-    pub(super) fn charge(&mut self, virtual_end: &mut Duration, cost: Duration) {
-        let others: usize = self.queues.iter().map(|queue| queue.ready.len()).sum();
-        *virtual_end = self.clock.max(*virtual_end) + cost;
-        self.clock += cost / (others as u32 + 1);
+    pub(super) fn charge(&self, virtual_end: &mut Duration, cost: Duration) {
+        *virtual_end = self.virtual_start(*virtual_end) + cost;
+    }
+
+    fn virtual_start(&self, last_end: Duration) -> Duration {
+        last_end.max(self.clock.saturating_sub(SAVINGS))
     }
 
     pub(super) fn hold(&mut self, place: Place) {
