@@ -182,6 +182,9 @@ impl Host {
         if actor.halt().is_some() {
             self.actors.get_mut(id).expect("it was visited").note_dropped_mail(cx.now.instant);
         }
+        if actor.halt().is_some() {
+            self.effects.give_up_on(id);
+        }
         if self.shards.runs(id) {
             let waits_for = |effect| actor.waits_for(effect);
             self.effects.review((id, cx.now.instant), waits_for, &mut report.outputs);
