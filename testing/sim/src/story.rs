@@ -201,6 +201,7 @@ impl World {
 
     /// Waits for timers, effects and letters, and for sessions that nobody will resume.
     pub(crate) fn actors_busy(&mut self) -> Result<Option<String>, Violation> {
+        self.run_for(self.effects_restart_by.saturating_sub(self.now()))?;
         let turns = self.history().len();
         let timeout = self.plan.config.session_timeout.as_micros() as Micros;
         let wait = if self.frees_sessions() { timeout + timeout / 2 } else { 0 };

@@ -9,6 +9,7 @@ use decant_core::api::disk::{DiskEvent, DiskRequest};
 use decant_core::api::door::DoorAction::{Freeze, Release, Restore, Wake, Yield};
 use decant_core::api::errors::{BackupError, DataError, Halt};
 use decant_core::api::operator::{Command, Notice, Reply, Ticket};
+use decant_core::api::tuning::effects::TIME_TO_FINISH;
 use decant_core::api::warning::Warning;
 use decant_core::driver::{Action, Event, RestartReason};
 use decant_core::ids::{ActorId, BuildId, EffectId, NodeId};
@@ -393,6 +394,11 @@ impl World {
                 };
                 *self.totals.move_steps.entry(step).or_default() += 1;
                 self.last_mover = host;
+                if step == "opened" {
+                    // Until then the new owner may wait for an effect that the old one has dropped.
+                    let restart = self.now() + TIME_TO_FINISH.as_micros() as Micros;
+                    self.effects_restart_by = restart;
+                }
                 self.ambush(host, Some(peer))?;
             }
             Action::Restart { reason } => {

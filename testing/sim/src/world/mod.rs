@@ -110,6 +110,7 @@ pub(crate) struct World {
     pub(crate) has_closed_clients: bool,
     /// When the last slow job or request to the store ends, which may be after the storm.
     pub(crate) lingers_until: Micros,
+    pub(crate) effects_restart_by: Micros,
     /// The machine on which a move or a recovery last took a step.
     pub(crate) last_mover: Host,
     /// An actor each of whose calls takes this long, whatever the plan says.
@@ -148,6 +149,7 @@ impl World {
             lasting: Vec::new(),
             has_closed_clients: false,
             lingers_until: 0,
+            effects_restart_by: 0,
             last_mover: 0,
             slow_actor: None,
             only_saves_are_slow: false,

@@ -5,6 +5,6 @@ use std::time::Duration;
 use super::ms;
 
 /// How long an effect has to end at its actor's old node, before the new one starts it again.
-pub(crate) const TIME_TO_FINISH: Duration = ms(5000);
+pub const TIME_TO_FINISH: Duration = ms(5000);
 /// How many effects a fence names, so that it stays a small message. Any others start again at once.
 pub(crate) const MOST_NAMED: usize = 4096;

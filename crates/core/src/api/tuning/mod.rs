@@ -17,7 +17,7 @@ pub mod credit;
 pub(crate) mod detours;
 pub mod doors;
 pub mod drains;
-pub(crate) mod effects;
+pub mod effects;
 pub mod gateway;
 pub mod handoff;
 pub mod health;
