@@ -174,7 +174,9 @@ fn a_hot_room_goes_to_the_next_best_node_if_the_idlest_keeps_declining() {
 fn nodes_that_drain_at_once_send_their_hot_rooms_to_different_idle_nodes() {
     for seed in 0..5 {
         let config = Config { rebalance: false, ..plan_of_slow_turns(0).config };
-        let mut arena = Arena::new(Plan { seed, config, ..plan_of_slow_turns(8) });
+        // A turn's handler and its save each take this long, so a hot room needs half a core.
+        let turn_time = Some(10 * MILLISECOND);
+        let mut arena = Arena::new(Plan { seed, config, turn_time, ..plan_of_slow_turns(8) });
         // Even rooms cost alike. The odd ones between them stay quiet.
         for host in [0, 0, 1, 1, 2, 3] {
             arena.open_room(host, 3);
