@@ -8,17 +8,21 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 
 - [Delivery](delivery.md): exactly once and in order, with nothing left on a drained node. *Partly superseded.*
 - [Parked inputs](parked.md): what becomes of an input whose turn can't run, and a sleeper's timers.
+- [Deletion](deletion.md): which messages create an actor, and a mark that keeps one deleted.
 - [The handoff](handoff.md): what lies inside the pause, and stop-and-copy against copying ahead. *Partly superseded.*
 - [Two stops](two-stops.md): keeping a slow actor from holding up its shard, and sending states in place of replays. *Partly superseded.*
 - [One remedy for slow actors](slow-actors.md): five were switched off in turn, and three were deleted.
 - [The host](host.md): one state for an actor, three owners, and no circle of imports.
-- [Saved or replayed](saved-or-replayed.md): why a state is saved after each turn by default, and what that costs.
+- [Saved or replayed](saved-or-replayed.md): why a state is saved after each turn by default, and what that costs. *Superseded.*
+- [Patches in place of replay](patches.md): a turn costs what it changed, and a clone gives undo, snapshots and warm moves.
 - [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
+- [Fair overload](fair-overload.md): why some rooms starved, and putting players before background work.
+- [Effects in moves](effects-in-moves.md): letting an effect finish at the node that its actor has left.
 - [State at rest](checkpoints.md): checkpoints, sleeping actors and garbage in the object store.
 - [One measure of load](pressure.md): one budget for bulk work, in place of four mechanisms. *Partly superseded.*
 - [Deadlines](deadlines.md): one pacer that plans back from a drain's end, and the seven mechanisms that it replaced.
 - [Real-time play](realtime.md): noticing a silent client, dropping old positions, and answering later.
-- [Real-time kinds](real-time-kinds.md): showing a turn before it is saved, and what a crash may then take back.
+- [Real-time kinds](real-time-kinds.md): showing a turn before it is saved, and what a crash may then take back. *Partly superseded.*
 - [Shards or actors](shards-or-actors.md): why the directory has a record for each range of ids.
 - [Segments](segments.md): a log whose replicas are listed in the directory. *Partly superseded.*
 - [Replication](replication.md): why plain quorum appends replaced raft-rs. *Partly superseded.*
@@ -26,7 +30,10 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Balancing](balancing.md): placing by CPU time, memory and connections, without a rush or a bounce. *Partly superseded.*
 - [Sick nodes](sick-nodes.md): naming, sparing and emptying a slow node, and the one placer that it took.
 - [Releases](releases.md): who may take whose actors, refusing a rollback, and canaries. *Partly superseded.*
-- [Schemas](schemas.md): knowing the shapes of a game without another derive, and refusing a build that would lose a field.
+- [Schemas](schemas.md): knowing the shapes of a game without another derive, and refusing a build that would lose a field. *Partly superseded.*
+- [Reading format 8](old-formats.md): why each stored value tells its own format.
+- [A closed data model](closed-data.md): why a state that could lose a value doesn't compile, and what a release may change.
+- [Copy-on-write collections](collections.md): one tree under `Map`, `Set`, `List` and `Blob`, the fold, and what a turn costs.
 - [Going back](going-back.md): why one changed kind no longer stops a quarter of all actors.
 - [Backups](backups.md): a consistent cut that nobody waits for, and going on when a log is lost.
 - [The baseline](baseline.md): the first commit that did the whole job, and its figures.

@@ -142,6 +142,7 @@ fn all_short_lists_sets_and_maps_become_each_other() {
     let lists: Vec<Vec<_>> =
         lists.map(|(len, n)| (0..len).map(|at| n / 3_u32.pow(at) % 3).collect()).collect();
     all_come_back(&lists);
+    all_come_back(&[0, 127, 128, 129, 256, 300].map(|len| vec![7_u8; len]));
     all_come_back(&Vec::from_iter(lists.iter().cloned().map(VecDeque::from)));
     let rows = || {
         lists
@@ -170,6 +171,7 @@ fn a_small_change_to_a_standard_collection_makes_a_small_patch() {
         let mut new = old.clone();
         change(&mut new);
         assert!(diff(&new, &old).unwrap().len() < 24);
+        all_come_back(&[old.clone(), new]);
     }
 }
 
@@ -324,6 +326,22 @@ fn an_opaque_value_keeps_nothing_of_a_clients_that_the_game_cannot_see() {
         saved(&codec::read::<Opaque<Said>>(&sent).unwrap()),
         written(&json!({ "text": "hi" }))
     );
+}
+
+#[test]
+fn an_opaque_value_is_not_loaded_by_a_release_that_would_drop_a_field() {
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Item {
+        Sword {
+            #[serde(skip_deserializing)]
+            shown: Vec<u8>,
+        },
+    }
+    let newer = written(&json!({ "type": "Sword", "shown": [], "level": 3 }));
+    assert!(codec::load::<Opaque<Item>>(&newer).unwrap_err().to_string().contains("would drop"));
+    assert!(codec::load::<Opaque<Item>>(&written(&json!({ "type": "Sword" }))).is_ok());
+    all_come_back(&[Opaque::new(Item::Sword { shown: vec![1, 2] })]);
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! An actor whose answers are as large as its client likes.
 
-use decant::{Actor, Context, Handle, Inbox, message};
-use serde::{Deserialize, Serialize};
+use decant::{Actor, Context, Handle, Inbox, data, message};
 
-#[derive(Default, Serialize, Deserialize)]
+#[data]
+#[derive(Default)]
 pub struct Padder;
 
 impl Actor for Padder {
@@ -15,7 +15,7 @@ impl Actor for Padder {
 }
 
 /// Asks for a text of this many bytes.
-#[derive(Serialize, Deserialize)]
+#[data]
 pub struct Pad(pub u32);
 message!(Pad, "pad" => String);
 

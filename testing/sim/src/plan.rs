@@ -61,8 +61,8 @@ pub struct Plan {
     pub early: bool,
     /// Whether a release leaves the game's version as it was.
     pub keeps_version: bool,
-    /// A smaller state is saved after each turn, though its kind chose replay.
-    pub replay_from_bytes: usize,
+    /// Whether it raises the version of rooms. If not, the older game can read all that it writes.
+    pub changes_rooms: bool,
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
@@ -130,7 +130,7 @@ impl Plan {
             long_timers: false,
             early: false,
             keeps_version: seed % 2 == 1,
-            replay_from_bytes: if seed % 3 == 2 { 100 } else { 0 },
+            changes_rooms: true,
             turn_time: None,
         };
         if plan.config.retention_bytes < 1 << 20 {

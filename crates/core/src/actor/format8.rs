@@ -21,12 +21,15 @@ use super::rights::Rights;
 use super::runtime_state::{Asker, Due, Effect, Timer};
 use super::session::Holder;
 use super::tabs::Tabs;
-use super::turn::{self, Input, TurnResult};
+use super::turn::{self, StateHash, TurnResult};
 use crate::api::actors::ParkedAction;
 use crate::api::game::Client;
+use crate::api::trust::KeyName;
 use crate::encoding::{Stored, recode, recode_with};
-use crate::ids::{AskId, EffectId, Generation, Life, NodeId, ParkedId, SessionId, TimerId};
-use crate::mail::{Attempt, Bearer};
+use crate::ids::{
+    ActorId, AskId, EffectId, Generation, Life, NodeId, ParkedId, SessionId, TimerId,
+};
+use crate::mail::{Attempt, Bearer, Letter};
 use crate::time::WallTime;
 
 #[derive(Deserialize)]
@@ -56,8 +59,9 @@ impl<'a> Entry<'a> {
     pub(crate) fn convert(self) -> postcard::Result<turn::Entry<'a>> {
         use turn::Entry as New;
         Ok(match self {
+            Self::Turn(turn) if turn.replay.is_some() => New::TurnToReplay(recode(&turn)?),
             Self::Turn(turn) => New::Turn(recode(&turn)?),
-            Self::State(delta) => New::State(delta),
+            Self::State(delta) => New::Delta(delta),
             Self::Holder(session, holder) => New::Holder(session, holder),
             Self::Aged(ms) => New::Aged(ms),
             Self::Interrupted => New::Interrupted,
@@ -70,12 +74,12 @@ impl<'a> Entry<'a> {
             Self::Bearer(session, bearer) => New::Bearer(session, bearer),
             Self::Postponed(time, by) => New::Postponed(time, by),
             Self::Salvaged => New::Salvaged,
-            Self::Digest(digest) => New::Digest(recode(&digest)?),
+            Self::Digest(Digest { .. }) => New::Obsolete,
             Self::LinesCleared(action) => New::LinesCleared(action),
             Self::RetryOrdered(only) => New::RetryOrdered(only),
             Self::Refused(session, attempt, why) => New::Refused(session, attempt, why),
             // An anchor changed no due time.
-            Self::Anchor(_anchor) => New::Postponed(WallTime(0), Duration::ZERO),
+            Self::Anchor(_anchor) => New::Obsolete,
         })
     }
 }
@@ -86,6 +90,7 @@ pub(crate) struct TurnRecord {
     seed: [u8; 8],
     input: Input,
     result: Result<TurnResult, Failure>,
+    #[serde(skip_serializing)]
     replay: Option<Setting>,
 }
 
@@ -114,6 +119,8 @@ pub(crate) struct Anchor {
 pub(crate) struct RuntimeState {
     address: Address,
     started: bool,
+    #[serde(skip_deserializing)]
+    is_deleted_for_good: bool,
     life: Life,
     time: WallTime,
     sessions: Sessions,
@@ -129,7 +136,10 @@ pub(crate) struct RuntimeState {
     tabs: Tabs,
     is_interrupted: bool,
     runs_ahead: bool,
-    has_turns_to_replay: bool,
+    #[serde(skip_serializing, rename = "has_turns_to_replay")]
+    _has_turns_to_replay: bool,
+    #[serde(skip_deserializing)]
+    state_hash: StateHash,
     deferred: BTreeMap<AskId, (Due, Asker)>,
     parking: Parking,
 }
@@ -207,4 +217,22 @@ struct Kept {
     by_number: BTreeMap<u64, (String, Message)>,
     numbers: BTreeMap<(String, String), u64>,
     bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Input {
+    Join { session: SessionId, client: Client, key: KeyName, holder: Holder, attempt: Attempt },
+    Send { session: SessionId, seq: u64, ask: bool, message: Message },
+    Leave { session: SessionId, why: Failure },
+    Away(SessionId),
+    Back(SessionId),
+    Letter(Letter),
+    Timer(TimerId),
+    EffectDone { effect: EffectId, result: Message },
+    Retry(ParkedId),
+    GiveUp(ParkedId),
+    Discard(ParkedId),
+    CloseStream(ActorId),
+    Reset,
+    Delete,
 }

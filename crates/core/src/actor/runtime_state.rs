@@ -18,7 +18,7 @@ use super::rights::{Rights, withdrawn};
 use super::session::{Contact, Session};
 use super::sessions::Sessions;
 use super::tabs::{Tabs, kept_weight};
-use super::turn::{Input, TurnRecord, TurnResult};
+use super::turn::{Input, StateHash, TurnRecord, TurnResult};
 use crate::api::game::{Output, ended_unanswered, never_answered};
 use crate::api::tuning::limits::SHORTEST_PERIOD;
 use crate::encoding::stored;
@@ -69,6 +69,8 @@ pub(crate) struct RuntimeState {
     pub(super) address: Address,
     /// Whether the game's state exists: from the first handler that ran, until the actor ends.
     pub(super) started: bool,
+    /// Whether no message may start it again.
+    pub(super) is_deleted_for_good: bool,
     pub(super) life: Life,
     pub(super) time: WallTime,
     pub(super) sessions: Sessions,
@@ -87,9 +89,8 @@ pub(crate) struct RuntimeState {
     pub(super) is_interrupted: bool,
     /// Whether its clients may have seen turns that the log lacks. See [`real_time`](super::real_time).
     pub(super) runs_ahead: bool,
-    /// Whether a turn was logged for a replay since the state was last logged. The log, the image
-    /// and the actor may then each have another saved state, since snapshots aren't logged.
-    pub(super) has_turns_to_replay: bool,
+    /// Names the game's state as the log has it.
+    pub(super) state_hash: StateHash,
     /// Whether the actor has ended since its image's snapshot.
     #[serde(skip)]
     pub(super) holds_ended_state: bool,
@@ -146,6 +147,7 @@ impl RuntimeState {
         Self {
             address,
             started: false,
+            is_deleted_for_good: false,
             life: Life::default(),
             time: WallTime::default(),
             sessions: Sessions::default(),
@@ -158,7 +160,7 @@ impl RuntimeState {
             tabs: Tabs::default(),
             is_interrupted: false,
             runs_ahead: false,
-            has_turns_to_replay: false,
+            state_hash: StateHash::NONE,
             holds_ended_state: false,
             deferred: BTreeMap::new(),
             parking: Parking::default(),
@@ -209,9 +211,7 @@ impl RuntimeState {
     /// Applies a turn: first it consumes the input, then it applies the outputs, among which
     /// it answers the sender.
     pub(super) fn apply(&mut self, turn: TurnRecord, sink: &mut Sink) {
-        let TurnRecord { time, seed, input, result, replay } = turn;
-        // The turns of an actor that runs ahead reach the log as saved ones.
-        self.has_turns_to_replay |= replay.is_some() && !self.runs_ahead;
+        let TurnRecord { time, seed, input, result } = turn;
         self.time = self.time.max(time);
         self.letters.note_turn(self.time);
         sink.random.seed(!seed);
@@ -334,11 +334,13 @@ impl RuntimeState {
                 let (letters, mut post) = self.post(sink.key, out);
                 letters.close(&mut post, to);
             }
-            Input::Retry(_) | Input::Reset => {}
+            Input::Retry(_) | Input::LastTurn => {}
+            Input::Reset => self.is_deleted_for_good = false,
             Input::GiveUp(id) => self.give_up_on(id, sink),
             Input::Discard(id) => self.discard(id, sink),
-            Input::Delete => {
+            Input::Delete | Input::DeleteForGood => {
                 sessions.erase_all(out);
+                self.is_deleted_for_good |= matches!(input, Input::DeleteForGood);
                 self.parking.remove_all(|it| !it.input.can_go_back() || it.may_have_run());
             }
         }
@@ -553,7 +555,7 @@ mod tests {
 
     fn run(runtime: &mut RuntimeState, input: Input, result: Result<Vec<Output>, Failure>) {
         let result = result.map(|outputs| TurnResult { handled: true, answer: None, outputs });
-        let turn = TurnRecord { time: WallTime(0), seed: 0, input, result, replay: None };
+        let turn = TurnRecord { time: WallTime(0), seed: 0, input, result };
         runtime.apply(turn, &mut Sink::new(AddressKey(1), &mut Vec::new(), true));
     }
 

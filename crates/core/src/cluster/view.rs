@@ -17,7 +17,7 @@ use crate::api::directory::{ABORT, BAN, Entry, LIVE, QUARANTINE, Txn};
 use crate::api::door::DoorId;
 use crate::api::operator::{Health, Standing};
 use crate::api::work::Quarantine;
-use crate::ids::{ActorId, AddressKey, BuildId, Generation, NodeId, Range};
+use crate::ids::{ActorId, AddressKey, Generation, NodeId, Range};
 
 /// A node that the directory lists.
 #[derive(Debug)]
@@ -263,18 +263,6 @@ impl View {
     /// The nodes that take actors.
     pub(crate) fn active(&self) -> impl Iterator<Item = &Member> {
         self.members().filter(|member| member.takes_actors())
-    }
-
-    /// Those of them that run this build of the game.
-    pub(crate) fn active_of(&self, build: BuildId) -> impl Iterator<Item = &Member> {
-        self.active().filter(move |member| member.identity().build == build)
-    }
-
-    /// The draining nodes whose builds no active node has, so that only they can replay its turns.
-    pub(crate) fn heirs(&self) -> impl Iterator<Item = &Identity> {
-        let is_draining = |it: &&Member| it.is_working() && it.standing == Standing::Draining;
-        let draining = self.members().filter(is_draining).map(Member::identity);
-        draining.filter(|it| self.active_of(it.build).next().is_none())
     }
 
     /// The other members in the order of their ids, beginning after `node` and wrapping around.

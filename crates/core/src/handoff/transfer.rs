@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::api::operator::{MoveStatus, Notice};
 use crate::api::tuning::handoff::LONGEST_TARGET_SILENCE;
+use crate::api::tuning::turns::LARGE_BYTES;
 use crate::context::Context;
 use crate::ids::{MoveId, NodeId, Range};
 use crate::peer::handoff::{Offer, Progress, ToTarget};
@@ -25,14 +26,31 @@ pub(crate) struct Transfer {
     progress: Option<Progress>,
     /// For each chunk that it has yet to follow, its bytes of images, and when it was sent.
     unfollowed: VecDeque<(usize, Instant)>,
+    /// The bytes of images in all chunks.
+    image_bytes: usize,
+    /// When it last followed one.
+    followed_at: Instant,
+    /// The longest that it has spent on one chunk with images, as it does to log and load a large state.
+    longest_load: Duration,
 }
 
 impl Transfer {
     pub(crate) fn offer(cx: &mut Context, id: MoveId, target: NodeId, offer: Offer) -> Self {
         let (range, now) = (offer.record.range, cx.now.instant);
         let unfollowed = VecDeque::new();
-        let transfer =
-            Self { id, target, range, began: now, heard: now, sent: 0, progress: None, unfollowed };
+        let transfer = Self {
+            id,
+            target,
+            range,
+            began: now,
+            heard: now,
+            sent: 0,
+            progress: None,
+            unfollowed,
+            image_bytes: 0,
+            followed_at: now,
+            longest_load: Duration::ZERO,
+        };
         transfer.send(cx, ToTarget::Offer(Box::new(offer)));
         transfer.notice(cx, "offered");
         transfer
@@ -46,6 +64,9 @@ impl Transfer {
         let known = self.progress.unwrap_or_default();
         let logged = told.logged.clamp(known.logged, self.sent);
         let followed = told.followed.clamp(known.followed, logged);
+        if followed > known.followed {
+            (self.longest_load, self.followed_at) = (self.longest_load(cx), cx.now.instant);
+        }
         self.unfollowed.drain(..(followed - known.followed) as usize);
         (self.progress, self.heard) = (Some(Progress { logged, followed }), cx.now.instant);
     }
@@ -59,6 +80,7 @@ impl Transfer {
     ) -> u32 {
         if let Some(records) = records {
             self.sent += 1;
+            self.image_bytes += image_bytes;
             self.unfollowed.push_back((image_bytes, cx.now.instant));
             self.send(cx, ToTarget::Chunk(self.sent, records));
         }
@@ -93,11 +115,14 @@ impl Transfer {
         self.unfollowed.front().map_or(Duration::ZERO, |(_, sent)| cx.now.instant.since(*sent))
     }
 
-    /// How much of that is in chunks that it has logged, and its actors have yet to follow.
-    pub(crate) fn lag_of_actors(&self, cx: &Context) -> Duration {
-        let Progress { logged, followed } = self.progress.unwrap_or_default();
-        let unlogged = self.unfollowed.get((logged - followed) as usize);
-        self.lag(cx) - unlogged.map_or(Duration::ZERO, |(_, sent)| cx.now.instant.since(*sent))
+    /// How much of that lag the size of one state may explain.
+    pub(crate) fn longest_load(&self, cx: &Context) -> Duration {
+        let loading = self
+            .unfollowed
+            .front()
+            .filter(|(bytes, _)| *bytes > 0 && self.image_bytes > LARGE_BYTES);
+        let time = loading.map(|(_, sent)| cx.now.instant.since(self.followed_at.max(*sent)));
+        time.unwrap_or_default().max(self.longest_load)
     }
 
     pub(crate) fn is_lost(&self, cx: &Context) -> bool {

@@ -87,7 +87,7 @@ impl Host {
         true
     }
 
-    fn create(&mut self, log: &mut Log, id: ActorId, address: Address) {
+    pub(super) fn create(&mut self, log: &mut Log, id: ActorId, address: Address) {
         let (actor, snapshot) = Actor::new(address);
         let image = snapshot.encode(Rope::default()).joined();
         let last_batch = log.append(&Piece::whole(id, Payload::Image, &image));
@@ -136,7 +136,7 @@ impl Host {
     }
 
     /// Has the actor visited, as soon as its shard runs.
-    fn ring(&mut self, id: ActorId) {
+    pub(super) fn ring(&mut self, id: ActorId) {
         if !self.shards.runs(id) {
             self.actors.agenda.put_off(id);
         } else if self.storage.wake(&mut self.actors, id) {

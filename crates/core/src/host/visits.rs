@@ -3,12 +3,12 @@
 use decant_wire::Address;
 
 use super::Host;
-use super::actors::{Obstacle, State, Twin};
-use super::scheduler::Running;
+use super::actors::{Obstacle, SnapshotJob, State};
+use super::moves::Moves;
+use super::scheduler::{Class, Running};
 use super::shard::Gate;
 use super::writes::Then;
-use crate::actor::{Chores, Replay, Report, Visit};
-use crate::api::actors::Remedy;
+use crate::actor::{Chores, Report, Visit};
 use crate::api::errors::Halt;
 use crate::api::tuning::turns::{LONG_SLICE, SLICE, START_WITHIN};
 use crate::api::warning::Warning;
@@ -28,21 +28,22 @@ impl Host {
         if self.outflow.release(log.committed()) {
             self.actors.unblock(Obstacle::Outflow, Range::ALL);
         }
-        self.scheduler.queue_ready(&mut self.actors, |id| self.moves.arrival(id).is_some());
+        self.scheduler
+            .queue_ready(&mut self.actors, cx.now.instant, |id| self.moves.arrival(id).is_some());
         for lane in Lane::ALL {
             while log.has_room()
-                && let Some(id) = self.scheduler.next(&mut self.actors, lane, cx.config.workers)
+                && let Some((id, class)) = self.scheduler.next(cx, &self.actors, lane)
             {
-                // An export is no turn, so a move gets it even from an actor that can't run.
-                let exports = || self.actors.get(id).is_some_and(|slot| slot.chores.export);
+                // Catching up is no turn, so a move gets it even from an actor that can't run.
+                let catches_up = || self.actors.get(id).is_some_and(|slot| slot.chores.catch_up);
                 match self.obstacle(cx, id, lane, may_run) {
-                    Some(obstacle) if !exports() => {
+                    Some(obstacle) if !catches_up() => {
                         if obstacle == Obstacle::Outflow {
                             self.outflow.note_shortage(cx);
                         }
                         self.actors.enter(id, State::Blocked(obstacle));
                     }
-                    obstacle => self.visit(cx, log, id, lane, obstacle.is_none()),
+                    obstacle => self.visit(cx, log, id, (lane, class), obstacle.is_none()),
                 }
             }
         }
@@ -52,7 +53,7 @@ impl Host {
     /// which nothing hinders.
     fn obstacle(&self, cx: &Context, id: ActorId, lane: Lane, may_run: bool) -> Option<Obstacle> {
         let (shard, slot) = (self.shards.get(id)?, self.actors.get(id)?);
-        if self.moves.stops(shard, (id, slot), lane) {
+        if Moves::stops(shard, slot, lane) {
             Some(Obstacle::Move)
         } else if !may_run {
             Some(Obstacle::Log)
@@ -65,7 +66,14 @@ impl Host {
         }
     }
 
-    fn visit(&mut self, cx: &mut Context, log: &Log, id: ActorId, lane: Lane, runs_turns: bool) {
+    fn visit(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        id: ActorId,
+        (lane, class): (Lane, Class),
+        runs_turns: bool,
+    ) {
         let deadline = log.lease_until().min(cx.after(START_WITHIN));
         let shard = self.shards.get(id).filter(|_| runs_turns);
         let room_for_letters = self.actors.room_for_letters(cx);
@@ -78,12 +86,14 @@ impl Host {
             time: cx.clock.time(),
             seed: cx.random.u64(..),
             unsaved: slot.unsaved.as_ref().filter(|_| slot.actor.is_none()).cloned(),
-            may_run_ahead: shard.is_some_and(|shard| matches!(shard.gate(), Gate::Open)),
+            may_run_ahead: shard.is_some_and(|shard| matches!(shard.gate(), Gate::Open))
+                && !self.saves_all,
             was_taken_back: slot.was_taken_back,
             actor: slot.actor.take(),
             image: None,
+            image_bytes: slot.image.bytes(),
             followed: std::mem::take(&mut slot.followed),
-            replay: Replay::OwnBuild,
+            may_draft: slot.snapshot_job != SnapshotJob::Failed,
             mail: Vec::new(),
             room_for_letters,
             room_to_linger,
@@ -97,15 +107,12 @@ impl Host {
             awaits_holders: false,
             chores: Chores::default(),
             remedy: None,
-            accepted: None,
-            mirror: None,
         };
         if visit.lease.is_some() {
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
             visit.remedy = slot.remedy;
-            if let Some(Remedy::ResumeWith(replay)) = slot.remedy {
-                visit.accepted = slot.shown_state(replay).cloned();
-            }
+            visit.chores.snapshot &=
+                !matches!(slot.snapshot_job, SnapshotJob::Running(_)) || slot.holds_ended_state;
             // The last visit was discarded with its mail.
             if visit.chores.reattach {
                 slot.note_dropped_mail(cx.now.instant);
@@ -113,13 +120,13 @@ impl Host {
             visit.awaits_holders =
                 !cx.is_past(slot.awaits_holders_until) || self.newcomers.contains(id);
         } else {
-            visit.chores.export = std::mem::take(&mut slot.chores.export);
+            visit.chores.catch_up = std::mem::take(&mut slot.chores.catch_up);
         }
-        self.moves.equip(id, slot, &mut visit);
+        self.moves.arrival_mut(id).into_iter().for_each(|it| it.equip(id, slot, &mut visit));
         if visit.needs_image() {
             visit.image = slot.image.contents();
         }
-        self.scheduler.begin(cx, (id, &slot.usage), lane, visit);
+        self.scheduler.begin(cx, (id, &slot.usage), (lane, class), visit);
     }
 
     pub(crate) fn take_report(
@@ -147,8 +154,8 @@ impl Host {
         cx.meter.turn_cpu += report.cpu_time;
         cx.counters.turns += u64::from(report.turns);
         let slot = self.actors.get_mut(id).expect("it is visited");
-        slot.was_taken_back &= !report.has_failed_a_check;
         slot.usage.note_visit(&report, lane, self.shards.is_closing(id));
+        self.scheduler.charge(&mut slot.usage, lane);
         self.storage.note_use(cx, slot, &report);
         let entries = std::mem::take(&mut report.entries);
         self.write_entries(cx, log, id, entries, Then::Report(report));
@@ -175,17 +182,24 @@ impl Host {
         if actor.halt().is_some() {
             self.actors.get_mut(id).expect("it was visited").note_dropped_mail(cx.now.instant);
         }
-        if actor.halt().is_none() || report.handlers > 0 || !actor.has_turns_to_replay() {
-            self.actors.get_mut(id).expect("it was visited").shown = None;
+        if actor.halt().is_some() {
+            self.effects.give_up_on(id);
         }
+        if self.shards.runs(id) {
+            let waits_for = |effect| actor.waits_for(effect);
+            self.effects.review((id, cx.now.instant), waits_for, &mut report.outputs);
+        }
+        let has_clients = actor.has_clients();
         self.actors.take_back(cx, id, actor, self.shards.get(id).is_some());
+        let slot = self.actors.get_mut(id).expect("it was visited");
+        slot.is_urgent = has_clients || (slot.is_urgent && slot.has_work());
         if report.was_treated {
             let slot = self.actors.get_mut(id).expect("it was visited");
-            // The turns that halted it must not be replayed again by whoever restores it next.
+            // A snapshot erases the state that a reset has ended.
             (slot.remedy, slot.chores.snapshot) = (None, true);
         }
         self.hold_outputs(cx, log, id, report);
-        self.moves.take_report(cx, &mut self.shards, id, report);
+        self.moves.arrival_mut(id).into_iter().for_each(|it| it.note_followed(id));
         self.storage.take_snapshot(parts!(self, cx, log), &self.setup, id, report);
         self.actors.call_back(cx, log, &self.shards, id);
         self.resends.catch_up(parts!(self, cx, log), id);
@@ -197,11 +211,15 @@ impl Host {
     fn hold_outputs(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, report: &mut Report) {
         let slot = self.actors.get_mut(id).expect("it was visited");
         report.outputs.retain(|output| {
-            let Outgoing::Effect { address, work, instigator, .. } = output else { return true };
+            let Outgoing::Effect { address, effect, work, instigator, .. } = output else {
+                return true;
+            };
             let caller = Caller::Other.set_off_by(instigator.player());
             let is_held_back = self.setup.holds_back(address, &work.name, caller);
             slot.holds_back_effects |= is_held_back;
-            !is_held_back
+            // A visit asks for its unfinished effects before it runs the results in its mail.
+            let is_done = slot.actor.as_ref().is_some_and(|actor| !actor.waits_for(*effect));
+            !is_held_back && !is_done && self.effects.admits((id, *effect), output, cx.now.instant)
         });
         if !report.refusals.is_empty() {
             // A node that has lost the shard doesn't know of newer sessions. So the refusal waits
@@ -227,14 +245,17 @@ impl Host {
     /// Gives up a job whose thread hangs. The actor is restored from its image.
     pub(crate) fn handle_hung(&mut self, job: JobId, actor: &Address) {
         let id = self.setup.key.id_of(actor);
-        if let Some(slot) = self.actors.get_mut(id).filter(|it| it.twin == Twin::Saving(job)) {
-            slot.twin = Twin::Failed;
+        if let Some(slot) =
+            self.actors.get_mut(id).filter(|it| it.snapshot_job == SnapshotJob::Running(job))
+        {
+            slot.snapshot_job = SnapshotJob::Failed;
         }
         self.give_up(job);
     }
 
     /// Has the actor's effects started anew once their quarantine is lifted.
     pub(crate) fn handle_hung_effect(&mut self, actor: &Address) {
+        self.effects.give_up_on(self.setup.key.id_of(actor));
         if let Some(slot) = self.actors.get_mut(self.setup.key.id_of(actor)) {
             slot.holds_back_effects = true;
         }
@@ -250,19 +271,21 @@ impl Host {
     /// Drops a real-time actor's unsaved turns, so that its next visit rewinds it.
     fn take_back_unsaved(&mut self, cx: &mut Context, id: ActorId, why: Halt, report: Box<Report>) {
         let slot = self.actors.get_mut(id).expect("it is visited");
-        (slot.unsaved, slot.was_taken_back) = (None, true);
+        slot.was_taken_back = true;
         slot.address.iter().for_each(|actor| {
             cx.warn(Warning::TakenBack { actor: actor.clone(), why: why.clone() })
         });
-        cx.discard(report);
+        cx.discard((slot.unsaved.take(), report));
         self.restore(id);
     }
 
     /// Has an actor that didn't come back from its visit rebuilt, and its mail sent again.
     fn restore(&mut self, id: ActorId) {
+        self.effects.give_up_on(id);
         let slot = self.actors.enter(id, State::Ready);
         (slot.chores.resend, slot.chores.reattach) = (true, true);
-        self.moves.exports.ask(&mut self.actors, id);
+        // The lost visit may have had that to do.
+        slot.chores.catch_up |= slot.unsaved.is_some();
     }
 
     /// Gives up all visits in `range`.

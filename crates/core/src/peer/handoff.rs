@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::records::ShardRecord;
-use crate::ids::{ActorId, NodeId};
+use crate::ids::{ActorId, EffectId, NodeId};
 use crate::load::Load;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub(crate) enum ToTarget {
     Chunk(u32, Bytes),
     /// The shard is stopped, and this was the last chunk. The target waits this long for the
     /// directory to answer its claim.
-    Fence(u32, Duration),
+    Fence(u32, Duration, Vec<EffectUnderWay>),
     /// Please renounce, if it isn't too late.
     Abort,
 }
@@ -52,8 +52,6 @@ pub(crate) struct Offer {
     pub(crate) load: Load,
     /// Actors that can't run on the source either, and so are no reason to refuse.
     pub(crate) halted: BTreeSet<ActorId>,
-    /// Whether the target gets the states that turns have led to, and so replays none.
-    pub(crate) exports: bool,
     /// Whether the target must have read from the object store before it claims. A dead node's actors
     /// come as pointers into it. In an outage of the whole store, any node is better than none.
     pub(crate) needs_store: bool,
@@ -70,8 +68,6 @@ pub(crate) enum Purpose {
     /// To take load off a node that drains or is too full. The target declines if that would make
     /// it fuller than this, since the source has then chosen it by an old report.
     Unload(f64),
-    /// The actor waits for the target's build. So that takes it though it drains, and hands it on as a state.
-    Replay,
 }
 
 /// Why a move didn't happen.
@@ -101,4 +97,12 @@ impl Offer {
         };
         ShardRecord { range, owner: target, generation, source }
     }
+}
+
+/// An effect that the target needn't start, since its result should come `within` this time.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct EffectUnderWay {
+    pub(crate) actor: ActorId,
+    pub(crate) effect: EffectId,
+    pub(crate) within: Duration,
 }

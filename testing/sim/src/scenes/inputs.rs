@@ -9,7 +9,7 @@ use decant_core::ids::ParkedId;
 use decant_wire::Code;
 
 use super::handoff::quick_game;
-use super::stage::{A_ROUND, REPLAYED, SAVED, Seat, tell, tell_with};
+use super::stage::{A_ROUND, KEEPER, SAVED, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
@@ -41,132 +41,51 @@ impl World {
     }
 }
 
-/// Each check takes 100 ms, and each turn next to nothing.
-fn sit_at_a_room_with_dear_checks(world: &mut World) -> Result<Seat, Violation> {
-    let seat = world.sit(REPLAYED)?;
-    world.slow_checks = Some(100 * MILLISECOND);
-    world.ask(seat, Deed::Nothing)?;
-    Ok(seat)
-}
-
 #[test]
-fn timers_and_answers_share_a_dear_check() {
-    for occasion in [Occasion::Timer { ms: 100, repeats: false }, Occasion::AnswerOf(SAVED)] {
-        tell_with(quick_game, |world| {
-            let seat = sit_at_a_room_with_dear_checks(world)?;
-            let one = Deed::Later(occasion, Deed::Nothing.into());
-            world.ask(seat, (0..6).fold(one, |it, _| Deed::Both(it.clone().into(), it.into())))?;
-            world.run_for(2 * SECOND)?;
-            let is_one = |it: &Input| matches!(it, Input::Timer(_) | Input::Answer { .. });
-            let ran = world.history().count_turns(|turn| is_one(&turn.input));
-            world.slow_checks = None;
-            ensure!(ran >= 64, Progress, "only {ran} have run");
-            Ok(())
-        });
-    }
-}
-
-#[test]
-fn a_panic_costs_the_messages_before_it_no_dear_check_each() {
+fn a_turn_whose_state_cannot_be_saved_fails_by_itself_even_during_a_move() {
     tell_with(quick_game, |world| {
-        let seat = sit_at_a_room_with_dear_checks(world)?;
-        let began = world.now();
-        (0..60).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
-        world.send_from(seat, Deed::Panic)?;
-        world.ask(seat, Deed::Nothing)?;
-        let took = world.now() - began;
-        world.slow_checks = None;
-        ensure!(took < 2 * SECOND, Progress, "they took {took} µs");
-        Ok(())
-    });
-}
-
-#[test]
-fn answers_share_a_dear_check_again_once_the_turn_that_spoiled_one_has_failed() {
-    tell_with(quick_game, |world| {
-        let seat = sit_at_a_room_with_dear_checks(world)?;
-        let soon = Deed::Later(Occasion::Timer { ms: 60, repeats: false }, Deed::Nothing.into());
-        world.send_from(seat, soon)?;
-        world.run_for(50 * MILLISECOND)?;
-        // By its turn the timer is due, so they share a check.
-        world.send_from(seat, Deed::Spoil)?;
-        world.run_for(4 * SECOND)?;
-        let one = Deed::Later(Occasion::AnswerOf(SAVED), Deed::Nothing.into());
-        world.ask(seat, (0..6).fold(one, |it, _| Deed::Both(it.clone().into(), it.into())))?;
-        world.run_for(2 * SECOND)?;
-        let ran = world.history().count_turns(|turn| matches!(turn.input, Input::Answer { .. }));
-        world.slow_checks = None;
-        ensure!(ran >= 64, Progress, "only {ran} have run");
-        Ok(())
-    });
-}
-
-/// A move puts snapshots off, so each restore replays, and ends with a slow digest.
-#[test]
-fn a_turn_that_spoils_a_shared_check_fails_by_itself_however_long_the_restore_takes() {
-    tell_with(quick_game, |world| {
-        world.place(REPLAYED, 1)?;
-        let seat = sit_at_a_room_with_dear_checks(world)?;
+        world.place(KEEPER, 1)?;
+        let seat = world.sit(KEEPER)?;
         let later =
             |deed: Deed| Deed::Later(Occasion::Timer { ms: 1000, repeats: false }, deed.into());
         world.order(1, Command::Park(Phase::Prepared));
-        world.order_move(REPLAYED, 2)?;
+        world.order_move(KEEPER, 2)?;
         world.until_step("accepted")?;
         world.ask(seat, Deed::Both(later(Deed::Spoil).into(), later(Deed::Nothing).into()))?;
-        world.slow_checks = Some(2500 * MILLISECOND);
         world.until("the good timer", |world| world.has_run(is_timer))?;
         world.run_for(20 * SECOND)?;
-        let count = world.totals.covered["shared checks that failed"];
-        ensure!(count == 1, Progress, "it was taken back {count} times");
-        world.slow_checks = None;
+        let count = world.history().undos;
+        ensure!(count == 1, Progress, "it was undone {count} times");
         world.order(1, Command::Unpark);
         world.ask(seat, Deed::CancelTimer)
     });
 }
 
-/// The simulator's game gives no digest unless the watchdog expects a state of that size.
+/// One visit logs a patch, an end, a whole state and a patch to that.
 #[test]
-fn a_replay_that_outgrows_its_snapshot_has_time_for_its_digest() {
-    tell(|world| {
-        let seat = world.sit(REPLAYED)?;
-        world.ask(seat, Deed::Resize(100_000))?;
-        world.ask(seat, Deed::Panic)?;
-        world.ask(seat, Deed::Nothing)
-    });
-}
-
-/// The new life's first turn is saved, and the next one leaves the state as it is.
-#[test]
-fn an_actor_that_starts_anew_behind_unchecked_turns_keeps_its_new_state() {
-    let plan = |plan: &mut Plan| {
-        quick_game(plan);
-        plan.replay_from_bytes = 1;
-    };
-    tell_with(plan, |world| {
-        // Only a match can end, and this one is replayed.
+fn an_actor_that_starts_anew_within_a_visit_keeps_its_new_state() {
+    tell_with(quick_game, |world| {
+        // Only a match can end.
         const MATCH: u32 = 2;
         let (room, other) = (world.sit(MATCH)?, world.sit(SAVED)?);
-        world.slow_checks = Some(100 * MILLISECOND);
         (0..2).try_for_each(|_| world.ask(room, Deed::Nothing))?;
         let deeds = [Deed::Nothing, Deed::End, Deed::Nothing, Deed::Panic, Deed::Nothing];
         let letters = deeds.map(|it| Deed::Tell(MATCH, it.into()));
         let all = letters.into_iter().reduce(|all, it| Deed::Both(all.into(), it.into()));
         world.ask(other, all.expect("there are some"))?;
-        world.run_for(2 * SECOND)?;
-        world.slow_checks = None;
-        Ok(())
+        world.run_for(2 * SECOND)
     });
 }
 
 /// The log grows long during a move, when no snapshot is taken.
 #[test]
-fn panics_in_a_row_do_not_each_cost_a_long_replay() {
+fn panics_in_a_row_do_not_each_cost_a_long_restore() {
     let slow_turns = |plan: &mut Plan| plan.turn_time = Some(MILLISECOND);
     tell_with(slow_turns, |world| {
-        world.place(REPLAYED, 1)?;
-        let seat = world.sit(REPLAYED)?;
+        world.place(KEEPER, 1)?;
+        let seat = world.sit(KEEPER)?;
         world.order(1, Command::Park(Phase::Prepared));
-        world.order_move(REPLAYED, 2)?;
+        world.order_move(KEEPER, 2)?;
         world.until_step("accepted")?;
         (0..80).try_for_each(|_| world.ask(seat, Deed::Nothing))?;
         (0..50).try_for_each(|_| world.send_from(seat, Deed::Panic))?;
@@ -185,8 +104,8 @@ fn panics_in_a_row_do_not_each_cost_a_long_replay() {
 fn an_image_does_not_grow_while_every_visit_ends_in_a_panic() {
     let short_turns = |plan: &mut Plan| plan.turn_time = Some(50);
     tell_with(short_turns, |world| {
-        world.place(REPLAYED, 1)?;
-        let seat = world.sit(REPLAYED)?;
+        world.place(KEEPER, 1)?;
+        let seat = world.sit(KEEPER)?;
         for _ in 0..1000 {
             world.send_from(seat, Deed::Bulk(vec![0; 1 << 10].into()))?;
             world.send_from(seat, Deed::Panic)?;
@@ -242,21 +161,21 @@ fn a_sleepers_timer_fires_though_it_was_due_behind_the_fence_of_a_move_that_was_
 #[test]
 fn a_parked_letter_sleeps_with_its_actor_and_runs_once_that_reaches_the_new_version() {
     tell(|world| {
-        world.place(REPLAYED, 1)?;
-        world.ask_and_let_sleep(SAVED, new_letter_and_old(REPLAYED))?;
-        world.until_asleep(REPLAYED)?;
+        world.place(KEEPER, 1)?;
+        world.ask_and_let_sleep(SAVED, new_letter_and_old(KEEPER))?;
+        world.until_asleep(KEEPER)?;
         world.lose_all_memory()?;
-        world.until_asleep(REPLAYED)?;
-        assert_eq!(world.parked_at(REPLAYED)?, 2);
+        world.until_asleep(KEEPER)?;
+        assert_eq!(world.parked_at(KEEPER)?, 2);
         assert!(!world.has_run(is_letter));
 
         let newer = world.add_machine();
         world.operator.upgraded = true;
         world.start(newer);
-        world.place(REPLAYED, newer)?;
+        world.place(KEEPER, newer)?;
         world.until("the letter", |world| world.has_run(is_letter))?;
         world.run_for(SECOND)?;
-        assert_eq!(world.parked_at(REPLAYED)?, 0);
+        assert_eq!(world.parked_at(KEEPER)?, 0);
         Ok(())
     });
 }
@@ -265,13 +184,13 @@ fn a_parked_letter_sleeps_with_its_actor_and_runs_once_that_reaches_the_new_vers
 fn a_parked_letter_goes_back_in_the_end_and_those_behind_it_go_on() {
     let adjust = |plan: &mut Plan| plan.config.parked_letter_timeout = Duration::from_secs(8);
     tell_with(adjust, |world| {
-        world.ask_and_let_sleep(SAVED, new_letter_and_old(REPLAYED))?;
-        world.until_asleep(REPLAYED)?;
+        world.ask_and_let_sleep(SAVED, new_letter_and_old(KEEPER))?;
+        world.until_asleep(KEEPER)?;
         assert!(!world.has_run(is_letter) && !world.has_run(has_come_back));
 
         world.until("the returned letter", |world| world.has_run(has_come_back))?;
         assert!(world.has_run(is_letter));
-        assert_eq!(world.parked_at(REPLAYED)?, 0);
+        assert_eq!(world.parked_at(KEEPER)?, 0);
         Ok(())
     });
 }
@@ -279,8 +198,8 @@ fn a_parked_letter_goes_back_in_the_end_and_those_behind_it_go_on() {
 #[test]
 fn a_parked_letter_goes_back_when_an_operator_says_so() {
     tell(|world| {
-        world.ask_and_let_sleep(SAVED, Deed::Tell(REPLAYED, Deed::OnlyIn(2).into()))?;
-        world.treat_parked(ActorName::Address(address(REPLAYED)), ParkedAction::Return)?;
+        world.ask_and_let_sleep(SAVED, Deed::Tell(KEEPER, Deed::OnlyIn(2).into()))?;
+        world.treat_parked(ActorName::Address(address(KEEPER)), ParkedAction::Return)?;
         world.until("the returned letter", |world| world.has_run(has_come_back))
     });
 }
@@ -289,15 +208,15 @@ fn a_parked_letter_goes_back_when_an_operator_says_so() {
 fn an_order_about_many_parked_letters_outlasts_a_crash() {
     let slow_turns = |plan: &mut Plan| plan.turn_time = Some(20 * MILLISECOND);
     tell_with(slow_turns, |world| {
-        world.place(REPLAYED, 1)?;
-        let one = Deed::Tell(REPLAYED, Deed::OnlyIn(2).into());
+        world.place(KEEPER, 1)?;
+        let one = Deed::Tell(KEEPER, Deed::OnlyIn(2).into());
         let many = (0..5).fold(one, |it, _| Deed::Both(it.clone().into(), it.into()));
         world.ask_and_let_sleep(SAVED, many)?;
-        world.treat_parked(ActorName::Address(address(REPLAYED)), ParkedAction::Return)?;
+        world.treat_parked(ActorName::Address(address(KEEPER)), ParkedAction::Return)?;
         world.power_off(1)?;
         world.start(1);
         world.run_for(10 * SECOND)?;
-        let left = world.parked_at(REPLAYED)?;
+        let left = world.parked_at(KEEPER)?;
         ensure!(left == 0, Progress, "{left} letters are still parked");
         Ok(())
     });
@@ -306,17 +225,17 @@ fn an_order_about_many_parked_letters_outlasts_a_crash() {
 #[test]
 fn an_order_about_parked_letters_spares_a_good_one_whose_try_has_to_wait() {
     tell(|world| {
-        world.sit(REPLAYED)?;
-        world.ask_and_let_sleep(SAVED, new_letter_and_old(REPLAYED))?;
+        world.sit(KEEPER)?;
+        world.ask_and_let_sleep(SAVED, new_letter_and_old(KEEPER))?;
         world.history().rations_are_used_up = true;
-        world.treat_parked(ActorName::Address(address(REPLAYED)), ParkedAction::Return)?;
+        world.treat_parked(ActorName::Address(address(KEEPER)), ParkedAction::Return)?;
         world.run_for(SECOND)?;
-        world.place(REPLAYED, 1)?;
-        world.place(REPLAYED, 2)?;
+        world.place(KEEPER, 1)?;
+        world.place(KEEPER, 2)?;
         world.history().rations_are_used_up = false;
         world.until("the good letter", |world| world.has_run(is_letter))?;
         world.run_for(SECOND)?;
-        assert_eq!(world.parked_at(REPLAYED)?, 0);
+        assert_eq!(world.parked_at(KEEPER)?, 0);
         Ok(())
     });
 }
@@ -348,7 +267,7 @@ fn park_letters_of_an_earlier_life(world: &mut World) -> Result<ActorName, Viola
     world.place(MATCH, 1)?;
     let one = Deed::Later(Occasion::ReturnFrom(SAVED), Deed::Nothing.into());
     let many = (0..4).fold(one, |it, _| Deed::Both(it.clone().into(), it.into()));
-    let seat = world.sit(REPLAYED)?;
+    let seat = world.sit(KEEPER)?;
     world.ask(seat, Deed::Tell(MATCH, Deed::Both(many.into(), Deed::End.into()).into()))?;
     world.run_for(2 * SECOND)?;
     world.sit(MATCH)?;
@@ -401,7 +320,7 @@ fn an_order_to_retry_one_parked_letter_runs_no_other() {
 #[test]
 fn an_actor_halts_before_it_parks_more_than_an_image_holds_and_loses_nothing() {
     let little_room = |plan: &mut Plan| plan.config.tuning.credit.stranded_bytes = 2000;
-    for actor in [SAVED, REPLAYED] {
+    for actor in [SAVED, KEEPER] {
         for occasion in [Occasion::Result, Occasion::AnswerOf(1 - actor)] {
             tell_with(little_room, |world| {
                 let (seat, one) = (world.sit(actor)?, Deed::Later(occasion, Deed::Bug.into()));

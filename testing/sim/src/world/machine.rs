@@ -9,6 +9,7 @@ use decant_core::api::disk::{DiskEvent, DiskRequest};
 use decant_core::api::door::DoorAction::{Freeze, Release, Restore, Wake, Yield};
 use decant_core::api::errors::{BackupError, DataError, Halt};
 use decant_core::api::operator::{Command, Notice, Reply, Ticket};
+use decant_core::api::tuning::effects::TIME_TO_FINISH;
 use decant_core::api::warning::Warning;
 use decant_core::driver::{Action, Event, RestartReason};
 use decant_core::ids::{ActorId, BuildId, EffectId, NodeId};
@@ -19,9 +20,10 @@ use super::disk::Reads;
 use super::{Disk, Happening, Host, Slowness, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Record, Verdict, ensure};
-use crate::game::{CHANGED_KIND, Note, SPOILED, Witness, is_deterministic};
+use crate::game::{CHANGED_KIND, Note, Witness};
 use crate::lasting::Handicap;
 use crate::plan::pick;
+use crate::state::SPOILED;
 
 /// The wall clock when a run begins.
 const EPOCH: Micros = 1_800_000_000 * SECOND;
@@ -57,6 +59,7 @@ pub(crate) struct Machine {
     pub(super) effects: BTreeMap<EffectId, ActorId>,
     /// In a story, how long each effect takes.
     pub(crate) effect_time: Option<Micros>,
+    pub(crate) effects_started: u32,
     /// In a story, how long the next job that runs a turn takes.
     pub(crate) next_turn_takes: Option<Micros>,
     /// In a story, how long each call of the game's code takes here, whatever the plan says.
@@ -112,6 +115,7 @@ impl World {
             canary_millionths: None,
             effects: BTreeMap::new(),
             effect_time: None,
+            effects_started: 0,
             next_turn_takes: None,
             turn_time: None,
         });
@@ -134,6 +138,7 @@ impl World {
         // The last digits name the machine, for those who read traces.
         let id = NodeId(self.rng.u64(..) << 8 | host as u64 & 0xff);
         let (disk, version) = (&self.machines[host].disk, 1 + u32::from(upgraded));
+        let rooms = if self.plan.changes_rooms { version } else { 1 };
         let identity = Identity {
             id,
             name: name(host),
@@ -149,15 +154,14 @@ impl World {
             max_actors: 1_000_000,
             game_version: if self.plan.keeps_version { 1 } else { version },
             build: BuildId(version.into()),
-            kinds: [(CHANGED_KIND.into(), version), ("match".into(), 1)].into(),
+            kinds: [(CHANGED_KIND.into(), rooms), ("match".into(), 1)].into(),
             cores: self.plan.config.workers,
             canary_millionths: self.machines[host].canary_millionths,
             takes_doors: !self.plan.config.doors.doors.is_empty(),
             terms: (&self.plan.config).into(),
         };
         let (real_time, history) = (self.plan.real_time, self.history.clone());
-        let replay_from_bytes = self.plan.replay_from_bytes;
-        let game = Arc::new(Witness { node: id, version, real_time, replay_from_bytes, history });
+        let game = Arc::new(Witness { node: id, version, rooms, real_time, history });
         let uptime = pick(&mut self.rng, &[0, 1000 * SECOND as i64]);
         let (config, now) = (self.plan.config.clone(), self.clocks(host, uptime));
         let inventory = disk.inventory();
@@ -196,8 +200,7 @@ impl World {
         }
         let Some(process) = machine.process.take() else { return Ok(()) };
         let was_saved = self.operator.saved.remove(&process.id);
-        self.operator.left_turns |= !process.upgraded && !was_saved;
-        self.operator.left_new_turns |= process.upgraded && !was_saved;
+        self.operator.has_killed |= !process.upgraded && !was_saved;
         self.operator.left_new_states |= process.upgraded && !(was_saved && machine.retired);
         machine.paused_until = 0;
         self.operator.restarted |= !machine.retired;
@@ -369,9 +372,11 @@ impl World {
                 let delay = self.machines[host].effect_time.unwrap_or(delay);
                 let done = Event::EffectDone { actor, effect, result: work };
                 self.machines[host].effects.insert(effect, actor);
+                self.machines[host].effects_started += 1;
                 self.agenda.after(delay, Happening::EffectEnds(id, effect, done));
             }
-            // Half of them were between two tries, and so give no result.
+            // Half of them were between two tries, and so give no result. A story's all run on.
+            Action::DropEffects(_) if self.machines[host].effect_time.is_some() => {}
             Action::DropEffects(range) => {
                 let goes_on =
                     |it: &EffectId, actor| it.0.is_multiple_of(2) || !range.contains(actor);
@@ -389,6 +394,11 @@ impl World {
                 };
                 *self.totals.move_steps.entry(step).or_default() += 1;
                 self.last_mover = host;
+                if step == "opened" {
+                    // Until then the new owner may wait for an effect that the old one has dropped.
+                    let restart = self.now() + TIME_TO_FINISH.as_micros() as Micros;
+                    self.effects_restart_by = restart;
+                }
                 self.ambush(host, Some(peer))?;
             }
             Action::Restart { reason } => {
@@ -424,9 +434,8 @@ impl World {
             self.operator.last_abort = Some(why.clone());
         }
         match warning {
-            Warning::Halted { why: Halt::Broken(why), .. } if self.plan.may_fill_parking(why) => {}
-            Warning::Halted { why: Halt::Broken(why), .. }
-                if self.history().has_relapsed && why.starts_with("replaying") => {}
+            Warning::Halted { why: why @ Halt::TooManyParked, .. }
+                if self.plan.may_fill_parking(&why.to_string()) => {}
             Warning::Halted { actor, why } if why.is_wait() => {
                 self.hear_of_waiting_actor(host, actor, why)?;
             }
@@ -441,16 +450,8 @@ impl World {
             Warning::ClientsClosed { why, .. } if why.contains("deadline") => {
                 self.has_closed_clients |= !self.plan.is_gentle();
             }
-            // Nobody has seen the turns of a shared check, so this excuses no rewind.
-            Warning::TakenBack { actor, why }
-                if why.to_string().contains(SPOILED) && !self.plan.real_time.has(actor) =>
-            {
-                self.totals.count("shared checks that failed", 1);
-            }
             Warning::TakenBack { actor, why } => {
-                let is_spoiled = why.to_string().contains(SPOILED);
-                ensure!(is_spoiled || !is_deterministic(actor), Rewinds, "n{host}: {warning}");
-                self.totals.count("replays that were given up", 1);
+                ensure!(why.to_string().contains(SPOILED), Rewinds, "n{host}: {warning}");
                 self.history().excuses.note_warning(actor);
             }
             Warning::BackupFailed(BackupError::Data(BadIndex(_) | BadCopyToo(_))) => {

@@ -110,14 +110,13 @@ pub(crate) struct World {
     pub(crate) has_closed_clients: bool,
     /// When the last slow job or request to the store ends, which may be after the storm.
     pub(crate) lingers_until: Micros,
+    pub(crate) effects_restart_by: Micros,
     /// The machine on which a move or a recovery last took a step.
     pub(crate) last_mover: Host,
     /// An actor each of whose calls takes this long, whatever the plan says.
     pub(crate) slow_actor: Option<(decant_wire::Address, Micros)>,
     /// Whether only that actor's saves take so long.
     pub(crate) only_saves_are_slow: bool,
-    /// What each check of a replayed actor takes besides.
-    pub(crate) slow_checks: Option<Micros>,
     pub(crate) totals: Totals,
     pub(crate) trace: Trace,
     flows: Vec<Flow>,
@@ -134,7 +133,7 @@ pub(crate) struct World {
 
 impl World {
     pub(crate) fn new(plan: Plan, trace: Trace) -> Self {
-        let history = Arc::new(Mutex::new(History::new(plan.real_time)));
+        let history = Arc::new(Mutex::new(History::default()));
         Self {
             rng: Rng::with_seed(plan.seed),
             plan,
@@ -150,10 +149,10 @@ impl World {
             lasting: Vec::new(),
             has_closed_clients: false,
             lingers_until: 0,
+            effects_restart_by: 0,
             last_mover: 0,
             slow_actor: None,
             only_saves_are_slow: false,
-            slow_checks: None,
             totals: Totals::default(),
             trace,
             flows: Vec::new(),

@@ -1,21 +1,18 @@
 //! What an operator and a client are told of an actor that is halted or lost.
 
-use decant_wire::{Address, Code, Failure};
+use decant_wire::Address;
 
 use crate::api::actors::ActorName;
 use crate::api::errors::Halt;
 use crate::api::warning::Warning;
 use crate::ids::ActorId;
 use crate::mail::{Envelope, Mail, Outgoing};
-use crate::time::Instant;
 
 /// An actor that is halted, or whose image is lost.
 pub(crate) struct Stopped {
     /// If its image can't be read, the address is unknown until a message for the actor arrives.
     pub(crate) address: Option<Address>,
     pub(crate) why: Halt,
-    /// When this node found that out.
-    pub(crate) since: Instant,
 }
 
 impl Stopped {
@@ -31,33 +28,19 @@ impl Stopped {
     pub(crate) fn advise(&self, id: ActorId) -> String {
         let name = self.name(id);
         let advice = match self.why {
-            Halt::WaitsForBuild(version, _) => format!(
-                "start a node of that build with `canary_share = 0`, or run `decant actor accept-replay --version {version}`"
-            ),
-            Halt::WaitsForReader(_) => {
+            Halt::WaitsForReader(_) | Halt::WaitsForRelease(_) => {
                 "start a node of such a build, and it goes on by itself".into()
             }
-            Halt::Unreadable(_) | Halt::Broken(_) => {
+            Halt::Unreadable(_) | Halt::Broken(_) | Halt::TooManyParked => {
                 format!("see `decant actor show {name}`, and then resume, reset or delete it")
             }
         };
         format!("{}; {advice}", self.warning(id))
     }
 
-    /// Says why a resume that has accepted no replay was in vain.
-    pub(crate) fn refuse_resume(&self, id: ActorId) -> String {
-        let (warning, name) = (self.warning(id), self.name(id));
-        match self.why {
-            Halt::Broken(_) => format!(
-                "{warning}; if `decant actor show {name}` names a replay, `resume --accept` takes its state"
-            ),
-            _ => warning.to_string(),
-        }
-    }
-
     /// The refusal for a client that tries to join. A client that has already joined waits instead.
     pub(in crate::host) fn refusal(&self, envelope: &Envelope) -> Option<Outgoing> {
         let Mail::Join { actor, .. } = &envelope.mail else { return None };
-        envelope.refusal(0, Failure::new(Code::Halted, format!("{actor}: {}", self.why)))
+        envelope.refusal(0, self.why.refusal(actor))
     }
 }
