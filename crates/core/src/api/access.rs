@@ -73,6 +73,8 @@ impl AccessLimits {
 pub enum Refused {
     /// The node has all the connections that it can hold.
     NodeFull,
+    /// The node is too far behind to take a new login.
+    Overloaded,
     /// A connection that had not said hello made room for a newer one.
     Evicted,
     /// It did not say hello in time.
@@ -115,8 +117,9 @@ pub enum Refused {
 
 impl Refused {
     /// Every reason, with its label.
-    pub const LABELS: [(Self, &str); 20] = [
+    pub const LABELS: [(Self, &str); 21] = [
         (Self::NodeFull, "node_full"),
+        (Self::Overloaded, "overloaded"),
         (Self::Evicted, "evicted"),
         (Self::HelloLate, "hello_late"),
         (Self::HelloTooLarge, "hello_too_large"),

@@ -18,12 +18,21 @@ impl Gateway {
     pub(super) fn admit(
         &mut self,
         cx: &mut Context,
+        id: ConnectionId,
         new: &mut Connection,
         has_pass: bool,
     ) -> Result<(), Failure> {
         self.check_grant(cx, &new.grant)?;
         if new.grant.has_expired(cx.now.wall) && !has_pass {
             Self::put_on_trial(cx, new)?;
+        }
+        // Matches under way go on, so resumes, handovers and the game's own servers get in.
+        let is_new_login =
+            !has_pass && !new.grant.backend && (new.plain || new.epoch.connection <= 1);
+        if is_new_login && let Some(wait) = cx.overload.retry_after(cx.now.instant) {
+            send(cx, id, DoorFrame::Busy { millis: wait.as_millis() as u32 });
+            let reason = format!("this node is overloaded; try another door, or again in {wait:?}");
+            return Err(refusal(cx, Refused::Overloaded, Code::Unavailable, reason));
         }
         let subject = SubjectId::of(&new.grant.subject);
         let most = cx.config.access.of(new.grant.backend).connections;
