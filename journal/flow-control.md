@@ -39,6 +39,27 @@ These were reasoned about, and not built.
 - **Holding a `renew` in the library** until all earlier messages are sent. One stuck actor would then block all channels, and a join that waits for the token would wait for ever.
 - **A ledger of what each subject has retained.** Two accounts get round it, since a broadcast belongs to nobody.
 
+## What it changed
+
+These are single runs of a test build, on a machine that was overloaded by other work. They show outcomes, and no speed.
+
+| case | at b810d9e1 | now |
+| --- | --- | --- |
+| 4 s of silence at 5,000 broadcasts a second | all closed | none closed, and nothing lacks |
+| 30 s of the same | | none closed, and all caught up |
+| ten asks for 1 MB each | one or two lost | all answered |
+| `slow-owner.toml`: dials | 19,460 | 3,646 |
+| `slow-owner.toml`: the largest node | 600 MB | 754 MB |
+| `starved.toml`: the largest node | 447 MB | 772 MB |
+
+`starved.toml` missed its drain's deadline in both. The higher memory wasn't traced. The likely cause is that a window is never taken back, where the old ones narrowed to one message.
+
+## Wrong guesses
+
+- At first any channel that had nothing unacknowledged could use the whole pool of input. Ten accounts then kept it among their 160 connections. Now half is for players who have none.
+- At first the asks of a player who was away all ran, since its leave might be behind them. A tunnel could so make hundreds of answers at once. Now the leave passes them.
+- A restored actor has deliveries that were confirmed long ago. Counting those closed a client that was away through a move, so they are exempt until it attaches.
+
 ## What is left
 
 - A gateway still holds each delivery whole, so many slow downloads can hold up other large ones. Pieces from the actor would end that for the libraries only.
