@@ -46,6 +46,20 @@ Three first guesses were wrong. They were changed together, but each shows in a 
 | Keep a leaf's next siblings, and don't find each from the root | read all | 610 → 340 µs | 119 → 69 ms |
 | Pass over numbers and short texts by their marker | fold no patch | 6.3 → 2.9 ms | 570 → 400 ms |
 
+## A turn that changes many rows
+
+Each turn of the `finals` in `busy-rooms.toml` changes 328 neighbouring records of 4 MB, and its patch has 11 KB. With jemalloc it takes 63 µs: 30 to copy and change
+the leaves, 24 for the patch, and 9 to drop the old leaves. A target took longer to apply the patch than that, so it gained on such a room only slowly.
+These are medians of 30 rounds of 500 turns, under a load of about 70.
+
+| change | applying one patch, µs |
+| --- | ---: |
+| Two descents from the root for each key | 135 |
+| One search for all keys of a leaf | 95 |
+| Inlining the patch reader into the game's crate | 62 |
+
+Writing integers by hand, and inlining the patch writer, gained nothing. A buffer that has room for the patch gained 2 µs, and wasn't kept.
+
 ## What remains
 
 - A `String` is logged whole when it changes. A long text that grows belongs in a `List` or a `Blob`.

@@ -30,7 +30,7 @@ pub enum Item<'a> {
 }
 
 /// Takes the next item, unless the body ends first.
-#[inline]
+#[inline(always)]
 pub fn take<'a>(body: &mut &'a [u8]) -> Option<Item<'a>> {
     let whole = *body;
     let extension = |body: &mut &'a [u8], length: u32| {

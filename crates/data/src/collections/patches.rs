@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use super::blob::PAGE;
 use super::{Blob, List, Map, Set, Shared};
-use crate::impls::{diff_elements, diff_words, edit_map, edit_set, pair_by_key};
+use crate::impls::{diff_elements, diff_words, edit_set, pair_by_key};
 use crate::patch::{Edit, Element, Patch, Value, Writer, span};
 use crate::shape::{Builder, Format};
 use crate::{Data, Empty, Error, Key, Result};
@@ -46,7 +46,33 @@ impl<K: Key, V: Data> Data for Map<K, V> {
         self.0.follow(&new.0);
     }
 
-    edit_map!();
+    fn edit(&mut self, edit: Edit) -> Result {
+        let mut steps = edit.member_steps()?;
+        let mut next = steps.key::<K>()?;
+        while let Some(key) = next {
+            match self.0.search(&key).map(|(at, _)| at) {
+                // A patch's keys mostly come in order, so one search serves all those of a leaf.
+                Ok(at) if !steps.is_removal() => {
+                    next = Some(key);
+                    for (key, value) in self.0.rest_of_leaf_mut(at) {
+                        if next.as_ref() == Some(key) && !steps.is_removal() {
+                            steps.patch()?.ok_or_else(Error::wrong_base)?.apply(value)?;
+                            next = steps.key()?;
+                        }
+                    }
+                }
+                place => {
+                    match (place, steps.patch()?) {
+                        (Ok(at), None) => _ = self.0.remove(at),
+                        (Err(at), Some(Patch::Set(value))) => self.0.insert(at, key, value.read()?),
+                        _ => return Err(Error::wrong_base()),
+                    }
+                    next = steps.key()?;
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 fn parts<K, V>((key, value): &(K, V)) -> (&K, &V) {

@@ -29,22 +29,6 @@ pub(crate) fn pair_by_key<'a, K: Key, V: 'a>(
     olds.try_for_each(|(gone, old)| see(gone, None, Some(old)))
 }
 
-/// [`Data::edit`] for any map with keys `K`.
-macro_rules! edit_map {
-    () => {
-        fn edit(&mut self, edit: Edit) -> Result {
-            edit.members(|key, patch| match (key.read::<K>()?, patch) {
-                (key, None) => self.remove(&key).map(drop).ok_or_else(Error::wrong_base),
-                (key, Some(Patch::Set(value))) => value.read().map(|it| _ = self.insert(key, it)),
-                (key, Some(patch)) => {
-                    patch.apply(self.get_mut(&key).ok_or_else(Error::wrong_base)?)
-                }
-            })
-        }
-    };
-}
-pub(crate) use edit_map;
-
 /// [`Data::edit`] for any set of `K`.
 macro_rules! edit_set {
     () => {
@@ -66,7 +50,15 @@ macro_rules! map_methods {
             Format::Map(shape.of::<K>().into(), shape.of::<V>().into())
         }
 
-        edit_map!();
+        fn edit(&mut self, edit: Edit) -> Result {
+            edit.members(|key, patch| match (key.read::<K>()?, patch) {
+                (key, None) => self.remove(&key).map(drop).ok_or_else(Error::wrong_base),
+                (key, Some(Patch::Set(value))) => value.read().map(|it| _ = self.insert(key, it)),
+                (key, Some(patch)) => {
+                    patch.apply(self.get_mut(&key).ok_or_else(Error::wrong_base)?)
+                }
+            })
+        }
 
         fn follow(&mut self, new: &Self) {
             // While the keys haven't changed, a clone has them in the same order.

@@ -7,7 +7,7 @@ mod scalars;
 mod wrappers;
 
 pub(crate) use lists::{diff_elements, diff_words};
-pub(crate) use maps::{edit_map, edit_set, pair_by_key};
+pub(crate) use maps::{edit_set, pair_by_key};
 
 /// So many bytes of a string count as one element of a list, when a state is searched for large fields.
 const BYTES_IN_AN_ELEMENT: usize = 16;

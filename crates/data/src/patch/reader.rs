@@ -57,6 +57,9 @@ pub struct Edit<'r, 'a> {
     sort: Sort,
 }
 
+/// The steps of an [`Edit`] of members, for a reader that keeps its place in a map from one key to the next.
+pub(crate) struct MemberSteps<'r, 'a>(&'r mut Reader<'a>);
+
 /// An [`Edit`] that has been passed over, to be read later.
 pub(crate) struct Deferred<'a> {
     steps: &'a [u8],
@@ -97,6 +100,7 @@ impl<'a> Reader<'a> {
         if self.rest.is_empty() { Ok(()) } else { Err(malformed()) }
     }
 
+    #[inline(always)]
     fn patch(&mut self) -> Result<Patch<'_, 'a>> {
         let sort = match self.tag()? {
             SET => return self.value().map(Patch::Set),
@@ -110,10 +114,20 @@ impl<'a> Reader<'a> {
     }
 
     /// The patch of a member, unless that is removed.
+    #[inline(always)]
     fn member(&mut self) -> Result<Option<Patch<'_, 'a>>> {
         if self.eat(REMOVE) { Ok(None) } else { self.patch().map(Some) }
     }
 
+    /// Whether the edit has another step. If not, this leaves it.
+    #[inline]
+    fn has_step(&mut self) -> bool {
+        let has_ended = self.eat(END);
+        self.levels -= usize::from(has_ended);
+        !has_ended
+    }
+
+    #[inline(always)]
     fn tag(&mut self) -> Result<u8> {
         self.rest.split_off_first().copied().ok_or_else(cut_short)
     }
@@ -123,6 +137,7 @@ impl<'a> Reader<'a> {
         self.rest.strip_prefix(&[tag]).map(|rest| self.rest = rest).is_some()
     }
 
+    #[inline(always)]
     fn value(&mut self) -> Result<Value<'a>> {
         let bytes = item::take_value(&mut self.rest).ok_or_else(cut_short)?;
         Ok(Value { bytes, levels: self.levels })
@@ -151,6 +166,7 @@ impl<'a> Reader<'a> {
 
 impl<'r, 'a> Patch<'r, 'a> {
     /// Fails if it replaces the value, as none does for the fields of a variant.
+    #[inline]
     pub fn into_edit(self) -> Result<Edit<'r, 'a>> {
         match self {
             Self::Edit(edit) => Ok(edit),
@@ -159,6 +175,7 @@ impl<'r, 'a> Patch<'r, 'a> {
     }
 
     /// Applies it. After an error the value may be partly changed.
+    #[inline]
     pub fn apply<T: Data>(self, to: &mut T) -> Result {
         match self {
             Self::Set(value) => value.read().map(|value| *to = value),
@@ -188,6 +205,7 @@ impl<'a> Value<'a> {
     }
 
     /// Reads it as [`codec::load`] does, with its levels counted from the root.
+    #[inline]
     pub fn read<T: Data>(self) -> Result<T> {
         T::deserialize(&mut codec::Reader::new(self.bytes, self.levels, Unknown::Refuse))
     }
@@ -208,6 +226,25 @@ impl<'a> Iterator for Values<'a> {
 
 impl ExactSizeIterator for Values<'_> {}
 
+impl<'a> MemberSteps<'_, 'a> {
+    /// Each key must be followed by a call of [`patch`](Self::patch), and nothing may follow `None`.
+    #[inline]
+    pub(crate) fn key<K: Data>(&mut self) -> Result<Option<K>> {
+        self.0.has_step().then(|| self.0.value()?.read()).transpose()
+    }
+
+    #[inline]
+    pub(crate) fn is_removal(&self) -> bool {
+        self.0.rest.first() == Some(&REMOVE)
+    }
+
+    /// The patch of the last key's member, or `None` if that is removed.
+    #[inline]
+    pub(crate) fn patch(&mut self) -> Result<Option<Patch<'_, 'a>>> {
+        self.0.member()
+    }
+}
+
 impl<'a> Deferred<'a> {
     pub(crate) fn sort(&self) -> Sort {
         self.sort
@@ -219,7 +256,11 @@ impl<'a> Deferred<'a> {
     }
 }
 
-impl<'a> Edit<'_, 'a> {
+impl<'r, 'a> Edit<'r, 'a> {
+    pub(crate) fn member_steps(self) -> Result<MemberSteps<'r, 'a>> {
+        self.enter(Sort::Members).map(MemberSteps)
+    }
+
     pub(crate) fn defer(self) -> Result<Deferred<'a>> {
         let deferred =
             Deferred { steps: self.reader.rest, levels: self.reader.levels, sort: self.sort };
@@ -245,6 +286,7 @@ impl<'a> Edit<'_, 'a> {
     }
 
     /// The same for the struct `owner`: it shows each field's index in `names`.
+    #[inline]
     pub fn fields(
         self,
         owner: &str,
@@ -303,7 +345,17 @@ impl<'a> Edit<'_, 'a> {
         })
     }
 
+    #[inline]
     fn steps(self, sort: Sort, mut step: impl FnMut(&mut Reader<'a>) -> Result) -> Result {
+        let reader = self.enter(sort)?;
+        while reader.has_step() {
+            step(reader)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn enter(self, sort: Sort) -> Result<&'r mut Reader<'a>> {
         if self.sort != sort {
             return Err(self.mismatch());
         }
@@ -311,10 +363,6 @@ impl<'a> Edit<'_, 'a> {
             return Err(too_deep());
         }
         self.reader.levels += 1;
-        while !self.reader.eat(END) {
-            step(self.reader)?;
-        }
-        self.reader.levels -= 1;
-        Ok(())
+        Ok(self.reader)
     }
 }

@@ -141,11 +141,16 @@ impl<K, V> Tree<K, V> {
 }
 
 impl<K: Clone, V: Clone> Tree<K, V> {
-    pub(crate) fn get_mut(&mut self, mut at: usize) -> Option<(&K, &mut V)> {
-        let mut node = self.root.as_mut().filter(|_| at < self.len)?;
+    pub(crate) fn get_mut(&mut self, at: usize) -> Option<(&K, &mut V)> {
+        self.rest_of_leaf_mut(at).first_mut().map(|(key, value)| (&*key, value))
+    }
+
+    /// Row `at`, and those after it in its leaf. The caller must leave the keys as they are.
+    pub(crate) fn rest_of_leaf_mut(&mut self, mut at: usize) -> &mut [(K, V)] {
+        let Some(mut node) = self.root.as_mut().filter(|_| at < self.len) else { return &mut [] };
         loop {
             match Arc::make_mut(node) {
-                Node::Leaf(rows) => return rows.get_mut(at).map(|(key, value)| (&*key, value)),
+                Node::Leaf(rows) => return &mut rows[at..],
                 Node::Inner(children) => {
                     let index = descend(children, &mut at);
                     node = &mut children[index].node;
