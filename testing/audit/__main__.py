@@ -88,7 +88,7 @@ def parser():
     add("--rounds", type=int, default=1, help="how many times to draw")
     add("--nodes", type=int, default=6, help="at least 6")
     add("--idle-actors", type=int, default=12000, help="for each node")
-    add("--slow-ledgers", action="store_true", help="give some ledgers slow turns or slow saves, so that moves export them")
+    add("--slow-ledgers", action="store_true", help="give some ledgers slow turns or slow saves, so that moves have to wait for them")
     add("--no-doors", action="store_true", help="hand clients over, though sockets could move")
     add("--programs", type=Path, default="target/release", help="the folder of audit-game and decant")
     add("--s3-server", type=Path, default="target/tools/bin/weed", help="SeaweedFS, which `make audit` installs")

@@ -77,7 +77,7 @@ class Stage:
         for node in self.cluster.names:
             if status := self.cluster.get(node, "/v1/status"):
                 self.counters[status["id"]] = status["counters"]
-        for counter in ("sleeps", "fetches", "compactions", "backfills", "exports", "early_sleeps"):
+        for counter in ("sleeps", "fetches", "compactions", "backfills", "early_sleeps"):
             checked[counter] = sum(counters[counter] for counters in self.counters.values())
 
     def identities(self):
