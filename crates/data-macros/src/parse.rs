@@ -130,6 +130,7 @@ impl Reader {
                     let outcome = attribute.parse_nested_meta(|option| read(self, option));
                     self.errors.extend(outcome.err());
                 }
+                "cfg" => self.refuse(attribute, "put `#[cfg]` on the whole type, above `#[data]`"),
                 "serde" => self.refuse(attribute, &instead_of_serde(attribute)),
                 _ => self.refuse(
                     attribute,

@@ -22,6 +22,7 @@ const CASES: &[(&str, &str)] = &[
     ("#[data] struct A { #[serde(default)] a: u8 }", "write `#[data(added)]`"),
     ("#[data] struct A { #[serde(alias = \"b\")] a: u8 }", "`#[data(name = "),
     ("#[data] struct A { #[cfg_attr(all(), serde(skip))] a: u8 }", "might change what is saved"),
+    ("#[data] struct A { #[cfg(test)] a: u8 }", "on the whole type"),
     ("#[data] struct A; impl Clone for A { fn clone(&self) -> A { A } }", "E0119"),
     ("#[data(key)] struct A; impl Ord for A { fn cmp(&self, _: &A) -> std::cmp::Ordering { todo!() } }", "E0119"),
     ("#[data] #[derive(PartialEq, Eq, Hash)] struct K; #[data] struct A(HashSet<K>);", "write `#[data(key)]`"),
