@@ -89,6 +89,11 @@ fn known_issue_a_simulated_ping_does_not_wait_behind_a_message_that_found_no_roo
 }
 
 #[test]
+fn known_issue_a_cluster_is_founded_though_its_first_node_has_lost_the_directory() {
+    may_show(61_002_078, "the players can't finish");
+}
+
+#[test]
 fn the_first_shard_survives_a_trim_during_the_founding() {
     keeps_every_promise(100, |seed| {
         let mut plan =

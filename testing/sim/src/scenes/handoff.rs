@@ -201,6 +201,25 @@ fn a_slow_turn_is_followed_before_the_fence() {
     });
 }
 
+/// The target needs far longer for that turn's patch than the pause may last.
+#[test]
+fn a_patch_that_is_slow_to_apply_is_followed_before_the_fence() {
+    tell_with(slow_game, |world| {
+        world.place(KEEPER, 1)?;
+        let seat = world.sit_at(1, KEEPER)?;
+        // A small state would be unloaded while it is idle.
+        world.ask(seat, Deed::Resize(70_000))?;
+        world.order(1, Command::Park(Phase::Prepared));
+        world.order_move(KEEPER, 2)?;
+        world.run_for(SECOND)?;
+        world.machines[2].turn_time = Some(5 * SLOW_CALL);
+        world.send_from(seat, Deed::Nothing)?;
+        world.run_for(SLOW_CALL / 2)?;
+        world.order(1, Command::Unpark);
+        expect_a_short_pause(world)
+    });
+}
+
 pub(super) fn quick_game(plan: &mut Plan) {
     plan.turn_time = Some(20);
 }
