@@ -198,6 +198,8 @@ fn fits(old: &Format, new: &Format, demand: Demand) -> bool {
         | (Char, Char)
         | (Char | String, String) => true,
         (Restricted(_, wider), Restricted(..)) => **wider == *new,
+        // After a rollback the old build would spell a text its own way, and so change or merge it.
+        (Restricted(..), String) if demand > Demand::Message => false,
         (Restricted(_, wider), _) => fits(wider, new, demand),
         // A number of 128 bits is written as bytes.
         (Unsigned(..128) | Signed(..128), Unsigned(128) | Signed(128))
