@@ -72,8 +72,9 @@ fn a_release_that_added_fields_rolls_back_and_only_the_actor_that_used_an_inner_
         let join = || stage.player("cat", &Knight::at("enchanted"));
         for told in [enchanted.ask(Strike).err(), join().err()] {
             let told = told.map(|it| format!("{it:#}")).unwrap_or_default();
-            ensure!(told.contains("closed: Halted") && told.contains("`charms`"), "{told:?}");
+            ensure!(told.contains("closed: Halted") && told.contains("newer release"), "{told:?}");
         }
+        wait_for_problem(&stage, "`charms`")?;
         wait_for_problem(&stage, "knight/enchanted")?;
         visit_sleepers(&stage, |_, line| check!(line.ask(Strike)? == 1, "it had struck"))?;
         stage.kill("n2")?;

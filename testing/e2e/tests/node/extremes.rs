@@ -67,7 +67,7 @@ fn halt(cluster: &Cluster, actor: &str) {
     player.ask("fail_to_load").unwrap();
     assert_eq!(player.call(&UNLOAD).unwrap_err().code, Code::Panicked);
     let why = player.ask("read").unwrap_err();
-    assert!(why.code == Code::Halted && why.reason.contains("as requested"), "{why}");
+    assert!(why.code == Code::Halted && !why.reason.contains("as requested"), "{why}");
     let problems = cluster.problems().unwrap();
     assert!(problems.iter().any(|text| text.contains(actor)), "{problems:?}");
     assert_eq!(restarts(cluster), 0);
@@ -92,7 +92,7 @@ fn a_halted_actor_refuses_a_new_join_and_leaves_a_repeated_one_in_doubt() {
     let mut ann = RawClient::resumable(&cluster, "ann", 2).unwrap();
     ann.repeat_join(&actor);
     let why = ann.failure();
-    assert!(why.code == Code::Expired && why.reason.contains("as requested"), "{why}");
+    assert!(why.code == Code::Expired && why.reason.contains("it is halted"), "{why}");
     let mut bob = RawClient::resumable(&cluster, "bob", 2).unwrap();
     assert_eq!(bob.join(&actor).unwrap_err().code, Code::Halted);
 }
