@@ -324,6 +324,7 @@ fn config() -> Config {
         commit_interval: Duration::ZERO,
         rebalance: false,
         self_emptying: false,
+        shows_panics: true,
         ..Config::default()
     };
     for limits in [&mut config.access.player, &mut config.access.backend] {

@@ -251,6 +251,9 @@ impl Actor<'_> {
         turn: &mut Turn<'_>,
     ) -> Result<Option<Bytes>, Failure> {
         let (input, mut deed) = read(call);
+        if let Call::Answer { answer: Err(why), .. } | Call::Undelivered { why, .. } = call {
+            self.witness.history().last_failure.clone_from(&why.reason);
+        }
         if matches!(input, Input::Join { .. }) {
             deed = self.witness.history().deed_of_joins.clone().unwrap_or(deed);
         }

@@ -57,6 +57,15 @@ impl RuntimeState {
         would_stay && self.parking.stranded_bytes() >= setup.tuning.credit.stranded_bytes
     }
 
+    /// Whether its sender hears of it if the input's handler panics.
+    pub(super) fn tells_its_sender(&self, input: &Input) -> bool {
+        match input {
+            Input::Letter(letter) => letter.content.can_go_back(),
+            Input::Retry(id) => self.parking.get(*id).is_some_and(|it| it.input.can_go_back()),
+            _ => matches!(input, Input::Send { .. } | Input::Join { .. }),
+        }
+    }
+
     /// Applies a turn that has failed.
     pub(super) fn fail(&mut self, input: Input, why: Failure, sink: &mut Sink) {
         let (unrun, instigator) = (self.unrun(&input), self.instigator_of(&input));

@@ -20,7 +20,6 @@ use crate::api::actors::{ParkedAction, ParkedOrder};
 use crate::api::errors::Halt;
 use crate::api::game::{Call, Client, Output, Turn, check_size};
 use crate::api::tuning::credit::{DELIVERIES_PER_VISIT, PRICE_OF_OPENING};
-use crate::api::work::Caller;
 use crate::encoding::encode_into;
 use crate::ids::{Generation, ParkedId};
 use crate::mail::Outgoing;
@@ -191,8 +190,9 @@ impl Actor {
             outputs: Vec::new(),
         };
         // A panic's words may quote any part of the state, so they are only for the node's log.
-        let tells_a_player = matches!(input, Input::Send { .. } | Input::Join { .. })
-            && matches!(caller, Caller::Player(_));
+        // An actor that has written for a player may well pass its failure on.
+        let tells_a_player =
+            !setup.shows_panics && caller.player().is_some() && runtime.tells_its_sender(&input);
         let hide_panic = |why: Failure, words: &str| match why.code {
             Code::Panicked if tells_a_player => Failure::new(Code::Panicked, words),
             _ => why,

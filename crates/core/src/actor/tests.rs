@@ -144,6 +144,7 @@ impl Node {
             game: Arc::new(game.clone()),
             node: "n1".into(),
             key: AddressKey(1),
+            shows_panics: false,
             tuning: Config::default().tuning,
             retention_bytes: Default::default(),
             sessions_per_player: Default::default(),

@@ -191,6 +191,8 @@ pub struct Config {
     /// wasn't measured. It is off by default because no deadline ends a parked move, so its players
     /// may wait for ever. Turn it on only in a cluster for tests. See `journal/lab.md`.
     pub hold_points: bool,
+    /// Whether players hear the words of a panic. Only the test kit turns it on, since they may quote a state.
+    pub shows_panics: bool,
     /// The cluster's doors.
     pub doors: DoorPool,
     /// The public address that those doors are behind, if they are.
@@ -284,6 +286,7 @@ impl Default for Config {
             rebalance: true,
             self_emptying: true,
             hold_points: false,
+            shows_panics: false,
             doors: DoorPool::default(),
             front: None,
             access: AccessLimits::default(),

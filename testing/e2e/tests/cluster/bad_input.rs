@@ -28,7 +28,7 @@ fn a_panic_fails_one_message_and_its_sender_is_told() -> Result<()> {
     let before = line.ask(Order::Count)?;
 
     let why = line.refusal(Order::Panic)?;
-    assert!(why.code == Code::Panicked && why.reason.contains("as ordered"), "{why}");
+    assert!(why.code == Code::Panicked && why.reason == "the handler panicked", "{why}");
     let neighbour = stage.player("bob", &Puppet::at("neighbour"))?;
     neighbour.ask(Order::Tell(puppet.clone(), Order::Panic.into()))?;
     neighbour.ask(Order::Ask(puppet.clone(), Order::Panic.into()))?;

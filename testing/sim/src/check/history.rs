@@ -150,6 +150,8 @@ pub(crate) struct History {
     pub(crate) retried: BTreeSet<Address>,
     /// The actors that have used what only the newer game can read, under an unchanged version.
     pub(crate) outgrown: BTreeSet<Address>,
+    /// Why the last ask or tell of an actor has failed, as that actor was told.
+    pub(crate) last_failure: String,
     /// What the operator found parked in the end.
     pub(crate) parked: Leftovers,
     /// How often the runtime has loaded a state, undone a turn, and had a loaded state follow a patch.

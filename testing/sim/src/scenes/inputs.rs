@@ -482,3 +482,21 @@ fn a_write_that_lands_late_does_not_bring_a_lifted_quarantine_back() {
         Ok(())
     });
 }
+
+/// A game will often pass such a failure on to the player, and a panic may quote its actor's state.
+#[test]
+fn an_actor_that_writes_for_a_player_hears_no_more_of_a_panic_than_the_player_would() {
+    for write in [Deed::Ask, Deed::Tell] {
+        tell_with(
+            |_| {},
+            |world| {
+                let seat = world.sit(SAVED)?;
+                world.ask(seat, write(KEEPER, Deed::Panic.into()))?;
+                world.run_for(SECOND)?;
+                let heard = world.history().last_failure.clone();
+                ensure!(heard == "the handler panicked", Contained, "it heard {heard:?}");
+                Ok(())
+            },
+        );
+    }
+}
