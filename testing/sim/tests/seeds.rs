@@ -77,6 +77,11 @@ fn known_issue_a_client_whose_socket_waits_at_a_hold_point_is_not_taken_for_away
 }
 
 #[test]
+fn known_issue_a_cluster_is_founded_though_its_first_node_has_lost_the_directory() {
+    may_show(61_002_078, "the players can't finish");
+}
+
+#[test]
 fn the_first_shard_survives_a_trim_during_the_founding() {
     keeps_every_promise(100, |seed| {
         let mut plan =
