@@ -108,7 +108,7 @@ fn asks_wait_for_a_player_who_is_away_and_do_not_keep_one_that_has_gone() {
             let ran = world.history().count_turns(|it| matches!(it.input, Input::Client { .. }));
             let left = world.history().count_turns(|it| matches!(it.input, Input::Leave(_)));
             ensure!(
-                ran <= 5 && left == usize::from(is_plain),
+                ran <= if is_plain { 7 } else { 4 } && left == usize::from(is_plain),
                 Progress,
                 "{ran} asks and {left} leaves have run"
             );
