@@ -1,13 +1,15 @@
 //! Any serde value within a state or a message.
 
-use std::{any::type_name, fmt, iter, marker::PhantomData, ops::Deref, sync::Arc};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::{any::type_name, fmt, marker::PhantomData, ops::Deref, sync::Arc};
 
 use bytes::Bytes;
 use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::item::{self, Item};
 use crate::shape::{Builder, Format};
-use crate::{Data, Error, Result, codec, item};
+use crate::{Data, Error, Result, codec};
 
 /// A value of any serde type, such as a physics engine's world or a `serde_json::Value`.
 ///
@@ -17,7 +19,7 @@ use crate::{Data, Error, Result, codec, item};
 ///
 /// Each change writes and reads the whole value, and the log gets all of it. It may nest 128 levels deep. A
 /// cluster can't check a release that changes the type. A build only refuses to load a value of which it would
-/// write fewer parts.
+/// drop a part, such as a field that it lacks or has renamed.
 ///
 /// ```
 /// # use decant_data::Opaque;
@@ -87,12 +89,52 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
         }
     }
 
-    /// The bytes of the value, if they have fewer items than those that it was read from.
+    /// The bytes of the value, if they lack a part of those that it was read from.
     fn shrunk(&self) -> Result<Option<Vec<u8>>> {
-        let items = |mut bytes: &[u8]| iter::from_fn(|| item::take(&mut bytes).map(drop)).count();
         Ok(Some(codec::write_raw(&self.0.value)?)
-            .filter(|it| *it != self.0.bytes && items(it) < items(&self.0.bytes)))
+            .filter(|it| *it != self.0.bytes && !has_all_parts(it, &self.0.bytes)))
     }
+}
+
+/// Whether `new` has as many items as `old` in each place. A hashed collection may have changed their order.
+fn has_all_parts(new: &[u8], old: &[u8]) -> bool {
+    let mut new = places(new).into_iter();
+    places(old).into_iter().all(|old| new.any(|new| new == old))
+}
+
+/// For each item, a hash of the names that lead to it. They are sorted.
+fn places(mut bytes: &[u8]) -> Vec<u64> {
+    struct Container {
+        place: u64,
+        /// The place of the entry that is being read.
+        entry: u64,
+        items_left: u64,
+        is_map: bool,
+    }
+    let hasher = BuildHasherDefault::<DefaultHasher>::new();
+    let (mut places, mut open) = (Vec::new(), Vec::<Container>::new());
+    while let Some(item) = item::take(&mut bytes) {
+        while open.pop_if(|it| it.items_left == 0).is_some() {}
+        let place = open.last_mut().map_or(0, |outer| {
+            if outer.is_map && outer.items_left & 1 == 0 {
+                outer.entry = match item {
+                    Item::Text(name) => hasher.hash_one((outer.place, name)),
+                    _ => outer.place,
+                };
+            }
+            outer.items_left -= 1;
+            outer.entry
+        });
+        places.push(place);
+        let (items_left, is_map) = match item {
+            Item::List(count) => (count.into(), false),
+            Item::Map(count) => (2 * u64::from(count), true),
+            _ => continue,
+        };
+        open.push(Container { place, entry: place, items_left, is_map });
+    }
+    places.sort_unstable();
+    places
 }
 
 impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Data for Opaque<T> {
