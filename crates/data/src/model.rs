@@ -78,7 +78,7 @@ pub trait Data: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     message = "`{Self}` can't be a map's key or a set's element",
     label = "this is not a `Key`",
     note = "if the type is yours, write `#[data(key)]` above it",
-    note = "instead of a float use an integer, and instead of a hashed collection a sorted one"
+    note = "instead of a float use an integer, and instead of a set or a map a sorted `Vec`"
 )]
 pub trait Key: Data + Ord {
     /// It compiles only if all fields are keys.

@@ -27,6 +27,7 @@ const CASES: &[(&str, &str)] = &[
     ("#[data(key)] struct A; impl Ord for A { fn cmp(&self, _: &A) -> std::cmp::Ordering { todo!() } }", "E0119"),
     ("#[data] #[derive(PartialEq, Eq, Hash)] struct K; #[data] struct A(HashSet<K>);", "write `#[data(key)]`"),
     ("#[data(key)] struct A(std::path::PathBuf);", "can't be a map's key"),
+    ("#[data] struct A(Map<Set<u8>, u8>);", "instead of a set or a map a sorted `Vec`"),
     ("#[data(key)] struct A(f32);", "instead of a float use an integer"),
     ("#[data(key)] struct A { #[data(added)] a: u8 }", "every field of a key is always saved"),
     ("#[data] struct B; #[data] struct A { #[data(added)] a: B }", "make the field an `Option`"),

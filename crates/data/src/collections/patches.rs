@@ -222,8 +222,7 @@ impl<T: Data> Data for Shared<T> {
     }
 }
 
-impl<K: Key> Key for Set<K> {}
-
+// A `Set` is no key. Its bytes follow its elements' order, which a release can change without changing a shape.
 impl<T: Key> Key for List<T> {}
 
 impl<T: Key> Key for Shared<T> {}
