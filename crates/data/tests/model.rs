@@ -137,6 +137,12 @@ fn the_types_of_std_come_back() {
 }
 
 #[test]
+fn a_socket_address_keeps_all_but_its_flow_label() {
+    let address = |label| std::net::SocketAddrV6::new(1.into(), 5, label, 7);
+    assert_eq!(codec::load(&saved(&address(9))), Ok(address(0)));
+}
+
+#[test]
 fn all_short_lists_sets_and_maps_become_each_other() {
     let lists = (0..5).flat_map(|len| (0..3_u32.pow(len)).map(move |n| (len, n)));
     let lists: Vec<Vec<_>> =
