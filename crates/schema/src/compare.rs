@@ -169,7 +169,7 @@ impl<'a> Comparison<'a> {
     }
 }
 
-fn retired<'a>(shape: &'a Shape, format: &Format) -> &'a [String] {
+pub(crate) fn retired<'a>(shape: &'a Shape, format: &Format) -> &'a [String] {
     shape.definition(format).map_or(&[], |it| &it.retired)
 }
 
@@ -182,7 +182,7 @@ fn may_be_nil(format: &Format) -> bool {
 }
 
 /// A float that was widened has other bytes.
-fn is_same_value(old: Option<&[u8]>, new: Option<&[u8]>) -> bool {
+pub(crate) fn is_same_value(old: Option<&[u8]>, new: Option<&[u8]>) -> bool {
     let float = |bytes: Option<&[u8]>| codec::read(bytes?).ok().map(f64::to_bits);
     old == new || float(old).is_some_and(|old| Some(old) == float(new))
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::compare::{Demand, difference};
+use crate::versions::misread_field;
 use crate::{Part, Schema, Shape};
 
 /// Shapes that one build was the first to have.
@@ -41,6 +42,12 @@ pub enum Conflict {
          field is only retired, also write `Actor::migrate`"
     )]
     ChangedState { part: Part, since: u32, difference: String, free: u32 },
+    /// A state of another `VERSION` would be migrated without an error, and to other values.
+    #[error(
+        "{part} disagrees with its `Actor::VERSION` {other}: {difference}. A migration would change \
+         it unnoticed. Undo that, or give the field a new name"
+    )]
+    ChangedAcrossVersions { part: Part, other: u32, difference: String },
     /// An actor that has used what is new is sent to the nodes of a higher version.
     #[error(
         "{part} can hold more than in version {since} of the game. Raise the version in `Game::new` \
@@ -83,10 +90,13 @@ impl History {
         match &part {
             // Whoever reads a reply says so with an `Answer`, or is a client.
             Part::Reply { .. } => None,
-            Part::State { kind, .. } => {
+            Part::State { kind, version } => {
                 if let Some((since, difference)) = self.breach(&part, shape, Demand::State) {
                     let free = self.highest_version(kind).saturating_add(1);
                     return Some(Conflict::ChangedState { part, since, difference, free });
+                }
+                if let Some((other, difference)) = self.misreading(kind, *version, shape) {
+                    return Some(Conflict::ChangedAcrossVersions { part, other, difference });
                 }
                 let mut rivals =
                     of(&self.exact, &part).iter().rev().filter(|it| it.0 >= game_version);
@@ -114,6 +124,20 @@ impl History {
             }
             exact => exact.iter().rev().find_map(|it| against(it, true)),
         }
+    }
+
+    /// An actor may sleep through any number of releases, so every version of its kind counts.
+    fn misreading(&self, wanted: &str, own: u32, shape: &Shape) -> Option<(u32, String)> {
+        self.exact.iter().find_map(|(part, shapes)| match part {
+            Part::State { kind, version } if kind == wanted && *version != own => {
+                shapes.iter().find_map(|(_, other)| {
+                    let (earlier, later) =
+                        if *version < own { (other, shape) } else { (shape, other) };
+                    Some((*version, misread_field(earlier, later)?))
+                })
+            }
+            _ => None,
+        })
     }
 
     fn highest_version(&self, wanted: &str) -> u32 {

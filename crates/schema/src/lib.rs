@@ -6,6 +6,7 @@
 mod compare;
 mod history;
 mod schema;
+mod versions;
 
 pub use decant_data::shape::{Definition, Field, Format, Shape, Variant};
 pub use history::{Conflict, History, Record};

@@ -1,0 +1,84 @@
+//! What a state must keep even when its `VERSION` rises.
+
+#![allow(dead_code, reason = "only the shapes of these types are used")]
+
+use decant_data::{Data, List, Map, data};
+use decant_schema::{History, Part, Record, Schema, Shape};
+
+macro_rules! types {
+    ($($item:item)*) => {$(
+        #[data]
+        $item
+    )*};
+}
+
+const FULL: Option<u32> = Some(100);
+
+types! {
+    struct Hale { #[data(added = 100)] health: u32 }
+    struct Frail { #[data(added = 50)] health: u32 }
+    struct Wide { #[data(added = 100)] health: u64 }
+    struct Huge { #[data(added = 100)] health: i128 }
+    struct Needed { health: u32 }
+    struct Full { #[data(added = FULL)] health: Option<u32> }
+    struct Unset { #[data(added)] health: Option<u32> }
+    struct Maybe { health: Option<u32> }
+    #[data(retired = "health")] struct Retired {}
+    struct Bare {}
+    struct Party<Id, T> { id: Id, heroes: T }
+    enum Tree<T> { Fork(Vec<Tree<T>>), Leaf(T) }
+}
+
+fn state<T: Data>(version: u32) -> (Part, Shape) {
+    (Part::State { kind: "hero".into(), version }, Shape::of::<T>())
+}
+
+fn refusal(admitted: &[(Part, Shape)], (part, shape): (Part, Shape)) -> String {
+    let (mut history, mut schema) = (History::default(), Schema::default());
+    history.push(Record { game_version: 1, exact: true, parts: admitted.into() });
+    schema.insert(part, shape);
+    history.conflicts(&schema, 9).iter().map(ToString::to_string).collect()
+}
+
+fn raised<Old: Data, New: Data>() -> String {
+    refusal(&[state::<Old>(1)], state::<New>(2))
+}
+
+#[test]
+fn an_added_field_keeps_its_value_in_every_version() {
+    for (said, field) in [
+        (raised::<Hale, Frail>(), "health"),
+        (raised::<Hale, Unset>(), "health"),
+        (raised::<Full, Maybe>(), "health"),
+        (raised::<Tree<Hale>, Tree<Option<Frail>>>(), "Leaf.health"),
+        (raised::<Map<u8, Option<Hale>>, Map<u128, Frail>>(), "[].health"),
+        (raised::<Party<u64, [Hale; 2]>, Party<u8, List<Frail>>>(), "heroes[].health"),
+        (refusal(&[state::<Hale>(1), state::<Needed>(2)], state::<Frail>(3)), "health"),
+        (refusal(&[state::<Frail>(2)], state::<Hale>(1)), "health"),
+    ] {
+        assert!(said.contains(&format!("`{field}` has another `#[data(added)]`")), "{said:?}");
+    }
+}
+
+#[test]
+fn no_later_version_uses_a_retired_name() {
+    let admitted = [state::<Needed>(1), state::<Retired>(2), state::<Bare>(3)];
+    assert!(refusal(&admitted, state::<Hale>(4)).contains("`health` was retired for good"));
+}
+
+#[test]
+fn a_new_version_may_change_whatever_cannot_be_misread() {
+    for said in [
+        raised::<Hale, Wide>(),
+        raised::<Hale, Huge>(),
+        raised::<Hale, Full>(),
+        raised::<Hale, Needed>(),
+        raised::<Needed, Frail>(),
+        raised::<Unset, Maybe>(),
+        raised::<Hale, Retired>(),
+        raised::<Tree<Hale>, Tree<String>>(),
+        refusal(&[state::<Retired>(2)], state::<Hale>(1)),
+    ] {
+        assert_eq!(said, "");
+    }
+}
