@@ -67,7 +67,7 @@ impl<'a> Comparison<'a> {
             (Struct(old), Tuple(new)) if new.is_empty() && demand < Demand::Key => {
                 self.fields(old, &[], retired, demand)
             }
-            (Enum(old), Enum(new)) => self.variants(old, new, demand),
+            (Enum(old), Enum(new)) => self.variants(old, new, retired, demand),
             (Option(old), Option(new)) => self.compare(old, new, demand),
             (List(old), List(new)) => self.within("[]", old, new, demand),
             (Set(old), Set(new)) => self.within("[key]", old, new, Demand::Key),
@@ -94,9 +94,13 @@ impl<'a> Comparison<'a> {
     }
 
     fn within(&mut self, step: &str, old: &'a Format, new: &'a Format, demand: Demand) -> Verdict {
+        self.at(step, |it| it.compare(old, new, demand))
+    }
+
+    fn at(&mut self, step: &str, compare: impl FnOnce(&mut Self) -> Verdict) -> Verdict {
         let inner = self.place(step);
         let outer = std::mem::replace(&mut self.path, inner);
-        self.compare(old, new, demand)?;
+        compare(self)?;
         self.path = outer;
         Ok(())
     }
@@ -148,11 +152,21 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    fn variants(&mut self, old: &'a [Variant], new: &'a [Variant], demand: Demand) -> Verdict {
+    fn variants(
+        &mut self,
+        old: &'a [Variant],
+        new: &'a [Variant],
+        retired: [&[String]; 2],
+        demand: Demand,
+    ) -> Verdict {
         old.iter().try_for_each(|Variant { name, format }| {
             match (format, new.iter().find(|it| it.name == *name).map(|it| &it.format)) {
                 (_, None) => self.object("variant", name, "is gone"),
                 (None, Some(None)) => Ok(()),
+                // The enum lists the retired fields of its variants.
+                (Some(Format::Struct(old)), Some(Some(Format::Struct(new)))) => {
+                    self.at(name, |it| it.fields(old, new, retired, demand))
+                }
                 (Some(old), Some(Some(new))) => self.within(name, old, new, demand),
                 _ => self.object("variant", name, "has gained or lost its contents"),
             }
