@@ -79,7 +79,9 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
 
     /// It fails if the next update would lose a part, as it would a field that only another release has.
     fn load(bytes: Vec<u8>) -> Result<Self> {
-        let loaded = Self::from_bytes(bytes)?;
+        let loaded = Self::from_bytes(bytes).map_err(|why| {
+            Error::new(format!("an `Opaque<{}>` can't read its value: {why}", type_name::<T>()))
+        })?;
         match loaded.shrunk()? {
             Some(_) => Err(Error::new(format!(
                 "this build's `{}` would drop a part of its value",

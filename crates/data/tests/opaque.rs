@@ -50,3 +50,9 @@ fn a_value_may_gain_fields_and_be_written_in_another_order() {
     let rows = load::<HashMap<String, HashSet<u8>>>(rows.collect()).unwrap();
     assert_eq!((rows.len(), rows["49"].len()), (50, 49));
 }
+
+#[test]
+fn an_unreadable_value_names_its_type() {
+    let refusal = load::<Purse>(json!({ "coins": "many" })).unwrap_err().to_string();
+    assert!(refusal.contains("Purse>` can't read its value: invalid type"), "{refusal}");
+}
