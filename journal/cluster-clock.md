@@ -31,10 +31,12 @@ The clocks' own files went from 465 to 214 lines, without tests. A sleeper's row
 - *Tokens by the cluster's time.* Once such a mistake was put right, fresh tokens would be denied for half a day.
 - *A clock for each actor as well.* It would keep one actor's late time from the rest, but it is a second mechanism, and letters could then arrive hours before they were sent.
 
-**The price.** If three of five neighbours are ahead together, the whole cluster follows, and it takes sixteen times as long to come back. Nothing sets it back.
+**The price.** If most machines' clocks are ahead together, or three neighbours' drift ahead slowly, the whole cluster follows, and it takes sixteen times as long to come back. Nothing sets it back.
 
 **What failed.** The first version trusted a majority only once the node's view showed a founded cluster. A founder that lost the directory just then never ran a turn.
 It also kept the time only with actors. After a stop of all nodes with the clocks set back, a timer then waited for all of its actor's idle time again.
+And it let any three of five neighbours take a step of any size. Four machines that joined eight with clocks an hour ahead fired every timer of the cluster. Now a step of over
+a second takes most of all members, whom the node then pings every 300 ms. So after a stop of all nodes, turns start only once most of those that count as alive have answered.
 
 **Tests.** `sim/src/scenes/clocks.rs`, of whose stories nine fail at b810d9e1, and the unit tests of `core/src/cluster/clock.rs`. The stories that demanded true time through a jump of all
 clocks now demand the cluster's time, within the same bounds. Three that were only about anchors are gone. A third of the simulator's random jumps now hit all machines.

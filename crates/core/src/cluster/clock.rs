@@ -7,11 +7,15 @@
 //!   since they come from outside, so it goes back when the machines' clocks do.
 //! - The *cluster's time* is the wall time, unless some node or actor has seen a later one. It then runs
 //!   on from that, a little slowly, until the wall time has caught up. So it never goes back.
+//!
+//! A step ahead thus reaches every node for good. So a large one takes most clocks of the whole cluster,
+//! and a node whose neighbours alone call for it asks all members.
 
 use std::collections::BTreeMap;
 
 use crate::api::tuning::liveness::{
-    CLOCK_TOLERANCE, CLOCKS_COMPARED, READING_COUNTS_FOR, SLEW, TICK, WAIT_AFTER_A_JUMP,
+    CLOCK_TOLERANCE, CLOCKS_COMPARED, LARGE_STEP, PING_INTERVAL, READING_COUNTS_FOR, SLEW, TICK,
+    WAIT_AFTER_A_JUMP,
 };
 use crate::ids::NodeId;
 use crate::time::{Instant, Now, WallTime};
@@ -32,10 +36,16 @@ pub(crate) struct Clock {
     jumped_at: Instant,
     needs_pongs: bool,
     readings: BTreeMap<NodeId, Reading>,
-    /// How many readings it should have. That is unknown until it has read the directory.
-    neighbours: Option<usize>,
-    /// Bounds on the median of its own clock and the readings, if those are of a majority.
+    /// How many other members live. That is unknown until it has read the directory.
+    others: Option<usize>,
+    /// Bounds on the median of its own clock and the readings, if those are of most neighbours.
     median: Option<Median>,
+    /// The same if they are of most members.
+    median_of_all: Option<Median>,
+    /// Whether its neighbours call for a large step that most members have yet to confirm.
+    doubts_a_step: bool,
+    /// When it may next ask all members.
+    next_poll: Instant,
     /// How many microseconds the wall time is ahead of the monotonic clock.
     wall_lead: i128,
     /// The cluster's time, once it is known.
@@ -61,8 +71,11 @@ impl Clock {
             jumped_at: now.instant,
             needs_pongs: false,
             readings: BTreeMap::new(),
-            neighbours: None,
+            others: None,
             median: None,
+            median_of_all: None,
+            doubts_a_step: false,
+            next_poll: now.instant,
             wall_lead: lead(now.wall, now.instant),
             time: None,
             witnessed: None,
@@ -90,12 +103,22 @@ impl Clock {
     }
 
     fn awaits_pongs(&self) -> bool {
-        !self.has_majority() && self.own.instant < self.jumped_at + WAIT_AFTER_A_JUMP
+        (!self.has_majority() || self.doubts_a_step)
+            && self.own.instant < self.jumped_at + WAIT_AFTER_A_JUMP
     }
 
     /// Whether its neighbours must be pinged at once.
     pub(crate) fn take_need_for_pongs(&mut self) -> bool {
         std::mem::take(&mut self.needs_pongs)
+    }
+
+    /// Whether all members must be pinged at once.
+    pub(crate) fn take_need_for_a_poll(&mut self) -> bool {
+        let is_due = self.doubts_a_step && self.next_poll <= self.own.instant;
+        if is_due {
+            self.next_poll = self.own.instant + PING_INTERVAL;
+        }
+        is_due
     }
 
     /// What a pong says: this machine's wall clock, and the cluster's time.
@@ -117,16 +140,22 @@ impl Clock {
             self.readings.clear();
             self.find_median();
         }
+        let expected = self.time.map(|time| time + passed).max(self.witnessed);
         self.time = self.time.map(|time| time + (passed - passed / SLEW));
-        if let Some(Median { least, half, most }) = self.median {
-            let overruled_by = |upper: Option<Reading>| match upper {
+        self.doubts_a_step = false;
+        if let Some(median) = self.median {
+            let overruled_by = |least: i128, upper: Option<Reading>| match upper {
                 Some(upper) if own > upper.most + tolerance => upper.least,
                 _ if own + tolerance < least => least,
                 _ => own,
             };
-            self.wall_lead = overruled_by(most);
+            self.wall_lead = overruled_by(median.least, median.most);
             // A step ahead can't be taken back, so a tie goes to the earlier clocks.
-            self.time = self.time.max(Some(at(instant, overruled_by(half))));
+            let time_by = |it: Median| at(instant, overruled_by(it.least, it.half));
+            let (proposed, confirmed) = (time_by(median), self.median_of_all.map(time_by));
+            self.doubts_a_step =
+                expected.max(confirmed).is_none_or(|it| proposed > it + LARGE_STEP);
+            self.time = self.time.max(if self.doubts_a_step { confirmed } else { Some(proposed) });
         } else if !self.awaits_pongs() {
             self.wall_lead = own;
         }
@@ -176,9 +205,9 @@ impl Clock {
         self.find_median();
     }
 
-    /// Notes how many neighbours this node has, and which nodes have `died`.
-    pub(crate) fn follow_members(&mut self, neighbours: usize, died: &[NodeId]) {
-        self.neighbours = Some(neighbours);
+    /// Notes how many other members live, and which nodes have `died`.
+    pub(crate) fn follow_members(&mut self, others: usize, died: &[NodeId]) {
+        self.others = Some(others);
         self.readings.retain(|peer, _| !died.contains(peer));
         self.find_median();
         self.needs_pongs |= !self.has_majority();
@@ -192,15 +221,17 @@ impl Clock {
         };
         let (least, most) = (sorted(|it| it.least), sorted(|it| it.most));
         let count = least.len();
-        self.median = self.neighbours.and_then(|neighbours| {
-            let majority = neighbours.max(count).div_ceil(2) + 1;
+        let among = |peers: usize| {
+            let majority = peers.max(count).div_ceil(2) + 1;
             // So many clocks, this node's among them, may be behind a time that the majority has reached.
             let spare = (count + 1).checked_sub(majority)?;
             let heard = self.own.instant;
             let nth = |n: usize| Some(Reading { least: *least.get(n)?, most: most[n], heard });
             let least = spare.checked_sub(1).map_or(i128::MIN, |n| least[n]);
             Some(Median { least, half: nth(spare), most: nth(count.div_ceil(2)) })
-        });
+        };
+        self.median = self.others.and_then(|others| among(others.min(CLOCKS_COMPARED)));
+        self.median_of_all = self.others.and_then(among);
     }
 }
 

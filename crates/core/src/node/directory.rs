@@ -2,7 +2,6 @@
 
 use super::Node;
 use crate::api::directory::DirectoryEvent;
-use crate::api::tuning::liveness::CLOCKS_COMPARED;
 use crate::cluster::view::{Changes, Member};
 use crate::context::Facts;
 use crate::driver::{Action, RestartReason};
@@ -34,8 +33,8 @@ impl Node {
             drains.follow(me.id, view, config, now.instant);
             let others = cx.view.ring_after(cx.me.id).filter(|it| !cx.view.is_dead(it.id()));
             // The first node to start again is alone, but can't commit until others have come.
-            let neighbours = others.take(CLOCKS_COMPARED).count().max(cx.config.replicas / 2);
-            cx.clock.follow_members(neighbours, &changes.died);
+            let others = others.count().max(cx.config.replicas / 2);
+            cx.clock.follow_members(others, &changes.died);
         }
         if changes.is_snapshot {
             cx.clock.witness(Collector::time_of_last_round(cx));

@@ -640,3 +640,40 @@ fn a_node_whose_clock_jumps_while_it_hears_nobody_takes_no_other_along() {
         })
     });
 }
+
+/// They are a third of the cluster, but most of some node's neighbours.
+#[test]
+fn no_timer_fires_early_because_new_machines_have_booted_with_clocks_that_are_ahead() {
+    tell_with(
+        |plan| plan.nodes = 8,
+        |world| {
+            expect_timer_on_time(world, |world| {
+                for _ in 0..4 {
+                    let host = world.add_machine();
+                    world.machines[host].wall_offset = 3600 * SECOND as i64;
+                    world.start(host);
+                }
+                world.run_for(2 * SECOND)?;
+                world.place(SAVED, 8)
+            })
+        },
+    );
+}
+
+#[test]
+fn a_timer_follows_a_jump_of_neighbouring_clocks_only_if_those_are_most_of_the_cluster() {
+    for (jumping, ms) in [(3, 20_000), (4, 20_000), (5, 20_000 + JUMP * 1000)] {
+        tell_with(
+            |plan| plan.nodes = 9,
+            |world| {
+                expect_timer_after_20_s(world, ms, |world| {
+                    world.run_for(SECOND)?;
+                    for host in world.ring_after(1).into_iter().take(jumping) {
+                        world.machines[host].wall_offset = i64::from(JUMP) * SECOND as i64;
+                    }
+                    Ok(())
+                })
+            },
+        );
+    }
+}

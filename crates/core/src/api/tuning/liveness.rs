@@ -37,6 +37,8 @@ pub(crate) const CLOCKS_COMPARED: usize = WATCHERS + 1;
 pub(crate) const CLOCK_TOLERANCE: Duration = ms(100);
 /// While the cluster's clock is ahead of the wall clocks, it runs slower by one part in this many.
 pub(crate) const SLEW: u32 = 16;
+/// The cluster's clock steps further ahead than this only with most of all members' clocks.
+pub(crate) const LARGE_STEP: Duration = ms(1000);
 /// The longest that turns wait for pongs after a jump of their node's own clocks.
 pub(crate) const WAIT_AFTER_A_JUMP: Duration = ms(1000);
 /// How long the wall clock of a peer counts that is no neighbour.
