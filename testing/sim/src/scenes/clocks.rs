@@ -677,3 +677,37 @@ fn a_timer_follows_a_jump_of_neighbouring_clocks_only_if_those_are_most_of_the_c
         );
     }
 }
+
+/// An idle actor has yet to be visited by its new owner, or has no owner yet.
+#[test]
+fn a_timer_follows_all_clocks_that_jump_just_after_a_move_a_death_or_a_recovery() {
+    for (crashes, ms) in [(false, 100), (true, 0), (true, 3000)] {
+        tell_with(
+            |plan| plan.config.sleep_after = Duration::from_secs(60),
+            |world| {
+                expect_timer_by_the_clocks(world, |world| {
+                    if crashes { world.crash(1, 60 * SECOND) } else { world.place(SAVED, 2) }?;
+                    world.run_for(ms * MILLISECOND)?;
+                    set_all_clocks_ahead(world);
+                    world.run_for(SECOND)
+                })
+            },
+        );
+    }
+}
+
+/// The nodes that stay off count as alive at first, and are the most.
+#[test]
+fn the_time_is_known_again_though_most_nodes_stay_off_after_a_stop_of_all() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.replicas) = (9, 1),
+        |world| {
+            expect_timer_on_time(world, |world| {
+                (0..9).try_for_each(|host| {
+                    world.crash(host, if host < 3 { SECOND } else { 60 * SECOND })
+                })?;
+                world.run_for(2 * SECOND)
+            })
+        },
+    );
+}
