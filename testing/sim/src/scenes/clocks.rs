@@ -640,3 +640,74 @@ fn a_node_whose_clock_jumps_while_it_hears_nobody_takes_no_other_along() {
         })
     });
 }
+
+/// They are a third of the cluster, but most of some node's neighbours.
+#[test]
+fn no_timer_fires_early_because_new_machines_have_booted_with_clocks_that_are_ahead() {
+    tell_with(
+        |plan| plan.nodes = 8,
+        |world| {
+            expect_timer_on_time(world, |world| {
+                for _ in 0..4 {
+                    let host = world.add_machine();
+                    world.machines[host].wall_offset = 3600 * SECOND as i64;
+                    world.start(host);
+                }
+                world.run_for(2 * SECOND)?;
+                world.place(SAVED, 8)
+            })
+        },
+    );
+}
+
+#[test]
+fn a_timer_follows_a_jump_of_neighbouring_clocks_only_if_those_are_most_of_the_cluster() {
+    for (jumping, ms) in [(3, 20_000), (4, 20_000), (5, 20_000 + JUMP * 1000)] {
+        tell_with(
+            |plan| plan.nodes = 9,
+            |world| {
+                expect_timer_after_20_s(world, ms, |world| {
+                    world.run_for(SECOND)?;
+                    for host in world.ring_after(1).into_iter().take(jumping) {
+                        world.machines[host].wall_offset = i64::from(JUMP) * SECOND as i64;
+                    }
+                    Ok(())
+                })
+            },
+        );
+    }
+}
+
+/// An idle actor has yet to be visited by its new owner, or has no owner yet.
+#[test]
+fn a_timer_follows_all_clocks_that_jump_just_after_a_move_a_death_or_a_recovery() {
+    for (crashes, ms) in [(false, 100), (true, 0), (true, 3000)] {
+        tell_with(
+            |plan| plan.config.sleep_after = Duration::from_secs(60),
+            |world| {
+                expect_timer_by_the_clocks(world, |world| {
+                    if crashes { world.crash(1, 60 * SECOND) } else { world.place(SAVED, 2) }?;
+                    world.run_for(ms * MILLISECOND)?;
+                    set_all_clocks_ahead(world);
+                    world.run_for(SECOND)
+                })
+            },
+        );
+    }
+}
+
+/// The nodes that stay off count as alive at first, and are the most.
+#[test]
+fn the_time_is_known_again_though_most_nodes_stay_off_after_a_stop_of_all() {
+    tell_with(
+        |plan| (plan.nodes, plan.config.replicas) = (9, 1),
+        |world| {
+            expect_timer_on_time(world, |world| {
+                (0..9).try_for_each(|host| {
+                    world.crash(host, if host < 3 { SECOND } else { 60 * SECOND })
+                })?;
+                world.run_for(2 * SECOND)
+            })
+        },
+    );
+}
