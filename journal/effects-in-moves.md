@@ -20,3 +20,6 @@ No player is paused.
 
 **A second cause.** A visit listed its unfinished effects before it ran its mail. So an effect whose result had travelled with the shard was started
 again by the very visit that finished it. Such a start is now dropped.
+
+**What we missed.** A result could reach the source just after the shard had gone, and was dropped like any stray mail. That had been harmless while the target always
+started the effect again. The audit found it as an effect of 100 ms that ran twice, 5 s apart. Mail that nobody would resend now follows the newer route.

@@ -40,7 +40,14 @@ impl Node {
             Traffic::ToActor(envelope) => {
                 let stray =
                     host.receive(cx, log, envelope).and_then(|it| self.handoffs.receive(it));
-                stray.iter().for_each(|envelope| cx.redirect(envelope));
+                let Some(stray) = stray else { return };
+                cx.redirect(&stray);
+                // Nobody would send this again. Each hop is by a newer route, so it can't go in circles.
+                let has_moved =
+                    cx.routes.get(stray.to).is_some_and(|it| it.generation > stray.generation);
+                if has_moved && !stray.mail.is_kept_by_its_sender() {
+                    cx.post(stray.to, stray.mail);
+                }
             }
             Traffic::ToGateway(dispatch) => self.gateway.handle_dispatch(cx, dispatch),
             Traffic::Probe(message) => {

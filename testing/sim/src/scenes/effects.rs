@@ -6,7 +6,7 @@ use super::stage::{SAVED, Seat, tell};
 use crate::agenda::{Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::Deed;
-use crate::world::World;
+use crate::world::{Slowness, World};
 
 /// Starts an effect that takes this long on n1, for a player who is connected to n0.
 fn start_effect(world: &mut World, takes: Micros) -> Result<Seat, Violation> {
@@ -66,5 +66,25 @@ fn an_effect_runs_again_if_its_node_dies_after_the_move() {
         world.power_off(1)?;
         world.longest_waits([seat], 7 * SECOND)?;
         expect_starts(world, 2)
+    });
+}
+
+/// With long passes, some effect ends in the very pass in which the source hands its shard over.
+#[test]
+fn a_result_that_just_misses_its_shard_follows_it() {
+    tell(|world| {
+        let seat = start_effect(world, SECOND / 5)?;
+        let (until, pass) = (world.now() + 2 * SECOND, SECOND / 50);
+        world.machines[1].slowness = Slowness { until, pass, ..Slowness::default() };
+        for number in 1..300 {
+            if number == 100 {
+                world.order_move(SAVED, 2)?;
+            }
+            world.machines[1].effect_time = Some(SECOND / 5 + number % 20 * SECOND / 1000);
+            world.send_from(seat, Deed::Effect)?;
+            world.run_for(SECOND / 200)?;
+        }
+        world.longest_waits([seat], 10 * SECOND)?;
+        expect_starts(world, 300)
     });
 }
