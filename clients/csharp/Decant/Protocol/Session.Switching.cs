@@ -58,7 +58,7 @@ namespace Decant.Protocol
             if (frame is DoorFrame.Busy busy) dialer.AvoidDoor(now, busy.Millis);
             if (frame is DoorFrame.Welcome) tokens.NoteWelcome();
             if (error != null && error.Code == Code.Unavailable) tokens.NoteUnavailable();
-            if (frame is DoorFrame.Welcome welcome) HandleWelcome(now, link, welcome, answered: null);
+            if (frame is DoorFrame.Welcome welcome) HandleWelcome(now, link, welcome);
             else if (error != null && IsFinal(error.Code)) HandleRefusal(now, link, error);
             else HangUp(now, link);
         }
@@ -81,7 +81,10 @@ namespace Decant.Protocol
             if (frame is DoorFrame.Renewed renewed && tokens.NoteCaughtUp(catchingUp.Token))
                 Events.Enqueue(new SessionEvent.Noticed { Notice = renewed });
             if (frame is DoorFrame.Renewed || (frame is DoorFrame.RenewFailed refusal && IsFinal(refusal.Code)))
-                HandleWelcome(now, catchingUp.Link, catchingUp.Welcome, catchingUp.Token);
+            {
+                if (frame is DoorFrame.RenewFailed) tokens.NoteRefusedAtDial(catchingUp.Token);
+                HandleWelcome(now, catchingUp.Link, catchingUp.Welcome);
+            }
             else if (frame is DoorFrame.Moved moved) catchingUp.Welcome.Node = moved.Node;
             else if (!(frame is DoorFrame.Expiring || frame is DoorFrame.Behind)) HangUp(now, catchingUp.Link);
         }
@@ -90,10 +93,10 @@ namespace Decant.Protocol
         /// No message may run with older claims than one before it. So a connection that lacks the token in force is used
         /// only once it has answered that.
         /// </summary>
-        void HandleWelcome(double now, long link, DoorFrame.Welcome welcome, string answered)
+        void HandleWelcome(double now, long link, DoorFrame.Welcome welcome)
         {
             var token = tokens.LackingAtDial(NextCause == Cause.Handover);
-            if (token != null && token != answered)
+            if (token != null)
             {
                 frames.Add(new Addressed { Link = link, Frame = new ClientFrame.Renew { Token = token } });
                 catchingUp = new CatchingUp { Link = link, Welcome = welcome, Token = token };

@@ -39,6 +39,8 @@ namespace Decant.Protocol
         string newest, accepted, inHello;
         /// <summary>Whose rights the connection in use has, and whose the one that is being dialled.</summary>
         string ofCurrent, ofDial;
+        /// <summary>Those that the dialled connection has refused since its welcome.</summary>
+        readonly HashSet<string> refusedAtDial = new HashSet<string>();
         /// <summary>What the last request for a handover gave, and the token that it stands for.</summary>
         string pass, ofPass;
         /// <summary>Whether the next hello shows the accepted one, because a door couldn't check the newest.</summary>
@@ -84,10 +86,11 @@ namespace Decant.Protocol
         /// <summary>
         /// The token under which messages may have run, if the dialled connection has an older one. An old connection
         /// that still works may have accepted a renewal whose answer is yet to come.
+        /// A token that the dialled connection has refused leaves the one before it in force.
         /// </summary>
         public string LackingAtDial(bool stillWorks)
         {
-            var inForce = stillWorks && inRenewals.Count > 0 ? inRenewals.Last().Key : accepted;
+            var inForce = new[] { accepted }.Concat(Unanswered.Where(_ => stillWorks)).LastOrDefault(it => !refusedAtDial.Contains(it));
             return ofDial == inForce || ofDial == newest ? null : inForce;
         }
 
@@ -95,10 +98,12 @@ namespace Decant.Protocol
         public bool NoteCaughtUp(string token)
         {
             var isFirst = newest == token && accepted != token;
-            if (isFirst) accepted = token;
+            if (isFirst || Unanswered.Contains(token)) accepted = token;
             ofDial = token;
             return isFirst;
         }
+
+        public void NoteRefusedAtDial(string token) => refusedAtDial.Add(token);
 
         public void NoteRenewal(string token, Purpose purpose) => inRenewals.Enqueue(new KeyValuePair<string, Purpose>(token, purpose));
 
@@ -114,6 +119,7 @@ namespace Decant.Protocol
 
         public void NoteWelcome()
         {
+            refusedAtDial.Clear();
             fetchUntil = null;
             if (inHello == newest || accepted == null) accepted = inHello;
         }
@@ -165,6 +171,9 @@ namespace Decant.Protocol
             uncheckedToken = pass = null;
             return ofCurrent = ofDial;
         }
+
+        /// <summary>The tokens of the renewals without an answer, the oldest first, except replays of earlier ones.</summary>
+        IEnumerable<string> Unanswered => inRenewals.Where(it => it.Value != Purpose.Replay || it.Key == newest).Select(it => it.Key);
 
         /// <summary>Returns whether the next token is another.</summary>
         bool GiveUp(string token)

@@ -329,18 +329,19 @@ export class Session {
   ): void {
     if (frame.type === "renewed" && this.#tokens.noteCaughtUp(token)) this.events.push(frame);
     if (frame.type === "renewed" || (frame.type === "renew_failed" && isFinal(frame))) {
-      this.#handleWelcome(now, link, welcome, token);
+      if (frame.type === "renew_failed") this.#tokens.noteRefusedAtDial(token);
+      this.#handleWelcome(now, link, welcome);
     } else if (frame.type === "moved") welcome.node = frame.node;
     else if (frame.type !== "expiring" && frame.type !== "behind") this.#hangUp(now, link);
   }
 
   /**
    * No message may run with older claims than one before it. So a connection that lacks the token in
-   * force is used only once it has `answered` that.
+   * force is used only once it has answered that.
    */
-  #handleWelcome(now: number, link: number, frame: Welcome, answered?: string): void {
+  #handleWelcome(now: number, link: number, frame: Welcome): void {
     const token = this.#tokens.lackingAtDial(this.#cause() === "handover");
-    if (token !== undefined && token !== answered) {
+    if (token !== undefined) {
       this.#frames.push([link, { type: "renew", token }]);
       this.#catchingUp = { link, welcome: frame, token };
       return this.#dialer.expectAnswer(now);

@@ -29,6 +29,8 @@ export class Tokens {
   /** Whose rights the connection in use has, and whose the one that is being dialled. */
   #ofCurrent = "";
   #ofDial = "";
+  /** Those that the dialled connection has refused since its welcome. */
+  readonly #refusedAtDial = new Set<string>();
   /** What the last request for a handover gave, and the token that it stands for. */
   #pass: { pass: string; token: string } | undefined;
   #accepted: string | undefined;
@@ -77,18 +79,25 @@ export class Tokens {
   /**
    * The token under which messages may have run, if the dialled connection has an older one. An old
    * connection that still works may have accepted a renewal whose answer is yet to come.
+   * A token that the dialled connection has refused leaves the one before it in force.
    */
   lackingAtDial(stillWorks: boolean): string | undefined {
-    const inForce = (stillWorks ? this.#inRenewals.at(-1)?.token : undefined) ?? this.#accepted;
+    const inForce = [this.#accepted, ...(stillWorks ? this.#unanswered() : [])]
+      .filter((token) => token !== undefined && !this.#refusedAtDial.has(token))
+      .at(-1);
     return [inForce, this.#newest].includes(this.#ofDial) ? undefined : inForce;
   }
 
   /** The dialled connection has accepted this token. Returns whether it is the first to say so. */
   noteCaughtUp(token: string): boolean {
     const isFirst = this.#newest === token && this.#accepted !== token;
-    if (isFirst) this.#accepted = token;
+    if (isFirst || this.#unanswered().includes(token)) this.#accepted = token;
     this.#ofDial = token;
     return isFirst;
+  }
+
+  noteRefusedAtDial(token: string): void {
+    this.#refusedAtDial.add(token);
   }
 
   noteRenewal(token: string, purpose: Purpose): void {
@@ -112,6 +121,7 @@ export class Tokens {
   }
 
   noteWelcome(): void {
+    this.#refusedAtDial.clear();
     this.#fetchUntil = undefined;
     if (this.#inHello === this.#newest || this.#accepted === undefined) {
       this.#accepted = this.#inHello;
@@ -166,6 +176,13 @@ export class Tokens {
     this.#inRenewals = [];
     this.#unchecked = this.#pass = undefined;
     return (this.#ofCurrent = this.#ofDial);
+  }
+
+  /** The tokens of the renewals without an answer, the oldest first, except replays of earlier ones. */
+  #unanswered(): string[] {
+    return this.#inRenewals
+      .filter(({ token, purpose }) => purpose !== "replay" || token === this.#newest)
+      .map(({ token }) => token);
   }
 
   /** Returns whether the next token is another. */

@@ -51,7 +51,7 @@ impl Session {
             frame if self.spare.is_some() => self.handle_at_spare(now, link, frame),
             DoorFrame::Welcome { node, doors, window } => {
                 self.tokens.note_welcome();
-                self.handle_welcome(now, Welcomed { link, node, doors, window }, None);
+                self.handle_welcome(now, Welcomed { link, node, doors, window });
             }
             DoorFrame::Error { why } if is_final(&why) => self.handle_refusal(now, link, why),
             DoorFrame::Error { why } if why.code == Code::Unavailable => {
@@ -76,10 +76,11 @@ impl Session {
         match frame {
             DoorFrame::Renewed => {
                 self.events.extend(self.tokens.note_caught_up(&token).then_some(Event::Renewed));
-                return self.handle_welcome(now, welcomed, Some(&token));
+                return self.handle_welcome(now, welcomed);
             }
             DoorFrame::RenewFailed { why } if is_final(&why) => {
-                return self.handle_welcome(now, welcomed, Some(&token));
+                self.tokens.note_refused_at_dial(token);
+                return self.handle_welcome(now, welcomed);
             }
             DoorFrame::Moved { node } => welcomed.node = node,
             DoorFrame::Expiring { .. } | DoorFrame::Behind { .. } => {}
@@ -110,10 +111,10 @@ impl Session {
     }
 
     /// No message may run with older claims than one before it. So a connection that lacks the token in force
-    /// is used only once it has `answered` that.
-    fn handle_welcome(&mut self, now: Instant, welcomed: Welcomed, answered: Option<&String>) {
+    /// is used only once it has answered that.
+    fn handle_welcome(&mut self, now: Instant, welcomed: Welcomed) {
         let lacking = self.tokens.lacking_at_dial(self.cause() == Cause::Handover);
-        if let Some(token) = lacking.filter(|it| Some(it) != answered) {
+        if let Some(token) = lacking {
             self.frames.push_back((welcomed.link, ClientFrame::Renew { token: token.clone() }));
             self.catching_up = Some((welcomed, token));
             return self.dialer.expect_answer(now);

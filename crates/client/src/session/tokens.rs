@@ -56,6 +56,8 @@ pub(super) struct Tokens {
     /// Whose rights the connection in use has, and whose the one that is being dialled.
     of_current: String,
     of_dial: String,
+    /// Those that the dialled connection has refused since its welcome.
+    refused_at_dial: Vec<String>,
     /// What the last request for a handover gave, and the token that it stands for.
     pass: Option<(String, String)>,
     /// That of the last hello, unless that had a pass, and those of the renewals that have no answer yet.
@@ -106,16 +108,25 @@ impl Tokens {
 
     /// The token under which messages may have run, if the dialled connection has an older one.
     /// An old connection that `still_works` may have accepted a renewal whose answer is yet to come.
+    /// A token that the dialled connection has refused leaves the one before it in force.
     pub(super) fn lacking_at_dial(&self, still_works: bool) -> Option<String> {
-        let unanswered = self.in_renewals.back().filter(|_| still_works).map(|(token, _)| token);
-        let in_force = unanswered.or(self.accepted.as_ref());
+        let mut tokens = self.accepted.iter().chain(self.unanswered().filter(|_| still_works));
+        let in_force = tokens.rfind(|it| !self.refused_at_dial.contains(it));
         in_force.filter(|it| **it != self.of_dial && self.newest != self.of_dial).cloned()
     }
 
     /// The dialled connection has accepted this token. Returns whether it is the first to say so.
     pub(super) fn note_caught_up(&mut self, token: &str) -> bool {
         token.clone_into(&mut self.of_dial);
-        self.newest == token && self.accepted.replace(token.into()).as_deref() != Some(token)
+        let is_first = self.newest == token && self.accepted.as_deref() != Some(token);
+        if is_first || self.unanswered().any(|it| it == token) {
+            self.accepted = Some(token.into());
+        }
+        is_first
+    }
+
+    pub(super) fn note_refused_at_dial(&mut self, token: String) {
+        self.refused_at_dial.push(token);
     }
 
     pub(super) fn current_has_newest(&self) -> bool {
@@ -145,6 +156,7 @@ impl Tokens {
     }
 
     pub(super) fn note_welcome(&mut self) {
+        self.refused_at_dial.clear();
         self.fetch = Fetch::Unasked;
         let is_best = |token: &String| *token == self.newest || self.accepted.is_none();
         self.accepted = self.in_hello.clone().filter(is_best).or(self.accepted.take());
@@ -201,6 +213,14 @@ impl Tokens {
         self.in_renewals.clear();
         self.of_current = std::mem::take(&mut self.of_dial);
         self.of_current.clone()
+    }
+
+    /// The tokens of the renewals without an answer, the oldest first, except replays of earlier ones.
+    fn unanswered(&self) -> impl DoubleEndedIterator<Item = &String> {
+        self.in_renewals
+            .iter()
+            .filter(|(token, purpose)| *purpose != Purpose::Replay || *token == self.newest)
+            .map(|(token, _)| token)
     }
 
     /// Returns whether the next token is another.
