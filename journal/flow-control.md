@@ -57,7 +57,9 @@ These are single runs of a test build, on a machine that was overloaded by other
 ## Wrong guesses
 
 - At first any channel that had nothing unacknowledged could use the whole pool of input. Ten accounts then kept it among their 160 connections. Now half is for players who have none.
-- At first the asks of a player who was away all ran, since its leave might be behind them. A tunnel could so make hundreds of answers at once. Now the leave passes them.
+- At first the asks of a player who was away all ran, since its leave might be behind them. A tunnel could so make hundreds of answers at once. Now they wait at the gateway.
+- Asks first waited in the mailbox. Some 40 sessions that confirmed nothing then held their node's pool of mail for ever. So the actor drops them, and calls the gateway back.
+- Answers first counted against the node's room at once. Twelve readers who each asked one actor of a small node for 1 MB lost one. Now asks wait for that room too.
 - A restored actor has deliveries that were confirmed long ago. Counting those closed a client that was away through a move, so they are exempt until it attaches.
 
 ## What is left

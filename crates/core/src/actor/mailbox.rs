@@ -163,7 +163,7 @@ impl Mailbox {
         inputs.all.into_iter().rev().for_each(|input| self.put_back(input));
     }
 
-    fn drop_messages_of(&mut self, id: SessionId) {
+    pub(super) fn drop_messages_of(&mut self, id: SessionId) {
         self.resume_session(id);
         let all = std::mem::take(&mut self.from_clients).all.into_iter();
         self.from_clients
@@ -181,15 +181,9 @@ impl Mailbox {
             else {
                 return Some(input);
             };
-            let waits = |earlier: &&mut Inputs| match input {
-                Input::Away(_) | Input::Back(_) => earlier.all.iter().any(is_news),
-                // An ask may wait for a client that has gone for good. One that is there leaves only after it.
-                Input::Leave { .. } => {
-                    !matches!(earlier.all.front(), Some(Input::Send { ask: true, .. }))
-                }
-                _ => true,
-            };
-            match self.postponed.get_mut(&Origin::Session(session)).filter(waits) {
+            // News of a client's presence waits only behind other such news.
+            let earlier = self.postponed.get_mut(&Origin::Session(session));
+            match earlier.filter(|it| !is_news(&input) || it.all.iter().any(is_news)) {
                 Some(earlier) => earlier.push_back(input),
                 None => return Some(input),
             }
@@ -325,7 +319,8 @@ impl Actor {
         report: &mut Report,
     ) {
         if mail.received().is_some_and(|received| self.runtime.sessions.hear(id, received)) {
-            self.mailbox.resume_session(id);
+            let out = &mut report.outputs;
+            self.runtime.sessions.with(id, |it, feed| it.tell(feed, News::Reattach, out));
         }
         let (tuning, queue) = (&setup.tuning, &mut self.mailbox.from_clients);
         let sessions = &mut self.runtime.sessions;

@@ -4,7 +4,8 @@
 //! furthest behind are closed as too slow. Nothing else closes a channel with that code.
 //!
 //! Answers don't count towards `retention_bytes`, since their asks wait while a client is behind. Nor does
-//! what may have been confirmed before a move. Both do count towards the room that the actor's node has for it.
+//! what may have been confirmed before a move. The room that the actor's node has for it is another limit.
+//! Answers that fill it make all asks wait, and close only a client that has stopped confirming them.
 
 use decant_wire::{Code, Failure};
 
@@ -12,15 +13,25 @@ use super::run::Run;
 use super::sessions::Sessions;
 use super::turn::Input;
 use super::{Actor, Setup};
-use crate::api::tuning::actors::{BYTES_BETWEEN_LOOKS, DEFERRED_ASK_BYTES};
+use crate::api::tuning::actors::{BYTES_BETWEEN_LOOKS, DEFERRED_ASK_BYTES, TIME_TO_CONFIRM_MS};
 use crate::ids::SessionId;
 
 /// What the sessions retained when they were last measured, which takes a look at each of them.
 #[derive(Debug, Default)]
 pub(super) struct Retained {
     bytes: usize,
+    /// The answers among that.
+    pub(super) answer_bytes: usize,
     /// About how much has been added and freed since.
     pub(super) turnover: usize,
+}
+
+/// What shares are counted for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Limit {
+    Memory,
+    Room,
+    Retention,
 }
 
 /// What is retained for one session.
@@ -57,29 +68,38 @@ impl Sessions {
     /// Measures what is retained, and returns the leaves that bring it within the actor's limit and the node's `room`.
     fn too_slow(&mut self, setup: &Setup, room: usize) -> Vec<Input> {
         self.trim_feed();
-        let all = self.shares(setup, false);
+        let all = self.shares(setup, Limit::Memory);
         let feed = all.iter().map(|it| it.in_feed).max().unwrap_or(0);
         let bytes = feed + all.iter().map(|it| it.own).sum::<usize>();
-        self.retained = Retained { bytes, turnover: 0 };
+        let allowance = setup.tuning.credit.session_allowance_bytes;
+        let answers =
+            self.all.values_mut().map(|it| it.unread.answer_bytes().saturating_sub(allowance));
+        self.retained = Retained { bytes, answer_bytes: answers.sum(), turnover: 0 };
         if bytes <= setup.retention_bytes.min(room) {
             return Vec::new();
         }
-        let mut leaves = furthest_behind(self.shares(setup, true), setup.retention_bytes);
+        let mut leaves =
+            furthest_behind(self.shares(setup, Limit::Retention), setup.retention_bytes);
         if leaves.is_empty() {
-            leaves = furthest_behind(all, room);
+            // A node that has no room at all can't wait for anybody.
+            leaves = furthest_behind(
+                if room == 0 { all } else { self.shares(setup, Limit::Room) },
+                room,
+            );
         }
         leaves
     }
 
-    /// The shares of the sessions whose holders have had the time to attach. If it `exempts`, they are those
-    /// of `retention_bytes`.
-    fn shares(&mut self, setup: &Setup, exempts: bool) -> Vec<Share> {
+    /// The shares of the sessions whose holders have had the time to attach.
+    fn shares(&mut self, setup: &Setup, limit: Limit) -> Vec<Share> {
         let known = self.all.iter_mut().filter(|(_, it)| !it.awaits_holder());
         let allowance = setup.tuning.credit.session_allowance_bytes;
         let shares = known.map(|(&session, it)| {
             let mut own = it.unread.own_bytes() + it.deferred as usize * DEFERRED_ASK_BYTES;
             let mut in_feed = self.feed.bytes_from(it.unread.needs(&self.feed));
-            if exempts {
+            if limit == Limit::Room && it.stalled_ms <= TIME_TO_CONFIRM_MS {
+                own -= it.unread.answer_bytes();
+            } else if limit == Limit::Retention {
                 own = own.saturating_sub(
                     it.unread.answer_bytes() + it.doubted_bytes.saturating_sub(in_feed),
                 );

@@ -130,8 +130,9 @@ impl Actor {
             state.stop(Halt::TooManyParked);
             return None;
         }
-        if runtime.sessions.holds_back(&input) {
-            mailbox.postpone(input);
+        if let Some(session) = runtime.sessions.holds_back(&input, run.room_to_retain) {
+            // They wait at their gateway, since here they could hold the node's pool of mail for ever.
+            mailbox.drop_messages_of(session);
             return None;
         }
         let obstacle = runtime

@@ -149,13 +149,16 @@ impl Connection {
         }
         let (input, state) = (&mut self.input, self.channels.get_mut(&channel));
         let Some(state) = state.filter(|it| upto > it.last_seq.max(it.ack)) else { return Ok(()) };
+        // Otherwise a client could keep credit for ever, by wanting it again.
+        if matches!(state.upload, Upload::Granted { .. }) {
+            return Ok(());
+        }
         if input.wanting.is_empty() {
             input.waits_since = cx.now.instant;
         }
         if !input.wanting.contains(&channel) {
             input.wanting.push_back(channel);
         }
-        input.lapse(&mut state.upload, u64::MAX);
         state.upload = Upload::Wanted { upto, bytes };
         Ok(())
     }
@@ -292,7 +295,8 @@ impl Gateway {
     /// it finds it `quiet_for` no time.
     pub(super) fn judge_upload(&mut self, cx: &mut Context, id: ConnectionId, quiet_for: Duration) {
         if self.connections.get(&id).is_some_and(|it| it.input.is_stalled(cx))
-            && self.shared.credit.least_refused.is_some()
+            && (self.shared.credit.least_refused.is_some()
+                || self.shared.credit.holds_large_messages)
             && !quiet_for.is_zero()
         {
             let reason =

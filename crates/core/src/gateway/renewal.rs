@@ -109,13 +109,26 @@ impl Connection {
         watched: &mut Watchlist,
     ) {
         let old = std::mem::replace(&mut self.bearer, bearer_of(cx, &self.grant));
+        let size = |bearer: &Bearer| size_of::<Bearer>() + bearer.claims.len();
+        let older = self.channels.values().flat_map(|it| &it.older_bearers);
+        let mut kept: usize = older.map(|it| size(&it.bearer)).sum();
         for state in self.channels.values_mut() {
             let upto = match self.grant.covers(&state.address) {
                 true if old.mark == self.bearer.mark || state.awaits_token => continue,
                 true => state.last_made(),
                 false => u64::MAX,
             };
-            state.keep_bearer(OlderBearer { bearer: old.clone(), upto, had_expired });
+            let has_room = upto == u64::MAX || self.grant.backend || kept < OLDER_BEARER_BYTES;
+            if has_room
+                && upto > state.older_bearers.back().map_or(state.last_settled(), |it| it.upto)
+            {
+                kept += size(&old);
+                state.older_bearers.push_back(OlderBearer {
+                    bearer: old.clone(),
+                    upto,
+                    had_expired,
+                });
+            }
         }
         self.follow_bearers(cx, id, Vec::from_iter(self.channels.keys().copied()), watched);
     }
@@ -164,16 +177,6 @@ impl Connection {
 }
 
 impl ChannelState {
-    fn keep_bearer(&mut self, older: OlderBearer) {
-        let sizes =
-            self.older_bearers.iter().map(|it| size_of::<Bearer>() + it.bearer.claims.len());
-        let has_room = older.upto == u64::MAX || sizes.sum::<usize>() < OLDER_BEARER_BYTES;
-        let kept_upto = self.older_bearers.back().map_or(0, |it| it.upto);
-        if has_room && older.upto > kept_upto {
-            self.older_bearers.push_back(older);
-        }
-    }
-
     /// Whether all messages of an older bearer have run, or none can. An actor ignores the resume of an expired
     /// token that would change the session's claims.
     pub(super) fn has_outlived_its_bearer(&self) -> bool {

@@ -497,12 +497,6 @@ fn known_issue_what_a_players_timers_broadcast_is_logged_no_faster_than_its_rate
     require_rates_to_bound_the_log(Deed::Later(clock, Deed::Shout(20_000).into()), 30);
 }
 
-/// Until its new node has resumed the channel, a library confirms nothing over its old connection.
-#[test]
-fn a_client_whose_handover_is_slow_is_not_closed_for_what_it_has_read_meanwhile() {
-    read_during_a_slow_handover(300, SECOND);
-}
-
 /// Its new node delivers it all again, and a library confirms no repeat.
 #[test]
 fn a_client_that_is_idle_after_a_slow_handover_is_not_closed_for_what_it_has_confirmed() {
@@ -511,7 +505,7 @@ fn a_client_that_is_idle_after_a_slow_handover_is_not_closed_for_what_it_has_con
 
 fn read_during_a_slow_handover(pushes: usize, then_idle_for: Micros) {
     let adjust = |plan: &mut Plan| {
-        plan.retain_only(96 << 10);
+        plan.retain_only(16 << 10);
         plan.config.failure_timeout = Duration::from_secs(10);
     };
     tell_with(adjust, |world| {

@@ -178,3 +178,99 @@ fn the_more_actors_of_a_node_retain_much_the_less_each_may() {
         },
     );
 }
+
+/// The node's pool has 16 MiB. Each of the others stays below the reader's one answer.
+#[test]
+fn accounts_that_confirm_nothing_cost_a_reader_of_another_actor_no_answer() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.memory_bytes = 128 << 20;
+        plan.config.checkpoint_interval = Duration::from_secs(4);
+    };
+    tell_with(adjust, |world| {
+        world.place(ROOM, 0)?;
+        let reader = world.sit(ROOM)?;
+        world.ask(reader, Deed::Fetch(1_000_000))?;
+        for actor in (1..=20).map(|number| ROOM + 100 * number) {
+            world.place(actor, 0)?;
+            let seat = world.sit(actor)?;
+            world.trickle(seat.player);
+            world.stop_reading(seat.player, true);
+            world.send_from(seat, Deed::Fetch(800_000))?;
+            world.run_for(SECOND / 20)?;
+        }
+        world.send_from(reader, Deed::Fetch(1_000_000))?;
+        until_answered(world, &[reader])?;
+        (0..world.players.len()).for_each(|player| world.stop_reading(player, false));
+        Ok(())
+    });
+}
+
+#[test]
+fn readers_who_each_ask_one_actor_for_a_large_answer_at_once_all_get_it() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.memory_bytes = 128 << 20;
+        plan.config.checkpoint_interval = Duration::from_secs(4);
+    };
+    tell_with(adjust, |world| {
+        let seats = (0..12).map(|_| world.sit(ROOM)).collect::<Result<Vec<_>, _>>()?;
+        seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Fetch(1_000_000)))?;
+        until_answered(world, &seats)
+    });
+}
+
+#[test]
+fn asks_that_wait_for_players_who_do_not_read_hold_up_no_other_actors_mail() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.checkpoint_interval = Duration::from_secs(4);
+        // It stands for a client that reads its credit, and confirms no answer.
+        plan.config.tuning.credit.input_window_bytes.0 = 2 << 20;
+    };
+    let bulk = |bytes| Deed::Bulk(vec![0; bytes].into());
+    tell_with(adjust, |world| {
+        world.place(ROOM, 0)?;
+        let honest = world.sit(ROOM)?;
+        world.ask(honest, bulk(20_000))?;
+        let mut seats = Vec::new();
+        for actor in (1..=42).map(|number| ROOM + 100 * number) {
+            world.place(actor, 0)?;
+            let seat = world.sit(actor)?;
+            world.trickle(seat.player);
+            world.stop_reading(seat.player, true);
+            world.send_from(seat, Deed::Fetch(300_000))?;
+            world.send_from(seat, bulk(900_000))?;
+            world.run_for(SECOND / 5)?;
+            seats.push(seat);
+        }
+        world.send_from(honest, bulk(20_000))?;
+        world.run_for(30 * SECOND)?;
+        ensure!(world.is_answered(honest), Progress, "an ask of 20 KB has waited for 30 s");
+        seats.iter().for_each(|seat| world.stop_reading(seat.player, false));
+        until_answered(world, &seats)
+    });
+}
+
+/// The node's pool has 1 MiB, and the last room alone would have half of it.
+#[test]
+#[should_panic(expected = "was closed")]
+fn known_issue_accounts_that_confirm_nothing_leave_other_actors_their_retention() {
+    tell_with(
+        |plan| plan.config.memory_bytes = 8 << 20,
+        |world| {
+            let mut last = None;
+            for actor in (0..5).map(|number| ROOM + 100 * number) {
+                world.place(actor, 0)?;
+                let (speaker, player) = (world.sit_at(0, actor)?, world.add_player(false));
+                last = Some(subscribe(world, player, actor)?);
+                world.trickle(player);
+                world.stop_reading(player, true);
+                world.ask(speaker, broadcasts(10, 20_000))?;
+                world.run_for(SECOND / 10)?;
+            }
+            let honest = last.expect("there are five");
+            world.stop_reading(honest.player, false);
+            world.run_for(2 * SECOND)?;
+            ensure!(world.closing_code(honest).is_none(), Undisturbed, "it was closed");
+            Ok(())
+        },
+    );
+}

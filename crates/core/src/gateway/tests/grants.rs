@@ -122,7 +122,7 @@ fn pieces_need_credit_but_outlast_one_that_lapses() {
 
 #[test]
 fn unused_credit_costs_a_connection_only_if_others_wait_and_its_node_has_read_all() {
-    for (channels, quiet_ms, stays) in [(4, 1, true), (5, 0, true), (5, 1, false)] {
+    for (channels, quiet_ms, stays) in [(1, 1, true), (5, 0, true), (5, 1, false)] {
         let mut it = Cramped::with(Config::default(), false, false);
         for number in 1..=channels {
             it.resume(number);
@@ -134,4 +134,93 @@ fn unused_credit_costs_a_connection_only_if_others_wait_and_its_node_has_read_al
         it.handle(ClientEvent::Checked(check));
         assert_eq!(it.gateway.has(Cramped::ID), stays);
     }
+}
+
+impl Cramped {
+    fn send_as(&mut self, player: u64, frame: ClientFrame) {
+        self.gateway.handle(&mut self.cx, ConnectionId(player as _), ClientEvent::Frame(frame));
+    }
+
+    fn add_player(&mut self, player: u64) {
+        let grant = Grant { backend: false, ..Grant::unrestricted(format!("p{player}")) };
+        let connection = Connection::new(&mut self.cx, grant, Some("phone".into()), 2);
+        self.gateway.open(&mut self.cx, ConnectionId(player as _), connection, false);
+        let (channel, actor, binding) = (Channel(1), "room/1".parse().unwrap(), Binding(1));
+        self.send_as(player, ClientFrame::Resume { channel, actor, binding, ack: 0, received: 0 });
+    }
+}
+
+#[test]
+fn accounts_that_repeat_a_want_and_send_nothing_hold_up_no_large_message() {
+    let want = |bytes| ClientFrame::Want { channel: Channel(1), upto: 1, bytes };
+    for repeats in [false, true] {
+        let (mut it, honest) = (Cramped::with(Config::default(), false, false), 100);
+        (2..42).chain([honest]).for_each(|player| it.add_player(player));
+        (2..42).for_each(|player| it.send_as(player, want(800_000)));
+        it.send_as(honest, want(1_000_000));
+        let upload = |it: &Cramped, player: u64| {
+            let connection = it.gateway.connections.get(&ConnectionId(player as _));
+            connection.map_or(0, |it| it.channels[&Channel(1)].upload.granted())
+        };
+        let (holders, rest): (Vec<_>, Vec<_>) = (2..42).partition(|at| upload(&it, *at) > 0);
+        rest.into_iter().for_each(|player| it.send_as(player, want(0)));
+        let granted_after = (1..=120).find(|_| {
+            let instant = it.cx.after(Duration::from_secs(1));
+            it.cx.begin_pass(Now { instant, ..it.cx.now });
+            it.gateway.renew_credit(&mut it.cx);
+            for &player in &holders {
+                let check = Check { quiet_for: Duration::from_secs(1), ..Check::default() };
+                it.gateway.handle(
+                    &mut it.cx,
+                    ConnectionId(player as _),
+                    ClientEvent::Checked(check),
+                );
+                if repeats {
+                    it.send_as(player, want(800_000));
+                }
+            }
+            upload(&it, honest) > 0
+        });
+        println!(
+            "{} holders, repeats: {repeats}, granted after {granted_after:?} s",
+            holders.len()
+        );
+        assert!(granted_after.is_some(), "no credit in two minutes");
+    }
+}
+
+#[test]
+fn a_connection_that_names_messages_and_never_sends_them_stays_small() {
+    let mut it = library(false);
+    it.good.backend = false;
+    it.gateway.connections.get_mut(&Cramped::ID).unwrap().grant.backend = false;
+    (2..=64).for_each(|number| it.resume(number));
+    for upto in 1..=200 {
+        for channel in (1..=64).map(Channel) {
+            it.handle(ClientEvent::Frame(ClientFrame::Queued { channel, upto }));
+        }
+        it.renew(&format!("{:200}", upto % 2));
+    }
+    let mut bytes = Vec::new();
+    crate::encoding::encode_into(&mut bytes, it.connection());
+    assert!(bytes.len() < 256 << 10, "it moves as {} bytes, which no pool counts", bytes.len());
+}
+
+#[test]
+fn unused_credit_holds_up_no_plain_clients_large_message_for_long() {
+    let mut it = Cramped::with(Config::default(), false, false);
+    for player in 2..10 {
+        it.add_player(player);
+        it.send_as(player, ClientFrame::Want { channel: Channel(1), upto: 1, bytes: 2 << 20 });
+    }
+    for _ in 0..120 {
+        let instant = it.cx.after(Duration::from_secs(1));
+        it.cx.begin_pass(Now { instant, ..it.cx.now });
+        it.gateway.renew_credit(&mut it.cx);
+        for player in 2..10 {
+            let check = Check { quiet_for: Duration::from_secs(1), ..Check::default() };
+            it.gateway.handle(&mut it.cx, ConnectionId(player), ClientEvent::Checked(check));
+        }
+    }
+    assert!(!it.gateway.shared.credit.holds_large_messages, "they are held after two minutes");
 }

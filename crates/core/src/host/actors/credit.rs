@@ -217,11 +217,13 @@ impl Actors {
         (cx.config.tuning.credit.allowance_bytes + free).max(1).min(most)
     }
 
-    /// How much an actor may retain for its clients: as much as that leaves free for the others.
+    /// How much an actor may retain for its clients: as much as that leaves free for the others. It is
+    /// 0 only once answers have filled the pool twice over.
     pub(in crate::host) fn room_to_retain(&self, cx: &Context, id: ActorId) -> usize {
         let drawn = self.get(id).map_or(0, |slot| slot.account.drawn.retention);
         let free = self.credit.retention.free(cx.config.retention_pool_bytes() + drawn);
-        (free / 2).min(MAX_RUNTIME_BYTES)
+        let least = self.credit.retention.may_be_overdrawn(cx.config.retention_pool_bytes());
+        (free / 2).clamp(least.into(), MAX_RUNTIME_BYTES)
     }
 
     /// How much lingering work an actor may have.
