@@ -11,6 +11,7 @@ use super::turn::{Entry, StateHash, TurnResult};
 use crate::api::errors::Halt;
 use crate::api::game::{Call, Frozen, Instance, LoadError, Turn, catching};
 use crate::api::tuning::limits::{MAX_BODY_BYTES, MAX_STATE_BYTES, PANIC_CHARS};
+use crate::api::tuning::turns::SMALL_BYTES;
 use crate::api::work::{Admission, Caller, DROP, LOAD, SAVE, Worker};
 use crate::encoding::encode_into;
 
@@ -134,6 +135,8 @@ pub(super) struct State {
     is_in_step: bool,
     /// The state has no more bytes than this as a whole.
     pub(super) most_bytes: usize,
+    /// The length of its last patch, as a guess at the next one's.
+    patch_bytes: usize,
     unloaded: Unloaded,
     halt: Option<Box<Halt>>,
 }
@@ -148,7 +151,15 @@ impl State {
     pub(super) fn from_whole(whole: Bytes) -> Self {
         let (most_bytes, saved) = (whole.len(), Some(Saved::new(whole)));
         let unloaded = Unloaded::default();
-        Self { saved, instance: None, is_in_step: false, most_bytes, unloaded, halt: None }
+        Self {
+            saved,
+            instance: None,
+            is_in_step: false,
+            most_bytes,
+            patch_bytes: 0,
+            unloaded,
+            halt: None,
+        }
     }
 
     pub(super) fn saved(&self) -> Option<&Saved> {
@@ -336,7 +347,7 @@ impl State {
     ) -> Result<(), Failure> {
         let instance = self.instance.as_mut().ok_or_else(not_loaded)?;
         let is_patch = self.is_in_step && *hash != StateHash::NONE;
-        let (mut bytes, mut is_written) = (Vec::new(), false);
+        let (mut bytes, mut is_written) = (Vec::with_capacity(self.patch_bytes / 4 * 5), false);
         let committed = runner.run(address, SAVE, || {
             let base = is_patch.then_some(self.most_bytes);
             let most_bytes = write_change(&mut **instance, base, &mut bytes)?;
@@ -349,7 +360,7 @@ impl State {
             // The panic may have left the last good state half changed.
             self.unload();
         }
-        self.most_bytes = committed?;
+        (self.most_bytes, self.patch_bytes) = (committed?, bytes.len().min(SMALL_BYTES));
         let (entry, next) = match is_patch {
             true if bytes.is_empty() => return Ok(()),
             true => (Entry::Patch(*hash, &bytes), hash.after(&bytes)),

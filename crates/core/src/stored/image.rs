@@ -5,6 +5,7 @@ use bytes::{Buf, BufMut, Bytes};
 
 use super::{Extent, Item, Place, Wake};
 use crate::api::errors::DataError;
+use crate::api::tuning::log::PIECE_BYTES;
 use crate::api::tuning::objects::MOST_EXTENTS;
 use crate::encoding::Rope;
 use crate::ids::ActorId;
@@ -120,6 +121,11 @@ impl Image {
     }
 
     pub(crate) fn append(&mut self, entries: &[u8]) {
+        // Growing a large buffer would copy all of it, while the event loop waits.
+        let room = self.newest_entries.capacity() - self.newest_entries.len();
+        if self.newest_entries.len() >= PIECE_BYTES && entries.len() > room {
+            self.all_entries();
+        }
         self.newest_entries.extend_from_slice(entries);
     }
 
