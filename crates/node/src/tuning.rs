@@ -306,7 +306,7 @@ pub(crate) mod workers {
     pub(crate) const LOOK_GAP: Duration = ms(1);
     /// This much waiting work is worth another thread, and a result waits no longer for company.
     pub(crate) const WORTH_A_WAKE: Duration = us(200);
-    /// A thread gets a cache for its memory after this many jobs, or passes of the loop. One that
+    /// A thread gets a cache for its memory after this many jobs, calls or passes of the loop. One that
     /// replaces a hung thread may soon hang too, and would keep its cache for good.
     pub(crate) const ROUNDS_TO_SETTLE: u64 = 256;
     /// The load of a larger state gets six times as long as its save, since it may well take longer.

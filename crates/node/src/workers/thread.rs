@@ -244,7 +244,8 @@ impl Runner {
         // Only doors need them. The event loop comes through here, and starts the effects' threads.
         #[cfg(linux)]
         crate::process::drop_capabilities()?;
-        allocator::set_thread_cache(false);
+        // One bulk job can allocate millions of times.
+        allocator::set_thread_cache(pool.lane == Lane::Bulk);
         let (inbox, roster, clock) = (pool.inbox.clone(), pool.roster.clone(), pool.clock);
         let _watched = Watched::new(&roster, false)?;
         Ok(Self {
@@ -259,7 +260,7 @@ impl Runner {
         })
     }
 
-    /// Notes that the thread has finished a job, or a pass of the loop.
+    /// Notes that the thread has finished a job, a call of the game, or a pass of the loop.
     pub(crate) fn count_round(&mut self) {
         self.rounds += 1;
         if self.rounds == ROUNDS_TO_SETTLE {
@@ -327,6 +328,7 @@ impl Worker for Runner {
     }
 
     fn leave(&mut self) {
+        self.count_round();
         IN_TURN.set(false);
         let mut call = self.notes.call();
         if let Some(((at, reason), actor)) = PANIC.take().zip(call.actor.as_ref()) {
