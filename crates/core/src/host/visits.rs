@@ -10,7 +10,7 @@ use super::shard::Gate;
 use super::writes::Then;
 use crate::actor::{Chores, Report, Visit};
 use crate::api::errors::Halt;
-use crate::api::tuning::turns::{LONG_SLICE, SLICE, START_WITHIN};
+use crate::api::tuning::turns::{SLICE, START_WITHIN};
 use crate::api::warning::Warning;
 use crate::api::work::{Caller, JobId, Lane};
 use crate::context::Context;
@@ -103,7 +103,7 @@ impl Host {
             room_to_retain,
             is_outflow_short: self.outflow.is_short(cx),
             lease: shard.map(|shard| (shard.record().generation, deadline)),
-            slice: if lane == Lane::Quick { SLICE } else { LONG_SLICE },
+            slice: if lane == Lane::Quick { SLICE } else { slot.usage.long_slice() },
             awaits_holders: false,
             chores: Chores::default(),
             remedy: None,

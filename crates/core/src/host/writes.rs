@@ -12,6 +12,7 @@ use super::actors::{Slot, State};
 use super::{Host, Shard};
 use crate::actor::Report;
 use crate::api::tuning::log::PIECE_BYTES;
+use crate::api::tuning::turns::LARGE_BYTES;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::{Log, Payload, Piece, Pieces};
@@ -106,12 +107,16 @@ impl Host {
         }
         self.writes.begun += 1;
         let pieces = Pieces::new(id, payload, bytes.clone().into());
-        let write = Write { number: self.writes.begun, payload, bytes, pieces, then };
-        if write.bytes.len() > PIECE_BYTES {
-            self.writes.queue.push_back(write);
-        } else {
-            self.write_piece(cx, log, write);
+        let mut write = Write { number: self.writes.begun, payload, bytes, pieces, then };
+        // A busy actor would stand idle while the entries of each visit waited for the next batch.
+        let is_visit = matches!(write.then, Then::Report(_)) && log.has_room();
+        if write.bytes.len() > if is_visit { LARGE_BYTES } else { PIECE_BYTES } {
+            return self.writes.queue.push_back(write);
         }
+        while write.pieces.bytes_left() > PIECE_BYTES {
+            log.append_piece(&mut write.pieces);
+        }
+        self.write_piece(cx, log, write);
     }
 
     pub(super) fn advance_writes(&mut self, cx: &mut Context, log: &mut Log) {

@@ -21,8 +21,9 @@ pub(crate) const SLICE: Duration = ms(1);
 /// An actor that still has a backlog after this many visits in a row leaves the quick lane. It then
 /// gets longer slices, since each trip through the event loop leaves it idle for a moment.
 pub(crate) const VISITS_TO_FALL_BEHIND: u32 = 3;
-/// The slice outside the quick lane.
-pub(crate) const LONG_SLICE: Duration = SLICE.saturating_mul(4);
+/// The shortest and the longest slice outside the quick lane.
+pub(crate) const LONG_SLICE: (Duration, Duration) =
+    (SLICE.saturating_mul(4), SLICE.saturating_mul(8));
 /// A turn that takes longer than this counts as slow.
 pub(crate) const SLOW_TURN: Duration = SLICE.saturating_mul(2);
 /// One slow turn may only mean that its thread had to wait for a core, so a move stops an actor

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use crate::actor::Report;
-use crate::api::tuning::turns::{SLOW_TURN, SLOW_VISITS_TO_STOP, VISITS_TO_FALL_BEHIND};
+use crate::api::tuning::turns::{
+    LONG_SLICE, SLICE, SLOW_TURN, SLOW_VISITS_TO_STOP, VISITS_TO_FALL_BEHIND,
+};
 use crate::api::work::Lane;
 
 #[derive(Debug, Default)]
@@ -56,6 +58,12 @@ impl Usage {
     /// Whether it gets mail faster than its visits run it.
     pub(in crate::host) fn is_behind(&self) -> bool {
         self.visits_behind >= VISITS_TO_FALL_BEHIND
+    }
+
+    /// Its slice outside the quick lane. That grows while it stays behind, since each trip through the event
+    /// loop leaves it idle for a moment.
+    pub(in crate::host) fn long_slice(&self) -> Duration {
+        (SLICE * self.visits_behind).clamp(LONG_SLICE.0, LONG_SLICE.1)
     }
 
     /// Whether its next visit may well be long.
