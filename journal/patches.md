@@ -41,6 +41,30 @@ kind undo one turn without running the others again. [The data model](closed-dat
   on the last new node. While a newer node is active they go there one by one, and their clients only wait. After that their clients are told.
 - **A recovery still prefers nodes of the dead node's build.** Nothing depends on that any more, but that build is sure to read every state.
 
+## The first runs
+
+One run each, on 32 quiet cores. They include a new scheduler, and none of the changes of the next section.
+
+| workload | before | with patches |
+| --- | --- | --- |
+| `heavy-state` | 5.3 s; 5.9 s after the kill; 1,108 µs a message | 88 ms, with a sync of 46 ms in the run; 2.4 s; 317 µs |
+| `release` | 486 ms | 53 ms |
+| `giants` | not seeded | 68 and 17 ms, with a sync of 63 ms in the run |
+| `drain-one` | 269 µs a message | 198 µs |
+| `busy-rooms` | 69 s | 66 s |
+
+## Why `busy-rooms` did not recover
+
+Two of its rooms run 5,000 turns a second, each with 110 µs of handler and 328 changed records. Copying, comparing and dropping those takes 63 µs, so such a
+room needs 86% of a core before the runtime does anything, and logs 55 MB a second. This is the case in which a replay without a check was cheaper.
+
+| change | gain |
+| --- | --- |
+| A worker gets its allocator's cache after 256 calls, and not 256 jobs. A bulk worker has it at once. | The allocator's part of such a turn fell from about 41 to 13 µs, in profiles on a busy machine. |
+| A cache of 1,024 blocks for each small size | None. Not kept. |
+| A visit's entries of up to 1 MB go to the log at once, and not 256 KB with each batch. | Not timed alone. It spares up to 2 ms of idling after each visit. |
+| The slice of an actor that stays behind grows from 4 to 8 ms. | Not timed alone. At 12 ms a story's image outgrew its bound between two snapshots. |
+
 ## What it costs
 
 - A kind that changes most of a large state in each turn logs far more than its inputs were. Such a kind must be real-time.
