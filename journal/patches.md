@@ -65,6 +65,16 @@ room needs 86% of a core before the runtime does anything, and logs 55 MB a seco
 | A visit's entries of up to 1 MB go to the log at once, and not 256 KB with each batch. | Not timed alone. It spares up to 2 ms of idling after each visit. |
 | The slice of an actor that stays behind grows from 4 to 8 ms. | Not timed alone. At 12 ms a story's image outgrew its bound between two snapshots. |
 
+All of them together, with slices of 12 ms, took the main number from 66 to 46 s, in one run each on quiet cores. The goal of 40 ms is missed. Only the two
+rooms' players waited, and they were 15 s behind before the drain began. The run wrote 21.5 GB, with commits of up to 96 ms. A turn is just over its 200 µs.
+
+These have not been tried:
+
+- **One patch for several turns.** It spares little here, since each turn changes other records, and an undo still needs each turn's clone.
+- **Comparing and dropping on another thread,** from each turn's frozen clone. That would take 33 of the 63 µs off the actor's core, and is the most promising.
+  A turn whose state can't be written would then have to take back the turns behind it.
+- **Naming a record's fields once in a patch.** Only 4 of its 11 KB are changed values. The log needs that as much as the core needs the last.
+
 ## What it costs
 
 - A kind that changes most of a large state in each turn logs far more than its inputs were. Such a kind must be real-time.
