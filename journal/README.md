@@ -17,6 +17,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Patches in place of replay](patches.md): a turn costs what it changed, and a clone gives undo, snapshots and warm moves.
 - [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
 - [Fair overload](fair-overload.md): why some rooms starved, and putting players before background work.
+- [Safe defaults](safe-defaults.md): files of credentials as people type them, zones, and drains that last.
 - [Effects in moves](effects-in-moves.md): letting an effect finish at the node that its actor has left.
 - [State at rest](checkpoints.md): checkpoints, sleeping actors and garbage in the object store.
 - [One measure of load](pressure.md): one budget for bulk work, in place of four mechanisms. *Partly superseded.*
@@ -95,6 +96,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The lab across machines](lab-across-machines.md): how parts keep in step and on one clock, and what 50 and 200 machines found. *Partly superseded.*
 - [One harness](one-harness.md): why all tests of real clusters share a launcher, a raw client and a checker.
 - [Making `make test` short and steady](test-time.md): how the tests share a machine, and why some were flaky.
+- [Build time](build-time.md): two programs in place of fourteen.
 - [One table of tuning](tuning.md): where the numbers live, how they must relate, and which the simulator draws.
 - [The audit](audit.md): a judge that shares no code with the rest.
 - [Separate machines](separate-machines.md): power loss, skewed clocks, growth and a roll, on real networks. *Partly superseded.*
