@@ -29,6 +29,9 @@ impl Revoked {
         let mut revoked = Self::default();
         for (index, line) in text.replace("\r\n", "\n").split(['\n', '\r']).enumerate() {
             let line = line.trim().trim_start_matches('\u{feff}');
+            if hides_a_key(line) {
+                revoked.bad_line.get_or_insert(BadLine(index + 1));
+            }
             if line.is_empty() || line.starts_with('#') {
                 continue;
             }
@@ -41,6 +44,17 @@ impl Revoked {
         }
         revoked
     }
+}
+
+/// Whether a key is joined to the last word of a comment, as by `>>` onto a line with no line feed.
+fn hides_a_key(line: &str) -> bool {
+    let comment = line.split_whitespace().skip_while(|word| !word.starts_with('#'));
+    let word = comment.last().unwrap_or_default().trim_start_matches('#').trim_matches(QUOTES);
+    let digits = word.bytes().rev().take_while(u8::is_ascii_hexdigit).count();
+    let ends_in_a_fingerprint =
+        digits >= 2 * FINGERPRINT_BYTES && word.len() > 2 * FINGERPRINT_BYTES;
+    ends_in_a_fingerprint
+        || word.find("https://").is_some_and(|at| at > 0 && word[at..].contains('#'))
 }
 
 /// The line's one word or quotation. Only a comment may follow it.

@@ -49,6 +49,16 @@ fn a_line_that_revokes_nothing_is_named_and_the_others_count() {
 }
 
 #[test]
+fn a_key_that_was_appended_to_a_comment_is_named_but_one_that_is_commented_out_is_not() {
+    let bad_line = |text: String| Revoked::parse(&text, &[ISSUER]).bad_line;
+    for key in [KEY, &format!("{ISSUER}#one")] {
+        assert_eq!(bad_line(format!("# leaked on Friday{key}")), Some(BadLine(1)));
+        assert_eq!(bad_line(format!("{KEY} # leaked{key}")), Some(BadLine(1)));
+        assert_eq!([bad_line(format!("# {key}")), bad_line(format!("#{key}"))], [None, None]);
+    }
+}
+
+#[test]
 fn appended_secrets_stay_apart_and_the_first_signs() {
     let (old, new) = (secret(), secret());
     let both = [names(&old).unwrap(), names(&new).unwrap()].concat();
