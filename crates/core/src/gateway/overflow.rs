@@ -98,12 +98,13 @@ impl Connection {
             // An unchecked one ends the connection.
             ClientFrame::Renew { .. } => false,
             _ if !self.input.overflow.is_empty() => true,
-            ClientFrame::Send { channel, message, .. } => {
-                self.input.in_window + message.cost() > self.input.window
-                    && !self
-                        .channels
-                        .get(channel)
-                        .is_some_and(|it| it.upload.covers(message.cost()))
+            ClientFrame::Send { channel, seq, message, .. } => {
+                // One that has run, or whose channel has closed, takes no room. Its credit may have lapsed.
+                let needs_room = self.channels.get(channel).is_some_and(|it| {
+                    seq.is_none_or(|seq| seq > it.ack) && !it.upload.covers(message.cost())
+                });
+                needs_room
+                    && self.input.in_window + message.cost() > self.input.window
                     && (credit.free_input(cx) == 0 || self.is_crowded_out(cx, credit))
                     && self.is_out_of_room(cx, credit)
             }

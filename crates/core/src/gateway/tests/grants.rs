@@ -224,3 +224,22 @@ fn unused_credit_holds_up_no_plain_clients_large_message_for_long() {
     }
     assert!(!it.gateway.shared.credit.holds_large_messages, "they are held after two minutes");
 }
+
+#[test]
+fn a_message_that_has_run_or_has_no_channel_pauses_no_connection() {
+    let mut it = Cramped::new(false, false);
+    (1..=2).for_each(|number| it.resume(number));
+    it.acknowledge(2, 1);
+    it.tell(1);
+    for channel in [2, 3].map(Channel) {
+        let message = Message { name: "m".into(), body: Bytes::new() };
+        it.handle(ClientEvent::Frame(ClientFrame::Send {
+            channel,
+            seq: Some(1),
+            received: 0,
+            ask: false,
+            message,
+        }));
+        assert!(it.connection().input.overflow.is_empty());
+    }
+}
