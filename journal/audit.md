@@ -652,3 +652,59 @@ The 2 s of B15 are for a room of 4 MB, those of B13 for stale routes, and those 
 57. **An actor heard 3 s late that a client was back, because one of its turns hung.** The run had sent it a message that never ends, and it ran nothing for 5.2 s, until that turn was abandoned.
     `on_back` ran then. The client's five other actors heard of the return at once. An actor runs one turn at a time, so this is no bug of the runtime, but the recorder makes no exception for it, and was not changed.
 58. **A starved node was again declared dead, and 107 clients resumed,** as in 54. It had 0.021 cores, and nothing was lost. That case has now failed in two of its last four runs.
+
+## After patches and flow control
+
+Somebody who wrote none of the runtime repeated a part of the check, with fresh seeds, on a shared machine of 32 cores with the disks in memory. *Load* is that machine's load average, so most runs were short of CPU time.
+The audit sent 900 messages a second, with 4,000 actors a node, or 12,000 for seed 730147. The recorder's game was ported to `#[data]`, and gained shared collections under a digest. The recorder gained deletions and a front,
+and its checker noticed all 11 planted errors. *Early* is a merge of the work on states, effects and deletion from just before 437c128d. Flow control is in ee322432 and later.
+
+These are all the runs. Except by a salvage or with all disks rolled back by 1 s, none lost, repeated or reordered an acknowledged message, and none showed two owners.
+
+| commit | seed | what | turns | load | verdict |
+| --- | --- | --- | --- | --- | --- |
+| early | 287262 | the audit | | 157 to 168 | **crashed** (59) |
+| early | 326143 | the audit, 29 episodes | 631,556 | 57 to 128 | **failed** (60) |
+| early | 723451 | the recorder: overlapping faults, bad disks, deletions, a restore | 80,614 | 57 to 104 | **failed** (65) |
+| early | 352451 | releases, hangs, aborts, a worn store | 63,630 | 92 to 128 | **failed**: two `on_away` were 1 s late, and ran just as hung turns were abandoned, as in 57 |
+| 437c128d | 320311 | the recorder, started before its game was built | | 100 to 128 | **void** |
+| 437c128d | 585063 | 40 drains, which repeated 0 of 1,026 effects. At b810d9e1, 50 had repeated 129 of 1,135 | 56,730 | 107 to 166 | passed |
+| 437c128d | 270657 | drains and moves, which repeated 0 of 17,445 effects | 51,900 | 118 to 143 | passed |
+| 437c128d | 812040 | a front with TLS: drains, kills, forwarders | 67,802 | 103 to 166 | passed |
+| 437c128d | 633527 | the audit, 35 episodes | 1,525,933 | 68 to 166 | **failed** (61, 62) |
+| ee322432 | 360247 | the recorder: single faults and handovers | 88,995 | 85 to 132 | passed |
+| ee322432 | 341804 | large states and bursts | 73,750 | 85 to 132 | passed |
+| ee322432 | 988790 | the audit | | 125 to 132 | **crashed** (59) |
+| ee322432 | 546903 | the audit, 18 episodes | 404,777 | 63 to 89 | **failed** (61) |
+| 5000f282 | 730147 | the audit, 21 episodes | 486,074 | 26 to 86 | passed |
+| 5000f282 | 276509 | the audit, which stopped at its 8th episode of 18 | 465,427 | 60 to 86 | **failed** (61, 62, 63) |
+| 5000f282 | 132299 | the recorder: overlapping faults, bad disks, deletions, a restore | 106,712 | 60 to 86 | passed |
+| 5000f282 | 583847 | wrong clocks | 38,034 | 60 to 86 | **failed** (64) |
+| 5000f282 | 675261 | 30 drains, which repeated 0 of 18,095 effects | 77,072 | 19 to 81 | passed |
+| 5000f282 | 903823 | a front's forwarders, and deletions | 55,846 | 16 to 76 | passed |
+| 5000f282 | 847951 | a salvage | 14,192 | 14 to 36 | passed |
+| 5000f282 | 162768 | long faults, with sessions of 3 s | 31,620 | 14 to 47 | passed |
+| db7b69d8 | 138813 | the audit, 9 episodes | 182,897 | 30 to 41 | passed |
+| db7b69d8 | 214834 | the recorder: overlapping faults and a restore | 72,188 | 30 to 41 | passed |
+| 1feb650b | 490565 | overlapping faults and drains | 51,133 | 19 to 40 | passed |
+| 1feb650b | 730163 | the audit, 5 episodes | 63,836 | 25 to 40 | passed |
+
+Three cases were played early and at 5000f282, at loads of 34 to 104.
+
+- **A hot room** (136164, 920172, 241152). Four players were silent for 30 s under 5,000 broadcasts a second. None was closed, and none had a gap. The first run ended before they had caught up,
+  so the others waited longer: it takes up to some 25 s. A drain and the loss of their node left no gap either.
+- **Values** (542002, 934247). No value changed later, a 64-bit id came back exact in TypeScript, and all of ten answers of 1 MB arrived.
+- **Old disks** (826715, 793247). With two of four disks rolled back, all answers were right. With all four, copies of 3 and 8 s stopped every actor. Copies of 1 s took 80 of 100 counters back, as the guarantees allow.
+
+59. **The audit crashed after its first episode.** It read the count of exports, which went with replay. It is mended.
+60. **A roll with no fault ran an effect of 100 ms twice, and its result came after 5.1 s.** The effect had ended as its shard left, and the result was dropped as stray mail. 5000f282 mends that.
+    The recorder never showed it, before or after, so its runs don't prove the fix.
+61. **A room with 4 MB in a `Vec` no longer keeps up with 5,000 messages a second.** `backlog:saved` waited 4.8, 8.5 and 5.0 s, where 2 s are allowed. With a `List` it was 0.5 s in the first two of those runs.
+    Each turn now compares a standard collection whole. That is a known issue, and the episode is unchanged, so a standard run of the audit fails.
+62. **Seven waits were over their bounds.** Five were logins, of 2.1 to 4.3 s where 2 s are allowed. Four of those came as the machine's load was highest, in a run whose own clients stalled for up to 3.2 s. The fifth was in `mob:hangs`.
+    The verdict doesn't list the other two, but `deadline:missed` took 5.04 s. We take them all for the machine's, and have not shown that.
+63. **A canary got more than its share, and the cluster was not settled after 60 s.** In `change:renamed_field` the only newer node had 0.189 of the keys, where its share was 0.167. No move was under way, no problem was named, and all actors answered.
+    It had declined one offer twice. We guess that a repeated offer overshot, and that a newer node gives nothing back to older ones. The episode passed in its other run. This is open.
+64. **The recorder's C# program printed nothing in a whole run,** not even a status or a timeout, so its 26 joins count as stuck. It didn't crash, and 967 further starts all worked. We can't say whether Mono or the library hung. This is open.
+65. **A message seemed acknowledged, and had not run. The recorder was wrong.** TypeScript had refused the `ask` at once, since its actor had just ended, and so `leave` succeeded. The recorder took that for an ack of the refused message.
+    We read this from the error's scope and the library's code. Its TypeScript driver now reports such an ask as unsent, as its Rust driver always did.
