@@ -245,7 +245,7 @@ fn directory(outcome: &Outcome, quiet_until: Time) -> DirectoryReport {
     }
 }
 
-fn cost(Outcome { records, watch, timed: (zero, _), .. }: &Outcome) -> Cost {
+fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
     let first = watch.readings.iter().find(|reading| reading.at >= *zero);
     let last = watch.readings.last();
     let mut cores = first.zip(last).map(|(a, b)| cores_between(a, b)).unwrap_or_default();
@@ -255,8 +255,11 @@ fn cost(Outcome { records, watch, timed: (zero, _), .. }: &Outcome) -> Cost {
     let written = |reading: &Reading| {
         reading.nodes.iter().chain(&reading.store).map(|usage| usage.written_bytes).sum::<u64>()
     };
-    let messages_per_s =
-        first.zip(last).map_or(0.0, |(a, b)| records.answers.per_second(a.at, b.at));
+    let rate_until = |limit: Time| {
+        first.zip(last).map_or(0.0, |(a, b)| records.answers.per_second(a.at, b.at.min(limit)))
+    };
+    // Across machines, the last reading can come a second after the clients have stopped.
+    let (messages_per_s, measured_rate) = (rate_until(*end), rate_until(NEVER));
     let largest = |bytes: fn(&Usage) -> u64| {
         last.into_iter().flat_map(|reading| &reading.nodes).map(bytes).max().unwrap_or(0) as f64
             / MB
@@ -264,7 +267,7 @@ fn cost(Outcome { records, watch, timed: (zero, _), .. }: &Outcome) -> Cost {
     let cpu_us = (cores.nodes + cores.directory + cores.store) * 1e6;
     Cost {
         messages_per_s,
-        cpu_us_per_message: if messages_per_s > 0.0 { cpu_us / messages_per_s } else { 0.0 },
+        cpu_us_per_message: if measured_rate > 0.0 { cpu_us / measured_rate } else { 0.0 },
         rss_mb_per_node: largest(|usage| usage.peak_rss_bytes),
         disk_mb_written: first.zip(last).map_or(0, |(a, b)| written(b).saturating_sub(written(a)))
             as f64
