@@ -688,6 +688,7 @@ These are all the runs. Except by a salvage or with all disks rolled back by 1 s
 | db7b69d8 | 214834 | the recorder: overlapping faults and a restore | 72,188 | 30 to 41 | passed |
 | 1feb650b | 490565 | overlapping faults and drains | 51,133 | 19 to 40 | passed |
 | 1feb650b | 730163 | the audit, 5 episodes | 63,836 | 25 to 40 | passed |
+| 1feb650b | 315355 | the audit, 6 episodes that 276509 had not reached, three of them those of finding 62 | 141,890 | 17 to 32 | passed |
 
 Three cases were played early and at 5000f282, at loads of 34 to 104.
 
