@@ -645,7 +645,7 @@ One run cut the power 18 times, and lost none of 33,325 turns. The recorder's tw
 No node emptied itself in `starved:all`. Finding 53 had shown in only one run of four, so that doesn't prove its fix. `starved:calm`, which gave findings 48 and 52, was not played.
 Nor were the runs with 200 nodes or 5,000 streams, or the four known issues that were played before.
 
-**Large replayed states break promise 8.** In [three runs of `heavy-state.toml`](../docs/benchmarks.md#what-the-mended-bugs-cost) at 92e7962b, with 11,500 actors a node and states of up to 48 MB, players waited 6.9 to 8.0 s after a kill.
+**Large replayed states break promise 8.** In [three runs of `heavy-state.toml`](cost-of-the-fixes.md) at 92e7962b, with 11,500 actors a node and states of up to 48 MB, players waited 6.9 to 8.0 s after a kill.
 That breaks G8a. The drains took 6.6 to 12.5 s, well within B10 and G10a. But players waited 3 to 6 s in them, where they had waited 30 ms at d22bcac. No row bounds the delay of every drain.
 The 2 s of B15 are for a room of 4 MB, those of B13 for stale routes, and those of G12c for the neighbours of a slow actor. These runs measured none of the three, so the rows only mention them.
 

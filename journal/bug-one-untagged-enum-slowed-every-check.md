@@ -10,6 +10,6 @@ bytes stay the same, so a state with such an enum was read whole, and then writt
 whole read-back. If a read-back finds a new such enum, the check runs again. The digest has no variants, since a replay takes it without a read-back. The workload and the lab are unchanged.
 
 **The tests.** `a_checker_reads_back_little_of_a_state_that_has_untagged_enums` read all 50,000 elements before. `a_checker_notices_a_look_alike_wherever_and_whenever_its_enum_first_occurs` holds what the whole read-back
-had given. Both are in `crates/wire/tests/values.rs`. [Benchmarks](../docs/benchmarks.md#what-the-mended-bugs-cost) has the workload's runs. It passed three times of three, but a message still costs four times what it did at d22bcac.
+had given. Both are in `crates/wire/tests/values.rs`. [Benchmarks](cost-of-the-fixes.md) has the workload's runs. It passed three times of three, but a message still costs four times what it did at d22bcac.
 
 A second reader compared the checker with a whole read-back on 2,400 random edits, of which some 45% were unsound, and they always agreed.

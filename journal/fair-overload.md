@@ -28,3 +28,7 @@ the game declares, which every game would forget until its first incident.
 **Overload** is a standing queue, as in CoDel: waits of 250 ms or more that follow each other for 2 s. The waits are those in the lanes, and that of
 mail which the loop has put off. A stall or a recovery makes one long wait, and so doesn't count. Actors with long visits show in the status but refuse no login,
 or a few players with slow turns could keep everybody out.
+
+**Measured,** one run each on 32 quiet cores, together with the new states and before the new flow control. The parts were not timed apart.
+`starved-rooms` had a median wait of 0.36 s and a worst of 1.3 s, which is 3.7 times the median where the goal is 3. During a reset of 200,000 sleeping players, the matches' p99
+was 17 ms, and 3.5 ms when quiet. That rig is new, and was not run at b810d9e1. `overload-300` named its overload, but its drain still took 27 s: shards stay fenced for up to 1.6 s there.
