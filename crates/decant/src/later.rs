@@ -30,9 +30,7 @@ use crate::{Actor, Context, Data, Handle, Message};
 ///
 /// impl HandleLater<Buy> for Hero {
 ///     fn handle_later(&mut self, _: Buy, buyer: Asker<Buy>, cx: &mut Context<Self>) {
-///         if cx.ask(&Bank::at(cx.key()), Pay { coins: 10 }, buyer).is_err() {
-///             cx.answer(buyer, false);
-///         }
+///         cx.ask(&Bank::at(cx.key()), Pay { coins: 10 }, buyer);
 ///     }
 /// }
 ///

@@ -53,7 +53,7 @@ mod shapes;
 mod state;
 
 pub use actor::{Actor, Create, Handle, HandleAnswer, HandleUndelivered};
-pub use context::{Backlogged, Context};
+pub use context::{Backlogged, Context, Missed};
 pub use decant_core::api::game::{Client, Sender};
 pub use decant_core::ids::{EffectId, SessionId, TimerId};
 pub use decant_data::{Blob, Data, Empty, Key, List, Local, Map, Opaque, Set, Shared, collections};

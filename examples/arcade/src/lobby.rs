@@ -86,7 +86,7 @@ impl Lobby {
         let room = Room::at(format!("{:012x}", cx.random().u64(..1 << 48)));
         for player in self.waiting.drain(..) {
             // A player whose actor is halted misses the match, which goes on without it.
-            _ = cx.tell(&player, Matched { room: room.clone() });
+            cx.tell(&player, Matched { room: room.clone() });
         }
         cx.broadcast(&Waiting { players: Vec::new() });
     }

@@ -102,7 +102,7 @@ impl Handle<GetProfile> for Player {
 impl Handle<Play> for Player {
     fn handle(&mut self, play: Play, cx: &mut Context<Self>) {
         // A panic undoes the turn, and the client is told why.
-        cx.tell(&play.lobby, Enqueue { player: Player::at(cx.key()) }).expect("the lobby is full");
+        cx.tell(&play.lobby, Enqueue { player: Player::at(cx.key()) });
     }
 }
 

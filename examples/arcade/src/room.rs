@@ -229,7 +229,7 @@ impl HandleLater<Career> for Room {
     fn handle_later(&mut self, _: Career, asker: Asker<Career>, cx: &mut Context<Self>) {
         let player = cx.session().and_then(|session| self.sessions.get(&session));
         // The player's actor may be asleep in the object store. This ask wakes it.
-        if player.is_none_or(|player| cx.ask(player, GetProfile {}, asker).is_err()) {
+        if player.is_none_or(|player| cx.try_ask(player, GetProfile {}, asker).is_err()) {
             cx.answer(asker, None);
         }
     }
@@ -311,7 +311,7 @@ impl Room {
         for (player, &coins) in &scores {
             let award = Award { coins, won: coins > 0 && Some(coins) == best };
             // One player whose actor is halted must not keep the match from ending.
-            _ = cx.tell(player, award);
+            cx.tell(player, award);
         }
         cx.broadcast(&Over { scores });
         cx.end();

@@ -58,7 +58,7 @@ impl<const REAL_TIME: bool> Actor for Account<REAL_TIME> {
 
     fn on_delete(&mut self, cx: &mut Context<Self>) {
         let heir = self.books.heir.as_ref().expect("it has no heir");
-        cx.tell(heir, Deal::Credit(self.books.coins)).expect("the heir has no backlog");
+        cx.tell(heir, Deal::Credit(self.books.coins));
     }
 }
 
@@ -76,7 +76,7 @@ impl<const REAL_TIME: bool> Handle<Deal> for Account<REAL_TIME> {
             Deal::Credit(coins) => self.books.coins += coins,
             Deal::Pay(to, coins) => {
                 self.books.coins -= coins;
-                cx.tell(&to, Deal::Credit(coins)).expect("the payee has no backlog");
+                cx.tell(&to, Deal::Credit(coins));
             }
         }
         self.books.clone()

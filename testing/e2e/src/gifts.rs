@@ -147,10 +147,10 @@ impl<const RELEASE: u32> Handle<Wish> for Hero<RELEASE> {
                 if RELEASE > 1 {
                     (diary.coins, diary.given) = (diary.coins - 1, diary.given + 1);
                     let gift = Gift { number: diary.next_number(&to), is_cursed };
-                    cx.tell(&Self::at(&to), gift).expect("the receiver keeps up");
+                    cx.tell(&Self::at(&to), gift);
                 }
                 let greeting = Greeting(diary.next_number(&to));
-                cx.tell(&Self::at(&to), greeting).expect("the receiver keeps up");
+                cx.tell(&Self::at(&to), greeting);
             }
             Wish::Ring { in_ms, repeats: true, ring } => {
                 _ = cx.every(Duration::from_millis(in_ms), ring)

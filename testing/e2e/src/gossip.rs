@@ -30,7 +30,7 @@ impl Handle<Rumour> for Gossip {
     fn handle(&mut self, rumour: Rumour, cx: &mut Context<Self>) -> bool {
         match rumour {
             Rumour::Idle => {}
-            Rumour::Pass(to, text) => return cx.tell(&to, Rumour::Scandal(text)).is_ok(),
+            Rumour::Pass(to, text) => return cx.try_tell(&to, Rumour::Scandal(text)).is_ok(),
             Rumour::Later(text) => _ = cx.after(Duration::ZERO, Rumour::Scandal(text)),
             Rumour::Scandal(_) => panic!("a scandal"),
         }

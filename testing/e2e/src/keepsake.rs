@@ -1,4 +1,4 @@
-//! Today's release of the game whose stored data is in `format-8/`.
+//! Today's release of the game whose stored data is in `old-data/`.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, SystemTime};
@@ -130,7 +130,7 @@ impl<const SORT: usize> Handle<Order> for Keepsake<SORT> {
                 self.fumbled += u64::from(self.caught != ball.saturating_sub(2));
                 self.caught = ball;
                 let next = Order::Throw(cx.key().into(), ball + 1);
-                cx.tell(&Self::at(to), next).expect("only one ball is in the air");
+                cx.tell(&Self::at(to), next);
             }
         }
         self.rows.len() as u64

@@ -59,7 +59,7 @@ impl Reset {
 impl Roster {
     fn ask_next(&mut self, cx: &mut Context<Self>) {
         if self.next < self.end {
-            cx.ask(&Member::at(self.next), NewDay, ()).expect("a member has no backlog");
+            cx.ask(&Member::at(self.next), NewDay, ());
             self.next += 1;
         }
     }

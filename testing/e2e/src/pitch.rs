@@ -150,7 +150,7 @@ impl HandleLater<Wait> for Pitch {
         match wait {
             Wait::ForRelease => self.waiting.push(asker),
             Wait::ForFile(file) => _ = cx.effect(Gate(file, asker)),
-            Wait::For(other, wait) => cx.ask(&other, *wait, asker).expect("the receiver keeps up"),
+            Wait::For(other, wait) => cx.ask(&other, *wait, asker),
         }
     }
 }

@@ -23,6 +23,8 @@ pub struct Puppet {
     /// The failures of its own tells and asks.
     pub failures: Vec<Code>,
     pub answers: u64,
+    /// How many firings its ticks have skipped.
+    pub missed: u64,
 }
 
 #[data]
@@ -62,6 +64,8 @@ pub enum Order {
     },
     /// The same as [`Order::Shout`], with a text that is six times as long in JSON.
     Beep(usize),
+    /// Marks the time now, and then with a tick of this period that skips.
+    Tick(u64),
 }
 message!(Order, "order" => Puppet);
 
@@ -129,22 +133,28 @@ impl Handle<Order> for Puppet {
             Order::Mark => {
                 let since_1970 = cx.now().duration_since(std::time::UNIX_EPOCH).unwrap_or_default();
                 self.marks.push(since_1970.as_millis() as u64);
+                self.missed += cx.missed();
             }
             Order::After(ms, order) => _ = cx.after(Duration::from_millis(ms), *order),
             Order::Every(ms, order) => {
                 self.timer = Some(cx.every(Duration::from_millis(ms), *order));
                 return self.handle(Order::Mark, cx);
             }
+            Order::Tick(ms) => {
+                let period = Duration::from_millis(ms);
+                self.timer = Some(cx.tick(period, decant::Missed::Skip, Order::Mark));
+                return self.handle(Order::Mark, cx);
+            }
             Order::Cancel => self.timer.take().into_iter().for_each(|timer| cx.cancel(timer)),
-            Order::Tell(other, order) => cx.tell(&other, *order).expect("the receiver keeps up"),
-            Order::Ask(other, order) => cx.ask(&other, *order, ()).expect("the receiver keeps up"),
+            Order::Tell(other, order) => cx.tell(&other, *order),
+            Order::Ask(other, order) => cx.ask(&other, *order, ()),
             Order::Start(chore) => self.chores_started.push(cx.effect(chore).to_string()),
             Order::Panic => {
                 self.handle(Order::Shout(1), cx);
                 panic!("as ordered");
             }
             Order::End(ledger, entry) => {
-                cx.tell(&ledger, entry).expect("the receiver keeps up");
+                cx.tell(&ledger, entry);
                 cx.end();
             }
             Order::Shout(bytes) => {
@@ -157,16 +167,15 @@ impl Handle<Order> for Puppet {
             Order::Flood { other, width, echoes } => {
                 let echo =
                     Order::Echo { other: Self::at(cx.key()), echoes, ballast: "x".repeat(200) };
-                (0..width)
-                    .for_each(|_| cx.tell(&other, echo.clone()).expect("the receiver keeps up"));
+                (0..width).for_each(|_| cx.tell(&other, echo.clone()));
             }
-            Order::Found { first, count } => (first..first + count)
-                .for_each(|key| cx.tell(&Self::at(key), Order::Count).expect("it is new")),
+            Order::Found { first, count } => {
+                (first..first + count).for_each(|key| cx.tell(&Self::at(key), Order::Count))
+            }
             Order::Echo { other, echoes, ballast } => {
                 self.count += 1;
                 if let Some(echoes) = echoes.checked_sub(1) {
-                    cx.tell(&other, Order::Echo { other: Self::at(cx.key()), echoes, ballast })
-                        .expect("the receiver keeps up");
+                    cx.tell(&other, Order::Echo { other: Self::at(cx.key()), echoes, ballast });
                 }
             }
         }

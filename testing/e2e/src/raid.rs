@@ -80,7 +80,7 @@ impl Handle<Shoot> for Raid {
             let given = self.loot.entry(writer.clone()).or_default();
             *given += 1;
             let loot = Enter { writer, number: *given, copy_to: None };
-            cx.tell(&wallet, loot).expect("the wallet keeps up");
+            cx.tell(&wallet, loot);
         }
         let subject = cx.client().expect("only clients shoot").subject.clone();
         let shots = self.shots.entry(subject).or_default();

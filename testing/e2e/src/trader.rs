@@ -89,7 +89,7 @@ impl Trader {
         (self.books.coins, self.books.sent) = (self.books.coins - coins, self.books.sent + 1);
         let from = cx.key().parse().expect("a trader has a number");
         let payment = Pay { from, number: *number, coins, then: route };
-        cx.tell(&Self::at(to), payment).expect("the receiver keeps up");
+        cx.tell(&Self::at(to), payment);
     }
 }
 

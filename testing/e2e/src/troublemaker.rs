@@ -259,7 +259,7 @@ messages! {
     };
     SetTrap "set_trap" (()) |count, (), _| *count = RISK_HANGS;
     RiskBy "risk_by" ((Detour, Peril)) |_, (detour, peril), cx| match detour {
-        Detour::Letter(key) => cx.tell(&Self::at(key), Risk(peril)).expect("the receiver keeps up"),
+        Detour::Letter(key) => cx.tell(&Self::at(key), Risk(peril)),
         Detour::Timer => _ = cx.after(Duration::ZERO, Risk(peril)),
         Detour::Clock => _ = cx.every(Duration::from_millis(100), Risk(peril)),
         Detour::Effect => _ = cx.effect(Venture { peril, spawns: false }),
@@ -294,7 +294,7 @@ messages! {
     // A letter that no link can carry.
     Bloat "bloat" (()) |count, (), cx| {
         *count += 1000;
-        cx.tell(&Self::at(cx.key()), padded_add(65 << 20)).expect("the receiver keeps up");
+        cx.tell(&Self::at(cx.key()), padded_add(65 << 20));
     };
     // Takes 32 MB in timers, each just under the size limit of a message.
     Grow "grow" (()) |_, (), cx| for _ in 0..8 {
@@ -302,7 +302,7 @@ messages! {
     };
     // Goes round for ever, as fast as it can.
     Toil "toil" (String) |_, padding, cx| {
-        cx.tell(&Self::at(cx.key()), Toil(padding)).expect("the receiver keeps up");
+        cx.tell(&Self::at(cx.key()), Toil(padding));
     };
     // Half of them fire at once.
     ManyTimers "many_timers" (()) |_, (), cx| for _ in 0..100_000 {

@@ -52,8 +52,7 @@ impl<const MIGRATES: bool> Handle<GetProfile> for Player<MIGRATES> {
 
 impl<const MIGRATES: bool> Handle<Play> for Player<MIGRATES> {
     fn handle(&mut self, play: Play, cx: &mut Context<Self>) {
-        cx.tell(&play.lobby, Enqueue { player: arcade::Player::at(cx.key()) })
-            .expect("the receiver keeps up");
+        cx.tell(&play.lobby, Enqueue { player: arcade::Player::at(cx.key()) });
     }
 }
 

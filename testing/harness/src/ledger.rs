@@ -74,7 +74,7 @@ impl Handle<Enter> for Ledger {
         account.entries += 1;
         account.out_of_turn += u64::from(entry.number != account.entries);
         if let Some(other) = entry.copy_to.take() {
-            cx.tell(&other, entry).expect("the receiver keeps up");
+            cx.tell(&other, entry);
         }
         (*account, At { node: cx.node().into(), generation: cx.generation() })
     }

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_core::api::game::{Call, Game, Instance, LoadError, Output, Sender, Turn};
+use decant_core::api::game::{Call, Game, Instance, LoadError, Output, Repeat, Sender, Turn};
 use decant_core::ids::{AskId, EffectId, NodeId, SessionId, TimerId};
 use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
@@ -282,7 +282,7 @@ impl Actor<'_> {
             let message = Message { name: "hoard".into(), body: vec![0; 4 << 20].into() };
             turn.outputs.extend((0..257).map(|id| {
                 let (after, message) = (Duration::from_secs(3600), message.clone());
-                Output::SetTimer { id: TimerId(id), after, every: None, message }
+                Output::SetTimer { id: TimerId(id), after, repeat: Repeat::Never, message }
             }));
             return Ok(None);
         }
@@ -434,8 +434,8 @@ impl Actor<'_> {
             (&Deed::Later(Occasion::Timer { ms, repeats }, ref deed), _) => {
                 let (id, after) = (TimerId(turn.random.u64(..)), Duration::from_millis(ms.into()));
                 self.state.timers.push((id.0, if repeats { REPEATS } else { 1 }));
-                let every = repeats.then_some(after);
-                Output::SetTimer { id, after, every, message: note(deed) }
+                let repeat = if repeats { Repeat::CatchingUp(after) } else { Repeat::Never };
+                Output::SetTimer { id, after, repeat, message: note(deed) }
             }
             (&Deed::AnswerAfter { ms }, _) => {
                 let ask = AskId(turn.random.u64(..));

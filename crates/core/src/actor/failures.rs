@@ -10,6 +10,7 @@ use super::Setup;
 use super::parking::{Parked, Unrun, may_have_run, may_run_later, waits_in_line};
 use super::runtime_state::{Asker, RuntimeState, Sink};
 use super::turn::Input;
+use crate::api::game::Repeat;
 use crate::ids::ParkedId;
 use crate::mail::{Content, Letter};
 use crate::time::WallTime;
@@ -69,7 +70,15 @@ impl RuntimeState {
     /// Applies a turn that has failed.
     pub(super) fn fail(&mut self, input: Input, why: Failure, sink: &mut Sink) {
         let (unrun, instigator) = (self.unrun(&input), self.instigator_of(&input));
+        let missed = self.missed_firings(&input, self.time);
         self.consume(&input, sink);
+        if let Input::Timer(id) = input
+            && let Some(Repeat::Skipping { failed, .. }) =
+                self.timers.get_mut(&id).map(|timer| &mut timer.repeat)
+        {
+            *failed = missed + 1;
+            return;
+        }
         let goes_back = |unrun: &Unrun| unrun.can_go_back() && !may_run_later(&why);
         match (input, unrun) {
             (Input::Send { session, seq: to, .. }, _) => {

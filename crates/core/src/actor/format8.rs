@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use decant_wire::{Address, Binding, Delivery, Failure, Message};
 use serde::{Deserialize, Serialize};
 
@@ -18,10 +19,11 @@ use super::letters::Letters;
 use super::parking::Parking;
 use super::refusals::Refusals;
 use super::rights::Rights;
-use super::runtime_state::{Asker, Due, Effect, Timer};
+use super::runtime_state::{Asker, Effect};
 use super::session::Holder;
 use super::tabs::Tabs;
-use super::turn::{self, StateHash, TurnResult};
+use super::timer::Due;
+use super::turn::{self, StateHash};
 use crate::api::actors::ParkedAction;
 use crate::api::game::Client;
 use crate::api::trust::KeyName;
@@ -29,7 +31,7 @@ use crate::encoding::{Stored, recode, recode_with};
 use crate::ids::{
     ActorId, AskId, EffectId, Generation, Life, NodeId, ParkedId, SessionId, TimerId,
 };
-use crate::mail::{Attempt, Bearer, Letter};
+use crate::mail::{Attempt, Bearer, Instigator, Letter};
 use crate::time::WallTime;
 
 #[derive(Deserialize)]
@@ -148,6 +150,39 @@ impl RuntimeState {
     pub(crate) fn convert(self) -> postcard::Result<super::RuntimeState> {
         recode_with(&self, |bytes| Stored::take_marked(bytes))
     }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Timer {
+    due: Due,
+    rounding: u16,
+    every: Option<Duration>,
+    message: Message,
+    instigator: Instigator,
+}
+
+#[derive(Serialize, Deserialize)]
+struct TurnResult {
+    handled: bool,
+    answer: Option<Bytes>,
+    outputs: Vec<Output>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Output {
+    Tell { to: Address, message: Message },
+    Ask { to: Address, message: Message, then: Message },
+    Push { session: SessionId, message: Message },
+    Broadcast(Message),
+    Newest { session: Option<SessionId>, key: String, message: Message },
+    Defer { ask: AskId, patience: Duration },
+    Answer { ask: AskId, body: Bytes },
+    Close { session: SessionId, reason: String },
+    SetTimer { id: TimerId, after: Duration, every: Option<Duration>, message: Message },
+    CancelTimer(TimerId),
+    Effect { id: EffectId, work: Message },
+    End,
+    Reply,
 }
 
 #[derive(Serialize, Deserialize)]

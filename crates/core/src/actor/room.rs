@@ -78,7 +78,12 @@ mod tests {
         let message = Message { name: "n".into(), body: vec![0; MAX_BODY_BYTES].into() };
         let timer = |id| {
             let (id, message) = (TimerId(id), message.clone());
-            Output::SetTimer { id, after: Duration::ZERO, every: None, message }
+            Output::SetTimer {
+                id,
+                after: Duration::ZERO,
+                repeat: crate::api::game::Repeat::Never,
+                message,
+            }
         };
         let bytes = (0..2000).map_while(|id| run(timer(id))).last().unwrap();
         assert!((MAX_RUNTIME_BYTES - 3 * MAX_BODY_BYTES..MAX_RUNTIME_BYTES).contains(&bytes));

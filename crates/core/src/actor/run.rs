@@ -187,6 +187,7 @@ impl Actor {
             backlogged: &runtime
                 .backlogged(caller.player(), (run.room_for_letters, run.room_to_linger)),
             early_clients: &runtime.early_clients(),
+            missed_firings: runtime.missed_firings(&input, time),
             random: fastrand::Rng::with_seed(seed),
             outputs: Vec::new(),
         };

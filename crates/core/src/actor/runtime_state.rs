@@ -18,9 +18,9 @@ use super::rights::{Rights, withdrawn};
 use super::session::{Contact, Session};
 use super::sessions::Sessions;
 use super::tabs::{Tabs, kept_weight};
+use super::timer::{Due, Timer, round_up};
 use super::turn::{Input, StateHash, TurnRecord, TurnResult};
-use crate::api::game::{Output, ended_unanswered, never_answered};
-use crate::api::tuning::limits::SHORTEST_PERIOD;
+use crate::api::game::{Output, Repeat, ended_unanswered, never_answered};
 use crate::encoding::stored;
 use crate::ids::{AddressKey, AskId, EffectId, Life, SessionId, TimerId};
 use crate::mail::{Content, Instigator, Letter, News, Outgoing};
@@ -28,24 +28,6 @@ use crate::time::WallTime;
 
 /// MessagePack's nil, the answer of a handler that gave none.
 const NIL: Bytes = Bytes::from_static(&[0xc0]);
-
-/// A place in the schedule. All turns of one visit have the same time, so the number keeps ties in the
-/// order in which they were set.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Due {
-    time: WallTime,
-    number: u64,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Timer {
-    due: Due,
-    /// By how many nanoseconds that was rounded up. The next period makes them up, or they would add up.
-    rounding: u16,
-    every: Option<Duration>,
-    pub(super) message: Message,
-    pub(super) instigator: Instigator,
-}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Effect {
@@ -319,13 +301,9 @@ impl RuntimeState {
             Input::Timer(id) => {
                 self.answer_deferred(AskId(id.0), || Err(never_answered()), sink);
                 if let Some(mut timer) = self.take_timer(id)
-                    && let Some(every) = timer.every
+                    && timer.repeat != Repeat::Never
                 {
-                    // The next time counts from when the timer was due, so that a pause skips no
-                    // firing.
-                    let spent = Duration::from_nanos(timer.rounding.into());
-                    let (left, rounding) = round_up(every.max(SHORTEST_PERIOD) - spent);
-                    (timer.due.time, timer.rounding) = (timer.due.time + left, rounding);
+                    timer.wind(time);
                     self.set_timer(id, timer);
                 }
             }
@@ -368,10 +346,10 @@ impl RuntimeState {
             Output::Close { session, reason } => self.sessions.with(session, |it, feed| {
                 it.close(feed, Failure::new(Code::Ended, reason), sink.out);
             }),
-            Output::SetTimer { id, after, every, message } => {
+            Output::SetTimer { id, after, repeat, message } => {
                 let (after, rounding) = round_up(after);
                 let (due, instigator) = (self.due_after(after), sink.instigator.clone());
-                self.set_timer(id, Box::new(Timer { due, rounding, every, message, instigator }));
+                self.set_timer(id, Box::new(Timer { due, rounding, repeat, message, instigator }));
             }
             Output::CancelTimer(id) => {
                 self.take_timer(id);
@@ -489,9 +467,17 @@ impl RuntimeState {
         letters.write(&mut post, to, (content, sink.instigator.for_letter()), &mut sink.random);
     }
 
-    /// Has each repeating timer that is overdue fire once, and not for every period since.
+    /// How many firings of a timer that skips this input stands in for.
+    pub(super) fn missed_firings(&self, input: &Input, now: WallTime) -> u64 {
+        let Input::Timer(id) = input else { return 0 };
+        self.timers.get(id).map_or(0, |timer| timer.missed(now))
+    }
+
+    /// Has each timer that catches up, and is overdue, fire once and not for every period since.
     pub(super) fn skip_missed_firings(&mut self, now: WallTime) {
-        for timer in self.timers.values_mut().filter(|timer| timer.every.is_some()) {
+        for timer in
+            self.timers.values_mut().filter(|it| matches!(it.repeat, Repeat::CatchingUp(_)))
+        {
             timer.due.time = timer.due.time.max(now);
         }
         self.reschedule();
@@ -536,12 +522,6 @@ impl RuntimeState {
     }
 }
 
-/// The span in whole microseconds, as an actor's time has them, and the nanoseconds that this has added.
-fn round_up(span: Duration) -> (Duration, u16) {
-    let added = span.subsec_nanos().next_multiple_of(1000) - span.subsec_nanos();
-    (span.saturating_add(Duration::from_nanos(added.into())), added as u16)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -563,7 +543,8 @@ mod tests {
     fn a_timer_whose_period_is_no_whole_microseconds_is_never_early_and_does_not_drift() {
         let (runtime, id) = (&mut RuntimeState::new("room/1".parse().unwrap()), TimerId(1));
         let after = Duration::from_secs(1) / 60;
-        let timer = Output::SetTimer { id, after, every: Some(after), message: message() };
+        let timer =
+            Output::SetTimer { id, after, repeat: Repeat::CatchingUp(after), message: message() };
         run(runtime, Input::Timer(TimerId(0)), Ok(vec![timer]));
         for firing in 1..=3600 {
             let due = runtime.next_due().unwrap().0.since(WallTime(0));
@@ -582,7 +563,7 @@ mod tests {
         let letter =
             Letter { from, stream, seq: 1, acked: 0, content, instigator, salvaged_from: None };
         let (after, message) = (Duration::ZERO, message());
-        let timer = Output::SetTimer { id, after, every: Some(after), message };
+        let timer = Output::SetTimer { id, after, repeat: Repeat::CatchingUp(after), message };
         run(runtime, Input::Letter(letter), Ok(vec![timer]));
         for _ in 0..2 * INSTIGATED_STEPS {
             run(runtime, Input::Timer(id), Err(Failure::new(Code::Halted, "")));

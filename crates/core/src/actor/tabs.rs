@@ -14,7 +14,7 @@ use super::Setup;
 use super::runtime_state::RuntimeState;
 use super::turn::Input;
 use crate::api::access::SubjectId;
-use crate::api::game::{Call, Output};
+use crate::api::game::{Call, Output, Repeat};
 use crate::api::tuning::credit::{
     BOOKKEEPING_BYTES, RECEIVERS_TO_FILL_PARKING, TAB_ALLOWANCE_BYTES,
 };
@@ -109,7 +109,7 @@ impl RuntimeState {
         outputs: &[Output],
     ) -> Result<(), Failure> {
         let bar = outputs.iter().find_map(|output| match output {
-            Output::SetTimer { every: Some(_), message, .. } => {
+            Output::SetTimer { repeat, message, .. } if *repeat != Repeat::Never => {
                 setup.bar(self.caller_of(input, call), &message.name)
             }
             _ => None,

@@ -185,6 +185,7 @@ impl Node {
             generation: Generation(1),
             backlogged: &[],
             early_clients: &[],
+            missed_firings: 0,
             random: fastrand::Rng::with_seed(0),
             outputs: Vec::new(),
         };

@@ -236,6 +236,8 @@ pub struct Turn<'a> {
     pub backlogged: &'a [Address],
     /// If the turn creates the actor, the clients that were [admitted](Call::Admit) before.
     pub early_clients: &'a [(SessionId, &'a Client)],
+    /// If the turn is a firing of a timer that [skips](Repeat::Skipping), how many it stands in for.
+    pub missed_firings: u64,
     /// The turn's only source of randomness. The ids of timers and effects must come from a part of
     /// it that the game can't seed, since an equal id replaces the earlier one.
     pub random: fastrand::Rng,
@@ -264,8 +266,8 @@ pub enum Output {
     Answer { ask: AskId, body: Bytes },
     /// Closes a session once it has all that was sent to it.
     Close { session: SessionId, reason: String },
-    /// Sends `message` to this actor `after` a while, and then again `every` so often.
-    SetTimer { id: TimerId, after: Duration, every: Option<Duration>, message: Message },
+    /// Sends `message` to this actor `after` a while, and then again as `repeat` says.
+    SetTimer { id: TimerId, after: Duration, repeat: Repeat, message: Message },
     /// Stops a timer.
     CancelTimer(TimerId),
     /// Starts outside work.
@@ -275,6 +277,32 @@ pub enum Output {
     End,
     /// Marks where the answer to the turn's own ask leaves. Without it, that follows all that is sent.
     Reply,
+}
+
+/// Whether a timer fires again, and what becomes of the firings that it is too late for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Repeat {
+    /// It fires once.
+    Never,
+    /// It fires once for each period, however late. A firing that fails is parked.
+    CatchingUp(Duration),
+    /// One firing stands in for all that are overdue, and for those that have failed.
+    Skipping {
+        /// The time between firings.
+        period: Duration,
+        /// How many it has missed by failing, since the last one that ran.
+        failed: u64,
+    },
+}
+
+impl Repeat {
+    /// The time between firings, if there are several.
+    pub fn period(self) -> Option<Duration> {
+        match self {
+            Self::Never => None,
+            Self::CatchingUp(period) | Self::Skipping { period, .. } => Some(period),
+        }
+    }
 }
 
 impl Output {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use decant_core::{
-    api::game::{Call, Frozen, Game, Instance, LoadError, Output, Turn},
+    api::game::{Call, Frozen, Game, Instance, LoadError, Output, Repeat, Turn},
     ids::TimerId,
 };
 use decant_wire::{Address, Code, Failure, Message, typed};
@@ -42,7 +42,7 @@ impl Instance for Counter {
                 turn.outputs.extend([
                     Output::Tell { to: to.clone(), message: message.clone() },
                     Output::Ask { to, message: message.clone(), then: message.clone() },
-                    Output::SetTimer { id, after, every: None, message: message.clone() },
+                    Output::SetTimer { id, after, repeat: Repeat::Never, message: message.clone() },
                     Output::Broadcast(message),
                 ]);
             }

@@ -103,11 +103,9 @@ impl Handle<Do> for Diary {
             }
             Do::Repeat => self.timer = Some(cx.every(SECOND, note("tick"))),
             Do::Cancel => cx.cancel(self.timer.unwrap()),
-            Do::Relay(to, note) => cx.tell(&to, note).expect("the receiver keeps up"),
-            Do::Consult(to, note) => {
-                cx.ask(&to, note, "answer".into()).expect("the receiver keeps up")
-            }
-            Do::Mumble(to) => cx.tell(&to, Garbage(0.5)).expect("the receiver keeps up"),
+            Do::Relay(to, note) => cx.tell(&to, note),
+            Do::Consult(to, note) => cx.ask(&to, note, "answer".into()),
+            Do::Mumble(to) => cx.tell(&to, Garbage(0.5)),
             Do::Fetch => _ = cx.effect(Fetch),
             Do::Shout => cx.broadcast(&note("hear ye")),
             Do::Ramble => {
@@ -126,9 +124,9 @@ impl Handle<Do> for Diary {
             }
             Do::End => cx.end(),
             Do::Vanish(to) => {
-                cx.tell(&Self::at(cx.key()), note("reborn")).unwrap();
-                cx.ask(&to, note("question"), "secret".into()).unwrap();
-                cx.tell(&to, note("poison")).unwrap();
+                cx.tell(&Self::at(cx.key()), note("reborn"));
+                cx.ask(&to, note("question"), "secret".into());
+                cx.tell(&to, note("poison"));
                 cx.end();
             }
             Do::Unlisted => _ = cx.after(SECOND, Unlisted),
@@ -313,7 +311,7 @@ fn a_sender_learns_at_once_that_its_receiver_is_backlogged() {
     let (mut world, ann) = start(game());
     let relay = || Do::Relay(Diary::at("b"), note("hello"));
     world.set_backlogged(&Diary::at("b"), true);
-    assert!(world.ask(&ann, relay()).unwrap_err().reason.contains("Backlogged"));
+    assert!(world.ask(&ann, relay()).unwrap_err().reason.contains("takes no more mail"));
     assert!(world.state(&Diary::at("b")).is_none());
     world.set_backlogged(&Diary::at("b"), false);
     world.ask(&ann, relay()).unwrap();

@@ -91,15 +91,13 @@ impl HandleLater<Wait> for Table {
             Wait::Not => cx.answer(asker, "at once".into()),
             Wait::ForRelease => self.waiting.push(asker),
             Wait::ForEffect => _ = cx.effect(Work(asker)),
-            Wait::For(other, wait) => cx.ask(&other, *wait, asker).unwrap(),
+            Wait::For(other, wait) => cx.ask(&other, *wait, asker),
             Wait::Among(first) => {
-                cx.tell(&first, Wait::Report("before".into())).unwrap();
+                cx.tell(&first, Wait::Report("before".into()));
                 cx.answer(asker, "between".into());
-                cx.tell(&first, Wait::Report("after".into())).unwrap();
+                cx.tell(&first, Wait::Report("after".into()));
             }
-            Wait::Consult(other) => {
-                cx.ask(&other, Wait::Among(Table::at(cx.key())), asker).unwrap()
-            }
+            Wait::Consult(other) => cx.ask(&other, Wait::Among(Table::at(cx.key())), asker),
             Wait::Report(line) => self.news.push(line),
         }
     }

@@ -53,7 +53,7 @@ impl<const REAL_TIME: bool> Handle<Do> for Duel<REAL_TIME> {
                 cx.broadcast(&Hits(self.hits));
             }
             Do::HitSoon => _ = cx.after(SAVE + SAVE / 5, Do::Hit),
-            Do::Loot => cx.tell(&Wallet::at("ann"), Hits(self.hits)).unwrap(),
+            Do::Loot => cx.tell(&Wallet::at("ann"), Hits(self.hits)),
             Do::Panic => {
                 self.hits = 1000;
                 panic!("as asked");

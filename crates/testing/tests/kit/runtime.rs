@@ -18,12 +18,14 @@ struct Farm<const MENDED: bool = true> {
     news: Vec<String>,
     /// When each timer fired.
     harvests: Vec<Duration>,
+    missed: u64,
 }
 
 #[data]
 enum Do {
     After(Duration, u8),
     Every(Duration),
+    Tick(Duration, u8),
     Give(String),
     Shout(usize),
     Where,
@@ -66,7 +68,8 @@ impl<const MENDED: bool> Handle<Do> for Farm<MENDED> {
         match order {
             Do::After(time, crop) => _ = cx.after(time, Harvest(crop)),
             Do::Every(time) => _ = cx.every(time, Harvest(0)),
-            Do::Give(to) => return format!("{:?}", cx.tell(&Self::at(to), Gift).is_ok()),
+            Do::Tick(time, crop) => _ = cx.tick(time, decant::Missed::Skip, Harvest(crop)),
+            Do::Give(to) => return format!("{:?}", cx.try_tell(&Self::at(to), Gift).is_ok()),
             Do::Shout(bytes) => cx.broadcast(&Shout("a".repeat(bytes))),
             Do::Where => {}
         }
@@ -77,6 +80,7 @@ impl<const MENDED: bool> Handle<Do> for Farm<MENDED> {
 impl<const MENDED: bool> Handle<Harvest> for Farm<MENDED> {
     fn handle(&mut self, Harvest(crop): Harvest, cx: &mut Context<Self>) {
         assert!(MENDED || crop != 13, "unlucky");
+        self.missed += cx.missed();
         self.harvests
             .push(cx.now().duration_since(SystemTime::UNIX_EPOCH + START_OF_2030).unwrap());
     }
@@ -133,7 +137,7 @@ fn a_year_passes_for_an_actor_with_a_client_and_for_one_with_none() {
     world.ask_as_actor(&farm("b"), Do::Every(DAY)).unwrap();
     world.advance(365 * DAY);
     for key in ["a", "b"] {
-        let Farm { news, harvests } = world.state(&farm(key)).unwrap();
+        let Farm { news, harvests, .. } = world.state(&farm(key)).unwrap();
         assert!(news.is_empty(), "{news:?}");
         assert_eq!(harvests, Vec::from_iter((1..=365).map(|day| day * DAY)));
     }
@@ -162,6 +166,20 @@ fn what_is_parked_runs_under_the_next_release() {
     assert_eq!(world.state(&farm("a")).unwrap().harvests.len(), 1);
     assert_eq!(world.state(&farm("b")).unwrap().news, ["gift"]);
     assert!(world.parked(&farm("a")).is_empty() && world.parked(&farm("b")).is_empty());
+}
+
+#[test]
+fn a_tick_that_skips_runs_once_for_all_that_failed_and_keeps_its_beat() {
+    let ((mut world, ann), period) = (start::<false>(), 100 * SECOND);
+    world.allow_warnings();
+    world.ask(&ann, Do::Tick(period, 13)).unwrap();
+    world.advance(50 * period);
+    assert!(world.parked(&farm("a")).is_empty());
+    world.crash();
+    world.move_to(Game::new(2).actor::<Farm>()).unwrap();
+    world.advance(2 * period);
+    let Farm { harvests, missed, .. } = world.state(&farm("a")).unwrap();
+    assert_eq!((harvests, missed), (vec![51 * period, 52 * period], 50));
 }
 
 #[test]
@@ -202,7 +220,7 @@ fn drains_take_clients_and_timers_along_and_are_no_drop() {
         world.advance(20 * DAY);
     }
     assert_eq!([&ann, &bob].map(|it| world.received::<Shout>(it).len()), [5, 5]);
-    let Farm { news, harvests } = world.state(&farm("a")).unwrap();
+    let Farm { news, harvests, .. } = world.state(&farm("a")).unwrap();
     assert_eq!((news, harvests), (vec!["away".into(); 5], vec![100 * DAY]));
 }
 

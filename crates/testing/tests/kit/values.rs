@@ -111,9 +111,9 @@ impl HandleLater<Make> for Chest {
         let me = &Self::at(cx.key());
         match way {
             Way::State => self.things.push(thing),
-            Way::Letter => cx.tell(me, Store(thing)).unwrap(),
+            Way::Letter => cx.tell(me, Store(thing)),
             Way::Timer => _ = cx.after(Duration::from_secs(1), Store(thing)),
-            Way::Ask => cx.ask(me, Echo(thing.clone()), thing).unwrap(),
+            Way::Ask => cx.ask(me, Echo(thing.clone()), thing),
             Way::Effect => _ = cx.effect(Echo(thing)),
         }
     }
@@ -121,7 +121,7 @@ impl HandleLater<Make> for Chest {
 
 impl Handle<Relay> for Chest {
     fn handle(&mut self, Relay(make): Relay, cx: &mut Context<Self>) {
-        cx.tell(&Self::at(cx.key()), make).unwrap();
+        cx.tell(&Self::at(cx.key()), make);
     }
 }
 

@@ -127,7 +127,7 @@ impl Handle<Fill> for Chest {
             Filling::Letter => {
                 // Wrapped, a body that was just shallow enough for the door is a level deeper.
                 let post = Post { data: Value::Array(vec![data.to_inner()]).into() };
-                cx.tell(&Self::at(format!("{}-heir", cx.key())), post).expect("its heir keeps up");
+                cx.tell(&Self::at(format!("{}-heir", cx.key())), post);
             }
             Filling::SeededTimer => {
                 cx.random().seed(7);

@@ -66,7 +66,7 @@ impl Handle<Order> for Courier {
         if matches!(errand, Errand::Timer | Errand::BadTimer) {
             cx.after(Duration::from_millis(after_ms), parcel);
         } else {
-            cx.tell(&Self::at(to), parcel).expect("the receiver keeps up");
+            cx.tell(&Self::at(to), parcel);
         }
     }
 }

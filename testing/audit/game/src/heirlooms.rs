@@ -99,7 +99,7 @@ impl<G: Gift> Actor for Purse<G> {
 
 impl<G: Gift> Handle<Give> for Purse<G> {
     fn handle(&mut self, Give { to, after_ms }: Give, cx: &mut Context<Self>) -> u64 {
-        cx.tell(&Self::at(to), G::ONE).expect("the receiver keeps up");
+        cx.tell(&Self::at(to), G::ONE);
         cx.after(Duration::from_millis(after_ms), G::ONE);
         G::ONE.gems()
     }

@@ -14,8 +14,6 @@ use serde::{Deserialize, Serialize};
 use crate::sleeper::{Count, Sleeper};
 use crate::{has_change, is_match, is_shared, version};
 
-const KEEPS_UP: &str = "the receiver keeps up";
-
 pub(crate) const STD: u8 = 0;
 pub(crate) const SHARED: u8 = 1;
 pub(crate) const REAL_TIME: u8 = 2;
@@ -206,11 +204,11 @@ pub(crate) fn micros(cx: &Context<impl Actor>) -> u64 {
 /// Sends a letter to the ledger with this key, whichever kind it is.
 pub(crate) fn post(to: &str, cause: Cause, cx: &mut Context<impl Actor>) {
     if is_shared(to) {
-        cx.tell(&Ledger::<SHARED>::at(to), cause).expect(KEEPS_UP);
+        cx.tell(&Ledger::<SHARED>::at(to), cause);
     } else if is_match(to) {
-        cx.tell(&Ledger::<REAL_TIME>::at(to), cause).expect(KEEPS_UP);
+        cx.tell(&Ledger::<REAL_TIME>::at(to), cause);
     } else {
-        cx.tell(&Ledger::<STD>::at(to), cause).expect(KEEPS_UP);
+        cx.tell(&Ledger::<STD>::at(to), cause);
     }
 }
 
@@ -279,18 +277,16 @@ impl<const MODE: u8> Handle<Note> for Ledger<MODE> {
         let letter = |kind| Cause { value: link, ..Cause::new(kind, &id, me) };
         match deed.as_str() {
             "send" => post(&to, letter("letter"), cx),
-            "query" if is_shared(&to) => {
-                cx.ask(&Ledger::<SHARED>::at(to), letter("question"), id).expect(KEEPS_UP)
-            }
+            "query" if is_shared(&to) => cx.ask(&Ledger::<SHARED>::at(to), letter("question"), id),
             "query" if is_match(&to) => {
-                cx.ask(&Ledger::<REAL_TIME>::at(to), letter("question"), id).expect(KEEPS_UP)
+                cx.ask(&Ledger::<REAL_TIME>::at(to), letter("question"), id)
             }
-            "query" => cx.ask(&Ledger::<STD>::at(to), letter("question"), id).expect(KEEPS_UP),
-            "spark" => cx.tell(&Spark::at(me), Cause { to, ..letter("ash") }).expect(KEEPS_UP),
+            "query" => cx.ask(&Ledger::<STD>::at(to), letter("question"), id),
+            "spark" => cx.tell(&Spark::at(me), Cause { to, ..letter("ash") }),
             "count" | "snooze" => {
                 let after_ms = if deed == "snooze" { 3 * value } else { 0 };
                 let count = Count { id, ledger: me.into(), after_ms, set_at: 0 };
-                cx.tell(&Sleeper::at(to), count).expect(KEEPS_UP);
+                cx.tell(&Sleeper::at(to), count);
             }
             "work" => _ = cx.effect(Work(id, link)),
             "arm" => _ = cx.after(Duration::from_millis(value), Cause::new("alarm", &id, me)),

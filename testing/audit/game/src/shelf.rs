@@ -71,8 +71,7 @@ impl Shelf {
         while self.asked < self.jars.min(answered + AT_ONCE) {
             self.asked += 1;
             let jar = Jar::at(format!("{}-{}", cx.key(), self.asked));
-            cx.ask(&jar, Pour(if self.filling { self.asked } else { 0 }), self.asked)
-                .expect("the receiver keeps up");
+            cx.ask(&jar, Pour(if self.filling { self.asked } else { 0 }), self.asked);
         }
         if let Some(asker) = self.asker.filter(|_| answered >= self.jars) {
             cx.push(asker, &self.count);

@@ -51,7 +51,7 @@ impl Handle<Say> for Guild {
         for (member, bytes) in say.0 {
             let letters = self.letters.entry(member.key().into()).or_default();
             let letter = Prompt::Hear { number: letters.sent + 1, text: "x".repeat(bytes) };
-            let is_sent = cx.tell(&member, letter).is_ok();
+            let is_sent = cx.try_tell(&member, letter).is_ok();
             letters.sent += u64::from(is_sent);
             letters.refused += u64::from(!is_sent);
         }

@@ -72,6 +72,24 @@ fn timers_are_neither_skipped_nor_doubled_by_a_move_or_a_crash() -> Result<()> {
 }
 
 #[test]
+fn a_tick_that_skips_counts_each_period_once_through_a_drain_and_a_crash() -> Result<()> {
+    const PERIOD_MS: u64 = 20;
+    let (stage, puppet) = (Stage::start(plan(4, &[]))?, Puppet::at("clock"));
+    let line = stage.player("ann", &puppet)?;
+    line.ask(Order::Tick(PERIOD_MS))?;
+    stage.drain(&stage.location(&puppet)?.node)?;
+    stage.crash_owner(&puppet)?;
+    eventually(|| check!(line.ask(Order::Show)?.missed > 0, "the crash cost no firing"))?;
+
+    let Puppet { marks, missed, .. } = line.ask(Order::Cancel)?;
+    // The marks are whole milliseconds, and the beat is not.
+    let (periods, span) = (marks.len() as u64 - 1 + missed, marks[marks.len() - 1] - marks[0]);
+    assert!([span, span - 1].map(|ms| ms / PERIOD_MS).contains(&periods), "{missed} and {marks:?}");
+    assert!(marks.windows(3).all(|it| it[2] - it[0] >= PERIOD_MS), "it caught up: {marks:?}");
+    Ok(())
+}
+
+#[test]
 fn an_effect_outlives_a_panic_a_move_and_a_crash_and_reports_once() -> Result<()> {
     let stage = Stage::start(plan(4, &[]))?;
     let crowd = Crowd::start(&stage)?;

@@ -1,4 +1,4 @@
-//! What commit b810d9e1 stored opens whole. `format-8/writer.rs` says what the data holds.
+//! What the commits of older formats stored opens whole. `old-data/writer.rs` says what the data holds.
 
 use std::{fs, path::PathBuf, process::Command};
 
@@ -23,17 +23,35 @@ macro_rules! for_each_kind {
 
 #[test]
 fn a_cluster_of_format_8_that_stopped_cleanly_goes_on() -> Result<()> {
+    go_on_from(8)
+}
+
+#[test]
+fn a_cluster_of_format_9_that_stopped_cleanly_goes_on() -> Result<()> {
+    go_on_from(9)
+}
+
+#[test]
+fn a_backup_of_format_8_is_restored() -> Result<()> {
+    restore_from(8)
+}
+
+#[test]
+fn a_backup_of_format_9_is_restored() -> Result<()> {
+    restore_from(9)
+}
+
+fn go_on_from(format: u32) -> Result<()> {
     let cluster = wiped_cluster()?;
-    unpack(&cluster, &["n1", "n2", "n3", "directory", "snapshots", "bindings"])?;
+    unpack(&cluster, format, &["n1", "n2", "n3", "directory", "snapshots", "bindings"])?;
     start(&cluster)?;
     for_each_kind!(check_session(&cluster));
     check_all(&cluster, 402)
 }
 
-#[test]
-fn a_backup_of_format_8_is_restored() -> Result<()> {
+fn restore_from(format: u32) -> Result<()> {
     let mut cluster = wiped_cluster()?;
-    unpack(&cluster, &["backup"])?;
+    unpack(&cluster, format, &["backup"])?;
     fs::create_dir(cluster.snapshots_dir())?;
     let backup = format!("restore_from=file://{}", path(&cluster, "backup").display());
     cluster.change_settings(&[&backup]);
@@ -62,8 +80,8 @@ fn wiped_cluster() -> Result<Cluster> {
     Ok(cluster)
 }
 
-fn unpack(cluster: &Cluster, names: &[&str]) -> Result<()> {
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/format-8/data.tar.xz");
+fn unpack(cluster: &Cluster, format: u32, names: &[&str]) -> Result<()> {
+    let archive = &format!("{}/old-data/format-{format}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = Command::new("tar");
     tar.args(["-xJf", archive]).args(names).current_dir(path(cluster, "")).exits_with(0).map(drop)
 }

@@ -189,9 +189,9 @@ where
     Match: Handle<M>,
 {
     let told = match to.kind() {
-        Kind::Player => cx.tell(&to.actor::<Player>(), message),
-        Kind::Room => cx.tell(&to.actor::<Room>(), message),
-        Kind::Match => cx.tell(&to.actor::<Match>(), message),
+        Kind::Player => cx.try_tell(&to.actor::<Player>(), message),
+        Kind::Room => cx.try_tell(&to.actor::<Room>(), message),
+        Kind::Match => cx.try_tell(&to.actor::<Match>(), message),
     };
     told.expect("the receiver keeps up")
 }

@@ -57,9 +57,9 @@ impl Timer {
     ) {
         if let Some((to, 1..)) = self.reports.last() {
             let asked = match to.kind() {
-                Kind::Player => cx.ask(&to.actor::<Player>(), LastReport { from }, ()),
-                Kind::Room => cx.ask(&to.actor::<Room>(), LastReport { from }, ()),
-                Kind::Match => cx.ask(&to.actor::<Match>(), LastReport { from }, ()),
+                Kind::Player => cx.try_ask(&to.actor::<Player>(), LastReport { from }, ()),
+                Kind::Room => cx.try_ask(&to.actor::<Room>(), LastReport { from }, ()),
+                Kind::Match => cx.try_ask(&to.actor::<Match>(), LastReport { from }, ()),
             };
             asked.expect("the receiver keeps up");
             self.unconfirmed += 1;

@@ -97,9 +97,9 @@ impl Pending {
     fn add(&mut self, turn: &Record) {
         for output in &turn.outputs {
             match output {
-                Output::SetTimer { id, after, every, message } => {
+                Output::SetTimer { id, after, repeat, message } => {
                     let stamp = Note::read(&message.body).stamp;
-                    self.timers.insert(*id, (turn.time + *after, *every, stamp));
+                    self.timers.insert(*id, (turn.time + *after, repeat.period(), stamp));
                 }
                 Output::CancelTimer(id) => _ = self.timers.remove(id),
                 Output::Effect { id, work } => {

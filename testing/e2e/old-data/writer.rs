@@ -1,5 +1,5 @@
-//! A game for commit b810d9e1, and the run that leaves `data.tar.xz`. `scripts/make-format-8` builds it in
-//! that commit. `src/keepsake.rs` is the game's next release, and `tests/operator/old_data.rs` runs that.
+//! A game for commit b810d9e1, and the run that leaves an archive. `scripts/make-old-data` builds it in the commit
+//! of each older format. `src/keepsake.rs` is the game's next release, and `tests/operator/old_data.rs` runs that.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::process::Command;
