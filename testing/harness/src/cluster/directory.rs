@@ -131,6 +131,22 @@ impl Directory {
         Ok(())
     }
 
+    /// How many events each member of etcd has sent to watchers since it started, if it answers.
+    pub fn watch_events(&self) -> Vec<Option<u64>> {
+        let ask = |member| {
+            let patience = Duration::from_secs(2);
+            let mut stream = TcpStream::connect_timeout(&self.address(member), patience)?;
+            stream.set_read_timeout(Some(patience))?;
+            write!(stream, "GET /metrics HTTP/1.0\r\n\r\n")?;
+            let metrics = std::io::read_to_string(stream)?;
+            let mut lines = metrics.lines();
+            let count = lines.find_map(|it| it.strip_prefix("etcd_debugging_mvcc_events_total "));
+            Ok(count.context("it counts no events")?.parse::<f64>()? as u64)
+        };
+        let members = 0..self.endpoints().len();
+        members.map(|member| self.site.network.outside.inside(|| ask(member)).ok()).collect()
+    }
+
     /// What each member of etcd has used.
     pub fn usage(&self) -> Vec<Usage> {
         self.members.lock().iter().map(Runs::usage).collect()

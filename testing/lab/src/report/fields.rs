@@ -83,6 +83,7 @@ pub struct Streams {
     pub breaks: usize,
     pub dials: u64,
     pub failed_dials: u64,
+    pub least_share: Option<f64>,
     pub idle_ping_ms: u128,
     pub logins: usize,
     pub login_p99_ms: f64,
@@ -149,6 +150,7 @@ pub struct Quiet {
 #[derive(Debug, Serialize)]
 pub struct DirectoryReport {
     pub writes: u64,
+    pub watch_events: Option<u64>,
     pub read_p99_ms_quiet: f64,
     pub read_p99_ms_drain: f64,
     pub claims_in_doubt: u64,

@@ -161,7 +161,7 @@ fn cluster_report(
     }
 }
 
-fn streams(Outcome { records, history, idle_ping, .. }: &Outcome) -> Streams {
+fn streams(Outcome { records, history, idle_ping, census, .. }: &Outcome) -> Streams {
     let meets_fault = |(due, micros): &&(Time, u32)| {
         let answered = Time(due.0 + u64::from(*micros));
         history.store_outages.iter().any(|(from, until)| *from <= answered && due <= until)
@@ -174,6 +174,7 @@ fn streams(Outcome { records, history, idle_ping, .. }: &Outcome) -> Streams {
         breaks: records.breaks.len(),
         dials: records.streams.dials,
         failed_dials: records.streams.failed_dials,
+        least_share: census.least_share,
         idle_ping_ms: idle_ping.as_millis(),
         logins: records.logins_us.len(),
         login_p99_ms: quantile_ms(records.logins_us.iter().copied(), 0.99),
@@ -237,6 +238,7 @@ fn directory(outcome: &Outcome, quiet_until: Time) -> DirectoryReport {
     }
     DirectoryReport {
         writes,
+        watch_events: watch.watch_events,
         read_p99_ms_quiet: p99(&|read| timed.0 <= read.due && read.due + read.took < quiet_until),
         read_p99_ms_drain: p99(&is_in_drain),
         claims_in_doubt: watch.counters.values().map(|counters| counters.claims_in_doubt).sum(),

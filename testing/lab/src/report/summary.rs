@@ -55,11 +55,15 @@ impl Report {
             format!("{:?}, {:?}", self.cluster.directory, self.cluster.snapshots).to_lowercase();
         let size = format!("{nodes} nodes, {actors} actors, {streams} streams");
         let Streams { moved, handovers, resumes, dials, .. } = self.streams;
+        let least = self.streams.least_share.map(|it| format!("; least share {it:.2}"));
+        let least = least.unwrap_or_default();
         let mut lines = vec![
             ("cluster", format!("{size}; {kind}, {storage}, tls {tls}, by {stream_move}")),
             (
                 "streams",
-                format!("{moved} moved, {handovers} handovers, {resumes} resumes, {dials} dials"),
+                format!(
+                    "{moved} moved, {handovers} handovers, {resumes} resumes, {dials} dials{least}"
+                ),
             ),
         ];
         if let Some(error_ms) = self.cluster.clock_error_ms {
@@ -73,8 +77,10 @@ impl Report {
             let DirectoryReport { writes, claims_in_doubt, moves_refused, .. } = self.directory;
             let (quiet, drain) =
                 (self.directory.read_p99_ms_quiet, self.directory.read_p99_ms_drain);
+            let events = self.directory.watch_events.map(|it| format!(", {it} watch events"));
+            let events = events.unwrap_or_default();
             let text = format!(
-                "{writes} writes; read p99 {quiet:.1} ms quiet, {drain:.1} in drains; \
+                "{writes} writes{events}; read p99 {quiet:.1} ms quiet, {drain:.1} in drains; \
                  {claims_in_doubt} claims in doubt, {moves_refused} moves refused"
             );
             lines.push(("directory", text));

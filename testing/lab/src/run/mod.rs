@@ -110,6 +110,8 @@ pub(crate) struct Census {
     pub(crate) nodes: u64,
     pub(crate) actors: u64,
     pub(crate) streams: u64,
+    /// The fewest connections on an active node, over the mean.
+    pub(crate) least_share: Option<f64>,
 }
 
 impl Census {
@@ -117,7 +119,15 @@ impl Census {
     pub(crate) fn of(cluster: &dyn Operator, backends: usize) -> Self {
         let statuses = cluster.statuses();
         let connections: u64 = statuses.iter().map(|status| status.connections).sum();
+        let active = statuses.iter().filter(|status| status.ready && status.drain.is_none());
+        let loads = Vec::from_iter(active.map(|status| status.connections as f64));
+        let mean = loads.iter().sum::<f64>() / loads.len() as f64;
         Self {
+            least_share: loads
+                .into_iter()
+                .reduce(f64::min)
+                .filter(|_| mean > 0.0)
+                .map(|it| it / mean),
             nodes: statuses.iter().filter(|status| status.ready).count() as u64,
             actors: statuses.iter().map(|status| status.actors).sum(),
             streams: connections.saturating_sub(backends as u64),
@@ -128,6 +138,7 @@ impl Census {
     pub(crate) fn include(&mut self, later: Self) {
         self.actors = self.actors.max(later.actors);
         self.streams = self.streams.max(later.streams);
+        self.least_share = later.least_share;
     }
 }
 

@@ -37,6 +37,8 @@ pub(crate) struct Watch {
     pub(super) recent_turns: HashMap<String, u64>,
     pub(crate) problems: Vec<String>,
     pub(crate) stalls: Vec<SeenStall>,
+    /// What etcd's members had sent to watchers when the clients stopped, if all of them said.
+    pub(crate) watch_events: Option<u64>,
     /// Where each stall is in `stalls`, by its node and its number there.
     #[serde(skip)]
     stall_places: HashMap<(NodeId, u64), usize>,
@@ -101,6 +103,10 @@ pub(super) fn look(
         reading.object_bytes = cluster.store().stored_bytes().unwrap_or(object_bytes);
     }
     watch.lock().readings.push(reading);
+    if is_last {
+        let events = cluster.directory().watch_events();
+        watch.lock().watch_events = events.into_iter().reduce(|a, b| Some(a? + b?)).flatten();
+    }
     ask_the_nodes(watch, cluster);
     let (doors, mut watch) = (cluster.doors(), watch.lock());
     if !doors.is_empty() && doors != watch.doors {
