@@ -41,7 +41,7 @@ pub struct TxnId(pub u64);
 
 /// A conditional write: all of `write` happens if all of `expect` holds, or none of it.
 ///
-/// It has at most 100 entries of each, and writes no key twice.
+/// It has at most [`ENTRIES_IN_A_TXN`](super::tuning::directory::ENTRIES_IN_A_TXN) of each, and writes no key twice.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Txn {
     /// The values that these keys must have.

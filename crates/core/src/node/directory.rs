@@ -17,12 +17,14 @@ impl Node {
             DirectoryEvent::Changed(entries) => cx.facts_mut().view.apply(entries),
             DirectoryEvent::Reachable(reachable) => {
                 cx.facts_mut().view.reachable = reachable;
+                if reachable {
+                    let now = cx.now.instant;
+                    cx.writes.hurry(now);
+                }
                 Changes::default()
             }
             DirectoryEvent::Outcome(id, outcome) => {
-                if cx.writes.handle(id, outcome, &cx.guard(), cx.now.instant) {
-                    cx.restart(RestartReason::DeclaredDead);
-                }
+                cx.take_outcome(id, outcome);
                 Changes::default()
             }
         };

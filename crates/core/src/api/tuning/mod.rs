@@ -15,6 +15,7 @@ pub mod actors;
 pub mod backups;
 pub mod credit;
 pub(crate) mod detours;
+pub mod directory;
 pub mod doors;
 pub mod drains;
 pub mod effects;
