@@ -80,29 +80,29 @@ namespace Decant.Protocol
         {
             if (frame is DoorFrame.Renewed renewed && tokens.NoteCaughtUp(catchingUp.Token))
                 Events.Enqueue(new SessionEvent.Noticed { Notice = renewed });
-            if (frame is DoorFrame.Renewed || (frame is DoorFrame.RenewFailed refusal && IsFinal(refusal.Code)))
-            {
-                if (frame is DoorFrame.RenewFailed) tokens.NoteRefusedAtDial(catchingUp.Token);
-                HandleWelcome(now, catchingUp.Link, catchingUp.Welcome);
-            }
+            if (frame is DoorFrame.Renewed) HandleWelcome(now, catchingUp.Link, catchingUp.Welcome);
             else if (frame is DoorFrame.Moved moved) catchingUp.Welcome.Node = moved.Node;
             else if (!(frame is DoorFrame.Expiring || frame is DoorFrame.Behind)) HangUp(now, catchingUp.Link);
         }
 
         /// <summary>
         /// No message may run with older claims than one before it. So a connection that lacks the token in force is used
-        /// only once it has answered that.
+        /// only once it has accepted that. Returns whether it has to.
         /// </summary>
+        bool CatchUp(double now, long link, DoorFrame.Welcome welcome)
+        {
+            var token = tokens.LackingAtDial;
+            if (token == null) return false;
+            frames.Add(new Addressed { Link = link, Frame = new ClientFrame.Renew { Token = token } });
+            catchingUp = new CatchingUp { Link = link, Welcome = welcome, Token = token };
+            dialer.ExpectAnswer(now);
+            return true;
+        }
+
         void HandleWelcome(double now, long link, DoorFrame.Welcome welcome)
         {
-            var token = tokens.LackingAtDial(NextCause == Cause.Handover);
-            if (token != null)
-            {
-                frames.Add(new Addressed { Link = link, Frame = new ClientFrame.Renew { Token = token } });
-                catchingUp = new CatchingUp { Link = link, Welcome = welcome, Token = token };
-                dialer.ExpectAnswer(now);
-                return;
-            }
+            catchingUp = null;
+            if (CatchUp(now, link, welcome)) return;
             var tookMs = dialer.NoteWelcome(now);
             if (current == null || MustHandOver || heartbeat.SilentSince == null)
             {
@@ -169,7 +169,9 @@ namespace Decant.Protocol
             Close(current?.Link);
             if (current != null) Events.Enqueue(new SessionEvent.Disconnected { Link = current.Link, Silent = true });
             current = null;
-            Switch(now, spare.Link, spare.Welcome, Cause.Resume);
+            var taken = spare;
+            spare = null;
+            if (!CatchUp(now, taken.Link, taken.Welcome)) Switch(now, taken.Link, taken.Welcome, Cause.Resume);
         }
 
         void Switch(double now, long link, DoorFrame.Welcome welcome, Cause cause)

@@ -19,7 +19,8 @@ namespace Decant.Protocol
 
     /// <summary>
     /// Which token to show. A new token may be bad while the old one is still good, so that is kept until a door has
-    /// accepted another.
+    /// accepted another. But no message may run under an older token than one before it, so nothing goes back behind
+    /// the token in force: the last that a door has accepted, or has been sent and hasn't answered.
     /// </summary>
     internal sealed class Tokens
     {
@@ -39,11 +40,9 @@ namespace Decant.Protocol
         string newest, accepted, inHello;
         /// <summary>Whose rights the connection in use has, and whose the one that is being dialled.</summary>
         string ofCurrent, ofDial;
-        /// <summary>Those that the dialled connection has refused since its welcome.</summary>
-        readonly HashSet<string> refusedAtDial = new HashSet<string>();
         /// <summary>What the last request for a handover gave, and the token that it stands for.</summary>
         string pass, ofPass;
-        /// <summary>Whether the next hello shows the accepted one, because a door couldn't check the newest.</summary>
+        /// <summary>Whether the next hello shows the token in force, because a door couldn't check the newest.</summary>
         bool goesBack;
         double retryAt = double.PositiveInfinity;
         /// <summary>The last that this connection couldn't check. That another has accepted it changes nothing here.</summary>
@@ -78,32 +77,22 @@ namespace Decant.Protocol
             inHello = null;
             ofDial = ofPass;
             if (mayShowPass && !string.IsNullOrEmpty(pass)) return pass;
-            ofDial = inHello = (goesBack ? accepted : null) ?? newest;
+            ofDial = inHello = (goesBack ? InForce : null) ?? newest;
             goesBack = false;
             return inHello;
         }
 
-        /// <summary>
-        /// The token under which messages may have run, if the dialled connection has an older one. An old connection
-        /// that still works may have accepted a renewal whose answer is yet to come.
-        /// A token that the dialled connection has refused leaves the one before it in force.
-        /// </summary>
-        public string LackingAtDial(bool stillWorks)
-        {
-            var inForce = new[] { accepted }.Concat(Unanswered.Where(_ => stillWorks)).LastOrDefault(it => !refusedAtDial.Contains(it));
-            return ofDial == inForce || ofDial == newest ? null : inForce;
-        }
+        /// <summary>The token in force, if the dialled connection has an older one.</summary>
+        public string LackingAtDial => ofDial == InForce || ofDial == newest ? null : InForce;
 
         /// <summary>The dialled connection has accepted this token. Returns whether it is the first to say so.</summary>
         public bool NoteCaughtUp(string token)
         {
             var isFirst = newest == token && accepted != token;
-            if (isFirst || Unanswered.Contains(token)) accepted = token;
+            if (isFirst || inRenewals.Any(it => it.Key == token)) accepted = token;
             ofDial = token;
             return isFirst;
         }
-
-        public void NoteRefusedAtDial(string token) => refusedAtDial.Add(token);
 
         public void NoteRenewal(string token, Purpose purpose) => inRenewals.Enqueue(new KeyValuePair<string, Purpose>(token, purpose));
 
@@ -119,13 +108,12 @@ namespace Decant.Protocol
 
         public void NoteWelcome()
         {
-            refusedAtDial.Clear();
             fetchUntil = null;
             if (inHello == newest || accepted == null) accepted = inHello;
         }
 
-        /// <summary>The door may lack the keys for the newest token, so that takes turns with the accepted one.</summary>
-        public void NoteUnavailable() => goesBack = inHello != null && IsHelloUntried;
+        /// <summary>The door may lack the keys for the newest token, so that takes turns with the one in force.</summary>
+        public void NoteUnavailable() => goesBack = inHello != null && inHello != InForce;
 
         /// <summary>Whether the last hello had a token that no door has accepted yet.</summary>
         public bool IsHelloUntried => inHello != accepted;
@@ -138,10 +126,10 @@ namespace Decant.Protocol
             if (inRenewals.Count == 0) return Purpose.New;
             var renewal = inRenewals.Dequeue();
             ofCurrent = renewal.Key;
+            if (!IsReplaying) accepted = renewal.Key;
             if (renewal.Value != Purpose.New) return renewal.Value;
             fetchUntil = null;
             uncheckedToken = null;
-            accepted = renewal.Key;
             return Purpose.New;
         }
 
@@ -149,6 +137,8 @@ namespace Decant.Protocol
         {
             if (inRenewals.Count == 0) return Purpose.New;
             var renewal = inRenewals.Dequeue();
+            // Its messages would run under the replay before it.
+            if (renewal.Value == Purpose.Replay && ofCurrent != accepted) return Purpose.Return;
             if (renewal.Value != Purpose.New) return renewal.Value;
             if (isFinal) GiveUp(renewal.Key);
             else retryAt = now + RetryMs;
@@ -169,16 +159,16 @@ namespace Decant.Protocol
         {
             inRenewals.Clear();
             uncheckedToken = pass = null;
-            return ofCurrent = ofDial;
+            return accepted = ofCurrent = ofDial;
         }
 
-        /// <summary>The tokens of the renewals without an answer, the oldest first, except replays of earlier ones.</summary>
-        IEnumerable<string> Unanswered => inRenewals.Where(it => it.Value != Purpose.Replay || it.Key == newest).Select(it => it.Key);
+        /// <summary>A connection that is lost may have accepted a renewal, so that still counts.</summary>
+        string InForce => inRenewals.Count > 0 ? inRenewals.Last().Key : accepted;
 
         /// <summary>Returns whether the next token is another.</summary>
         bool GiveUp(string token)
         {
-            if (newest == token) newest = accepted ?? token;
+            if (newest == token) newest = InForce ?? token;
             return newest != token;
         }
     }

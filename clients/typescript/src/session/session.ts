@@ -328,24 +328,27 @@ export class Session {
     frame: DoorFrame,
   ): void {
     if (frame.type === "renewed" && this.#tokens.noteCaughtUp(token)) this.events.push(frame);
-    if (frame.type === "renewed" || (frame.type === "renew_failed" && isFinal(frame))) {
-      if (frame.type === "renew_failed") this.#tokens.noteRefusedAtDial(token);
-      this.#handleWelcome(now, link, welcome);
-    } else if (frame.type === "moved") welcome.node = frame.node;
+    if (frame.type === "renewed") this.#handleWelcome(now, link, welcome);
+    else if (frame.type === "moved") welcome.node = frame.node;
     else if (frame.type !== "expiring" && frame.type !== "behind") this.#hangUp(now, link);
   }
 
   /**
    * No message may run with older claims than one before it. So a connection that lacks the token in
-   * force is used only once it has answered that.
+   * force is used only once it has accepted that. Returns whether it has to.
    */
+  #catchUp(now: number, link: number, welcome: Welcome): boolean {
+    const token = this.#tokens.lackingAtDial;
+    if (token === undefined) return false;
+    this.#frames.push([link, { type: "renew", token }]);
+    this.#catchingUp = { link, welcome, token };
+    this.#dialer.expectAnswer(now);
+    return true;
+  }
+
   #handleWelcome(now: number, link: number, frame: Welcome): void {
-    const token = this.#tokens.lackingAtDial(this.#cause() === "handover");
-    if (token !== undefined) {
-      this.#frames.push([link, { type: "renew", token }]);
-      this.#catchingUp = { link, welcome: frame, token };
-      return this.#dialer.expectAnswer(now);
-    }
+    this.#catchingUp = undefined;
+    if (this.#catchUp(now, link, frame)) return;
     const tookMs = this.#dialer.noteWelcome(now);
     if (this.#current?.mustHandOver) return this.#switch(now, link, frame, "handover");
     const { silentSince } = this.#heartbeat;
@@ -416,6 +419,7 @@ export class Session {
       this.events.push({ type: "disconnected", link: this.#current.link, silent: true });
     }
     this.#current = this.#spare = undefined;
+    if (this.#catchUp(now, spare.link, spare.welcome)) return;
     this.#switch(now, spare.link, spare.welcome, "resume");
   }
 

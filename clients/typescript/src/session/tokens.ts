@@ -1,5 +1,7 @@
 // Which token to show. A new token may be bad while the old one is still good, so that is kept
-// until a door has accepted another.
+// until a door has accepted another. But no message may run under an older token than one before
+// it, so nothing goes back behind the token in force: the last that a door has accepted, or has been
+// sent and hasn't answered.
 
 /** How long an application has to fetch a token, once a hello with its last one was denied. */
 const FETCH_MS = 10_000;
@@ -29,12 +31,10 @@ export class Tokens {
   /** Whose rights the connection in use has, and whose the one that is being dialled. */
   #ofCurrent = "";
   #ofDial = "";
-  /** Those that the dialled connection has refused since its welcome. */
-  readonly #refusedAtDial = new Set<string>();
   /** What the last request for a handover gave, and the token that it stands for. */
   #pass: { pass: string; token: string } | undefined;
   #accepted: string | undefined;
-  /** Whether the next hello shows that one, because a door couldn't check the newest. */
+  /** Whether the next hello shows the token in force, because a door couldn't check the newest. */
   #goesBack = false;
   /** That of the last hello, unless that had a pass. */
   #inHello: string | undefined;
@@ -71,33 +71,22 @@ export class Tokens {
       [this.#inHello, this.#ofDial] = [undefined, this.#pass.token];
       return this.#pass.pass;
     }
-    this.#ofDial = this.#inHello = (this.#goesBack ? this.#accepted : undefined) ?? this.#newest;
+    this.#ofDial = this.#inHello = (this.#goesBack ? this.#inForce : undefined) ?? this.#newest;
     this.#goesBack = false;
     return this.#inHello;
   }
 
-  /**
-   * The token under which messages may have run, if the dialled connection has an older one. An old
-   * connection that still works may have accepted a renewal whose answer is yet to come.
-   * A token that the dialled connection has refused leaves the one before it in force.
-   */
-  lackingAtDial(stillWorks: boolean): string | undefined {
-    const inForce = [this.#accepted, ...(stillWorks ? this.#unanswered() : [])]
-      .filter((token) => token !== undefined && !this.#refusedAtDial.has(token))
-      .at(-1);
-    return [inForce, this.#newest].includes(this.#ofDial) ? undefined : inForce;
+  /** The token in force, if the dialled connection has an older one. */
+  get lackingAtDial(): string | undefined {
+    return [this.#inForce, this.#newest].includes(this.#ofDial) ? undefined : this.#inForce;
   }
 
   /** The dialled connection has accepted this token. Returns whether it is the first to say so. */
   noteCaughtUp(token: string): boolean {
     const isFirst = this.#newest === token && this.#accepted !== token;
-    if (isFirst || this.#unanswered().includes(token)) this.#accepted = token;
+    if (isFirst || this.#inRenewals.some((it) => it.token === token)) this.#accepted = token;
     this.#ofDial = token;
     return isFirst;
-  }
-
-  noteRefusedAtDial(token: string): void {
-    this.#refusedAtDial.add(token);
   }
 
   noteRenewal(token: string, purpose: Purpose): void {
@@ -121,16 +110,15 @@ export class Tokens {
   }
 
   noteWelcome(): void {
-    this.#refusedAtDial.clear();
     this.#fetchUntil = undefined;
     if (this.#inHello === this.#newest || this.#accepted === undefined) {
       this.#accepted = this.#inHello;
     }
   }
 
-  /** The door may lack the keys for the newest token, so that takes turns with the accepted one. */
+  /** The door may lack the keys for the newest token, so that takes turns with the one in force. */
   noteUnavailable(): void {
-    this.#goesBack = this.#inHello !== undefined && this.isHelloUntried;
+    this.#goesBack = this.#inHello !== undefined && this.#inHello !== this.#inForce;
   }
 
   /** Whether the last hello had a token that no door has accepted yet. */
@@ -145,16 +133,16 @@ export class Tokens {
 
   noteRenewed(): Purpose {
     const renewal = this.#inRenewals.shift();
-    if (renewal?.purpose === "new") {
-      this.#fetchUntil = this.#unchecked = undefined;
-      this.#accepted = renewal.token;
-    }
+    if (renewal?.purpose === "new") this.#fetchUntil = this.#unchecked = undefined;
+    if (renewal && !this.isReplaying) this.#accepted = renewal.token;
     this.#ofCurrent = renewal?.token ?? this.#ofCurrent;
     return renewal?.purpose ?? "new";
   }
 
   noteRefusedRenewal(now: number, isFinal: boolean): Purpose {
     const renewal = this.#inRenewals.shift();
+    // Its messages would run under the replay before it.
+    if (renewal?.purpose === "replay" && this.#ofCurrent !== this.#accepted) return "return";
     if (renewal?.purpose !== "new") return renewal?.purpose ?? "new";
     if (isFinal) this.#giveUp(renewal.token);
     else [this.#retryAt, this.#unchecked] = [now + RETRY_MS, renewal.token];
@@ -175,19 +163,17 @@ export class Tokens {
   noteSwitch(): string {
     this.#inRenewals = [];
     this.#unchecked = this.#pass = undefined;
-    return (this.#ofCurrent = this.#ofDial);
+    return (this.#accepted = this.#ofCurrent = this.#ofDial);
   }
 
-  /** The tokens of the renewals without an answer, the oldest first, except replays of earlier ones. */
-  #unanswered(): string[] {
-    return this.#inRenewals
-      .filter(({ token, purpose }) => purpose !== "replay" || token === this.#newest)
-      .map(({ token }) => token);
+  /** A connection that is lost may have accepted a renewal, so that still counts. */
+  get #inForce(): string | undefined {
+    return this.#inRenewals.at(-1)?.token ?? this.#accepted;
   }
 
   /** Returns whether the next token is another. */
   #giveUp(token: string): boolean {
-    if (this.#newest === token) this.#newest = this.#accepted ?? token;
+    if (this.#newest === token) this.#newest = this.#inForce ?? token;
     return this.#newest !== token;
   }
 }

@@ -78,10 +78,6 @@ impl Session {
                 self.events.extend(self.tokens.note_caught_up(&token).then_some(Event::Renewed));
                 return self.handle_welcome(now, welcomed);
             }
-            DoorFrame::RenewFailed { why } if is_final(&why) => {
-                self.tokens.note_refused_at_dial(token);
-                return self.handle_welcome(now, welcomed);
-            }
             DoorFrame::Moved { node } => welcomed.node = node,
             DoorFrame::Expiring { .. } | DoorFrame::Behind { .. } => {}
             _ => return self.hang_up(now, welcomed.link),
@@ -111,14 +107,17 @@ impl Session {
     }
 
     /// No message may run with older claims than one before it. So a connection that lacks the token in force
-    /// is used only once it has answered that.
+    /// is used only once it has accepted that. Returns it if it lacks nothing.
+    fn catch_up(&mut self, now: Instant, welcomed: Welcomed) -> Option<Welcomed> {
+        let Some(token) = self.tokens.lacking_at_dial() else { return Some(welcomed) };
+        self.frames.push_back((welcomed.link, ClientFrame::Renew { token: token.clone() }));
+        self.catching_up = Some((welcomed, token));
+        self.dialer.expect_answer(now);
+        None
+    }
+
     fn handle_welcome(&mut self, now: Instant, welcomed: Welcomed) {
-        let lacking = self.tokens.lacking_at_dial(self.cause() == Cause::Handover);
-        if let Some(token) = lacking {
-            self.frames.push_back((welcomed.link, ClientFrame::Renew { token: token.clone() }));
-            self.catching_up = Some((welcomed, token));
-            return self.dialer.expect_answer(now);
-        }
+        let Some(welcomed) = self.catch_up(now, welcomed) else { return };
         let took = self.dialer.note_welcome(now);
         let (Some(current), Some(silent_since)) = (&self.current, self.heartbeat.silent_since())
         else {
@@ -185,7 +184,9 @@ impl Session {
             self.events
                 .extend([Event::Hangup { link }, Event::Disconnected { link, silent: true }]);
         }
-        self.switch(now, spare.welcomed, Cause::Resume);
+        if let Some(welcomed) = self.catch_up(now, spare.welcomed) {
+            self.switch(now, welcomed, Cause::Resume);
+        }
     }
 
     fn switch(&mut self, now: Instant, welcomed: Welcomed, cause: Cause) {

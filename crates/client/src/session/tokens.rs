@@ -1,7 +1,8 @@
 //! Which token to show.
 //!
 //! A new token may be bad while the old one is still good, so that is kept until a door has accepted
-//! another.
+//! another. But no message may run under an older token than one before it, so nothing goes back behind the token
+//! *in force*: the last that a door has accepted, or has been sent and hasn't answered.
 
 use std::{
     collections::VecDeque,
@@ -51,13 +52,11 @@ pub(super) struct Tokens {
     /// The oldest first.
     pub(super) earlier: Vec<Earlier>,
     accepted: Option<String>,
-    /// Whether the next hello shows that one, because a door couldn't check the newest.
+    /// Whether the next hello shows the token in force, because a door couldn't check the newest.
     goes_back: bool,
     /// Whose rights the connection in use has, and whose the one that is being dialled.
     of_current: String,
     of_dial: String,
-    /// Those that the dialled connection has refused since its welcome.
-    refused_at_dial: Vec<String>,
     /// What the last request for a handover gave, and the token that it stands for.
     pass: Option<(String, String)>,
     /// That of the last hello, unless that had a pass, and those of the renewals that have no answer yet.
@@ -101,32 +100,23 @@ impl Tokens {
             return pass;
         }
         let goes_back = std::mem::take(&mut self.goes_back);
-        self.of_dial
-            .clone_from(self.accepted.as_ref().filter(|_| goes_back).unwrap_or(&self.newest));
+        self.of_dial = self.in_force().filter(|_| goes_back).unwrap_or(&self.newest).clone();
         self.in_hello.insert(self.of_dial.clone()).clone()
     }
 
-    /// The token under which messages may have run, if the dialled connection has an older one.
-    /// An old connection that `still_works` may have accepted a renewal whose answer is yet to come.
-    /// A token that the dialled connection has refused leaves the one before it in force.
-    pub(super) fn lacking_at_dial(&self, still_works: bool) -> Option<String> {
-        let mut tokens = self.accepted.iter().chain(self.unanswered().filter(|_| still_works));
-        let in_force = tokens.rfind(|it| !self.refused_at_dial.contains(it));
-        in_force.filter(|it| **it != self.of_dial && self.newest != self.of_dial).cloned()
+    /// The token in force, if the dialled connection has an older one.
+    pub(super) fn lacking_at_dial(&self) -> Option<String> {
+        self.in_force().filter(|it| **it != self.of_dial && self.newest != self.of_dial).cloned()
     }
 
     /// The dialled connection has accepted this token. Returns whether it is the first to say so.
     pub(super) fn note_caught_up(&mut self, token: &str) -> bool {
         token.clone_into(&mut self.of_dial);
         let is_first = self.newest == token && self.accepted.as_deref() != Some(token);
-        if is_first || self.unanswered().any(|it| it == token) {
+        if is_first || self.in_renewals.iter().any(|it| it.0 == token) {
             self.accepted = Some(token.into());
         }
         is_first
-    }
-
-    pub(super) fn note_refused_at_dial(&mut self, token: String) {
-        self.refused_at_dial.push(token);
     }
 
     pub(super) fn current_has_newest(&self) -> bool {
@@ -156,15 +146,14 @@ impl Tokens {
     }
 
     pub(super) fn note_welcome(&mut self) {
-        self.refused_at_dial.clear();
         self.fetch = Fetch::Unasked;
         let is_best = |token: &String| *token == self.newest || self.accepted.is_none();
         self.accepted = self.in_hello.clone().filter(is_best).or(self.accepted.take());
     }
 
-    /// The door may lack the keys for the newest token, so that takes turns with the accepted one.
+    /// The door may lack the keys for the newest token, so that takes turns with the one in force.
     pub(super) fn note_unavailable(&mut self) {
-        self.goes_back = self.in_hello.take().is_some_and(|it| Some(it) != self.accepted);
+        self.goes_back = self.in_hello.take().is_some_and(|it| Some(&it) != self.in_force());
     }
 
     /// Whether the last hello had a token that no door has accepted yet.
@@ -180,8 +169,10 @@ impl Tokens {
     pub(super) fn note_renewed(&mut self) -> Purpose {
         let Some((token, purpose)) = self.in_renewals.pop_front() else { return Purpose::New };
         if purpose == Purpose::New {
-            (self.fetch, self.unchecked, self.accepted) =
-                (Fetch::Unasked, None, Some(token.clone()));
+            (self.fetch, self.unchecked) = (Fetch::Unasked, None);
+        }
+        if !self.is_replaying() {
+            self.accepted = Some(token.clone());
         }
         self.of_current = token;
         purpose
@@ -189,6 +180,10 @@ impl Tokens {
 
     pub(super) fn note_refused_renewal(&mut self, now: Instant, is_final: bool) -> Purpose {
         match self.in_renewals.pop_front() {
+            // Its messages would run under the replay before it.
+            Some((_, Purpose::Replay)) if self.accepted.as_ref() != Some(&self.of_current) => {
+                return Purpose::Return;
+            }
             Some((_, purpose)) if purpose != Purpose::New => return purpose,
             Some((token, _)) if is_final => _ = self.give_up(&token),
             Some((token, _)) => {
@@ -212,21 +207,18 @@ impl Tokens {
         (self.in_hello, self.unchecked, self.pass) = (None, None, None);
         self.in_renewals.clear();
         self.of_current = std::mem::take(&mut self.of_dial);
-        self.of_current.clone()
+        self.accepted.insert(self.of_current.clone()).clone()
     }
 
-    /// The tokens of the renewals without an answer, the oldest first, except replays of earlier ones.
-    fn unanswered(&self) -> impl DoubleEndedIterator<Item = &String> {
-        self.in_renewals
-            .iter()
-            .filter(|(token, purpose)| *purpose != Purpose::Replay || *token == self.newest)
-            .map(|(token, _)| token)
+    /// A connection that is lost may have accepted a renewal, so that still counts.
+    fn in_force(&self) -> Option<&String> {
+        self.in_renewals.back().map(|(token, _)| token).or(self.accepted.as_ref())
     }
 
     /// Returns whether the next token is another.
     fn give_up(&mut self, token: &str) -> bool {
-        if let Some(accepted) = self.accepted.as_ref().filter(|_| self.newest == token) {
-            self.newest.clone_from(accepted);
+        if let Some(in_force) = self.in_force().filter(|_| self.newest == token) {
+            self.newest = in_force.clone();
         }
         self.newest != token
     }
