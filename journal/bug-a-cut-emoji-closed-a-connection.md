@@ -6,6 +6,6 @@
 
 **The fix.** If a frame can't be read and has such halves, the door replaces them by U+FFFD, and reads it again.
 
-**The test** is `half_of_a_surrogate_pair_in_json_is_replaced`.
+**Later** that was [changed](failing-closed.md), so that only the message fails. The test is `half_of_a_surrogate_pair_in_json_fails_only_its_own_message_or_join`.
 
 **The cost.** Such a frame is read twice. Any other that can be read costs what it did.

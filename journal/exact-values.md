@@ -10,7 +10,7 @@ JSON wrote NaN as `null`. All clients but Rust's read `Some(())` and `Some(None)
 | A nil inside `Some` | A class `Some` in the libraries, and `{"$some": null}` in JSON | A plain object in TypeScript: a player can choose a map's keys. In JSON such a map gets one more `$` for that reason. |
 | A large integer in JSON | All its digits, as before | A string: every client whose parser is exact would break. |
 
-**What still changes, and why.** Half of a surrogate pair becomes U+FFFD, as in a browser's own `send`. It is no Unicode text, and a chat line that was cut inside an emoji shouldn't fail.
+**What still changed, and why,** until [that too was mended](failing-closed.md). Half of a surrogate pair becomes U+FFFD, as in a browser's own `send`. It is no Unicode text, and a chat line that was cut inside an emoji shouldn't fail.
 JavaScript's `-0` is sent as 0, since `Math.round(-0.3)` must fit an integer. A C# `float` takes the nearest value to a fraction.
 
 ## C#'s second await

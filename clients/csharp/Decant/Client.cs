@@ -140,10 +140,10 @@ namespace Decant
         {
             driver.CheckThread();
             // The door would close the whole connection over a bad name.
-            if (!ActorName.IsMatch(actor) || Encoding.UTF8.GetByteCount(actor) > 255)
+            if (!ActorName.IsMatch(actor) || Bodies.Packer.HasHalfPair(actor) || Encoding.UTF8.GetByteCount(actor) > 255)
             {
                 throw new ArgumentException(
-                    "an actor is named KIND/KEY, such as room/7, in at most 255 bytes and with no control character");
+                    "an actor is named KIND/KEY, such as room/7, in at most 255 bytes and with no control character or half of a surrogate pair");
             }
             if (Ended != null) throw Ended;
             if (closeBy != Session.Never) throw new DecantException(Scope.Session, Code.Left, "the client is closing");

@@ -197,7 +197,22 @@ namespace Decant.Tests
         {
             Check.Throws<FormatException>(() => Body.From(1e300).As<float>());
             Check.Same(Body.From(double.NegativeInfinity).As<float>(), float.NegativeInfinity);
-            Check.Same(Body.From(0.1).As<float>(), 0.1f);
+        }
+
+        public static void AFractionIsNotRounded()
+        {
+            Check.Throws<FormatException>(() => Body.From(0.1).As<float>());
+            Check.Same(Body.From(0.1f).As<float>(), 0.1f);
+            Check.Same(Body.From(0.5).As<float>(), 0.5f);
+            Check.Same(float.IsNaN(Body.From(double.NaN).As<float>()), true);
+        }
+
+        public static void HalfOfASurrogatePairIsRefused()
+        {
+            const string Smile = "\U0001F600";
+            foreach (var cut in new object[] { "a" + Smile[0], Smile[1] + "a", Smile[0] + Smile, Smile[0] })
+                Check.Throws<ArgumentException>(() => Body.From(cut));
+            Check.Same(Body.From(Smile + Smile).As<string>(), Smile + Smile);
         }
 
         public static void KeysThatDifferAreNotMerged()

@@ -224,7 +224,7 @@ class Writer {
   }
 
   #number(value: number): void {
-    if (!Number.isSafeInteger(value)) {
+    if (!Number.isSafeInteger(value) || Object.is(value, -0)) {
       const at = this.#tagged(0xcb, 0, 8);
       this.#view.setFloat64(at, value);
     } else if (value < -(2 ** 31) || value >= 2 ** 32) this.#eightBytes(BigInt(value));
@@ -248,6 +248,11 @@ class Writer {
   }
 
   #text(text: string): void {
+    if (/\p{Surrogate}/u.test(text)) {
+      throw new TypeError(
+        "a text has half of a surrogate pair, as when it was cut inside an emoji",
+      );
+    }
     const bytes = encoder.encode(text);
     if (bytes.length < 32) this.#tagged(0xa0 + bytes.length);
     else if (bytes.length <= 0xff) this.#tagged(0xd9, bytes.length, 1);

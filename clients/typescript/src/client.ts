@@ -152,11 +152,11 @@ export class Client {
     // The door would close the whole connection over a bad name.
     if (
       !/^[^/]+\/.+$/.test(actor) ||
-      /[\p{Cc}\u2028\u2029]/u.test(actor) ||
+      /[\p{Cc}\p{Surrogate}\u2028\u2029]/u.test(actor) ||
       byteLength(actor) > 255
     ) {
       throw new TypeError(
-        "an actor is named KIND/KEY, such as room/7, in at most 255 bytes and with no control character",
+        "an actor is named KIND/KEY, such as room/7, in at most 255 bytes and with no control character or half of a surrogate pair",
       );
     }
     if (this.#status.ended) throw this.#status.ended;

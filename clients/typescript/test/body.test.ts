@@ -54,6 +54,13 @@ test("a map, a set, a typed array and a bigint are written with their contents",
   assert.equal(hex({ a: undefined, b: [undefined] }), "81a16291c0");
 });
 
+test("half of a surrogate pair is refused, and -0 keeps its sign", () => {
+  for (const cut of ["a\ud83d", "\ude00a", { ["\ud83d"]: 1 }]) {
+    assert.throws(() => encodeBody(cut), /half of a surrogate pair/);
+  }
+  assert.equal(hex(["\ud83d\ude00", -0, 0]), "93a4f09f9880cb800000000000000000");
+});
+
 test("an instance is written by its toJSON, or else its fields, or else its iterator", () => {
   class Hidden {
     #x = 1;

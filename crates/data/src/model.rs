@@ -16,6 +16,7 @@ use crate::shape::{Builder, Format};
     note = "for a serde type of another crate, write `Opaque<{Self}>`",
     note = "for a cache that needn't be saved, give the actor's struct a field `Local<{Self}>`",
     note = "instead of a `Cell`, a `Mutex`, an `Rc` or a reference, keep the value itself",
+    note = "instead of a `SocketAddr`, which would lose its flow label, keep its parts, such as `(IpAddr, u16)`",
     note = "instead of an array of over 32 elements, use a `Vec` or an array of arrays"
 )]
 pub trait Data: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {

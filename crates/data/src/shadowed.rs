@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::carried::Carried;
-use crate::codec::{Reader, Unknown};
+use crate::codec::{self, Reader, Unknown};
 use crate::shape::Builder;
 use crate::{Data, Result, patch};
 
@@ -46,6 +46,7 @@ impl<T: Data> Shadowed<T> {
     pub fn load(bytes: &[u8]) -> Result<Self> {
         let mut reader = Reader::new(bytes, 0, Self::unknown_fields());
         let mut state = Self::new(T::deserialize(&mut reader)?);
+        codec::check_spelling(&state.live, bytes, &reader.parsed)?;
         state.good.carried = Carried::of_fields(reader.unknown.carried());
         Ok(state)
     }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddrV4};
 use std::num::{NonZero, Wrapping};
 use std::time::{Duration, SystemTime};
 use std::{fmt::Debug, sync::Arc};
@@ -127,19 +127,13 @@ fn the_types_of_std_come_back() {
     all_come_back(&[Duration::ZERO, Duration::MAX]);
     all_come_back(&[SystemTime::UNIX_EPOCH, SystemTime::now()]);
     all_come_back(&["1.2.3.4", "::ffff:1.2.3.4"].map(|it| it.parse::<IpAddr>().unwrap()));
-    all_come_back(&["1.2.3.4:5", "[fe80::1%7]:5"].map(|it| it.parse::<SocketAddr>().unwrap()));
+    all_come_back(&["1.2.3.4:5", "1.2.3.4:6"].map(|it| it.parse::<SocketAddrV4>().unwrap()));
     all_come_back(&[NonZero::<i16>::MIN, NonZero::<i16>::MAX]);
     all_come_back(&[Bytes::new(), Bytes::from_static(b"\xff\0")]);
     all_come_back(&[Ok(None), Ok(Some(1)), Err(())]);
     all_come_back(&[Reverse(Wrapping(1_u8)), Reverse(Wrapping(2))]);
     all_come_back(&[[[0, 1], [2, 3]], [[0, 1], [2, 4]]].map(Arc::new));
     all_come_back(&[0..1, 0..2]);
-}
-
-#[test]
-fn a_socket_address_keeps_all_but_its_flow_label() {
-    let address = |label| std::net::SocketAddrV6::new(1.into(), 5, label, 7);
-    assert_eq!(codec::load(&saved(&address(9))), Ok(address(0)));
 }
 
 #[test]

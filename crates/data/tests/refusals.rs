@@ -15,6 +15,8 @@ const CASES: &[(&str, &str)] = &[
     ("#[data] struct A { a: std::cell::Cell<u8> }", "keep the value itself"),
     ("#[data] struct A { a: std::sync::Arc<std::sync::Mutex<u8>> }", "keep the value itself"),
     ("#[data] struct A { a: BinaryHeap<u8> }", "can't be part of a state"),
+    ("#[data] struct A { a: std::net::SocketAddr }", "would lose its flow label"),
+    ("#[data] struct A { a: std::net::SocketAddrV6 }", "would lose its flow label"),
     ("#[data] struct A { a: [u8; 33] }", "use a `Vec`"),
     ("#[data] struct A<'a> { a: &'a str }", "such as a `String`"),
     ("#[data] #[serde(untagged)] enum A { Small(u8), Large(u64) }", "keep the type in an `Opaque`"),

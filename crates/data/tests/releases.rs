@@ -162,3 +162,44 @@ fn a_conversion_never_merges_elements() {
     assert_eq!(convert([2, 1]), Ok([1, 2].into()));
     assert!(convert([1, 1]).is_err());
 }
+
+fn saved<T: Data>(value: T) -> Vec<u8> {
+    whole(&Shadowed::new(value))
+}
+
+#[test]
+fn a_conversion_finds_no_variant_or_field_by_its_place() {
+    #[data]
+    enum Rank {
+        Pawn,
+        Piece { file: u8 },
+    }
+    #[data]
+    enum OldRank {
+        Piece(Vec<u8>),
+    }
+    assert!(codec::convert::<Rank>(&saved(0_u8)).is_err());
+    assert!(codec::convert::<Rank>(&saved(OldRank::Piece(vec![1]))).is_err());
+    assert!(codec::convert::<OldItem>(&saved(vec![7_u8])).is_err());
+    assert!(codec::convert::<OldItem>(&saved(BTreeMap::from([(0_u8, 7_u8)]))).is_err());
+    assert!(codec::convert::<Rank>(&saved(Rank::Piece { file: 1 })).is_ok());
+    assert_eq!(codec::read(&saved(vec![7_u8])), Ok(OldItem { count: 7 }), "a client may");
+}
+
+#[test]
+fn a_text_that_has_become_an_address_is_loaded_only_if_it_keeps_its_spelling() {
+    type Seen = std::collections::HashMap<std::net::IpAddr, u8>;
+    let seen =
+        |keys: &[&str]| saved(BTreeMap::from_iter(keys.iter().map(|it| (it.to_string(), 1))));
+    let two = seen(&["::1", "0::1"]);
+    for why in [
+        Shadowed::<Seen>::load(&two).err(),
+        Shadowed::<Seen>::load(&seen(&["0::1"])).err(),
+        codec::load::<Seen>(&two).err(),
+        codec::convert::<Seen>(&two).err(),
+    ] {
+        assert!(why.unwrap().to_string().contains("spelled another way"));
+    }
+    let kept = seen(&["::1", "::2", "::3", "::4", "10.0.0.1"]);
+    assert_eq!(Shadowed::<Seen>::load(&kept).unwrap().live.len(), 5);
+}

@@ -1,7 +1,7 @@
 //! What a state must keep even when its `VERSION` rises.
 //!
 //! A migration fails on whatever it finds and can't read. But an unused added field isn't stored, so it would take
-//! any new value unnoticed. So would a new field take the value of a retired one of its name.
+//! any new value unnoticed, and a map or an `Opaque` would lack it. So would a new field take the value of a retired one of its name.
 
 use std::collections::HashSet;
 use std::ptr;
@@ -35,7 +35,7 @@ impl<'a> Walk<'a> {
         new_name: &'a Format,
         of_enum: &[String],
     ) -> Result<(), String> {
-        use Format::{Enum, List, Map, Option, Set, Struct, Tuple};
+        use Format::{Enum, List, Map, Opaque, Option, Set, Struct, Tuple};
         let (old, new) = (self.earlier.resolve(old_name), self.later.resolve(new_name));
         if !self.met.insert((ptr::from_ref(old), ptr::from_ref(new))) {
             return Ok(());
@@ -51,8 +51,8 @@ impl<'a> Walk<'a> {
                 element(old_key, new_key).and_then(|()| element(old, new))
             }
             (Tuple(old), Tuple(new)) => old.iter().zip(new).try_for_each(|it| element(it.0, it.1)),
-            (Tuple(old), List(new)) => old.iter().try_for_each(|old| element(old, new)),
-            (List(old), Tuple(new)) => new.iter().try_for_each(|new| element(old, new)),
+            (Tuple(old), List(new) | Set(new)) => old.iter().try_for_each(|old| element(old, new)),
+            (List(old) | Set(old), Tuple(new)) => new.iter().try_for_each(|new| element(old, new)),
             (Enum(old), Enum(new)) => old.iter().try_for_each(|old| {
                 let new = new.iter().find(|it| it.name == old.name);
                 match (&old.format, new.and_then(|it| it.format.as_ref())) {
@@ -73,8 +73,37 @@ impl<'a> Walk<'a> {
                     None => Ok(()),
                 }
             }),
+            // All three are written as maps, so each might read another's bytes.
+            (Struct(_) | Enum(_) | Map(..), Struct(_) | Enum(_) | Map(..)) | (_, Opaque) => {
+                let Some(name) = added_field(self.earlier, old, &mut HashSet::new()) else {
+                    return Ok(());
+                };
+                let place =
+                    if path.is_empty() { "it".into() } else { format!("the field `{path}`") };
+                Err(format!("{place} was {old}, and as {new} would lack the added field `{name}`"))
+            }
             _ => Ok(()),
         }
+    }
+}
+
+/// The name of an added field anywhere within a format.
+fn added_field<'a>(
+    shape: &'a Shape,
+    format: &'a Format,
+    met: &mut HashSet<*const Format>,
+) -> Option<&'a str> {
+    let format = Some(shape.resolve(format)).filter(|it| met.insert(ptr::from_ref(*it)))?;
+    let mut within = |part| added_field(shape, part, met);
+    match format {
+        Format::Option(part) | Format::List(part) | Format::Set(part) => within(part),
+        Format::Map(_, value) => within(value),
+        Format::Tuple(parts) => parts.iter().find_map(within),
+        Format::Enum(variants) => variants.iter().find_map(|it| within(it.format.as_ref()?)),
+        Format::Struct(fields) => fields
+            .iter()
+            .find_map(|it| if it.added.is_some() { Some(&*it.name) } else { within(&it.format) }),
+        _ => None,
     }
 }
 

@@ -2,7 +2,7 @@
 
 #![allow(dead_code, reason = "only the shapes of these types are used")]
 
-use decant_data::{Data, List, Map, data};
+use decant_data::{Data, List, Map, Opaque, data};
 use decant_schema::{History, Part, Record, Schema, Shape};
 
 macro_rules! types {
@@ -58,6 +58,19 @@ fn an_added_field_keeps_its_value_in_every_version() {
     ] {
         assert!(said.contains(&format!("`{field}` has another `#[data(added)]`")), "{said:?}");
     }
+}
+
+#[test]
+fn an_added_field_is_not_lost_in_a_map_or_an_opaque_value() {
+    for said in [
+        raised::<Hale, Map<String, u32>>(),
+        raised::<Party<u8, Hale>, Party<u8, Opaque<Needed>>>(),
+        raised::<List<Tree<Hale>>, Opaque<Vec<Tree<Needed>>>>(),
+        raised::<Party<u8, Hale>, Map<String, Map<String, u32>>>(),
+    ] {
+        assert!(said.contains("would lack the added field `health`"), "{said:?}");
+    }
+    assert_eq!(raised::<Needed, Map<String, u32>>() + &raised::<Tree<u8>, Opaque<u8>>(), "");
 }
 
 #[test]

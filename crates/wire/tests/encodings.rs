@@ -249,16 +249,27 @@ fn keys_that_differ_are_not_merged_in_json() {
 }
 
 #[test]
-fn half_of_a_surrogate_pair_in_json_is_replaced() {
+fn half_of_a_surrogate_pair_in_json_fails_only_its_own_message_or_join() {
     let read = |text: &str| {
         let frame =
             json::decode_client(&format!(r#"{{"type":"tell","name":"m","body":"{text}"}}"#));
-        frame.map(|frame| parse(&json::encode_client(&frame))["body"].clone()).ok()
+        let ClientFrame::Send { message, .. } = frame.ok()? else { panic!("it is a tell") };
+        Some(typed::decode::<String>(&message.body).map_err(|why| why.to_string()))
     };
-    assert_eq!(read(r"cut \ud83d"), Some(json!("cut \u{fffd}")));
-    let mixed = r"\uDE00\ud83d\ud83d\ude00\\ud83dé\ud83d\n";
-    assert_eq!(read(mixed), Some(json!("\u{fffd}\u{fffd}\u{1f600}\\ud83dé\u{fffd}\n")));
+    for cut in [r"cut \ud83d", r"\uDE00", r"\ud83d\ud83d\ude00", r"\ud83dé", r"\ud83d\n"] {
+        assert!(read(cut).unwrap().unwrap_err().contains("cut inside an emoji"), "{cut}");
+    }
+    assert_eq!(read(r"\ud83d\ude00\\ud83d"), Some(Ok("\u{1f600}\\ud83d".into())));
     assert_eq!([r"\ud83d\é", r"\ud83d\", r"\ud83d\ud8é"].map(read), [None, None, None]);
+    let join = json::decode_client(r#"{"type":"join","actor":"room/\ud83d"}"#);
+    assert!(matches!(join, Ok(ClientFrame::Join { actor, .. }) if actor.kind() != "room"));
+}
+
+#[test]
+fn a_clients_negative_zero_keeps_its_sign_in_a_float_and_fits_an_integer() {
+    let body = typed::encode(&(-0.0, -0.0, -0.0)).unwrap();
+    let (float, small, wide) = typed::decode::<(f32, u8, i128)>(&body).unwrap();
+    assert_eq!((float.to_bits(), small, wide), ((-0.0_f32).to_bits(), 0, 0));
 }
 
 #[test]

@@ -80,14 +80,15 @@ namespace Decant.Bodies
             }
             catch (OverflowException)
             {
-                throw new FormatException($"{value} doesn't fit into a {type}");
+                var advice = value is double ? "; read it as a double, or have the actor send an f32" : "";
+                throw new FormatException($"{value} doesn't fit into a {type}{advice}");
             }
         }
 
-        /// <summary>A fraction may lose its last digits to a float. An integer may be an id, so it must stay exact.</summary>
+        /// <summary>Whether a float or a double has the very number.</summary>
         static bool IsKept(object value, double read)
         {
-            if (value is double real) return double.IsInfinity(real) == double.IsInfinity(read);
+            if (value is double real) return real.Equals(read);
             return value is long integer ? checked((long)read) == integer : checked((ulong)read) == (ulong)value;
         }
 

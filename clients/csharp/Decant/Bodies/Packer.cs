@@ -21,6 +21,14 @@ namespace Decant.Bodies
             return packer.output.ToArray();
         }
 
+        /// <summary>UTF-8 has no form for half of a surrogate pair, and .NET would write U+FFFD for it.</summary>
+        public static bool HasHalfPair(string text)
+        {
+            for (var at = 0; at < text.Length; at++)
+                if (char.IsSurrogate(text[at]) && !char.IsSurrogatePair(text, at++)) return true;
+            return false;
+        }
+
         void Value(object value, int depth)
         {
             if (value == null) Tagged(0xc0, 0, 0);
@@ -84,6 +92,8 @@ namespace Decant.Bodies
 
         void Text(string text)
         {
+            if (HasHalfPair(text))
+                throw new ArgumentException("a text has half of a surrogate pair, as when it was cut inside an emoji");
             var bytes = Encoding.UTF8.GetBytes(text);
             if (bytes.Length < 32) Tagged(0xa0 | bytes.Length, 0, 0);
             else if (bytes.Length <= byte.MaxValue) Tagged(0xd9, (ulong)bytes.Length, 1);

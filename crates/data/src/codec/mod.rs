@@ -3,6 +3,8 @@
 mod reader;
 mod writer;
 
+use std::collections::HashSet;
+
 use serde::{Serialize, de::DeserializeOwned};
 
 pub(crate) use self::reader::{Reader, Unknown};
@@ -43,21 +45,50 @@ pub fn save<T: Data>(out: &mut Vec<u8>, value: &T, most_bytes: usize) -> Result 
 
 /// Reads what some build has saved. It fails on a field that `T` neither has nor has retired.
 pub fn load<T: Data>(bytes: &[u8]) -> Result<T> {
-    T::deserialize(&mut Reader::new(bytes, 0, Unknown::Refuse))
+    let mut reader = Reader::new(bytes, 0, Unknown::Refuse);
+    let value = T::deserialize(&mut reader)?;
+    // Only the entries of a collection can merge.
+    if reader.entries > 1 {
+        check_spelling(&value, bytes, &reader.parsed)?;
+    }
+    Ok(value)
+}
+
+/// Fails if a text that was `parsed` from `bytes` would be written in another way, as when a `String` has become a
+/// `Uuid`. Two keys might have become one, and patches, which find a key by its bytes, would miss it.
+pub(crate) fn check_spelling<T: Data>(value: &T, bytes: &[u8], parsed: &[&[u8]]) -> Result {
+    if parsed.is_empty() {
+        return Ok(());
+    }
+    let mut again = Vec::with_capacity(bytes.len());
+    write(&mut again, value)?;
+    if again == bytes {
+        return Ok(());
+    }
+    let mut reader = Reader::new(&again, 0, Unknown::Refuse);
+    T::deserialize(&mut reader)?;
+    let kept: HashSet<_> = HashSet::from_iter(reader.parsed);
+    if parsed.iter().all(|it| kept.contains(it)) {
+        return Ok(());
+    }
+    Err(Error::new(
+        "a text would be spelled another way, as when a `String` has become a `Uuid` or an address, so \
+         keys could merge; convert it in `Actor::migrate`",
+    ))
 }
 
 /// Loads what was saved from another type. It also fails if two elements or keys would become one.
 pub fn convert<T: Data>(bytes: &[u8]) -> Result<T> {
-    let count = |bytes: &[u8]| {
-        let mut reader = Reader::new(bytes, 0, Unknown::Refuse);
-        T::deserialize(&mut reader).map(|value| (value, reader.entries))
-    };
-    let ((value, entries), mut again) = (count(bytes)?, Vec::new());
+    let mut reader = Reader::new(bytes, 0, Unknown::Refuse);
+    let (value, entries, mut again) = (T::deserialize(&mut reader)?, reader.entries, Vec::new());
+    check_spelling(&value, bytes, &reader.parsed)?;
     save(&mut again, &{ value }, usize::MAX)?;
-    match count(&again)? {
-        (value, kept) if kept >= entries => Ok(value),
-        _ => Err(Error::new("two elements of a set or two keys of a map would become one")),
+    let mut reader = Reader::new(&again, 0, Unknown::Refuse);
+    let value = T::deserialize(&mut reader)?;
+    if reader.entries < entries {
+        return Err(Error::new("two elements of a set or two keys of a map would become one"));
     }
+    Ok(value)
 }
 
 /// Appends any serde value with all of its fields, as a client gets it.
@@ -115,8 +146,13 @@ pub(crate) fn cut_short() -> Error {
     Error::new("it is cut short")
 }
 
+/// The name of a type, without the retired fields that follow it.
+fn type_in(owner: &str) -> &str {
+    owner.split('/').next().unwrap_or(owner)
+}
+
 #[cold]
 pub(crate) fn unknown_field(owner: &str, name: &[u8]) -> Error {
-    let (owner, name) = (owner.split('/').next().unwrap_or(owner), name.escape_ascii());
+    let (owner, name) = (type_in(owner), name.escape_ascii());
     Error::new(format!("this build's `{owner}` has no field `{name}`"))
 }

@@ -46,6 +46,8 @@ pub(crate) struct Reader<'de> {
     pub(crate) unknown: Unknown<'de>,
     /// How many entries the lists, sets and maps so far have had.
     pub(super) entries: u64,
+    /// The saved texts that a type has parsed, as a `Uuid` does, and may write in another way.
+    pub(crate) parsed: Vec<&'de [u8]>,
 }
 
 impl<'de> Reader<'de> {
@@ -61,6 +63,7 @@ impl<'de> Reader<'de> {
             key: &[],
             owner: "",
             entries: 0,
+            parsed: Vec::new(),
             unknown,
         }
     }
@@ -70,11 +73,36 @@ impl<'de> Reader<'de> {
         self.visit(item, to)
     }
 
+    /// Whether a game wrote the bytes. Serde's other ways to read a value are for clients alone, since
+    /// in saved bytes they would hide that a type has changed.
+    #[inline]
+    fn is_saved(&self) -> bool {
+        !matches!(self.unknown, Unknown::Skip)
+    }
+
+    fn parse<V: Visitor<'de>>(&mut self, to: V) -> Result<V::Value> {
+        let item = self.take()?;
+        if let (Item::Text(text), true) = (item, self.is_saved()) {
+            self.parsed.push(text);
+        }
+        self.visit(item, to)
+    }
+
+    #[inline]
+    fn visit_fields<V: Visitor<'de>>(&mut self, item: Item<'de>, to: V) -> Result<V::Value> {
+        match item {
+            Item::List(_) if self.is_saved() => Err(Error::invalid_type(Unexpected::Seq, &to)),
+            other => self.visit(other, to),
+        }
+    }
+
     /// JSON has no other keys than texts, so a key may be an integer's digits.
     #[inline]
     fn integer<V: Visitor<'de>>(&mut self, to: V) -> Result<V::Value> {
         let item = match self.take()? {
             Item::Unsigned(number) => return to.visit_u64(number),
+            // JavaScript has one sort of number, and `Math.round(-0.3)` is -0.
+            Item::F64(0.0) if !self.is_saved() => Item::Unsigned(0),
             text @ Item::Text(digits) if self.last.len() == self.key.len() => {
                 parse_integer(digits).unwrap_or(text)
             }
@@ -217,7 +245,7 @@ fn visit_scalar<'de, V: Visitor<'de>>(item: Item<'de>, to: V) -> Result<V::Value
         Item::F64(number) => to.visit_f64(number),
         Item::Text(bytes) => match str::from_utf8(bytes) {
             Ok(text) => to.visit_borrowed_str(text),
-            Err(_) => to.visit_borrowed_bytes(bytes),
+            Err(_) => Err(Error::new("a text is no Unicode, as when it was cut inside an emoji")),
         },
         Item::Bytes(bytes) => to.visit_borrowed_bytes(bytes),
         Item::Extension(bytes) => {
@@ -257,6 +285,7 @@ macro_rules! wide {
     ($($method:ident => $visit:ident($type:ty),)*) => {$(
         fn $method<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
             match self.take()? {
+                Item::F64(0.0) if !self.is_saved() => to.visit_u64(0),
                 Item::Bytes(bytes) => match bytes.try_into() {
                     Ok(bytes) => to.$visit(<$type>::from_be_bytes(bytes)),
                     Err(_) => Err(Error::invalid_length(bytes.len(), &"16 bytes")),
@@ -273,9 +302,29 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     type Error = Error;
 
     as_they_come! {
-        deserialize_bool deserialize_char deserialize_str
-        deserialize_string deserialize_bytes deserialize_byte_buf deserialize_unit
-        deserialize_identifier deserialize_any
+        deserialize_bool deserialize_char deserialize_string
+        deserialize_bytes deserialize_byte_buf deserialize_unit
+    }
+
+    /// A `String` asks by another method.
+    fn deserialize_str<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        self.parse(to)
+    }
+
+    fn deserialize_any<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        self.parse(to)
+    }
+
+    #[inline]
+    fn deserialize_identifier<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        match self.take()? {
+            name @ Item::Text(_) => visit_scalar(name, to),
+            _ if self.is_saved() => Err(Error::new(format!(
+                "this build's `{}` finds another value in place of a field's or a variant's name",
+                super::type_in(self.owner)
+            ))),
+            other => self.visit(other, to),
+        }
     }
 
     integers! {
@@ -322,7 +371,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         self.owned_by(name, |reader| match reader.take()? {
             Item::List(0) => to.visit_unit(),
             Item::Map(count) => reader.within::<V>(count, |fields| {
-                while de::MapAccess::next_entry::<&str, de::IgnoredAny>(fields)?.is_some() {}
+                while de::MapAccess::next_entry::<String, de::IgnoredAny>(fields)?.is_some() {}
                 to.visit_unit()
             }),
             other => reader.visit(other, to),
@@ -334,7 +383,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         name: &'static str,
         to: V,
     ) -> Result<V::Value> {
-        if name == RAW && !matches!(self.unknown, Unknown::Skip) {
+        if name == RAW && self.is_saved() {
             return to.visit_bytes(&self.take_raw()?);
         }
         match self.take()? {
@@ -384,7 +433,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         self.owned_by(name, |reader| match reader.take()? {
             // In another release it may have been a unit struct.
             Item::List(0) => reader.visit(Item::Map(0), to),
-            other => reader.visit(other, to),
+            other => reader.visit_fields(other, to),
         })
     }
 
@@ -473,6 +522,8 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
     }
 
     fn struct_variant<V: Visitor<'de>>(self, _: Names, to: V) -> Result<V::Value> {
-        self.contents()?.any(to)
+        let reader = self.contents()?;
+        let item = reader.take()?;
+        reader.visit_fields(item, to)
     }
 }

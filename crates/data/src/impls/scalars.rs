@@ -1,7 +1,7 @@
 //! The types that a patch only ever replaces whole.
 
 use std::marker::PhantomData;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV4};
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -90,15 +90,10 @@ keys! {
     IpAddr => |_| Format::String.restricted("IpAddr"),
     Ipv4Addr => |shape| shape.of::<IpAddr>().restricted("Ipv4Addr"),
     Ipv6Addr => |shape| shape.of::<IpAddr>().restricted("Ipv6Addr"),
-    SocketAddrV4 => |shape| shape.of::<SocketAddr>().restricted("SocketAddrV4"),
+    // The other socket addresses are no data, since their text lacks an IPv6 flow label.
+    SocketAddrV4 => |_| Format::String.restricted("SocketAddr").restricted("SocketAddrV4"),
     Duration => |shape| time(shape, "secs", "nanos").restricted("Duration"),
     SystemTime => |shape| time(shape, "secs_since_epoch", "nanos_since_epoch").restricted("SystemTime"),
-}
-
-// Their text lacks an IPv6 flow label. Two that differ only in it would be one key, so they are no keys.
-scalars! {
-    SocketAddr => |_| Format::String.restricted("SocketAddr"),
-    SocketAddrV6 => |shape| shape.of::<SocketAddr>().restricted("SocketAddrV6"),
 }
 
 fn time(shape: &mut Builder, seconds: &str, nanos: &str) -> Format {

@@ -12,6 +12,30 @@ use crate::{Address, Binding, Channel, ClientFrame, DecodeError, Message, VERSIO
 /// More than any frame has.
 const MAX_FIELDS: usize = 16;
 
+/// What a name or a token with half of a surrogate pair is read as. It names nothing, so the refusal quotes it.
+const HALF_PAIR: &str = "half of a surrogate pair/is no Unicode";
+
+/// What a body with one is read as: a text of just such a half, which no handler takes.
+const HALF_PAIR_BODY: &[u8] = &[0xa3, 0xed, 0xa0, 0xbd];
+
+/// A browser writes half of a surrogate pair for a line that was cut inside an emoji. That must not cost the connection.
+fn has_half_pair(json: &RawValue) -> bool {
+    const ESCAPE: usize = r"\u0000".len();
+    let (text, mut at) = (json.get(), 0);
+    let unit_at =
+        |at: usize| u16::from_str_radix(text.get(at..at + ESCAPE)?.strip_prefix(r"\u")?, 16).ok();
+    while let Some(byte) = text.as_bytes().get(at) {
+        at += match (*byte == b'\\').then(|| (unit_at(at), unit_at(at + ESCAPE))) {
+            None => 1,
+            Some((Some(0xd800..0xdc00), Some(0xdc00..0xe000))) => 2 * ESCAPE,
+            Some((Some(0xd800..0xe000), _)) => return true,
+            // What is escaped may be a backslash.
+            Some(_) => 2,
+        };
+    }
+    false
+}
+
 /// A frame's fields, with its body still as text. Nothing else in a frame nests, so however large
 /// the frame is, no tree is built for it.
 #[derive(Default)]
@@ -41,7 +65,10 @@ impl<'a> Visitor<'a> for Fields<'a> {
             } else if text.get().starts_with(['[', '{']) {
                 return Err(Error::custom(format!("only `body` may nest, and not `{name}`")));
             } else {
-                serde_json::from_str(text.get()).map_err(Error::custom)?
+                match (serde_json::from_str(text.get()), &*name) {
+                    (Err(_), "actor" | "name" | "token") if has_half_pair(text) => HALF_PAIR.into(),
+                    (value, _) => value.map_err(Error::custom)?,
+                }
             };
             if self.flat.insert(name, value).is_some() || self.flat.len() > MAX_FIELDS {
                 return Err(Error::custom("a frame has a field twice, or too many fields"));
@@ -57,7 +84,10 @@ impl TryFrom<Fields<'_>> for ClientFrame {
     fn try_from(Fields { flat, body }: Fields) -> Result<Self, DecodeError> {
         let mut frame = Object::deserialize(Value::Object(flat)).map_err(bad_json)?.try_into()?;
         if let (Self::Send { message, .. }, Some(body)) = (&mut frame, body) {
-            message.body = pack(body)?;
+            message.body = match pack(body) {
+                Err(_) if has_half_pair(body) => HALF_PAIR_BODY.into(),
+                packed => packed?,
+            };
         }
         Ok(frame)
     }

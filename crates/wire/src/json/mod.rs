@@ -31,32 +31,9 @@ pub fn encode_client(frame: &ClientFrame) -> String {
     write(&client::Object::from(frame.clone()))
 }
 
-/// Reads a client's frame. Half of a surrogate pair becomes U+FFFD, as it does in the libraries.
+/// Reads a client's frame. Half of a surrogate pair fails only its own message, join or renewal.
 pub fn decode_client(text: &str) -> Result<ClientFrame, DecodeError> {
-    let decode = |text: &str| read::<client::Fields>(text)?.try_into();
-    decode(text).or_else(|error| replace_half_pairs(text).map_or(Err(error), |it| decode(&it)))
-}
-
-/// The text without half pairs, if it has any. A browser writes one for a line that was cut inside an emoji.
-fn replace_half_pairs(text: &str) -> Option<String> {
-    const ESCAPE: usize = r"\u0000".len();
-    let unit_at =
-        |at: usize| u16::from_str_radix(text.get(at..at + ESCAPE)?.strip_prefix(r"\u")?, 16).ok();
-    let (mut whole, mut at) = (None, 0);
-    while let Some(byte) = text.as_bytes().get(at) {
-        at += match (*byte == b'\\').then(|| (unit_at(at), unit_at(at + ESCAPE))) {
-            None => 1,
-            Some((Some(0xd800..0xdc00), Some(0xdc00..0xe000))) => 2 * ESCAPE,
-            Some((Some(0xd800..0xe000), _)) => {
-                let whole = whole.get_or_insert_with(|| text.as_bytes().to_vec());
-                whole[at..at + ESCAPE].copy_from_slice(br"\ufffd");
-                ESCAPE
-            }
-            // What is escaped may be a backslash.
-            Some(_) => 2,
-        };
-    }
-    String::from_utf8(whole?).ok()
+    read::<client::Fields>(text)?.try_into()
 }
 
 /// Writes a door's frame.
