@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use decant_wire::{Address, Message};
 
+use crate::api::observed::Trace;
 use crate::api::{backup, client, directory, disk, door, front, objects, operator, trust, work};
 use crate::ids::{ActorId, ConnectionId, EffectId, NodeId, Range};
 pub use crate::jobs::{Done, Job};
@@ -63,7 +64,7 @@ pub enum Event {
     Front(front::FrontEvent),
     /// An effect finished, and `result` is the message for its actor. Its body has at most
     /// [`MAX_RESULT_BYTES`](crate::api::tuning::limits::MAX_RESULT_BYTES).
-    EffectDone { actor: ActorId, effect: EffectId, result: Message },
+    EffectDone { actor: ActorId, effect: EffectId, result: Message, trace: Option<Trace> },
     /// An operator asked for something. One [`Action::Reply`] will carry the same ticket.
     Command(operator::Ticket, operator::Command),
 }
@@ -117,6 +118,7 @@ pub enum Action {
         effect: EffectId,
         work: Message,
         player: Option<String>,
+        trace: Option<Trace>,
     },
     /// This node no longer has these actors, so none of their effects that it has started needs another
     /// try. Whoever runs such an actor next starts them anew, even if that is this node.

@@ -103,7 +103,7 @@ impl Effects {
             let result = run_until_done(runner, owner, effect, work, report, dropped).await;
             health.note_effect((actor, effect), None);
             if let Some(result) = result {
-                inbox.post(Input::Event(Event::EffectDone { actor, effect, result }));
+                inbox.post(Input::Event(Event::EffectDone { actor, effect, result, trace: None }));
             }
         });
         Ok(())

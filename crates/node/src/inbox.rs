@@ -20,6 +20,7 @@ use crate::peers::PeerTls;
 
 pub(crate) type Replier = oneshot::Sender<Result<Reply, Refusal>>;
 
+#[allow(clippy::large_enum_variant, reason = "the largest is also the most frequent")]
 pub(crate) enum Input {
     Event(Event),
     Command(Command, Replier),

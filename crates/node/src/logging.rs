@@ -92,7 +92,8 @@ pub(crate) fn log(notice: &Notice) {
         ),
         Notice::Info(text) => tracing::info!("{text}"),
         Notice::Warning(warning) => tracing::warn!("{warning}"),
-        Notice::Pause(_) | Notice::EarlyPause(_) | Notice::Commit(_) | Notice::Refused(_) => {}
+        Notice::Pause(_) | Notice::EarlyPause(_) | Notice::Commit(_) => {}
+        Notice::Answered(_) | Notice::Refused(_) => {}
     }
 }
 

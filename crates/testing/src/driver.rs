@@ -175,7 +175,8 @@ impl Driver {
                 first.await;
                 second.await
             });
-            self.cluster.post(self.node.id, Event::EffectDone { actor, effect: id, result });
+            self.cluster
+                .post(self.node.id, Event::EffectDone { actor, effect: id, result, trace: None });
             self.settle();
         }
     }

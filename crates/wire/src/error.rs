@@ -1,6 +1,6 @@
 //! Why input is not a frame.
 
-use crate::{AddressError, Code, Failure, MAX_DEPTH, VERSION};
+use crate::{AddressError, Code, Failure, MAX_DEPTH, TraceError, VERSION};
 
 /// The input is not a frame. The connection that sent it can't go on.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +28,9 @@ pub enum DecodeError {
     /// The actor's name is not one.
     #[error(transparent)]
     Address(#[from] AddressError),
+    /// The trace's context is not one.
+    #[error(transparent)]
+    Trace(#[from] TraceError),
     /// The text is not JSON, or not a frame.
     #[error("bad JSON frame: {0}")]
     Json(String),

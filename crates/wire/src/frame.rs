@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Address;
+use crate::{Address, TraceContext};
 
 /// The client's own number for a channel. It never uses one twice in a session.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,6 +60,8 @@ pub enum ClientFrame {
     Ack { channel: Channel, received: u64 },
     /// Closes a channel once all that was sent on it has run. `Closed` confirms it.
     Leave { channel: Channel },
+    /// The channel's next `Send` belongs to this trace.
+    Trace { channel: Channel, parent: TraceContext },
     /// Asks for a `Pong`.
     Ping,
     /// Replaces the connection's token by a newer one of the same subject. `Renewed` or

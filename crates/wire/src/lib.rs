@@ -6,12 +6,14 @@ pub mod depth;
 mod error;
 mod frame;
 pub mod json;
+mod trace;
 pub mod typed;
 
 pub use address::{Address, AddressError};
 pub use decant_data::item;
 pub use error::DecodeError;
 pub use frame::{Binding, Channel, ClientFrame, Code, Delivery, DoorFrame, Failure, Message};
+pub use trace::{TraceContext, TraceError};
 
 /// The version of the protocol. A `Hello` with a window names it, and a door refuses any other.
 pub const VERSION: u32 = 2;

@@ -107,7 +107,7 @@ impl RuntimeState {
             Input::Timer(id) => {
                 Unrun::Timer { id, message: self.timers.get(&id)?.message.clone(), firings: 1 }
             }
-            Input::EffectDone { effect, result } => Unrun::Result { effect, result },
+            Input::EffectDone { effect, result, .. } => Unrun::Result { effect, result },
             Input::Letter(Letter { from, content, .. }) => Unrun::Letter { from, content },
             Input::Leave { session, why } => {
                 Unrun::Leave { session, client: self.sessions.get(session)?.client.clone(), why }

@@ -268,8 +268,8 @@ impl Actor {
             Mail::LettersWanted { by, stream, after } => {
                 letters.resend_after(&mut post, (by, stream), after);
             }
-            Mail::EffectDone { effect, result } => {
-                self.mailbox.from_within.push_back(Input::EffectDone { effect, result });
+            Mail::EffectDone { effect, result, stamp } => {
+                self.mailbox.from_within.push_back(Input::EffectDone { effect, result, stamp });
             }
         }
     }
@@ -340,6 +340,7 @@ impl Actor {
                 seq,
                 ask,
                 message,
+                stamp,
                 is_cramped,
                 claims,
                 has_expired_token,
@@ -365,7 +366,7 @@ impl Actor {
                         self.mailbox.line.let_in(numbered);
                         (session.queued, session.rights.has_expired_token) =
                             (seq, has_expired_token);
-                        queue.push_back(Input::Send { session: id, seq, ask, message });
+                        queue.push_back(Input::Send { session: id, seq, ask, message, stamp });
                     }
                 });
             }
@@ -565,7 +566,7 @@ impl Actor {
                     let actor = self.runtime.address.clone();
                     (node, Mail::Join { session, epoch, actor, client, key, attempt, copy: 0 })
                 }
-                Input::Send { session: id, seq, ask, message } => {
+                Input::Send { session: id, seq, ask, message, stamp } => {
                     let session = self.runtime.sessions.get(id)?;
                     let (is_cramped, claims) = (false, session.rights.mark);
                     let send = SessionMail::Send {
@@ -573,6 +574,7 @@ impl Actor {
                         received: 0,
                         ask,
                         message,
+                        stamp,
                         is_cramped,
                         claims,
                         has_expired_token: session.rights.has_expired_token,
@@ -582,7 +584,9 @@ impl Actor {
                 Input::Letter(letter) => {
                     (me, Mail::Letter { to: self.runtime.address.clone(), letter, is_probe: false })
                 }
-                Input::EffectDone { effect, result } => (me, Mail::EffectDone { effect, result }),
+                Input::EffectDone { effect, result, stamp } => {
+                    (me, Mail::EffectDone { effect, result, stamp })
+                }
                 _ => return None,
             })
         };
@@ -603,7 +607,13 @@ mod tests {
     fn news_of_presence_waits_only_for_its_own_client_and_starves_no_other() {
         let send = |session| {
             let message = Message { name: "move".into(), body: Default::default() };
-            Input::Send { session: SessionId(session), seq: 1, ask: false, message }
+            Input::Send {
+                session: SessionId(session),
+                seq: 1,
+                ask: false,
+                message,
+                stamp: Default::default(),
+            }
         };
         let mut mailbox = Mailbox::default();
         mailbox.take_findings([1, 1, 1, 1, 2, 1, 1, 1].map(send).into());

@@ -199,6 +199,7 @@ impl Actor {
             Code::Panicked if tells_a_player => Failure::new(Code::Panicked, words),
             _ => why,
         };
+        let start = run.begin_turn(runtime, &input, (call, caller));
         let result = state.run_handler(run.runner, culprit, call, turn);
         let result =
             result.map_err(|why| hide_panic(why, "the handler panicked")).and_then(|mut turn| {
@@ -229,6 +230,7 @@ impl Actor {
                 }
                 Err(hide_panic(why, "the handler left a state that can't be saved"))
             });
+        let result = run.end_turn(&start, result);
         state.drop_unloaded_for(run.runner.worker, culprit);
         runtime.state_hash = hash;
         if let Ok(turn) = &result {

@@ -203,10 +203,11 @@ impl RuntimeState {
             Input::Send { .. } if is_idle => Instigator::default(),
             _ => self.instigator_of(&input).next(),
         };
-        let TurnResult { handled, answer, outputs } = match result {
+        let TurnResult { handled, answer, outputs, trace } = match result {
             Ok(result) => result,
             Err(why) => return self.fail(input, why, sink),
         };
+        sink.instigator.set_trace(trace);
         self.consume(&input, sink);
         // A firing that fails is no step, or a timer that ends nodes would outlast its player's bar.
         if let Input::Timer(id) = input
@@ -534,7 +535,8 @@ mod tests {
     }
 
     fn run(runtime: &mut RuntimeState, input: Input, result: Result<Vec<Output>, Failure>) {
-        let result = result.map(|outputs| TurnResult { handled: true, answer: None, outputs });
+        let result =
+            result.map(|outputs| TurnResult { handled: true, outputs, ..Default::default() });
         let turn = TurnRecord { time: WallTime(0), seed: 0, input, result };
         runtime.apply(turn, &mut Sink::new(AddressKey(1), &mut Vec::new(), true));
     }

@@ -313,7 +313,7 @@ impl State {
             none => none.insert(game.create(address)?).turn(call, &mut turn),
         });
         let answer = ran.inspect_err(|_| self.undo(runner.worker, culprit))?.map_err(shorten)?;
-        Ok(TurnResult { handled: true, answer, outputs: turn.outputs })
+        Ok(TurnResult { handled: true, answer, outputs: turn.outputs, trace: None })
     }
 
     /// Takes back what the last handler did. If even that panics, the instance is given up.

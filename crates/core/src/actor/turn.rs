@@ -13,11 +13,12 @@ use super::runtime_state::RuntimeState;
 use super::session::Holder;
 use crate::api::actors::ParkedAction;
 use crate::api::game::{Call, Client, Output, Sender};
+use crate::api::observed::Trace;
 use crate::api::trust::KeyName;
 use crate::api::work::Caller;
 use crate::encoding::{stored, take_stored};
 use crate::ids::{ActorId, EffectId, Life, ParkedId, SessionId, TimerId};
-use crate::mail::{Attempt, Bearer, Content, Instigator, Letter, Origin, message_weight};
+use crate::mail::{Attempt, Bearer, Content, Instigator, Letter, Origin, Stamp, message_weight};
 use crate::time::WallTime;
 
 /// The input of a turn. The mailbox has already dropped duplicates and messages that came out of
@@ -36,6 +37,8 @@ pub(crate) enum Input {
         seq: u64,
         ask: bool,
         message: Message,
+        #[serde(skip)]
+        stamp: Stamp,
     },
     Leave {
         session: SessionId,
@@ -50,6 +53,8 @@ pub(crate) enum Input {
     EffectDone {
         effect: EffectId,
         result: Message,
+        #[serde(skip)]
+        stamp: Stamp,
     },
     /// A parked input is tried again.
     Retry(ParkedId),
@@ -188,6 +193,9 @@ pub(super) struct TurnResult {
     pub(super) handled: bool,
     pub(super) answer: Option<Bytes>,
     pub(super) outputs: Vec<Output>,
+    /// The trace that its letters and effects go on in.
+    #[serde(skip)]
+    pub(super) trace: Option<Trace>,
 }
 
 impl TurnRecord {
@@ -242,7 +250,7 @@ impl RuntimeState {
             Input::Away(session) => Call::Away { session, client: client(session)? },
             Input::Back(session) => Call::Back { session, client: client(session)? },
             Input::Timer(id) => tell(Sender::Timer(id), &self.timers.get(&id)?.message),
-            Input::EffectDone { effect, ref result } => {
+            Input::EffectDone { effect, ref result, .. } => {
                 self.effects.get(&effect).filter(|it| it.is_awaited)?;
                 tell(Sender::Effect(effect), result)
             }

@@ -306,6 +306,22 @@ impl Repeat {
 }
 
 impl Output {
+    /// The size of its largest body.
+    pub(crate) fn body_bytes(&self) -> usize {
+        match self {
+            Self::Tell { message, .. }
+            | Self::Push { message, .. }
+            | Self::Broadcast(message)
+            | Self::Newest { message, .. }
+            | Self::SetTimer { message, .. }
+            | Self::Effect { work: message, .. } => message.body.len(),
+            Self::Ask { message, then, .. } => message.body.len().max(then.body.len()),
+            Self::Close { reason, .. } => reason.len(),
+            Self::Answer { body, .. } => body.len(),
+            Self::Defer { .. } | Self::CancelTimer(_) | Self::End | Self::Reply => 0,
+        }
+    }
+
     /// Whether a later turn or an effect may follow from it.
     pub(crate) fn starts_work(&self) -> bool {
         use Output::{Answer, Ask, Effect, End, SetTimer, Tell};
@@ -319,19 +335,7 @@ impl Output {
 /// Fails a turn that made a message over [`MAX_BODY_BYTES`]. One that no link can carry would be
 /// sent again for ever, and break the link each time.
 pub(crate) fn check_size(answer: Option<&Bytes>, outputs: &[Output]) -> Result<(), Failure> {
-    let sizes = outputs.iter().map(|output| match output {
-        Output::Tell { message, .. }
-        | Output::Push { message, .. }
-        | Output::Broadcast(message)
-        | Output::Newest { message, .. }
-        | Output::SetTimer { message, .. }
-        | Output::Effect { work: message, .. } => message.body.len(),
-        Output::Ask { message, then, .. } => message.body.len().max(then.body.len()),
-        Output::Close { reason, .. } => reason.len(),
-        Output::Answer { body, .. } => body.len(),
-        Output::Defer { .. } | Output::CancelTimer(_) | Output::End | Output::Reply => 0,
-    });
-    let mut sizes = sizes.chain(answer.map(Bytes::len));
+    let mut sizes = outputs.iter().map(Output::body_bytes).chain(answer.map(Bytes::len));
     let Some(bytes) = sizes.find(|bytes| *bytes > MAX_BODY_BYTES) else { return Ok(()) };
     let reason = format!(
         "the handler made a message of at least {bytes} bytes; send it in parts of {MAX_BODY_BYTES} at most"

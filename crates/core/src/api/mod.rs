@@ -15,6 +15,7 @@ pub mod errors;
 pub mod front;
 pub mod game;
 pub mod objects;
+pub mod observed;
 pub mod operator;
 pub mod strangers;
 pub mod trust;

@@ -10,6 +10,7 @@ use super::actors::{ActorDetails, ActorName, ActorPage, ListRequest, Remedy};
 use super::backup::{BackupOrder, BackupStatus};
 use super::config::Identity;
 use super::door::DoorId;
+use super::observed::{ActorUse, Times};
 use super::warning::Warning;
 use crate::ids::{AddressKey, Generation, MoveId, NodeId, Range};
 use crate::time::WallTime;
@@ -319,6 +320,9 @@ pub struct NodeStatus {
     pub parked: Option<Parked>,
     /// The busiest actors, with their turns a second.
     pub hottest: Vec<(Address, u64)>,
+    /// The actors that take most CPU time, wait longest or are largest.
+    #[serde(default)]
+    pub top_actors: Vec<ActorUse>,
     /// If this node collects the cluster's garbage, for how long that has been overdue.
     #[serde(default)]
     pub garbage_overdue_ms: u64,
@@ -463,6 +467,8 @@ pub enum Notice {
     EarlyPause(Duration),
     /// A batch took this long from being sent until it was committed.
     Commit(Duration),
+    /// Since the last such notice, players' asks have waited so long for their answers.
+    Answered(Box<Times>),
     /// A client was turned away.
     Refused(Refused),
     /// Something ordinary and rare happened.

@@ -5,9 +5,10 @@
 //! [`Event::Hung`](crate::driver::Event::Hung). Jobs may finish in any order. Before that it may report a job
 //! as [overdue](crate::driver::Event::Overdue).
 
-use decant_wire::Address;
+use decant_wire::{Address, Failure};
 use serde::{Deserialize, Serialize};
 
+use super::observed::{Observed, TurnStart};
 use crate::time::Instant;
 
 /// Matches a result with its job.
@@ -58,6 +59,14 @@ pub trait Worker {
 
     /// A turn has failed, because the state that this handler left can't be saved.
     fn note_unsaved(&mut self, _actor: &Address, _handler: &str, _why: &str) {}
+
+    /// A turn is about to run its handler. [`end_turn`](Self::end_turn) follows, unless that hangs.
+    fn begin_turn(&mut self, _turn: &TurnStart) {}
+
+    /// That turn has failed, or has made bodies of so many bytes.
+    fn end_turn(&mut self, _turn: &TurnStart, _result: Result<usize, &Failure>) -> Observed {
+        Observed::default()
+    }
 
     /// The game's code has returned or panicked.
     fn leave(&mut self);

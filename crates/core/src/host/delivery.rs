@@ -22,10 +22,11 @@ impl Host {
         &mut self,
         cx: &mut Context,
         log: &mut Log,
-        envelope: Envelope,
+        mut envelope: Envelope,
     ) -> Option<Envelope> {
         let id = envelope.to;
         let Some(shard) = self.shards.of(id) else { return Some(envelope) };
+        envelope.mail.begin_wait(cx.clock.time());
         if !shard.takes_turns() {
             return shard.queue(cx, envelope);
         }

@@ -2,6 +2,7 @@
 
 mod instigator;
 pub(crate) mod resend;
+mod stamp;
 pub(crate) mod standstills;
 
 use std::hash::BuildHasher;
@@ -13,6 +14,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::instigator::Instigator;
+pub(crate) use self::stamp::Stamp;
 use crate::api::game::Client;
 use crate::api::trust::KeyName;
 use crate::api::tuning::actors::REWIND_NUMBERS;
@@ -46,6 +48,7 @@ pub(crate) enum Mail {
     Session(SessionId, Binding, SessionMail),
     Letter {
         to: Address,
+        #[serde(with = "stamp::with_letter")]
         letter: Letter,
         /// Whether its writer has heard nothing for long, and asks which letters before it are missing.
         is_probe: bool,
@@ -59,6 +62,7 @@ pub(crate) enum Mail {
     EffectDone {
         effect: EffectId,
         result: Message,
+        stamp: Stamp,
     },
     /// The receiver `by` lacks the stream's letters after this one: they were lost, or found no room.
     LettersWanted {
@@ -101,6 +105,7 @@ pub(crate) enum SessionMail {
         received: u64,
         ask: bool,
         message: Message,
+        stamp: Stamp,
         /// Whether its client can send no more until something is acknowledged.
         is_cramped: bool,
         claims: ClaimsMark,

@@ -29,6 +29,7 @@ const TELL: u8 = 0x04;
 const ASK: u8 = 0x05;
 const CLIENT_ACK: u8 = 0x06;
 const LEAVE: u8 = 0x07;
+const TRACE: u8 = 0x20;
 const PING: u8 = 0x08;
 const RENEW: u8 = 0x09;
 const PROBE: u8 = 0x0a;
@@ -119,6 +120,9 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
             out.byte(CLIENT_ACK).number(channel.0).number(*received)
         }
         ClientFrame::Leave { channel } => out.byte(LEAVE).number(channel.0),
+        ClientFrame::Trace { channel, parent } => {
+            out.byte(TRACE).number(channel.0).text(&parent.to_string())
+        }
         ClientFrame::Ping => out.byte(PING),
         ClientFrame::Renew { token } => out.byte(RENEW).text(token),
         ClientFrame::Probe { node } => out.byte(PROBE).text(node),
@@ -173,6 +177,9 @@ pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
             ClientFrame::Ack { channel: input.channel()?, received: input.number("received")? }
         }
         LEAVE => ClientFrame::Leave { channel: input.channel()? },
+        TRACE => {
+            ClientFrame::Trace { channel: input.channel()?, parent: input.text("parent")?.parse()? }
+        }
         PING => ClientFrame::Ping,
         RENEW => ClientFrame::Renew { token: input.text("token")? },
         PROBE => ClientFrame::Probe { node: input.text("node")? },

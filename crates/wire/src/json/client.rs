@@ -136,6 +136,11 @@ pub(super) enum Object {
         #[serde(default)]
         channel: u32,
     },
+    Trace {
+        #[serde(default)]
+        channel: u32,
+        parent: String,
+    },
     Ping {},
     Renew {
         token: String,
@@ -220,6 +225,9 @@ impl TryFrom<Object> for ClientFrame {
             Object::Ask(send) => send.into_frame(true)?,
             Object::Ack { channel, received } => Self::Ack { channel: Channel(channel), received },
             Object::Leave { channel } => Self::Leave { channel: Channel(channel) },
+            Object::Trace { channel, parent } => {
+                Self::Trace { channel: Channel(channel), parent: parent.parse()? }
+            }
             Object::Ping {} => Self::Ping,
             Object::Renew { token } => Self::Renew { token },
             Object::Probe { node } => Self::Probe { node },
@@ -252,6 +260,9 @@ impl From<ClientFrame> for Object {
             }
             ClientFrame::Ack { channel, received } => Self::Ack { channel: channel.0, received },
             ClientFrame::Leave { channel } => Self::Leave { channel: channel.0 },
+            ClientFrame::Trace { channel, parent } => {
+                Self::Trace { channel: channel.0, parent: parent.to_string() }
+            }
             ClientFrame::Ping => Self::Ping {},
             ClientFrame::Renew { token } => Self::Renew { token },
             ClientFrame::Probe { node } => Self::Probe { node },

@@ -370,7 +370,7 @@ impl World {
                 self.history().see(Note::read(&work.body).stamp)?;
                 let delay = self.rng.u64(..SECOND) >> self.rng.u8(..8);
                 let delay = self.machines[host].effect_time.unwrap_or(delay);
-                let done = Event::EffectDone { actor, effect, result: work };
+                let done = Event::EffectDone { actor, effect, result: work, trace: None };
                 self.machines[host].effects.insert(effect, actor);
                 self.machines[host].effects_started += 1;
                 self.agenda.after(delay, Happening::EffectEnds(id, effect, done));
@@ -384,6 +384,7 @@ impl World {
             }
             Action::Reply(ticket, reply) => self.hear_reply(host, ticket, reply)?,
             Action::Notice(Notice::Commit(_) | Notice::Pause(_) | Notice::EarlyPause(_)) => {}
+            Action::Notice(Notice::Answered(_)) => {}
             Action::Notice(notice) => {
                 self.note(|| format!("n{host} {notice:?}"));
                 if let Notice::Warning(warning) = &notice {

@@ -28,3 +28,10 @@ pub(crate) const LARGE_PART: u64 = 100;
 pub(crate) const SWEEPS_TO_MEASURE: u32 = 3;
 /// How many of the busiest actors a status names.
 pub(crate) const HOTTEST: usize = 8;
+/// How many actors a node ranks by each of CPU time, wait and size.
+pub const RANKED_ACTORS: usize = 10;
+/// The upper bounds of the buckets that turns, waits and answers are counted in. One is a frame at 60 Hz.
+pub const TIME_BOUNDS_US: [u64; 16] = [
+    10, 50, 250, 1_000, 2_000, 4_000, 8_000, 16_000, 32_000, 64_000, 125_000, 250_000, 500_000,
+    1_000_000, 2_500_000, 10_000_000,
+];

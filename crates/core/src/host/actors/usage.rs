@@ -25,6 +25,8 @@ pub(in crate::host) struct Usage {
     pub(in crate::host) turns_this_sweep: u32,
     /// Placement goes by this. By the wall clock, all actors of a starved node would look hot.
     pub(in crate::host) cpu_this_sweep: Duration,
+    /// The longest that one of its inputs has waited.
+    pub(in crate::host) wait_this_sweep: Duration,
     pub(in crate::host) idle_sweeps: u32,
     /// How many of its last entries in a row did nothing but age its absent sessions.
     pub(in crate::host) ageings: u32,
@@ -45,6 +47,7 @@ impl Usage {
         self.visits_behind = if is_behind { self.visits_behind + 1 } else { 0 };
         self.cpu_this_sweep += report.cpu_time;
         self.turns_this_sweep += report.handlers;
+        self.wait_this_sweep = self.wait_this_sweep.max(report.longest_wait);
         if report.handlers > 0 {
             self.idle_sweeps = 0;
         }
