@@ -30,6 +30,8 @@ pub enum Event {
     LinkUp(NodeId),
     /// A part of a long message came from this node, which shows that it is alive.
     Receiving(NodeId),
+    /// This node's machine has refused a dial, as it does when the process is gone. A driver needn't say.
+    Refused(NodeId),
     /// From now on the links to these nodes have much mail waiting, and are working it off. A driver
     /// needn't say.
     SlowLinks(Vec<NodeId>),

@@ -118,6 +118,12 @@ pub enum Fault {
     LastingSlowDisks,
     /// A node dies with megabytes of one actor's turns that only its log has.
     LongTail,
+    /// All processes of a zone are killed, or all its machines lose power.
+    ZoneCrash,
+    /// All processes of a zone are frozen.
+    ZonePause,
+    /// A zone is cut off from the others, and perhaps from the directory. A firewall may refuse its dials.
+    ZoneCut,
 }
 
 impl Fault {
@@ -177,6 +183,16 @@ impl Fault {
         Self::LastingSlowDisks,
         Self::LongTail,
     ];
+
+    /// The same fault for a whole zone, if there is one.
+    pub(crate) fn of_a_zone(self) -> Option<Self> {
+        match self {
+            Self::Crash => Some(Self::ZoneCrash),
+            Self::Pause => Some(Self::ZonePause),
+            Self::Partition | Self::Isolate => Some(Self::ZoneCut),
+            _ => None,
+        }
+    }
 
     /// Whether it excuses waits, and no death.
     pub(crate) fn only_delays(self) -> bool {
@@ -270,6 +286,22 @@ impl World {
                 }
             }
             Fault::Pause => self.machines[host].paused_until = until,
+            Fault::ZoneCrash => {
+                let death = pick(&mut self.rng, &[Death::Killed, Death::PowerLoss]);
+                for host in self.zone_of(host) {
+                    self.agenda.after(span, Happening::Start(host));
+                    self.stop(host, death)?;
+                }
+            }
+            Fault::ZonePause => {
+                self.zone_of(host).into_iter().for_each(|it| self.machines[it].paused_until = until)
+            }
+            Fault::ZoneCut => {
+                if self.rng.bool() {
+                    self.network.firewall_until = until;
+                }
+                self.trouble_network(fault, host, span);
+            }
             Fault::BreakLink | Fault::OneWayCut | Fault::Isolate | Fault::Partition => {
                 self.trouble_network(fault, host, span);
             }
@@ -356,6 +388,12 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// The machines in the same zone as this one, which is among them.
+    pub(crate) fn zone_of(&self, host: Host) -> Vec<Host> {
+        let zone = |it: Host| it.checked_rem(self.plan.zones).unwrap_or(it);
+        (0..self.machines.len()).filter(|it| zone(*it) == zone(host)).collect()
     }
 
     /// Logs are seldom read but for a recovery, so this machine crashes.
@@ -451,6 +489,7 @@ impl World {
         let (near, far): (Vec<Host>, Vec<Host>) = match fault {
             Fault::Partition => all.partition(|host| some.contains(host)),
             Fault::Isolate => all.partition(|other| *other == host),
+            Fault::ZoneCut => all.partition(|other| self.zone_of(host).contains(other)),
             _ => (vec![host], some),
         };
         let (outwards, directory_too) = (self.rng.bool(), self.rng.bool());
@@ -466,7 +505,8 @@ impl World {
                         .for_each(|(a, b)| self.cut(a, b, span)),
                 }
             }
-            if directory_too && matches!(fault, Fault::Isolate | Fault::Partition) {
+            if directory_too && matches!(fault, Fault::Isolate | Fault::Partition | Fault::ZoneCut)
+            {
                 self.cut_directory(near, self.now() + span);
             }
         }

@@ -94,6 +94,9 @@ impl Plan {
         if plan.faults.contains(&Fault::DamageObject) && Rng::with_seed(seed ^ 0x6572_6173).bool() {
             plan.config.erase_within = plan.config.least_erase_within();
         }
+        if plan.zones > 0 && Rng::with_seed(seed ^ 0x7a6f_6e65).bool() {
+            plan.faults.extend(Vec::from_iter(plan.faults.iter().filter_map(|it| it.of_a_zone())));
+        }
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds
             // two messages passes fewer than the players send, and no wait could be bounded.

@@ -72,6 +72,8 @@ pub enum Warning {
     OtherStore { others: String },
     #[error("declaring {node} dead, after {silence:?} of silence")]
     DeclaringDead { node: String, silence: Duration },
+    #[error("declaring {node} dead, since nothing listens at its address")]
+    DeclaringGone { node: String },
 
     #[error("an operator has accepted a loss: {0:?}")]
     LossAccepted(Box<Loss>),

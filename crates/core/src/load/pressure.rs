@@ -54,6 +54,11 @@ impl Pressure {
         self.commit.usual()
     }
 
+    /// A time that few commits exceed, once there has been one.
+    pub(crate) fn slow_commit(&self) -> Option<Duration> {
+        self.commit.timeout()
+    }
+
     /// The longest recent wait.
     pub(crate) fn peak(&self) -> Duration {
         self.peak

@@ -41,7 +41,8 @@ impl Backfill {
         // The segment number just below each segment's own is reserved for its backfill.
         let record = SegmentRecord { number: newest.number - 1, ..newest.clone() };
         let replicas = record.replicas.iter().map(|replica| replica.id).collect();
-        let segment = Segment::new(id(record.number), start, replicas);
+        // Its replicas stand in for those of the old segments, which may have just granted a whole lease.
+        let segment = Segment::new(id(record.number), start, replicas, cx.after(cx.config.lease));
         Self {
             record,
             reader: Reader::new(cx, start, sources),

@@ -14,6 +14,7 @@ mod choice;
 mod copier;
 pub(crate) mod format8;
 
+mod lease;
 mod proxy;
 mod reader;
 mod record;

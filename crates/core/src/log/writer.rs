@@ -9,6 +9,7 @@ use crate::driver::Action;
 use crate::peer::log::{Needed, ToLeader, ToReplica};
 use crate::stored::ObjectId;
 
+use super::lease::Lease;
 use super::record::{Pieces, Record};
 use super::replication::Leader;
 use crate::api::disk::{DiskRequest, Room};
@@ -26,6 +27,8 @@ struct Proposal {
     index: Index,
     batch: Bytes,
     sent: Instant,
+    /// When the lease ends that its commit grants.
+    lease_until: Instant,
 }
 
 pub(super) struct Segment {
@@ -37,6 +40,8 @@ pub(super) struct Segment {
     /// What the replicas are told of the last checkpoint.
     checkpoint: Index,
     pub(super) needed: Needed,
+    /// When the lease ends that the commit of its last batch grants.
+    lease_until: Instant,
 }
 
 #[derive(Default)]
@@ -52,6 +57,7 @@ pub(crate) struct Log {
     proposed_at: Instant,
     in_flight: VecDeque<Proposal>,
     committed: Index,
+    lease: Lease,
     lease_until: Instant,
     /// The outputs that are held back, with the batch that they wait for and the time since when.
     held: BTreeMap<Index, (Instant, Vec<Outgoing>)>,
@@ -86,8 +92,8 @@ impl Log {
     }
 
     /// Whether the lease holds, which proves that no other node has been given this node's shards.
-    /// A replica answers a seal only when a whole lease has passed since the last batch that it
-    /// took from the writer.
+    /// A sealed replica says how long the batches that it took may make it last, and a recovery waits
+    /// for that.
     pub(crate) fn has_lease(&self, cx: &Context) -> bool {
         !cx.is_past(self.lease_until)
     }
@@ -273,10 +279,7 @@ impl Log {
     /// Whether it is time for a batch. Nodes cut theirs on the same multiples of the wall clock, so
     /// that one sync serves all three logs on a disk.
     fn is_due(&mut self, cx: &mut Context, more_coming: bool) -> bool {
-        let (interval, renewal) = (
-            cx.config.commit_interval,
-            self.proposed_at + cx.config.lease / cx.config.tuning.log.renewals_per_lease,
-        );
+        let (interval, renewal) = (cx.config.commit_interval, self.lease.renew_at());
         if !self.wanted && self.in_flight.is_empty() {
             self.wanted = cx.is_past(renewal);
             cx.wake_at(renewal);
@@ -310,7 +313,9 @@ impl Log {
         cx.counters.logged_bytes += batch.len() as u64;
         self.open.clear();
         self.open.shrink_to(1 << 20);
-        let proposal = Proposal { index: self.proposed, batch, sent: cx.now.instant };
+        let lease_until = self.lease.ask(cx, batch.is_empty());
+        let proposal = Proposal { index: self.proposed, batch, sent: cx.now.instant, lease_until };
+        segment.lease_until = lease_until;
         segment.propose(cx, proposal.index, proposal.batch.clone());
         cx.meter.begin_sync(proposal.index, proposal.sent);
         self.in_flight.push_back(proposal);
@@ -320,7 +325,7 @@ impl Log {
     /// batches that are not committed yet.
     pub(super) fn open_segment(&mut self, cx: &mut Context, id: SegmentId, replicas: Vec<NodeId>) {
         self.older_bytes += self.segment.as_ref().map_or(0, |old| old.bytes);
-        let segment = Segment::new(id, self.committed.next(), replicas);
+        let segment = Segment::new(id, self.committed.next(), replicas, self.lease.asked_until());
         let segment = self.segment.insert(Segment { checkpoint: self.checkpoint, ..segment });
         self.in_flight.iter().for_each(|it| segment.propose(cx, it.index, it.batch.clone()));
     }
@@ -360,7 +365,7 @@ impl Log {
         segment.send(cx);
         self.committed = self.committed.max(segment.leader.committed());
         while let Some(proposal) = self.in_flight.front().filter(|it| it.index <= self.committed) {
-            self.lease_until = proposal.sent + cx.config.lease;
+            self.lease_until = proposal.lease_until;
             let took = cx.now.instant.since(proposal.sent);
             cx.note_commit(took);
             cx.notice(Notice::Commit(took));
@@ -388,7 +393,7 @@ fn release(cx: &mut Context, since: Instant, outputs: Vec<Outgoing>) {
 }
 
 impl Segment {
-    pub(super) fn new(id: SegmentId, first: Index, replicas: Vec<NodeId>) -> Self {
+    pub(super) fn new(id: SegmentId, first: Index, replicas: Vec<NodeId>, lease_until: Instant) -> Self {
         let leader = Leader::new(id.writer, &replicas, first);
         Self {
             id,
@@ -398,6 +403,7 @@ impl Segment {
             replicas,
             checkpoint: Index(0),
             needed: Needed::default(),
+            lease_until,
         }
     }
 
@@ -413,8 +419,9 @@ impl Segment {
         while let Some((replica, message)) = self.leader.poll_message() {
             let (segment, first, replicas) = (self.id, self.first, self.replicas.clone());
             let (checkpoint, needed) = (self.checkpoint, self.needed);
+            let lease = self.lease_until.since(cx.now.instant);
             let append =
-                ToReplica::Append { segment, first, replicas, checkpoint, needed, message };
+                ToReplica::Append { segment, first, replicas, checkpoint, needed, lease, message };
             cx.send(replica, Traffic::ToReplica(append));
         }
     }

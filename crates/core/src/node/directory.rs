@@ -58,6 +58,7 @@ impl Node {
         }
         if !changes.died.is_empty() {
             self.host.doubt_holders(cx);
+            self.recovery.review(cx, &self.liveness);
         }
         self.quarantines.follow(cx, &mut self.host, &changes);
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));

@@ -18,6 +18,8 @@ pub(crate) enum LivenessMessage {
     Living(Vec<NodeId>),
     /// The directory has declared these nodes dead.
     Dead(Vec<NodeId>),
+    /// This node's machine refuses the sender's dials. One whose dials it refuses too answers `Suspect`.
+    Refuses(NodeId),
 }
 
 /// When a ping was sent, by its sender's clock. The pong brings it back.

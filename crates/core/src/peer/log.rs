@@ -1,6 +1,7 @@
 //! What a log's replicas say to its writer and to those who read it, and what they are told.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ pub(crate) enum ToReplica {
         /// The last batch at which a recovery may start, or 0.
         checkpoint: Index,
         needed: Needed,
+        /// How long the writer may go on starting turns, if all that it has sent so far is committed.
+        lease: Duration,
         message: ToFollower,
     },
     /// Asks the replica to accept nothing more from this dead writer, and to report what it has.
@@ -71,6 +74,8 @@ pub(crate) struct SealResponse {
     pub(crate) earlier_runs: Vec<NodeId>,
     /// The last synced batch of each of the writer's segments that it has, by number.
     pub(crate) ends: BTreeMap<u32, Index>,
+    /// How much longer the writer may start turns on the strength of what this replica has taken.
+    pub(crate) lease: Duration,
 }
 
 /// A replica's batches from `from` on; none if it lacks them, or they are damaged. A replica whose

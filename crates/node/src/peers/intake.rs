@@ -79,7 +79,7 @@ impl<M> Intake<M> {
                 PeerEvent::Message(_, message) if is_mail(message) => {
                     self.put_off.push_back((next.0, next.1, self.pass_began + self.patience));
                 }
-                PeerEvent::Message(..) => return Some(next),
+                PeerEvent::Message(..) | PeerEvent::Refused(_) => return Some(next),
                 // Nothing of an old link may follow the new one. It is lost, like what was still unread.
                 PeerEvent::Up(node) => {
                     self.put_off.retain(|(event, bytes, _)| {

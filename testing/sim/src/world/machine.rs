@@ -174,6 +174,7 @@ impl World {
         self.machines[host].process =
             Some(Process { id, upgraded, watch, node, uptime, inbox, wake_at, last_pass: 0 });
         self.hosts.insert(id, host);
+        self.stop_refusing(host);
         self.note(|| format!("n{host} starts as {id}"));
         if self.machines[host].disk.failing {
             self.report_failed_disk(host);
@@ -191,6 +192,9 @@ impl World {
         self.collect_counters(host);
         // Whoever starts it again wants it back.
         self.operator.safe.remove(&host);
+        if death == Death::PowerLoss {
+            self.stop_refusing(host);
+        }
         let machine = &mut self.machines[host];
         machine.inherits_cordon = false;
         // Its next run couldn't join, which would be one more machine that is gone.

@@ -29,6 +29,10 @@ pub(crate) struct Network {
     cuts: BTreeMap<(Host, Host), Micros>,
     /// Those that the end of the storm doesn't heal.
     lasting_cuts: Vec<(Host, Host)>,
+    /// The nodes that were killed on a machine that still runs, and refuses dials until it has another.
+    killed: BTreeMap<Host, NodeId>,
+    /// Until when cuts are made by a firewall that refuses dials, as if their nodes were gone.
+    pub(crate) firewall_until: Micros,
     /// In a story, whether links outlast every cut.
     keeps_links: bool,
     /// In a story, the machine whose mail waits, both ways, and until when.
@@ -38,6 +42,7 @@ pub(crate) struct Network {
 impl Network {
     pub(crate) fn heal(&mut self) {
         self.cuts.clear();
+        self.firewall_until = 0;
     }
 
     fn cut_until(&self, from: Host, to: Host) -> Micros {
@@ -66,7 +71,12 @@ impl World {
     }
 
     pub(super) fn dial(&mut self, from: NodeId, to: NodeId) {
-        let (Some(here), Some(there)) = (self.host_of(from), self.host_of(to)) else { return };
+        let Some(here) = self.host_of(from) else { return };
+        if self.refuses_dial(here, to) && !self.network.refused.contains(&(from, to)) {
+            self.post(here, Event::Refused(to));
+            return self.agenda.after(SECOND / 4, Happening::Dial(from, to));
+        }
+        let Some(there) = self.host_of(to) else { return };
         let Network { pipes, wanted, refused, .. } = &self.network;
         let refused = refused.contains(&(from, to)) || refused.contains(&(to, from));
         if refused || !wanted.contains(&(from, to)) || pipes.contains_key(&(from, to)) {
@@ -80,6 +90,19 @@ impl World {
             self.network.pipes.insert((from, to), Pipe::default());
             self.enqueue(from, to, Event::LinkUp(from));
         }
+    }
+
+    fn refuses_dial(&self, here: Host, to: NodeId) -> bool {
+        let Some(&there) = self.hosts.get(&to) else { return false };
+        match self.are_parted(here, there) {
+            true => self.network.firewall_until > self.now(),
+            false => self.network.killed.get(&there) == Some(&to),
+        }
+    }
+
+    /// Notes that a machine has started a node, or has lost its power.
+    pub(super) fn stop_refusing(&mut self, host: Host) {
+        self.network.killed.remove(&host);
     }
 
     pub(super) fn send(&mut self, from: NodeId, to: NodeId, mut message: PeerMessage) {
@@ -117,7 +140,8 @@ impl World {
         let (now, Some(there)) = (self.now(), self.host_of(to)) else { return };
         if self.network.cut_until(self.hosts[&from], there) > now {
             // TCP sends again until it gives up.
-            if !self.network.keeps_links && self.rng.u8(..40) == 0 {
+            let is_reset = self.network.firewall_until > now;
+            if is_reset || (!self.network.keeps_links && self.rng.u8(..40) == 0) {
                 return self.break_link(from, to);
             }
             return self.agenda.after(SECOND / 10, Happening::Arrive(from, to));
@@ -152,6 +176,14 @@ impl World {
 
     /// Drops a dead node's links. What its kernel had taken may still go out.
     pub(super) fn drop_links(&mut self, node: NodeId, flush: bool) {
+        if flush {
+            self.network.killed.insert(self.hosts[&node], node);
+            let linked = self.network.pipes.keys().filter(|(_, to)| *to == node);
+            for (from, to) in Vec::from_iter(linked.copied()) {
+                let pause = 10 * MILLISECOND + 3 * self.delay();
+                self.agenda.after(pause, Happening::Dial(from, to));
+            }
+        }
         self.network.pipes.retain(|&(from, to), _| to != node && (flush || from != node));
     }
 

@@ -10,10 +10,20 @@ pub const TICK: Duration = ms(100);
 pub(crate) const REPLAN: Duration = ms(250);
 /// How often a node is pinged by those that watch it. Another watcher's suspicion counts for as long.
 pub const PING_INTERVAL: Duration = ms(300);
-/// A peer counts as running for this long after its last ping.
+/// A peer counts as running for this long after its last ping, and as gone for as long after it has
+/// refused a dial.
 pub(crate) const PING_COUNTS_FOR: Duration = PING_INTERVAL.saturating_mul(2);
-/// How many nodes watch each node.
+/// How many nodes watch each node at least.
 pub(crate) const WATCHERS: usize = 3;
+/// How many of its watchers are in other zones: as many as must agree on its death.
+pub(crate) const FOREIGN_WATCHERS: usize = 2;
+/// They are among this many nodes after it, so that a small zone doesn't watch all of a large one.
+pub(crate) const WATCHERS_REACH: usize = 16;
+/// How many nodes are asked to dial one that has refused a watcher. Most of them may have died with it.
+pub(crate) const WITNESSES_OF_A_REFUSAL: usize = 8;
+/// How many timeouts a watcher waits whose own log doesn't commit. It is likely on the smaller side of a
+/// cut, which the larger must give up first.
+pub(crate) const TIMEOUTS_CUT_OFF: u32 = 2;
 /// [`PING_INTERVAL`] in ticks.
 pub(crate) const TICKS_BETWEEN_PINGS: u32 = (PING_INTERVAL.as_millis() / TICK.as_millis()) as u32;
 /// How many timeouts pass before one watcher acts alone, if no other speaks: they may be dead too.

@@ -40,6 +40,8 @@ variable! {
     ticks_to_ask_again: u32 = 5, drawn from 2 => 10;
 }
 
+/// A log takes only half of its lease if this many slow commits fit in that.
+pub(crate) const COMMITS_PER_HALF_LEASE: u32 = 8;
 /// Large payloads are cut up, so that other actors' turns can go between the pieces.
 pub(crate) const PIECE_BYTES: usize = 64 << 10;
 /// No turn starts while this many bytes wait for the disks.

@@ -1,23 +1,24 @@
 //! Detects dead nodes.
 //!
 //! Peers decide this and the directory doesn't, so an outage of the directory causes no failover.
-//! Each node pings the few nodes before it on the ring of ids. A node is declared dead when two of
-//! its watchers can't reach it, since a lone watcher is more likely to be cut off itself. Declaring
-//! a live node dead costs time, but never causes a wrong answer. So a node whose pongs have lately
-//! been slow is waited for that much longer.
+//! Each node is pinged by a few `watchers`. It is declared dead when two nodes have [`Evidence`], since
+//! a lone one is more likely to be cut off itself. Declaring a live node dead costs time, but never
+//! causes a wrong answer: the seal and the lease see to that.
 //!
 //! The directory can fail when only some nodes have heard of a death. Those ignore the dead node, so if
 //! it ran on, its actors would take their clients for away, and their actors its clients. So neighbours
 //! compare whom they take for alive, and one that still has a link to a dead node tells it to restart.
 
-use std::collections::BTreeMap;
+mod watchers;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::api::directory::Txn;
 use crate::api::tuning::liveness::{
-    CLOCKS_COMPARED, DEATH_SHOWS_WITHIN, MOST_TIMEOUT_STRETCH, PING_INTERVAL,
+    CLOCKS_COMPARED, DEATH_SHOWS_WITHIN, MOST_TIMEOUT_STRETCH, PING_COUNTS_FOR, PING_INTERVAL,
     ROUND_TRIPS_PER_TIMEOUT, TICK, TICKS_BETWEEN_PINGS, TIMEOUTS_ALONE, TIMEOUTS_BUSY,
-    TIMEOUTS_STARTING, WATCHERS,
+    TIMEOUTS_CUT_OFF, TIMEOUTS_STARTING, WITNESSES_OF_A_REFUSAL,
 };
 use crate::api::tuning::recovery::WAIT_FOR_SEALS;
 use crate::api::warning::Warning;
@@ -38,6 +39,19 @@ impl LivenessMessage {
         Traffic::Liveness(Self::Ping(Echo(cx.now.instant.0)))
     }
 }
+
+/// Why a node seems dead.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Evidence {
+    /// Its machine refuses dials, which it doesn't do for a process that is merely slow. So nothing is
+    /// waited for.
+    Refusal,
+    /// It has been silent for its timeout, which is longer for a node whose pongs have lately been slow.
+    Silence { timeout: Duration },
+}
+
+/// The nodes that have just refused a dial and said nothing since, each with the time of that.
+type Refusals = BTreeMap<NodeId, Instant>;
 
 #[derive(Debug, Default)]
 struct Watch {
@@ -63,6 +77,11 @@ struct Watch {
 #[derive(Debug, Default)]
 pub(crate) struct Liveness {
     watches: BTreeMap<NodeId, Watch>,
+    /// How many updates the view had had when the watches were chosen.
+    chosen_at: u64,
+    refusals: Refusals,
+    /// Whether this node's log committed as of the last tick.
+    has_lease: bool,
     ticks: u32,
     /// The ticks since a message came from any peer.
     lonely_ticks: u32,
@@ -107,9 +126,21 @@ impl Liveness {
             LivenessMessage::Suspect(node) => {
                 if let Some(watch) = self.watches.get_mut(&node) {
                     watch.seconded_until = cx.now.instant + PING_INTERVAL;
-                    if TICK * watch.silent_ticks() < cx.config.failure_timeout / 2 {
+                    if let Some(evidence) = watch.evidence(cx, node, &self.refusals) {
+                        watch.judge(cx, node, evidence, self.has_lease);
+                    } else if TICK * watch.silent_ticks() < cx.config.failure_timeout / 2 {
                         cx.send(from, Traffic::Liveness(LivenessMessage::Vouch(node)));
                     }
+                }
+            }
+            LivenessMessage::Refuses(node) if self.refusals.contains_key(&node) => {
+                cx.send(from, Traffic::Liveness(LivenessMessage::Suspect(node)));
+            }
+            // The sender asks again, and by then the ping has made this node dial.
+            LivenessMessage::Refuses(node) => {
+                cx.send(node, LivenessMessage::ping(cx));
+                if self.watches.get(&node).is_some_and(|it| it.is_answering()) {
+                    cx.send(from, Traffic::Liveness(LivenessMessage::Vouch(node)));
                 }
             }
             LivenessMessage::Living(mut nodes) => {
@@ -142,8 +173,19 @@ impl Liveness {
         }
     }
 
+    /// Notes that the machine of `node` has refused a dial.
+    pub(crate) fn note_refusal(&mut self, cx: &mut Context, node: NodeId) {
+        if self.refusals.insert(node, cx.now.instant).is_none()
+            && let Some(watch) = self.watches.get(&node)
+            && let Some(evidence) = watch.evidence(cx, node, &self.refusals)
+        {
+            seek_agreement(cx, node, evidence);
+        }
+    }
+
     /// Notes that something came from `node`.
     pub(crate) fn hear(&mut self, node: NodeId) {
+        self.refusals.remove(&node);
         self.lonely_ticks = 0;
         self.watches.get_mut(&node).into_iter().for_each(|watch| watch.silent_ticks = 0);
     }
@@ -203,10 +245,8 @@ impl Liveness {
 
     /// One that has just said that it reaches the directory.
     pub(crate) fn neighbour_with_directory(&self) -> Option<NodeId> {
-        let has_it = |it: &Watch| {
-            it.ticks_without_pong <= 2 * TICKS_BETWEEN_PINGS
-                && it.bulletin.is_some_and(|it| it.reaches_directory)
-        };
+        let has_it =
+            |it: &Watch| it.is_answering() && it.bulletin.is_some_and(|it| it.reaches_directory);
         self.watches.iter().find(|(_, watch)| has_it(watch)).map(|(node, _)| *node)
     }
 
@@ -223,21 +263,36 @@ impl Liveness {
         (quickest, working.filter_map(|(_, watch)| watch.bulletin?.vitals).collect())
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
-        let watched = watched_by_me(cx);
+    fn choose_watches(&mut self, cx: &mut Context) {
+        let watched = watchers::watched_by(&cx.view, cx.me.id);
         let unwatched = self.watches.extract_if(.., |node, _| !watched.contains(node));
         unwatched.for_each(|(_, watch)| watch.stop(cx));
-        self.ticks += 1;
-        self.lonely_ticks += 1;
         // Until a new neighbour has answered, it is taken to be as slow as the slowest.
         let known = self.watches.values().map(|watch| watch.round_trip);
         let round_trip = known.max_by_key(RoundTrip::timeout).unwrap_or_default();
         for node in watched {
-            let watch =
-                self.watches.entry(node).or_insert(Watch { round_trip, ..Watch::default() });
+            self.watches.entry(node).or_insert(Watch { round_trip, ..Watch::default() });
+        }
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context, has_lease: bool) {
+        if std::mem::replace(&mut self.chosen_at, cx.view.updates) != cx.view.updates {
+            self.choose_watches(cx);
+        }
+        self.ticks += 1;
+        self.lonely_ticks += 1;
+        self.has_lease = has_lease;
+        self.refusals.retain(|_, at| !cx.is_past(*at + PING_COUNTS_FOR));
+        for (&node, watch) in &mut self.watches {
             watch.silent_ticks += 1;
             watch.ticks_without_pong += 1;
-            watch.judge(cx, node);
+            let evidence = watch.evidence(cx, node, &self.refusals);
+            let is_overdue = evidence.is_some() && cx.view.reachable;
+            watch.overdue_ticks = if is_overdue { watch.overdue_ticks + 1 } else { 0 };
+            if let Some(evidence) = evidence {
+                seek_agreement(cx, node, evidence);
+                watch.judge(cx, node, evidence, has_lease);
+            }
         }
         if self.ticks.is_multiple_of(TICKS_BETWEEN_PINGS) {
             self.ping_neighbours(cx);
@@ -267,35 +322,54 @@ impl Liveness {
 }
 
 impl Watch {
+    fn is_answering(&self) -> bool {
+        self.ticks_without_pong <= 2 * TICKS_BETWEEN_PINGS
+    }
+
     fn silent_ticks(&self) -> u32 {
         self.silent_ticks.max(self.ticks_without_pong / TIMEOUTS_BUSY)
     }
 
-    fn judge(&mut self, cx: &mut Context, node: NodeId) {
-        let Some(member) = cx.view.member(node) else { return };
-        let starting = member.record.next_segment == 0;
+    /// How long the node may be silent.
+    fn timeout(&self, cx: &Context, member: &Member) -> Duration {
         let (least, slowest) = (cx.config.failure_timeout, self.round_trip.timeout());
         let extra = slowest.unwrap_or_default().saturating_mul(ROUND_TRIPS_PER_TIMEOUT);
-        let timeout = match starting {
+        match is_starting(member) {
             true => least * TIMEOUTS_STARTING,
             false => least.saturating_add(extra).min(least * MOST_TIMEOUT_STRETCH),
-        };
+        }
+    }
+
+    fn evidence(&self, cx: &Context, node: NodeId, refusals: &Refusals) -> Option<Evidence> {
+        let member = cx.view.member(node)?;
+        if refusals.contains_key(&node) && !is_starting(member) {
+            return Some(Evidence::Refusal);
+        }
+        let timeout = self.timeout(cx, member);
+        (TICK * self.silent_ticks() >= timeout).then_some(Evidence::Silence { timeout })
+    }
+
+    /// Declares the node dead, if others agree with this evidence or have had their time to.
+    fn judge(&mut self, cx: &mut Context, node: NodeId, evidence: Evidence, has_lease: bool) {
+        let Some(member) = cx.view.member(node) else { return };
         let silence = TICK * self.silent_ticks();
-        let is_overdue = silence >= timeout && cx.view.reachable;
-        self.overdue_ticks = if is_overdue { self.overdue_ticks + 1 } else { 0 };
-        if silence < timeout {
-            return;
-        }
-        let live = records::live(&member.identity().name, node);
-        let others: Vec<_> = watchers(cx, node).filter(|&other| other != cx.me.id).collect();
-        for &other in &others {
-            cx.send(other, Traffic::Liveness(LivenessMessage::Suspect(node)));
-        }
-        let agreed = others.is_empty()
-            || self.seconded_until > cx.now.instant
-            || silence >= timeout * TIMEOUTS_ALONE + TICK * self.vouched_ticks;
-        if agreed && cx.view.reachable && self.condemning.is_none() {
-            cx.warn(Warning::DeclaringDead { node: cx.view.name(node), silence });
+        let is_seconded = self.seconded_until > cx.now.instant
+            || watchers::of(&cx.view, node).all(|it| it == cx.me.id);
+        let is_late = |timeout| silence >= timeout * TIMEOUTS_ALONE + TICK * self.vouched_ticks;
+        let is_agreed = match evidence {
+            Evidence::Refusal => is_seconded || is_late(self.timeout(cx, member)),
+            Evidence::Silence { timeout } => {
+                let may_speak = has_lease || silence >= timeout * TIMEOUTS_CUT_OFF;
+                (is_seconded && may_speak) || is_late(timeout)
+            }
+        };
+        if is_agreed && cx.view.reachable && self.condemning.is_none() {
+            let live = records::live(&member.identity().name, node);
+            let node = cx.view.name(node);
+            cx.warn(match evidence {
+                Evidence::Refusal => Warning::DeclaringGone { node },
+                Evidence::Silence { .. } => Warning::DeclaringDead { node, silence },
+            });
             let write = vec![(live.0.clone(), None)];
             self.condemning = Some(cx.submit(Txn { expect: vec![live], write }));
         }
@@ -311,23 +385,27 @@ fn checksum_of_the_living(cx: &Context) -> u64 {
     cx.view.living().fold(0, |sum, node| sum.wrapping_add(node.0))
 }
 
-fn watchers(cx: &Context, node: NodeId) -> impl Iterator<Item = NodeId> {
-    cx.view.ring_after(node).filter(|member| member.is_working()).map(Member::id).take(WATCHERS)
+/// Whether the node has yet to open its first log, so that its links may not be up.
+fn is_starting(member: &Member) -> bool {
+    member.record.next_segment == 0
 }
 
-/// The nodes that have this one among their watchers.
-fn watched_by_me(cx: &Context) -> Vec<NodeId> {
-    let mut watched = Vec::new();
-    if !cx.view.member(cx.me.id).is_some_and(Member::is_working) {
-        return watched;
-    }
-    let mut nearer_watchers = 0;
-    for member in cx.view.ring_after(cx.me.id).rev().filter(|it| !cx.view.is_dead(it.id())) {
-        watched.push(member.id());
-        nearer_watchers += usize::from(member.is_working());
-        if nearer_watchers == WATCHERS {
-            break;
+/// Asks others to second the evidence against `node`. Only its watchers know of its silence, but
+/// anybody can dial it.
+fn seek_agreement(cx: &mut Context, node: NodeId, evidence: Evidence) {
+    let (others, message): (Vec<_>, _) = match evidence {
+        Evidence::Refusal if !cx.view.reachable => return,
+        Evidence::Refusal => {
+            let near = watchers::within_reach(&cx.view, node).take(WITNESSES_OF_A_REFUSAL);
+            let all = BTreeSet::from_iter(near.map(Member::id).chain(watchers::of(&cx.view, node)));
+            (Vec::from_iter(all), LivenessMessage::Refuses(node))
         }
+        Evidence::Silence { .. } => {
+            (watchers::of(&cx.view, node).collect(), LivenessMessage::Suspect(node))
+        }
+    };
+    let me = cx.me.id;
+    for other in others.into_iter().filter(|it| *it != me) {
+        cx.send(other, Traffic::Liveness(message.clone()));
     }
-    watched
 }

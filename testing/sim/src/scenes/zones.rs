@@ -1,0 +1,138 @@
+//! Whole zones that die, stall or are cut off, and how soon a death is noticed.
+
+use decant_core::ids::NodeId;
+
+use super::stage::{SAVED, Seat, tell_balanced, tell_with};
+use crate::Plan;
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Verdict, Violation, ensure};
+use crate::game::Deed;
+use crate::world::{Death, Host, World};
+
+const MINUTE: Micros = 60 * SECOND;
+
+fn three_zones(plan: &mut Plan) {
+    (plan.nodes, plan.zones, plan.actors) = (15, 3, 8);
+    (plan.config.checkpoint_interval, plan.config.garbage_interval) =
+        (std::time::Duration::from_secs(4), std::time::Duration::from_secs(20));
+}
+
+/// Seats a player outside the first zone at each actor, and then loses that zone. Nobody may wait for
+/// `limit`, and the nodes of just that zone are given up.
+fn lose_a_zone(
+    world: &mut World,
+    limit: Micros,
+    strike: fn(&mut World, Host) -> Verdict,
+) -> Verdict {
+    let seats = (0..8).map(|actor| world.sit_at(1, actor)).collect::<Result<Vec<_>, _>>()?;
+    let seats: [Seat; 8] = seats.try_into().ok().expect("there are eight");
+    world.longest_waits(seats, 2 * SECOND)?;
+    let nodes: Vec<NodeId> = (0..15).filter_map(|host| world.node_on(host)).collect();
+    world.zone_of(0).into_iter().try_for_each(|host| strike(world, host))?;
+    let waits = world.longest_waits(seats, limit)?;
+    ensure!(waits.iter().all(|it| *it < limit - 10 * MILLISECOND), Progress, "waits of {waits:?}");
+    let dead = |world: &World| {
+        Vec::from_iter((0..15).filter(|host| world.directory.has_given_up(nodes[*host])))
+    };
+    ensure!(dead(world) == world.zone_of(0), Progress, "only {:?} are given up", dead(world));
+    world.run_for(8 * SECOND)?;
+    ensure!(dead(world) == world.zone_of(0), Undisturbed, "{:?} are given up", dead(world));
+    Ok(())
+}
+
+fn cut_from_other_zones(world: &mut World, host: Host) -> Verdict {
+    for other in (0..15).filter(|other| other % 3 != 0) {
+        world.cut(host, other, MINUTE);
+        world.cut(other, host, MINUTE);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_actors_of_a_zone_whose_processes_are_killed_answer_within_a_lease_and_a_little() {
+    tell_balanced(three_zones, |world| {
+        lose_a_zone(world, 1400 * MILLISECOND, |world, host| world.stop(host, Death::Killed))
+    });
+}
+
+#[test]
+fn those_of_a_zone_that_loses_power_answer_within_two_seconds() {
+    tell_balanced(three_zones, |world| lose_a_zone(world, 2 * SECOND, World::power_off));
+}
+
+#[test]
+fn so_do_those_of_a_zone_that_stalls() {
+    tell_balanced(three_zones, |world| {
+        lose_a_zone(world, 2 * SECOND, |world, host| {
+            world.machines[host].paused_until = world.now() + 12 * SECOND;
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn a_zone_that_is_cut_off_and_keeps_the_directory_gives_up_no_node_of_the_others() {
+    tell_balanced(three_zones, |world| lose_a_zone(world, 2 * SECOND, cut_from_other_zones));
+}
+
+/// A player at the first node, who has kept an actor on the second busy.
+fn busy_seat(world: &mut World) -> Result<Seat, Violation> {
+    world.place(SAVED, 1)?;
+    let seat = world.sit_at(0, SAVED)?;
+    world.longest_waits([seat], 2 * SECOND).map(|_| seat)
+}
+
+#[test]
+fn the_actors_of_a_busy_node_that_is_killed_answer_within_half_a_lease_and_a_little() {
+    tell_with(
+        |_| {},
+        |world| {
+            let seat = busy_seat(world)?;
+            world.stop(1, Death::Killed)?;
+            let [wait] = world.longest_waits([seat], SECOND)?;
+            ensure!(wait < 700 * MILLISECOND, Progress, "a wait of {wait} µs");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_node_that_refuses_only_one_peer_is_not_given_up() {
+    tell_with(
+        |_| {},
+        |world| {
+            let (node, watcher) = (world.node_on(1).expect("it runs"), world.ring_after(1)[0]);
+            world.network.firewall_until = world.now() + MINUTE;
+            world.cut(1, watcher, MINUTE);
+            world.cut(watcher, 1, MINUTE);
+            world.run_for(20 * SECOND)?;
+            ensure!(!world.directory.has_given_up(node), Undisturbed, "n1 is given up");
+            Ok(())
+        },
+    );
+}
+
+/// A firewall makes a running node seem gone, so that it is declared dead long before its lease ends. The
+/// judge finds any turn that it starts once another node runs the actor.
+#[test]
+fn a_node_behind_a_firewall_runs_its_last_turn_before_its_heir_runs_the_first() {
+    tell_with(
+        |_| {},
+        |world| {
+            let (seat, local) = (busy_seat(world)?, world.sit_at(1, SAVED)?);
+            world.network.firewall_until = world.now() + MINUTE;
+            world.cut_directory(1, world.now() + MINUTE);
+            for other in [0, 2, 3, 4] {
+                world.cut(1, other, MINUTE);
+                world.cut(other, 1, MINUTE);
+            }
+            world.send_from(seat, Deed::Nothing)?;
+            for _ in 0..100 {
+                world.send_from(local, Deed::Nothing)?;
+                world.run_for(10 * MILLISECOND)?;
+            }
+            ensure!(world.is_answered(seat), Progress, "the actor isn't back after a second");
+            Ok(())
+        },
+    );
+}
