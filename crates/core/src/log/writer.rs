@@ -393,7 +393,12 @@ fn release(cx: &mut Context, since: Instant, outputs: Vec<Outgoing>) {
 }
 
 impl Segment {
-    pub(super) fn new(id: SegmentId, first: Index, replicas: Vec<NodeId>, lease_until: Instant) -> Self {
+    pub(super) fn new(
+        id: SegmentId,
+        first: Index,
+        replicas: Vec<NodeId>,
+        lease_until: Instant,
+    ) -> Self {
         let leader = Leader::new(id.writer, &replicas, first);
         Self {
             id,
