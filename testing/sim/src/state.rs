@@ -157,6 +157,8 @@ struct Kept<R> {
     root: Shadowed<R>,
     /// What was written for the next commit.
     patch: Option<Vec<u8>>,
+    /// Whether a turn has run since the last good state.
+    is_in_group: bool,
     /// The last whole state with all patches since folded into it, and a copy that has applied those.
     folded: Vec<u8>,
     follower: Shadowed<R>,
@@ -170,7 +172,32 @@ impl<R: Root> Kept<R> {
         };
         let (mut root, follower, folded) = (load()?, load()?, whole.unwrap_or_default().into());
         check(witness, "a load", &mut root.live);
-        Ok(Self { witness: witness.clone(), version, root, patch: None, folded, follower })
+        let witness = witness.clone();
+        Ok(Self { witness, version, root, patch: None, is_in_group: false, folded, follower })
+    }
+
+    /// A turn within a group gets no patch of its own. This takes each way that one would have given.
+    fn check_within_group(&mut self) -> Result<(), String> {
+        let (mut whole, mut patch) = (vec![self.version as u8], vec![self.version as u8]);
+        self.root.write_whole(&mut whole, MAX_STATE_BYTES).map_err(text)?;
+        check_whole(&self.witness, "a snapshot within a group", &whole);
+        if self.folded.first() != patch.first() {
+            return Ok(());
+        }
+        self.root.write_patch(&mut patch, MAX_STATE_BYTES).map_err(text)?;
+        let folded = fold(&self.witness, &self.folded, &[&patch])?;
+        let mut follower = Shadowed::<R>::load(&self.folded[1..]).map_err(text)?;
+        follower.apply([&patch[1..]]).map_err(text)?;
+        check(&self.witness, "a follower within a group", &mut follower.live);
+        self.check_that_current([&whole, &folded], follower.live.parts().0.last)
+    }
+
+    fn check_that_current(&mut self, wholes: [&[u8]; 2], last: Option<u64>) -> Result<(), String> {
+        let last_of = |whole: &[u8]| codec::read::<Last>(&whole[1..]).map(|it| it.state.last);
+        let [written, folded] = wholes.map(|whole| last_of(whole).map_err(text));
+        let lasts = [written?, folded?, last];
+        let is_current = lasts == [self.root.live.parts().0.last; 3];
+        if is_current { Ok(()) } else { Err(format!("one of its copies is behind: {lasts:?}")) }
     }
 
     fn begin_writing(&mut self, out: &mut Vec<u8>) -> Result<(), String> {
@@ -193,11 +220,8 @@ impl<R: Root> Kept<R> {
             }
         }
         check(&self.witness, "a follower", &mut self.follower.live);
-        let last_of = |whole: &[u8]| codec::read::<Last>(&whole[1..]).map(|it| it.state.last);
-        let [good, folded] = [last_of(&good), last_of(&self.folded)].map(|it| it.map_err(text));
-        let lasts = [good?, folded?, self.follower.live.parts().0.last];
-        let is_current = lasts == [self.root.live.parts().0.last; 3];
-        if is_current { Ok(()) } else { Err(format!("one of its copies is behind: {lasts:?}")) }
+        let (folded, last) = (self.folded.clone(), self.follower.live.parts().0.last);
+        self.check_that_current([&good, &folded], last)
     }
 }
 
@@ -218,8 +242,15 @@ impl<R: Root> Instance for Kept<R> {
             return Ok(None);
         }
         check(&self.witness, "the time between turns", &mut self.root.live);
+        if self.is_in_group
+            && let Err(why) = self.check_within_group()
+        {
+            self.witness.history().note_bad_state("a turn within a group", &why);
+        }
         let (state, new) = self.root.live.parts();
-        Actor { witness: &self.witness, state, new }.turn(call, turn)
+        let answer = Actor { witness: &self.witness, state, new }.turn(call, turn)?;
+        self.is_in_group = true;
+        Ok(answer)
     }
 
     fn write_patch(&mut self, out: &mut Vec<u8>) -> Result<(), String> {
@@ -237,18 +268,21 @@ impl<R: Root> Instance for Kept<R> {
 
     fn commit(&mut self) {
         self.root.commit();
+        self.is_in_group = false;
+        self.witness.history().commits += 1;
         if let Err(why) = self.check_commit() {
             self.witness.history().note_bad_state("a commit", &why);
         }
     }
 
     fn keep(&mut self) -> Result<(), String> {
+        self.is_in_group = false;
         self.root.keep(MAX_STATE_BYTES).map_err(text)
     }
 
     fn undo(&mut self) {
         self.root.undo();
-        self.patch = None;
+        (self.patch, self.is_in_group) = (None, false);
         self.witness.history().undos += 1;
         check(&self.witness, "an undo", &mut self.root.live);
     }

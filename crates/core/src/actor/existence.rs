@@ -45,11 +45,8 @@ impl Actor {
     /// Gives the actor its last turn, and then ends it. No fault of the game's can prevent a deletion,
     /// so a halted actor has no such turn, and one that fails isn't tried again.
     pub(super) fn delete(&mut self, run: &mut Run, deletion: Input) {
-        if self.runtime.started
-            && self.halt().is_none()
-            && let Some(turn) = self.run_turn(run, Input::LastTurn)
-        {
-            self.book(run, turn);
+        if self.runtime.started && self.halt().is_none() {
+            self.run_group(run, Input::LastTurn, run.now);
         }
         self.end(run, deletion);
     }

@@ -58,8 +58,23 @@ impl RuntimeState {
         would_stay && self.parking.stranded_bytes() >= setup.tuning.credit.stranded_bytes
     }
 
+    /// Puts these `words` in place of a panic's, if a player would get the failure. A panic may quote any part
+    /// of the state, and an actor that has written for a player may well pass its failure on.
+    pub(super) fn hide_panic(
+        &self,
+        setup: &Setup,
+        input: &Input,
+        why: Failure,
+        words: &str,
+    ) -> Failure {
+        let player = self.call_for(input).and_then(|call| self.caller_of(input, call).player());
+        let tells_a_player = player.is_some() && self.tells_its_sender(input);
+        let hides = why.code == Code::Panicked && tells_a_player && !setup.shows_panics;
+        if hides { Failure::new(Code::Panicked, words) } else { why }
+    }
+
     /// Whether its sender hears of it if the input's handler panics.
-    pub(super) fn tells_its_sender(&self, input: &Input) -> bool {
+    fn tells_its_sender(&self, input: &Input) -> bool {
         match input {
             Input::Letter(letter) => letter.content.can_go_back(),
             Input::Retry(id) => self.parking.get(*id).is_some_and(|it| it.input.can_go_back()),

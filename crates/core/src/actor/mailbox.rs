@@ -10,8 +10,10 @@ use std::sync::Arc;
 
 use decant_wire::{Code, Failure};
 
+use super::group::Group;
 use super::interruption::{VOID, went_back};
 use super::rights::{outdated_claims, revoked, shut_out, withdrawn};
+use super::run::Run;
 use super::session::{Attachment, Contact, Holder};
 use super::sessions::expired;
 use super::turn::{Entry, Input};
@@ -250,7 +252,7 @@ impl Actor {
                 // The repeat of an admitted join is an attach. Behind other work, its session could expire.
                 let known = self.runtime.sessions.get(session);
                 let is_repeat = known.is_some_and(|it| it.is_open() && it.binding != VOID);
-                if !is_repeat || self.still_applies(setup, &join, report) {
+                if !is_repeat || self.still_applies(setup, (&join, &Group::default()), report) {
                     self.mailbox.from_clients.push_back(join);
                 }
             }
@@ -474,34 +476,39 @@ impl Actor {
         });
     }
 
-    pub(super) fn next_input(
-        &mut self,
-        setup: &Setup,
-        now: WallTime,
-        report: &mut Report,
-    ) -> Option<Input> {
+    /// The input that is next, unless the `group` must be logged before that can run.
+    pub(super) fn next_input(&mut self, run: &mut Run, group: &Group) -> Option<Input> {
         let retry = self.runtime.parking.next_to_try(self.runtime.life);
         // A letter that may run now isn't given up before it has been tried.
         let is_due = |(due, input): &(WallTime, Input)| {
-            *due <= now && (retry.is_none() || matches!(input, Input::Timer(_)))
+            *due <= run.time && (retry.is_none() || matches!(input, Input::Timer(_)))
         };
         let mut due = self.runtime.next_due().filter(is_due).map(|(_, input)| input);
         loop {
             let mailbox = &mut self.mailbox;
-            mailbox.rotation = (mailbox.rotation + 1) % 3;
-            let input = (0..3).find_map(|step| match (mailbox.rotation + step) % 3 {
+            let input = (1..=3).find_map(|step| match (mailbox.rotation + step) % 3 {
                 0 => due.take(),
                 1 => retry.map(Input::Retry).or_else(|| mailbox.next_from_within()),
                 _ => mailbox.next_from_clients(),
             })?;
-            if self.still_applies(setup, &input, report) {
+            if !group.takes(&input) {
+                mailbox.put_back(input);
+                return None;
+            }
+            mailbox.rotation = (mailbox.rotation + 1) % 3;
+            if self.still_applies(run.runner.setup, (&input, group), run.report) {
                 return Some(input);
             }
         }
     }
 
     /// Whether an input is still worth a turn, after those that ran since it was queued.
-    fn still_applies(&mut self, setup: &Setup, input: &Input, report: &mut Report) -> bool {
+    fn still_applies(
+        &mut self,
+        setup: &Setup,
+        (input, group): (&Input, &Group),
+        report: &mut Report,
+    ) -> bool {
         let open = |id| self.runtime.sessions.get(id).filter(|it| it.is_open());
         match *input {
             Input::Join { session: id, ref client, ref key, holder, attempt } => {
@@ -528,7 +535,9 @@ impl Actor {
                 self.attach(setup, id, (attachment, bearer), report);
                 false
             }
-            Input::Send { session, seq, .. } => open(session).is_some_and(|it| it.ran + 1 == seq),
+            Input::Send { session, seq, .. } => {
+                open(session).is_some_and(|it| group.last_of(session).unwrap_or(it.ran) + 1 == seq)
+            }
             Input::Leave { session, ref why } if why.code == Code::TooSlow => {
                 // A closed session with too many unread deliveries must drop them too.
                 let (feed, found) =

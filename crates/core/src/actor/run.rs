@@ -1,14 +1,16 @@
 //! Running new turns, and logging what they did.
 //!
-//! After each turn the log gets the turn's outputs, and a patch with what it changed in the state. A turn
-//! that fails is undone. An actor that runs ahead is logged later, by `real_time`.
+//! The log gets each turn's outputs, and a patch with what its [`group`](super::group) changed in the state.
+//! A turn that fails is undone. An actor that runs ahead is logged later, by `real_time`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use decant_wire::{Code, Failure};
 use rustc_hash::FxHashSet;
 
 use super::fan_out::{deliveries_of, payer_of};
+use super::group::Group;
 use super::parking::waits_for_its_turn;
 use super::runtime_state::Sink;
 use super::sessions::Sessions;
@@ -31,6 +33,7 @@ pub(super) struct Run<'a, 'b> {
     pub(super) report: &'a mut Report,
     pub(super) time: WallTime,
     pub(super) now: Instant,
+    pub(super) lap_began: Instant,
     pub(super) generation: Generation,
     pub(super) random: fastrand::Rng,
     /// No turn starts from then on, because the node may no longer own the actor.
@@ -45,7 +48,22 @@ pub(super) struct Run<'a, 'b> {
     pub(super) overspent: Arc<FxHashSet<SubjectId>>,
 }
 
+/// A turn that has run, and is yet to be saved and logged.
+pub(super) struct Ran {
+    pub(super) turn: TurnRecord,
+    /// Whether it has failed after it may have changed the state.
+    pub(super) needs_undo: bool,
+}
+
 impl Run<'_, '_> {
+    /// Counts the time since the last lap as one turn's, and returns the time now.
+    pub(super) fn lap(&mut self) -> Instant {
+        let now = self.runner.worker.now();
+        self.report.longest_turn = self.report.longest_turn.max(now.since(self.lap_began));
+        self.lap_began = now;
+        now
+    }
+
     /// Why a join is refused, if its player has too many sessions on this node.
     fn refusal_of(&mut self, input: &Input, sessions: &Sessions) -> Option<Failure> {
         let Input::Join { client: Client { subject, backend: false, .. }, .. } = input else {
@@ -87,28 +105,24 @@ fn price_of(input: &Input, payer: Option<SubjectId>) -> Option<(SubjectId, Used)
 }
 
 impl Actor {
-    /// Runs turns until none waits, or until `slice_end`.
-    pub(super) fn run_turns(&mut self, run: &mut Run, slice_end: Instant) {
-        let mut began = run.runner.worker.now();
-        while began < run.deadline
+    /// Runs turns until none waits, or for a `slice` of time.
+    pub(super) fn run_turns(&mut self, run: &mut Run, slice: Duration) {
+        run.lap_began = run.runner.worker.now();
+        let slice_end = run.deadline.min(run.lap_began + slice);
+        while run.lap_began < run.deadline
             && self.state.halt().is_none()
             && !self.state.is_only_in_image()
             && !self.has_lost_unsaved_turns()
             && !self.must_become_careful(run)
-            && let Some(input) = self.next_input(run.runner.setup, run.time, run.report)
+            && let Some(input) = self.next_input(run, &Group::default())
         {
-            if let Some(turn) = self.run_turn(run, input) {
-                self.book(run, turn);
-            }
+            self.run_group(run, input, slice_end);
             if self.runtime.sessions.is_due_a_look() {
                 self.shed_slow_clients(run);
             }
-            let ended = run.runner.worker.now();
-            run.report.longest_turn = run.report.longest_turn.max(ended.since(began));
-            if ended >= slice_end || run.report.deliveries >= DELIVERIES_PER_VISIT {
+            if run.lap() >= slice_end || run.report.deliveries >= DELIVERIES_PER_VISIT {
                 return;
             }
-            began = ended;
         }
     }
 
@@ -118,12 +132,15 @@ impl Actor {
         run.was_taken_back && self.unsaved.is_some() && self.mailbox.has_news_or_leaves()
     }
 
-    /// Runs the handler of an input, if it has one, and logs what that changed in the state. Returns
-    /// nothing if the actor halts, or if the input has to wait.
-    pub(super) fn run_turn(&mut self, run: &mut Run, input: Input) -> Option<TurnRecord> {
-        let Self { runtime, state, mailbox, fan_out, room, unsaved, .. } = self;
+    /// Runs the handler of an input, if it has one. Returns nothing if the actor halts, or if the input has
+    /// to wait.
+    pub(super) fn run_turn(&mut self, run: &mut Run, input: Input) -> Option<Ran> {
+        let Self { runtime, state, mailbox, fan_out, room, .. } = self;
         let setup = run.runner.setup;
         let (time, seed) = (run.time.max(runtime.time), run.random.u64(..));
+        let without_handler = |input, result| {
+            Some(Ran { turn: TurnRecord { time, seed, input, result }, needs_undo: false })
+        };
         if runtime.has_no_room_for(setup, &input) {
             // The input comes again when the actor goes on, and the parked ones are tried before it.
             runtime.parking.try_all_again();
@@ -144,7 +161,7 @@ impl Actor {
         };
         let Ok(Some(call)) = call else {
             let result = call.map(|_| TurnResult::default());
-            return Some(TurnRecord { time, seed, input, result });
+            return without_handler(input, result);
         };
         let payer = payer_of(&input, &runtime.sessions, run.is_outflow_short);
         let price = price_of(&input, payer);
@@ -162,22 +179,19 @@ impl Actor {
                     runtime.parking.postpone(id);
                     return None;
                 }
-                let result = Err(waits_for_its_turn());
-                return Some(TurnRecord { time, seed, input, result });
+                return without_handler(input, Err(waits_for_its_turn()));
             }
             Ok(false) => {
                 mailbox.postpone(input);
                 return None;
             }
-            Err(why) => {
-                return Some(TurnRecord { time, seed, input, result: Err(why) });
-            }
+            Err(why) => return without_handler(input, Err(why)),
         }
         state.load(run.runner, &runtime.address);
         if state.halt().is_some() {
             return None;
         }
-        let (address, mut hash) = (&runtime.address, runtime.state_hash);
+        let address = &runtime.address;
         let culprit = Culprit { address, handler: call.name(), caller };
         let turn = Turn {
             address,
@@ -191,48 +205,24 @@ impl Actor {
             random: fastrand::Rng::with_seed(seed),
             outputs: Vec::new(),
         };
-        // A panic's words may quote any part of the state, so they are only for the node's log.
-        // An actor that has written for a player may well pass its failure on.
-        let tells_a_player =
-            !setup.shows_panics && caller.player().is_some() && runtime.tells_its_sender(&input);
-        let hide_panic = |why: Failure, words: &str| match why.code {
-            Code::Panicked if tells_a_player => Failure::new(Code::Panicked, words),
-            _ => why,
-        };
         let start = run.begin_turn(runtime, &input, (call, caller));
-        let result = state.run_handler(run.runner, culprit, call, turn);
-        let result =
-            result.map_err(|why| hide_panic(why, "the handler panicked")).and_then(|mut turn| {
-                turn.handled = !matches!(call, Call::Admit { .. });
-                let mut accept = || {
-                    check_size(turn.answer.as_ref(), &turn.outputs)?;
-                    let limits = (run.room_to_linger, &*run.overspent);
-                    runtime.check_tabs(limits, (&input, call), &turn.outputs)?;
-                    runtime.check_clocks(setup, (&input, call), &turn.outputs)?;
-                    room.take(runtime, &input, &turn)?;
-                    if !turn.handled || turn.outputs.contains(&Output::End) {
-                        state.unload();
-                        return Ok(());
-                    }
-                    // With the save itself in quarantine, no message of the actor could run any more.
-                    run.runner.worker.blame(culprit.handler, caller);
-                    match unsaved {
-                        Some(_) => state.keep(run.runner, address),
-                        None => {
-                            state.log(run.runner, (address, &mut hash), &mut run.report.entries)
-                        }
-                    }
-                };
-                let Err(why) = accept() else { return Ok(turn) };
-                state.undo(run.runner.worker, culprit);
-                if why.code == Code::Panicked {
-                    run.runner.worker.note_unsaved(address, culprit.handler, &why.reason);
-                }
-                Err(hide_panic(why, "the handler left a state that can't be saved"))
-            });
+        let ran = state.run_handler(run.runner, culprit, call, turn);
+        let ran = ran.map_err(|why| runtime.hide_panic(setup, &input, why, "the handler panicked"));
+        let is_untouched = matches!(ran, Ok(Err(_)));
+        let result = ran.flatten().and_then(|mut turn| {
+            check_size(turn.answer.as_ref(), &turn.outputs)?;
+            let limits = (run.room_to_linger, &*run.overspent);
+            runtime.check_tabs(limits, (&input, call), &turn.outputs)?;
+            runtime.check_clocks(setup, (&input, call), &turn.outputs)?;
+            room.take(runtime, &input, &turn)?;
+            if let Call::Admit { .. } = call {
+                turn.handled = false;
+                state.unload();
+                state.drop_unloaded_for(run.runner.worker, culprit);
+            }
+            Ok(turn)
+        });
         let result = run.end_turn(&start, result);
-        state.drop_unloaded_for(run.runner.worker, culprit);
-        runtime.state_hash = hash;
         if let Ok(turn) = &result {
             let deliveries = deliveries_of(&turn.outputs, &runtime.sessions);
             run.report.deliveries += deliveries;
@@ -240,7 +230,8 @@ impl Actor {
         }
         run.report.handlers += 1;
         price.into_iter().for_each(|(player, used)| run.charge(player, used));
-        Some(TurnRecord { time, seed, input, result })
+        let needs_undo = result.is_err() && !is_untouched;
+        Some(Ran { turn: TurnRecord { time, seed, input, result }, needs_undo })
     }
 
     /// Logs a turn, and lets the runtime state act on it.

@@ -296,27 +296,30 @@ impl State {
         self.unload();
     }
 
-    /// Runs a handler on the loaded state, or on a new one. A panic is undone.
+    /// Runs a handler on the loaded state, or on a new one. After the outer `Err`, which is a panic, the state
+    /// must be undone. The inner one is a refusal, which has left it untouched.
     pub(super) fn run_handler(
         &mut self,
         runner: &mut GameRunner,
         culprit: Culprit,
         call: Call,
         mut turn: Turn,
-    ) -> Result<TurnResult, Failure> {
+    ) -> Result<Result<TurnResult, Failure>, Failure> {
         let (Culprit { address, handler, caller }, game) = (culprit, &runner.setup.game);
         let is_new = self.saved.as_ref().is_some_and(|saved| saved.whole.is_empty());
         assert!(self.is_loaded() || is_new, "{address} is not loaded");
         runner.worker.blame(handler, caller);
-        let ran = runner.run(address, handler, || match &mut self.instance {
+        let answer = runner.run(address, handler, || match &mut self.instance {
             Some(instance) => instance.turn(call, &mut turn),
             none => none.insert(game.create(address)?).turn(call, &mut turn),
-        });
-        let answer = ran.inspect_err(|_| self.undo(runner.worker, culprit))?.map_err(shorten)?;
-        Ok(TurnResult { handled: true, answer, outputs: turn.outputs, trace: None })
+        })?;
+        let outputs = turn.outputs;
+        Ok(answer
+            .map(|answer| TurnResult { handled: true, answer, outputs, trace: None })
+            .map_err(shorten))
     }
 
-    /// Takes back what the last handler did. If even that panics, the instance is given up.
+    /// Goes back to the last good state. If even that panics, the instance is given up.
     pub(super) fn undo(&mut self, worker: &mut dyn Worker, culprit: Culprit) {
         let Some(instance) = &mut self.instance else { return };
         worker.blame(culprit.handler, culprit.caller);
@@ -325,7 +328,7 @@ impl State {
         }
     }
 
-    /// Takes what the last handler did as good, without logging it.
+    /// Takes what the handlers have done as good, without logging it.
     pub(super) fn keep(
         &mut self,
         runner: &mut GameRunner,

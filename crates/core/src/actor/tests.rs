@@ -191,12 +191,9 @@ impl Node {
         };
         let call = Call::Message { from: Sender::Timer(TimerId(1)), message: &message, ask: false };
         state.load(runner, address);
-        state.run_handler(
-            runner,
-            Culprit { address, handler: text, caller: Caller::Other },
-            call,
-            turn,
-        )?;
+        let culprit = Culprit { address, handler: text, caller: Caller::Other };
+        let ran = state.run_handler(runner, culprit, call, turn);
+        ran.inspect_err(|_| state.undo(runner.worker, culprit))??;
         state.log(runner, (address, &mut runtime.state_hash), &mut entries)?;
         Ok(entries.into())
     }

@@ -79,7 +79,7 @@ pub enum LoadError {
 /// last *logged* one. All three are equal at first. The two clones differ only after a
 /// [`keep`](Self::keep), so one clone serves for both unless the kind is real-time.
 ///
-/// A turn that succeeds is followed by one of these:
+/// A turn that succeeds, or several in a row, are followed by one of these:
 /// - `write_patch`, `write_whole` or both, and then `commit`;
 /// - `keep`;
 /// - `undo`, also after a write or a `keep` that has failed or panicked.

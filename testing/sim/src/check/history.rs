@@ -154,9 +154,10 @@ pub(crate) struct History {
     pub(crate) last_failure: String,
     /// What the operator found parked in the end.
     pub(crate) parked: Leftovers,
-    /// How often the runtime has loaded a state, undone a turn, and had a loaded state follow a patch.
+    /// How often the runtime has loaded a state, undone turns, saved them, and had a loaded state follow a patch.
     pub(crate) loads: u64,
     pub(crate) undos: u64,
+    pub(crate) commits: u64,
     pub(crate) patches_followed: u64,
     /// How many letters were not sent, because their receiver was backlogged.
     pub(crate) backlogged: u64,

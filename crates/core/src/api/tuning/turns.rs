@@ -8,6 +8,8 @@ variable! {
     Turns:
     /// Bounds what it costs to keep trying messages that are postponed.
     resumed_per_tick: usize = 256, drawn from 2 => 256;
+    /// A group of turns ends once their outputs weigh this much, since no limit on deliveries sees them before.
+    group_bytes: usize = 64 << 10, drawn from 1 => 64 << 10;
     /// A real-time actor is saved this long after its first unsaved turn.
     real_time_save: Duration = ms(250), drawn from ms(5) => ms(400);
     /// It is saved sooner if its unsaved turns come to this much, so that a fast sender's window doesn't fill.
@@ -24,6 +26,8 @@ pub(crate) const VISITS_TO_FALL_BEHIND: u32 = 3;
 /// The shortest and the longest slice outside the quick lane.
 pub(crate) const LONG_SLICE: (Duration, Duration) =
     (SLICE.saturating_mul(4), SLICE.saturating_mul(8));
+/// Waiting messages run as a group if their saves would otherwise take this long in all.
+pub(crate) const WORTH_A_GROUP: Duration = us(250);
 /// A turn that takes longer than this counts as slow.
 pub(crate) const SLOW_TURN: Duration = SLICE.saturating_mul(2);
 /// One slow turn may only mean that its thread had to wait for a core, so a move stops an actor
