@@ -19,7 +19,7 @@ use crate::{Data, Error, Result, codec};
 ///
 /// Each change writes and reads the whole value, and the log gets all of it. It may nest 128 levels deep. A
 /// cluster can't check a release that changes the type. A build only refuses to load a value of which it would
-/// drop a part, such as a field that it lacks or has renamed.
+/// drop a part, such as a field that it lacks or has renamed, or a number that it takes for a variant.
 ///
 /// ```
 /// # use decant_data::Opaque;
@@ -104,7 +104,7 @@ fn has_all_parts(new: &[u8], old: &[u8]) -> bool {
     places(old).into_iter().all(|old| new.any(|new| new == old))
 }
 
-/// For each item, a hash of the names that lead to it. They are sorted.
+/// For each item, a hash of the names that lead to it and of whether it is a text, as a variant is. They are sorted.
 fn places(mut bytes: &[u8]) -> Vec<u64> {
     struct Container {
         place: u64,
@@ -127,7 +127,7 @@ fn places(mut bytes: &[u8]) -> Vec<u64> {
             outer.items_left -= 1;
             outer.entry
         });
-        places.push(place);
+        places.push(place ^ u64::from(matches!(item, Item::Text(_))));
         let (items_left, is_map) = match item {
             Item::List(count) => (count.into(), false),
             Item::Map(count) => (2 * u64::from(count), true),

@@ -414,3 +414,20 @@ fn a_shape_is_exact() {
     );
     assert_eq!(Shape::of::<Chain<Chain<u8>>>().types.len(), 2);
 }
+
+#[test]
+fn a_leap_second_is_saved_only_at_the_end_of_a_minute() {
+    use chrono::Timelike;
+    let at = |second| chrono::DateTime::from_timestamp(second, 0).unwrap();
+    let leap = |second| at(second).with_nanosecond(1_500_000_000).unwrap();
+    all_come_back(&[at(59), leap(59), at(60)].map(|it| (it, it.time(), it.naive_utc())));
+
+    let rows = |time| BTreeMap::from([(1, vec![at(0), time])]);
+    for refusal in [
+        diff(&rows(leap(30)), &rows(at(30))).unwrap_err(),
+        diff(&BTreeSet::from([leap(30).time()]), &BTreeSet::new()).unwrap_err(),
+        codec::save(&mut Vec::new(), &Some(leap(30).naive_utc()), usize::MAX).unwrap_err(),
+    ] {
+        assert!(refusal.to_string().contains("leap second"), "{refusal}");
+    }
+}

@@ -56,3 +56,15 @@ fn an_unreadable_value_names_its_type() {
     let refusal = load::<Purse>(json!({ "coins": "many" })).unwrap_err().to_string();
     assert!(refusal.contains("Purse>` can't read its value: invalid type"), "{refusal}");
 }
+
+#[test]
+fn a_number_is_not_taken_for_a_variant() {
+    #[derive(Debug, Serialize, Deserialize)]
+    enum Rank {
+        Low,
+        High,
+    }
+    let refusal = load::<Vec<Rank>>(json!(["Low", 1])).unwrap_err();
+    assert!(refusal.to_string().contains("would drop a part of its value"), "{refusal}");
+    assert!(matches!(load::<Vec<Rank>>(json!(["Low", "High"])).unwrap()[..], [_, Rank::High]));
+}

@@ -38,9 +38,20 @@ pub(crate) const UNUSED: &str = "$decant::unused";
 ///
 /// Added fields are left out while they are unused, so that an older build can read the rest.
 pub fn save<T: Data>(out: &mut Vec<u8>, value: &T, most_bytes: usize) -> Result {
-    let mut writer = Writer::new(out, most_bytes);
+    let (start, mut writer) = (out.len(), Writer::new(out, most_bytes));
     value.serialize(&mut writer)?;
-    check_limits::<T>(&writer)
+    check_limits::<T>(&writer)?;
+    if writer.has_displayed {
+        check_same(value, &T::deserialize(&mut Reader::new(&out[start..], 0, Unknown::Refuse))?)?;
+    }
+    Ok(())
+}
+
+/// Fails unless a value is the same as the copy that was read back from its bytes.
+pub(crate) fn check_same<T: Data>(value: &T, read_back: &T) -> Result {
+    let why =
+        "a time would come back as another, as a leap second does that doesn't end its minute";
+    if value.same(read_back) { Ok(()) } else { Err(Error::new(why)) }
 }
 
 /// Reads what some build has saved. It fails on a field that `T` neither has nor has retired.

@@ -25,6 +25,8 @@ pub(crate) struct Writer<'a> {
     writes_unused: bool,
     /// Whether the next bytes are MessagePack already.
     is_raw: bool,
+    /// Whether a value was written as it is displayed. Two values may have one such text.
+    pub(crate) has_displayed: bool,
 }
 
 impl<'a> Writer<'a> {
@@ -38,6 +40,7 @@ impl<'a> Writer<'a> {
             somes: 0,
             writes_unused: false,
             is_raw: false,
+            has_displayed: false,
         }
     }
 
@@ -186,6 +189,11 @@ impl<'w, 'a> Serializer for &'w mut Writer<'a> {
         self.somes = 0;
         self.out.extend_from_slice(text.as_bytes());
         Ok(())
+    }
+
+    fn collect_str<T: std::fmt::Display + ?Sized>(self, value: &T) -> Result {
+        self.has_displayed = true;
+        self.serialize_str(&value.to_string())
     }
 
     fn serialize_bytes(self, bytes: &[u8]) -> Result {

@@ -41,9 +41,15 @@ const END: u8 = 0xc1;
 ///
 /// It fails as soon as `out` has over `most_bytes`, and if `new` nests too deeply to be loaded.
 pub fn diff<T: Data>(out: &mut Vec<u8>, new: &T, old: &T, most_bytes: usize) -> Result {
-    let mut writer = Writer(codec::Writer::new(out, most_bytes));
+    let (start, mut writer) = (out.len(), Writer(codec::Writer::new(out, most_bytes)));
     new.diff(old, &mut writer)?;
-    codec::check_limits::<T>(&writer.0)
+    codec::check_limits::<T>(&writer.0)?;
+    if writer.0.has_displayed {
+        let mut read_back = old.clone();
+        apply(&mut read_back, &out[start..])?;
+        codec::check_same(new, &read_back)?;
+    }
+    Ok(())
 }
 
 /// Appends the patch that turns any value into `new`, with the limits of [`diff`].
