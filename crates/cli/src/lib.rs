@@ -2,6 +2,7 @@
 
 mod cluster;
 mod commands;
+mod door;
 mod failure;
 mod output;
 
@@ -13,7 +14,7 @@ use crate::{
     cluster::Access,
     commands::{
         actor, actors, backup, bans, connections, credentials, directory, doctor, drain, forward,
-        parked, roll, salvage, status,
+        job, parked, roll, salvage, status,
     },
     failure::{EXIT_CODES, Failure},
     output::Output,
@@ -40,9 +41,11 @@ enum Command {
     Doctor(doctor::Doctor),
     /// List the nodes and their load
     Nodes,
-    /// List actors, show one's state, or resume, reset or delete it
+    /// List actors, show or call one, or resume, reset or delete it
     #[command(subcommand)]
     Actor(actor::Command),
+    /// Send one message to every actor of a kind, now or on a schedule
+    Job(job::Job),
     /// Show which node runs an actor
     Where(actors::Where),
     /// Move one actor to one node
@@ -98,7 +101,11 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::Status => status::summary(&access.connect().await?, output).await,
         Command::Doctor(it) => it.run(access, output).await,
         Command::Nodes => status::nodes(&access.connect().await?, output).await,
-        Command::Actor(it) => it.run(&access.connect().await?, output).await,
+        Command::Actor(actor::Command::Call(it)) => it.run(access).await,
+        Command::Actor(actor::Command::Operate(it)) => {
+            it.run(&access.connect().await?, output).await
+        }
+        Command::Job(it) => it.run(access, output).await,
         Command::Where(it) => it.run(&access.connect().await?, output).await,
         Command::Move(it) => it.run(&access.connect().await?, output).await,
         Command::Drain(it) => it.run(&access.connect().await?, output).await,

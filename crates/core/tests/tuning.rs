@@ -24,7 +24,15 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("clients/mod.rs", &["SOCKET_TOKENS"]),
     (
         "clients/translator.rs",
-        &["STRANGER", "SPEAKS_BINARY", "SPEAKS_JSON", "WELCOMED", "RESUMES", "TAKES_PIECES"],
+        &[
+            "STRANGER",
+            "SPEAKS_BINARY",
+            "SPEAKS_JSON",
+            "SPEAKS_HTTP",
+            "WELCOMED",
+            "RESUMES",
+            "TAKES_PIECES",
+        ],
     ),
     ("peers/frames.rs", &["HEADER_BYTES"]),
     ("workers/thread_state.rs", &["FAULT_BYTES"]),

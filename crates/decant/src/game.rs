@@ -6,10 +6,11 @@ use decant_core::api::game::{self as protocol, Instance, LoadError, catching};
 use decant_node::{App, Config};
 use decant_schema::Schema;
 
+use crate::builtin::{desk::Desk, part::Part};
 use crate::effect::{Effects, Runner};
 use crate::instance::Kind;
 use crate::state::{self, HEADER_BYTES, version_of};
-use crate::{Actor, Address, Code, Failure, Inbox, Job, Message, NodeError};
+use crate::{Actor, Address, Code, Failure, Inbox, Job, Jobs, Message, NodeError, Sender};
 
 /// Everything that a node runs. Build it in `main`, or hand it to a `World` of `decant-testing`.
 #[derive(Clone)]
@@ -34,18 +35,19 @@ impl Game {
     ///
     /// # Panics
     ///
-    /// If its [`KIND`](Actor::KIND) is taken, empty or has a slash, if two of its messages share a
+    /// If its [`KIND`](Actor::KIND) is taken, empty, has a slash or begins with `decant.`, if two of its messages share a
     /// name, or if its [`VERSION`](Actor::VERSION) is above the game's.
     #[track_caller]
     pub fn actor<A: Actor>(mut self) -> Self {
         let kind = A::KIND;
         assert!(!kind.is_empty() && !kind.contains('/'), "{kind:?} is empty or has a slash");
+        assert!(!kind.starts_with(Address::RESERVED), "{kind:?} begins as Decant's own kinds do");
         assert!(
             A::VERSION <= self.version,
             "the state of a {kind} is at version {}, so raise the version in `Game::new`",
             A::VERSION
         );
-        let taken = self.kinds.0.insert(kind, Arc::new(Inbox::<A>::of_kind()));
+        let taken = self.kinds.0.insert(kind, Arc::new(Inbox::<A>::of_kind(Kinds::default())));
         assert!(taken.is_none(), "two kinds of actor are named {kind:?}");
         self
     }
@@ -121,7 +123,7 @@ impl From<Game> for App {
     fn from(game: Game) -> Self {
         let (schema, Game { version, kinds, effects }) = (game.schema(), game);
         let types = kinds.0.values().map(|kind| kind.type_name()).collect();
-        let kinds = Arc::new(kinds);
+        let kinds = Arc::new(kinds.with::<Jobs>().with::<Part>().with::<Desk>());
         let effects = Arc::new(Runner(effects, kinds.clone()));
         Self { game: kinds, version, types, schema, effects }
     }
@@ -132,14 +134,33 @@ impl From<Game> for App {
 pub(crate) struct Kinds(BTreeMap<&'static str, Arc<dyn Kind>>);
 
 impl Kinds {
+    /// Adds one of Decant's own kinds, which may write to all that are here so far.
+    fn with<A: Actor>(mut self) -> Self {
+        self.0.insert(A::KIND, Arc::new(Inbox::<A>::of_kind(self.clone())));
+        self
+    }
+
+    /// Fails if an actor of this kind wouldn't take the message from this sender.
+    pub(crate) fn check(
+        &self,
+        kind: &str,
+        message: (&str, &[u8]),
+        from: Sender,
+    ) -> Result<(), Failure> {
+        self.named(kind).map_err(|reason| Failure::new(Code::Unknown, reason))?.check(message, from)
+    }
+
     /// Whether this actor has a handler for an undelivered message of this name.
     pub(crate) fn takes_back(&self, address: &Address, name: &str) -> bool {
         self.0.get(address.kind()).is_some_and(|kind| kind.takes_back(name))
     }
 
     fn of(&self, address: &Address) -> Result<Arc<dyn Kind>, String> {
-        let kind = address.kind();
-        self.0.get(kind).cloned().ok_or_else(|| format!("the game has no actors of kind {kind:?}"))
+        self.named(address.kind()).cloned()
+    }
+
+    fn named(&self, kind: &str) -> Result<&Arc<dyn Kind>, String> {
+        self.0.get(kind).ok_or_else(|| format!("the game has no actors of kind {kind:?}"))
     }
 }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use decant_wire::typed;
 
+use crate::game::Kinds;
 use crate::shapes::{Role, Shapes};
 use crate::state::State;
 use crate::{
@@ -21,12 +22,15 @@ pub struct Inbox<A: Actor> {
     answers: Vec<(&'static str, RunAnswer<A>)>,
     pub(crate) shapes: Shapes,
     returns: Vec<(&'static str, RunUndelivered<A>)>,
+    /// For Decant's own actors, the kinds that they write to.
+    pub(crate) game: Kinds,
 }
 
 struct Handler<A: Actor> {
     name: &'static str,
     audience: Audience,
     run: Run<A>,
+    check: fn(&[u8], Sender) -> Result<(), Failure>,
 }
 
 /// Each audience includes those before it.
@@ -104,16 +108,21 @@ impl<A: Actor> Inbox<A> {
         A: HandleLater<M>,
     {
         assert!(!self.takes(M::NAME), "{} lists two messages named {:?}", A::KIND, M::NAME);
-        self.handlers.push(Handler { name: M::NAME, audience, run: run::<A, M> });
+        let check = |body: &[u8], from: Sender| read::<M>(body, from).map(drop);
+        self.handlers.push(Handler { name: M::NAME, audience, run: run::<A, M>, check });
         self.shapes.add::<M>(Role::Message, M::NAME);
         self.shapes.add::<M::Reply>(Role::Reply, M::NAME);
         self
     }
 
-    pub(crate) fn of_kind() -> Self {
-        let shapes = Shapes::default();
-        let mut inbox =
-            Self { handlers: Vec::new(), answers: Vec::new(), returns: Vec::new(), shapes };
+    /// Takes the answers to [asks](Context::ask_untyped) whose types the actor doesn't know.
+    pub(crate) fn untyped_answer(&mut self, name: &'static str, run: RunAnswer<A>) {
+        self.answers.push((name, run));
+    }
+
+    pub(crate) fn of_kind(game: Kinds) -> Self {
+        let (handlers, answers, returns, shapes) = Default::default();
+        let mut inbox = Self { handlers, answers, returns, shapes, game };
         A::register(&mut inbox);
         if let crate::Create::OnlyBy(names) = A::CREATE
             && let Some(name) = names.iter().find(|name| !inbox.takes(name))
@@ -132,13 +141,22 @@ impl<A: Actor> Inbox<A> {
     }
 
     pub(crate) fn handler(&self, name: &str, from: Sender) -> Result<Run<A>, Failure> {
+        self.find(name, from).map(|handler| handler.run)
+    }
+
+    /// Fails as the message's turn would before its handler runs.
+    pub(crate) fn check(&self, (name, body): (&str, &[u8]), from: Sender) -> Result<(), Failure> {
+        (self.find(name, from)?.check)(body, from)
+    }
+
+    fn find(&self, name: &str, from: Sender) -> Result<&Handler<A>, Failure> {
         let needed = match from {
             Sender::Session(_, client) if client.backend => Audience::Backends,
             Sender::Session(..) => Audience::Clients,
             Sender::Actor(_) | Sender::Timer(_) | Sender::Effect(_) => Audience::Actors,
         };
         match self.handlers.iter().find(|handler| handler.name == name) {
-            Some(handler) if handler.audience >= needed => Ok(handler.run),
+            Some(handler) if handler.audience >= needed => Ok(handler),
             Some(_) => Err(Failure::new(
                 Code::Denied,
                 format!("a {} doesn't take {name:?} from this client", A::KIND),
@@ -169,6 +187,15 @@ impl<A: Actor> Inbox<A> {
     }
 }
 
+fn read<M: Message>(body: &[u8], from: Sender) -> Result<M, Failure> {
+    match from {
+        // A client may be ahead of the game, and nothing can keep its message until the game is.
+        Sender::Session(..) => typed::decode_from_client(body)
+            .map_err(|why| Role::Message.malformed(M::NAME, &why.to_string())),
+        _ => Role::Message.read(M::NAME, body),
+    }
+}
+
 fn run<A: HandleLater<M>, M: Message>(
     state: &mut State<A>,
     body: &[u8],
@@ -177,12 +204,7 @@ fn run<A: HandleLater<M>, M: Message>(
 ) -> Result<Option<Bytes>, Failure> {
     // The body is decoded before the actor starts, because returning an error promises that the
     // state is unchanged.
-    let message = match cx.sender() {
-        // A client may be ahead of the game, and nothing can keep its message until the game is.
-        Sender::Session(..) => typed::decode_from_client(body)
-            .map_err(|why| Role::Message.malformed(M::NAME, &why.to_string()))?,
-        _ => Role::Message.read(M::NAME, body)?,
-    };
+    let message = read::<M>(body, cx.sender())?;
     let actor = state.start(cx);
     let asker = cx.begin_ask(ask);
     actor.handle_later(message, asker, cx);

@@ -8,6 +8,7 @@ use decant_core::api::game::{Call, Frozen, Instance, LoadError, Turn};
 use decant_schema::Schema;
 use decant_wire::typed;
 
+use crate::builtin::{desk::Desk, desk::Forwarded, part::Part};
 use crate::effect::Returned;
 use crate::shapes::Role;
 use crate::state::State;
@@ -22,6 +23,7 @@ pub(crate) trait Kind: Send + Sync {
     fn watches_presence(&self) -> bool;
     fn is_created_by(&self, call: Call<'_>) -> bool;
     fn takes_back(&self, name: &str) -> bool;
+    fn check(&self, message: (&str, &[u8]), from: Sender) -> Result<(), Failure>;
     fn version(&self) -> u32;
     fn type_name(&self) -> &'static str;
     fn describe(&self, schema: &mut Schema);
@@ -38,6 +40,8 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn is_created_by(&self, call: Call<'_>) -> bool {
         match (A::CREATE, call) {
+            // The actor has ended since its job listed it.
+            (_, Call::Message { from: Sender::Actor(by), .. }) if by.kind() == Part::KIND => false,
             (Create::ByAnything, _) => true,
             (Create::OnlyBy(names), Call::Message { message, .. }) => {
                 names.contains(&&*message.name)
@@ -48,6 +52,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn takes_back(&self, name: &str) -> bool {
         self.undelivered_handler(name).is_ok()
+    }
+
+    fn check(&self, message: (&str, &[u8]), from: Sender) -> Result<(), Failure> {
+        self.check(message, from)
     }
 
     fn version(&self) -> u32 {
@@ -101,8 +109,34 @@ impl<A: Actor> Typed<A> {
     }
 }
 
+impl<A: Actor> Typed<A> {
+    /// Runs a call by HTTP as its caller's message. The caller doesn't join, but must be admitted.
+    fn run_forwarded(
+        &mut self,
+        letter: &decant_wire::Message,
+        turn: &mut Turn<'_>,
+    ) -> Result<Option<Bytes>, Failure> {
+        let (session, client, body) = Forwarded::open(&letter.body)?;
+        let admitted = self.state.actor.live.admit(turn.address, &client);
+        admitted.map_err(|reason| Failure::new(Code::Denied, reason))?;
+        let message = &decant_wire::Message { name: letter.name.clone(), body };
+        self.turn(
+            Call::Message { from: Sender::Session(session, &client), message, ask: true },
+            turn,
+        )
+    }
+}
+
 impl<A: Actor> Instance for Typed<A> {
-    fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
+    fn turn(&mut self, mut call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
+        if let Call::Message { from: Sender::Actor(by), message, ask } = &mut call {
+            match by.kind() {
+                Desk::KIND => return self.run_forwarded(message, turn),
+                // A job only waits for the turn, and not for a reply that may come later or never.
+                Part::KIND if A::KIND != crate::Jobs::KIND => *ask = false,
+                _ => {}
+            }
+        }
         let (Self { state, inbox, .. }, address) = (self, turn.address);
         let cx = &mut Context::new(turn, inbox, sender_of(call, address));
         match call {

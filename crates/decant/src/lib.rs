@@ -40,6 +40,7 @@
 #![forbid(unsafe_code)]
 
 mod actor;
+mod builtin;
 mod context;
 mod effect;
 mod game;
@@ -53,6 +54,7 @@ mod shapes;
 mod state;
 
 pub use actor::{Actor, Create, Handle, HandleAnswer, HandleUndelivered};
+pub use builtin::jobs::{Jobs, StartJob};
 pub use context::{Backlogged, Context, Missed};
 pub use decant_core::api::game::{Client, Sender};
 pub use decant_core::ids::{EffectId, SessionId, TimerId};

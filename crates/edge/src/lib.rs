@@ -28,4 +28,4 @@ pub use config::{
 pub use edge::{Certificate, Edge, EdgeEvent};
 pub use front::Front;
 pub use origin::{Forwarding, Proxies};
-pub use websocket::Kind;
+pub use websocket::{Kind, call};

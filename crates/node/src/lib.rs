@@ -38,6 +38,7 @@ mod findings;
 mod forwarder;
 mod health;
 mod inbox;
+mod listing;
 mod logging;
 mod peers;
 mod process;

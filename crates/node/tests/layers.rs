@@ -10,7 +10,7 @@ const LAYERS: &[&[&str]] = &[
     &["process", "inbox"],
     &["files", "health", "sleeper", "workers", "backups"],
     &["admission", "checkup", "clients", "cordon", "effects", "shutdown"],
-    &["services", "event_loop"],
+    &["services", "listing", "event_loop"],
     &["credentials", "relay"],
     &["start", "forwarder"],
     &["development"],

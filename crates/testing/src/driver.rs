@@ -8,11 +8,13 @@ use decant::{Address, Client, EffectId, Failure, Game};
 use decant_core::api::actors::{ActorContents, ActorName, ListRequest};
 use decant_core::api::client::{Check, ClientAction, ClientEvent};
 use decant_core::api::config::{Config, Identity};
+use decant_core::api::listing::ListKind;
 use decant_core::api::operator::{Command, NodeStatus, Notice, Refusal, Reply, Ticket};
 use decant_core::driver::{Action, Event};
 use decant_core::ids::{ActorId, ConnectionId, DiskId, NodeId};
 use decant_core::time::{Instant, WallTime};
 use decant_schema::{History, Record};
+use decant_wire::typed::{self, Message as _};
 use decant_wire::{ClientFrame, Message};
 
 use crate::checked::{Board, CheckedGame};
@@ -170,15 +172,24 @@ impl Driver {
         // The results may start more effects, which wait for the next call.
         for Effect { actor, address, id, work } in std::mem::take(&mut self.effects) {
             let attempt = || self.app.effects.run(address.clone(), id, work.clone());
-            let (first, second) = (attempt(), attempt());
-            let result = block_on(async {
-                first.await;
-                second.await
-            });
+            let result = match work.name == ListKind::NAME {
+                true => self.list(typed::decode(&work.body).expect("a job wrote it")),
+                false => block_on(async {
+                    attempt().await;
+                    attempt().await
+                }),
+            };
             self.cluster
                 .post(self.node.id, Event::EffectDone { actor, effect: id, result, trace: None });
             self.settle();
         }
+    }
+
+    /// Carries out the effect by which a job lists actors.
+    fn list(&mut self, wanted: ListKind) -> Message {
+        let reply = self.command(self.node.id, Command::ListActors(wanted.request()));
+        let Ok(Reply::Actors(page)) = reply else { panic!("no actors are listed: {reply:?}") };
+        typed::pack(&wanted.answer(page).expect("one node has them all")).expect("it is plain data")
     }
 
     /// Starts a node with `game`, hands the clients over to it, and drains the old one.

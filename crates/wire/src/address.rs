@@ -21,6 +21,9 @@ impl Address {
     /// The longest address.
     pub const MAX_BYTES: usize = 255;
 
+    /// What the kinds of Decant's own actors begin with.
+    pub const RESERVED: &str = "decant.";
+
     /// Joins a kind and a key.
     pub fn new(kind: &str, key: &str) -> Result<Self, AddressError> {
         format!("{kind}/{key}").parse()

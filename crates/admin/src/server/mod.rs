@@ -12,6 +12,7 @@ use std::{net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
 use decant_core::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
 use decant_core::api::{
+    actors::{ActorPage, ListRequest},
     backup::Manifest,
     operator::{Command, Refusal, Reply},
 };
@@ -126,6 +127,8 @@ struct Parts {
     address: SocketAddr,
     handle: Arc<dyn NodeHandle>,
     metrics: Metrics,
+    /// What serves requests with the newest credentials.
+    node: watch::Sender<Option<Arc<Node>>>,
 }
 
 impl Parts {
@@ -138,12 +141,19 @@ impl Parts {
         let refusal = ClientError::Unreachable { address: self.address.to_string(), why };
         let refuse = async move || (axum::http::StatusCode::NOT_FOUND, axum::Json(refusal));
         let health_checks = routes::health_checks(node.clone()).fallback(refuse);
+        self.node.send_replace(Some(node.clone()));
         let router = routes::router(node, token.clone());
         Ok(Site { token, tls: tls.map(|tls| Arc::new(tls).into()), router, health_checks })
     }
 }
 
 impl Reloader {
+    /// One page of the cluster's actors, for the node's own use.
+    pub async fn list_actors(&self, request: ListRequest) -> Result<ActorPage, ClientError> {
+        let node = self.parts.node.borrow().clone();
+        node.ok_or(Refusal::NotReady)?.list_actors(request).await
+    }
+
     /// New connections get these. If the token is another, the open ones are closed.
     pub fn reload(&self, token: AdminToken, tls: Option<Tls>) -> Result<(), Error> {
         self.site.send_replace(self.parts.site(token, tls)?);
@@ -170,7 +180,7 @@ impl Server {
         let listener = listen_at(listen).map_err(|e| Error::Listen(listen, e))?;
         let address = listener.local_addr().map_err(|e| Error::Listen(listen, e))?;
         let connections = Connections::new(most_connections, metrics.clone());
-        let parts = Parts { address, handle: Arc::new(handle), metrics };
+        let parts = Parts { address, handle: Arc::new(handle), metrics, node: Default::default() };
         let site = watch::Sender::new(parts.site(token, tls)?);
         Ok(Self { listener, connections, reloader: Reloader { parts, site } })
     }

@@ -19,6 +19,15 @@ use crate::{
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
+    /// Ask an actor as a backend does, and print its answer
+    Call(super::call::Call),
+    #[command(flatten)]
+    Operate(Operation),
+}
+
+/// The commands that go through the admin API.
+#[derive(Subcommand)]
+pub(crate) enum Operation {
     /// List the actors, those that sleep too
     List(List),
     /// Show an actor's state, without creating or waking it
@@ -53,7 +62,7 @@ pub(crate) struct List {
     kind: Option<String>,
 }
 
-impl Command {
+impl Operation {
     pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
         let node = &cluster.entry;
         let (done, changed, actor) = match self {

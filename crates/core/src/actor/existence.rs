@@ -1,18 +1,13 @@
 //! Which calls may bring an actor into being, and how an operator ends it.
 
-use decant_wire::{Code, Failure};
+use decant_wire::Failure;
 
 use super::run::Run;
 use super::runtime_state::RuntimeState;
 use super::turn::Input;
 use super::{Actor, Setup};
-use crate::api::game::{Call, Client};
+use crate::api::game::{Call, Client, no_such_actor};
 use crate::ids::SessionId;
-
-/// No later build could run a message that has failed so. A letter therefore goes back at once.
-pub(super) fn no_such_actor() -> Failure {
-    Failure::new(Code::Unknown, "there is no such actor")
-}
 
 impl RuntimeState {
     /// What the game gets in place of `call`, if anything. An `Err` is the result of the turn.

@@ -89,7 +89,7 @@ pub(super) struct Parking {
 /// Whether no handler ran, so that another build or a lifted quarantine may run the input.
 pub(super) fn may_run_later(why: &Failure) -> bool {
     matches!(why.code, Code::Unknown | Code::Malformed | Code::Halted)
-        && *why != super::existence::no_such_actor()
+        && *why != crate::api::game::no_such_actor()
 }
 
 /// Why a timer or a result is parked that has had no try yet.

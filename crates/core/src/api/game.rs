@@ -343,6 +343,11 @@ pub(crate) fn check_size(answer: Option<&Bytes>, outputs: &[Output]) -> Result<(
     Err(Failure::new(Code::TooLarge, reason))
 }
 
+/// No later build could run a message that has failed so. A letter therefore goes back at once.
+pub fn no_such_actor() -> Failure {
+    Failure::new(Code::Unknown, "there is no such actor")
+}
+
 /// Why a deferred ask failed, if its actor ended.
 pub(crate) fn ended_unanswered() -> Failure {
     Failure::new(Code::Ended, "the actor took the ask, and ended before it answered")

@@ -1,23 +1,29 @@
 //! The server's side of WebSocket, as a plain struct that can move at any byte.
 
+pub mod call;
 mod frame;
 #[cfg(test)]
 mod tests;
 mod upgrade;
 
 use bytes::{Bytes, BytesMut};
+use decant_wire::{Code, Failure};
 use httparse::Header;
 use serde::{Deserialize, Serialize};
 
 use self::frame::{Frame, Opcode};
+use self::upgrade::Opening;
 
-/// The two kinds of WebSocket message.
+/// The two kinds of WebSocket message, and what takes their place in a [`call`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     /// Valid UTF-8.
     Text,
     /// Any bytes.
     Binary,
+    /// A request comes twice: its head, so that its token can be checked, and then all of it. What is
+    /// sent is the whole response, and ends the connection.
+    Http,
 }
 
 /// How a client broke the rules.
@@ -48,6 +54,10 @@ enum Stage {
     Upgrading,
     Open,
     Ended,
+    /// The input begins with a call of so many bytes, whose head the owner has.
+    Calling(usize),
+    /// The owner has all of the call, and has yet to respond.
+    Called,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -77,6 +87,11 @@ impl WebSocket {
             Stage::Upgrading => self.upgrade(greet),
             Stage::Open => self.read_frame(max_message_bytes),
             Stage::Ended => Ok(Step::Ended),
+            Stage::Calling(bytes) => Ok(self.read_call(bytes, max_message_bytes)),
+            Stage::Called => {
+                self.input.clear();
+                Ok(Step::Starved)
+            }
         };
         step.unwrap_or_else(|violation| {
             match violation {
@@ -92,6 +107,7 @@ impl WebSocket {
         let opcode = match kind {
             Kind::Text => Opcode::Text,
             Kind::Binary => Opcode::Binary,
+            Kind::Http => return self.respond(payload),
         };
         if self.stage == Stage::Open {
             frame::put(&mut self.output, opcode, payload);
@@ -111,7 +127,10 @@ impl WebSocket {
 
     /// How much more input ends the message that has begun, if that is known.
     pub(crate) fn missing_bytes(&self) -> Option<usize> {
-        frame::missing_bytes(&self.input)
+        match self.stage {
+            Stage::Calling(bytes) => Some(bytes.saturating_sub(self.input.len())),
+            _ => frame::missing_bytes(&self.input),
+        }
     }
 
     pub(crate) fn close(&mut self, code: u16) {
@@ -132,6 +151,11 @@ impl WebSocket {
                 let payload = [&code.to_be_bytes(), reason.as_bytes()].concat();
                 frame::put(&mut self.output, Opcode::Close, &payload);
             }
+            Stage::Calling(_) | Stage::Called => {
+                let reason = "the node has ended this call, which may have run or not";
+                let why = Failure::new(Code::Unavailable, reason);
+                self.output.extend(call::failure_response("503 Service Unavailable", &why));
+            }
             Stage::Ended => {}
         }
         self.stage = Stage::Ended;
@@ -140,10 +164,42 @@ impl WebSocket {
     }
 
     fn upgrade(&mut self, greet: impl FnOnce(&[Header]) -> String) -> Result<Step, Violation> {
-        let Some(answer) = upgrade::take(&mut self.input, greet)? else { return Ok(Step::Starved) };
-        self.output.extend_from_slice(answer.as_bytes());
-        self.stage = Stage::Open;
-        Ok(Step::Progress)
+        Ok(match upgrade::take(&mut self.input, greet)? {
+            None => Step::Starved,
+            Some(Opening::Upgrade(answer)) => {
+                self.output.extend_from_slice(answer.as_bytes());
+                self.stage = Stage::Open;
+                Step::Progress
+            }
+            Some(Opening::Call(head, Ok(body))) => {
+                self.output.extend(if body.is_held { call::CONTINUE } else { b"" });
+                self.stage = Stage::Calling(head.saturating_add(body.bytes));
+                Step::Message(Kind::Http, Bytes::copy_from_slice(&self.input[..head]))
+            }
+            Some(Opening::Call(_, Err(response))) => {
+                self.respond(&response);
+                Step::Ended
+            }
+        })
+    }
+
+    fn read_call(&mut self, bytes: usize, most_bytes: usize) -> Step {
+        if bytes > most_bytes {
+            self.respond(&call::too_large(most_bytes));
+            Step::Ended
+        } else if self.input.len() < bytes {
+            Step::Starved
+        } else {
+            self.stage = Stage::Called;
+            Step::Message(Kind::Http, self.input.split_to(bytes).freeze())
+        }
+    }
+
+    fn respond(&mut self, response: &[u8]) {
+        if std::mem::replace(&mut self.stage, Stage::Ended) != Stage::Ended {
+            self.output.extend_from_slice(response);
+            self.input = BytesMut::new();
+        }
     }
 
     fn read_frame(&mut self, max_message_bytes: usize) -> Result<Step, Violation> {

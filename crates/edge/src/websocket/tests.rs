@@ -79,7 +79,7 @@ fn the_upgrade_is_answered_as_in_the_rfc_and_without_extensions() {
 fn other_requests_are_refused() {
     let endless = format!("Host: {}", "x".repeat(20_000));
     let changes = [
-        ("GET", "POST"),
+        ("GET", "PUT"),
         ("1.1", "1.0"),
         ("Version: 13", "Version: 8"),
         ("dGhlIHNh", ""),

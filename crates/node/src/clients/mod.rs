@@ -4,6 +4,7 @@
 //! neither wait for a turn nor delay a commit, and a ping is answered however busy the actors are.
 //! The two threads trade batches through two queues, each of which keeps its order.
 
+mod calls;
 mod held;
 mod logins;
 mod meters;

@@ -46,6 +46,21 @@ pub fn decode_door(text: &str) -> Result<DoorFrame, DecodeError> {
     read::<door::Object>(text)?.try_into()
 }
 
+/// Writes a failure as an object with its `code` and its `reason`.
+pub fn encode_failure(why: &crate::Failure) -> String {
+    write(why)
+}
+
+/// Writes a body as a JSON connection gets it.
+pub fn encode_body(body: &[u8]) -> String {
+    write(&unpack::unpack(body))
+}
+
+/// Reads a body as a JSON connection's is read.
+pub fn decode_body(text: &[u8]) -> Result<bytes::Bytes, DecodeError> {
+    pack::pack(serde_json::from_slice::<&serde_json::value::RawValue>(text).map_err(bad_json)?)
+}
+
 /// Any MessagePack value, as a JSON connection would show it. A key that would keep it from being
 /// read again as a `Value` gets a backslash in front.
 pub fn from_message_pack(bytes: &[u8]) -> Value {

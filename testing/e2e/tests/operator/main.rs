@@ -2,6 +2,7 @@
 
 mod actors;
 mod backups;
+mod calls;
 mod command;
 mod daily;
 mod deletion;

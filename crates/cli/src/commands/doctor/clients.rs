@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use decant_admin::BalancerSettings;
 use decant_core::api::operator::{ClusterStatus, Standing};
-use decant_credentials::{BadKey, Claims, Keys, Minter, file};
+use decant_credentials::{Claims, file};
 use futures_util::{StreamExt, future::join_all, stream};
 
 use super::{
@@ -31,7 +31,8 @@ pub(super) async fn check(
     nodes: &[Examined<'_>],
     findings: &mut Findings,
 ) {
-    let token = token.or_else(|| sign_token(access));
+    let claims = Claims::new("decant-doctor", [""; 0], Duration::from_secs(3600));
+    let token = token.or_else(|| crate::door::sign(access, &claims));
     if token.is_none() {
         let what = "no login was tried, because this command can't sign a token";
         findings.warn(Area::Clients, "the cluster", what, "Give it a client's with --token.");
@@ -54,13 +55,6 @@ pub(super) async fn check(
             }
         }
     }
-}
-
-fn sign_token(access: &Access) -> Option<String> {
-    let claims = Claims::new("decant-doctor", [""; 0], Duration::from_secs(3600));
-    let secret = access.read(file::TOKEN_KEY).ok();
-    let secret = secret.filter(|key| Keys::secret(key).err() != Some(BadKey::PublicAsSecret))?;
-    Some(Minter::new(secret).ok()?.mint(&claims))
 }
 
 fn balancers<'a>(

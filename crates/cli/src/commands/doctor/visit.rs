@@ -10,10 +10,7 @@ use std::{
 
 use decant_wire::{ADDRESS_HEADER, ClientFrame, Code, DoorFrame, json};
 use futures_util::{SinkExt, StreamExt};
-use rustls::{
-    ClientConfig, RootCertStore,
-    pki_types::{CertificateDer, ServerName, pem::PemObject},
-};
+use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -85,16 +82,7 @@ pub(super) struct Visitor {
 
 impl Visitor {
     pub(super) fn new(ca: Option<String>, token: Option<String>, header: Option<String>) -> Self {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        let ca = ca.unwrap_or_default();
-        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(ca.as_bytes()).flatten());
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let tls = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()
-            .expect("the provider has ciphers and groups for both versions")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+        let tls = crate::door::client_tls(ca);
         Self { tls: Arc::new(tls).into(), token, header: header.and_then(|name| name.parse().ok()) }
     }
 

@@ -13,6 +13,7 @@
 
 pub mod actors;
 pub mod backups;
+pub mod calls;
 pub mod credit;
 pub(crate) mod detours;
 pub mod directory;

@@ -1,0 +1,149 @@
+//! `decant job`: one message to every actor of a kind.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use clap::{Args, Subcommand};
+use decant_core::api::jobs::{CancelJob, JOBS, JobStatus, KEY, ListJobs, OrderJob, Progress};
+use decant_core::time::WallTime;
+use decant_wire::Address;
+use tokio::time::sleep;
+
+use crate::{
+    cluster::Access,
+    door::Door,
+    failure::{Failure, Kind, interruptible},
+    output::{Output, count, time},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Args)]
+pub(crate) struct Job {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    door: Door,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Send a message to every actor of a kind, exactly once, now or on a schedule
+    Start(Start),
+    /// List the jobs, with the progress of each one's newest run
+    List,
+    /// Stop a job, and forget it
+    Cancel { name: String },
+}
+
+#[derive(Args)]
+struct Start {
+    /// Names the job. The same order under the same name changes nothing
+    name: String,
+    /// Such as player
+    kind: String,
+    /// The name of a message that the kind takes from backends
+    message: String,
+    /// Its body
+    #[arg(default_value = "{}", value_name = "JSON", allow_negative_numbers = true)]
+    body: String,
+    /// Run it in each such period, such as 1d. A day begins at midnight in UTC, unless --from is given
+    #[arg(long, value_name = "PERIOD")]
+    every: Option<humantime::Duration>,
+    /// When the first run is due, such as 2030-01-01T04:00:00Z
+    #[arg(long, value_name = "TIME")]
+    from: Option<humantime::Timestamp>,
+    /// Return at once. A job with a schedule always does
+    #[arg(long)]
+    no_wait: bool,
+}
+
+impl Job {
+    pub(crate) async fn run(self, access: &Access, output: Output) -> Result<(), Failure> {
+        let (door, jobs) = (&self.door, &Address::new(JOBS, KEY).expect("it is an address"));
+        match self.command {
+            Command::List => {
+                let all = door.ask(access, jobs, &ListJobs {}).await?;
+                let lines = || Vec::from_iter(all.iter().map(line)).join("\n");
+                output.result(&all, || {
+                    if all.is_empty() { "There are no jobs.".into() } else { lines() }
+                });
+            }
+            Command::Cancel { name } => {
+                let last = door.ask(access, jobs, &CancelJob { name: name.clone() }).await?;
+                let last =
+                    last.ok_or_else(|| Kind::Usage.because(format!("no job is named {name}")))?;
+                output.result(&last, || format!("{}\nIt is cancelled.", line(&last)));
+            }
+            Command::Start(start) => {
+                let (waits, order) = (!start.no_wait, start.into_order()?);
+                let started = door.ask(access, jobs, &order).await?;
+                let mut job = started.map_err(|why| Kind::Usage.because(why))?;
+                if waits && job.next.is_none() {
+                    job = interruptible(follow(door, access, jobs, job)).await?;
+                }
+                output.result(&job, || line(&job));
+                if job.progress.failed + job.progress.unreadable > 0 {
+                    return Err(Failure { kind: Kind::Failed, error: None });
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Start {
+    fn into_order(self) -> Result<OrderJob, Failure> {
+        let Self { name, kind, message, body: json, every, from, .. } = self;
+        if every.is_some_and(|period| period.subsec_nanos() > 0) {
+            return Err(Kind::Usage.because("--every takes whole seconds"));
+        }
+        let from = from.map(|it| it.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs());
+        Ok(OrderJob { name, kind, message, json, every_s: every.map(|it| it.as_secs()), from })
+    }
+}
+
+/// Waits until the job's run has ended.
+async fn follow(
+    door: &Door,
+    access: &Access,
+    jobs: &Address,
+    mut job: JobStatus,
+) -> Result<JobStatus, Failure> {
+    while job.progress.is_sending() || job.progress.waiting() > 0 {
+        sleep(POLL_INTERVAL).await;
+        let found =
+            door.ask(access, jobs, &ListJobs {}).await?.into_iter().find(|it| it.name == job.name);
+        let before =
+            std::mem::replace(&mut job, found.ok_or(Kind::Refused.because("it was cancelled"))?);
+        if job.progress.done != before.progress.done {
+            eprintln!("{} done, of {} so far.", count(job.progress.done), count(job.progress.sent));
+        }
+    }
+    Ok(job)
+}
+
+fn line(job: &JobStatus) -> String {
+    let JobStatus { name, kind, message, runs, began, next, progress, .. } = job;
+    let at = |seconds: u64| time(WallTime(seconds.saturating_mul(1_000_000)));
+    let last = began.map(|it| format!("run {runs} began at {}: {}", at(it), describe(progress)));
+    let next = next.map(|it| format!("the next run is at {}", at(it)));
+    format!(
+        "{name}\t{message} to each {kind}\t{}",
+        Vec::from_iter(last.into_iter().chain(next)).join("; ")
+    )
+}
+
+fn describe(progress: &Progress) -> String {
+    let Progress { done, gone, failed, first_failure, unreadable, .. } = progress;
+    let others = [
+        (progress.waiting(), "yet to answer"),
+        (*gone, "gone"),
+        (*unreadable, "of any kind unreadable"),
+        (*failed, "failed"),
+    ];
+    let others =
+        others.iter().filter(|it| it.0 > 0).map(|(n, what)| format!(", {} {what}", count(*n)));
+    let example = first_failure.iter().map(|it| format!(", such as {}", it.replace('\n', " ")));
+    let stage = if progress.is_sending() { "under way, " } else { "" };
+    format!("{stage}{} done{}", count(*done), String::from_iter(others.chain(example)))
+}

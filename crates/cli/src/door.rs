@@ -1,0 +1,161 @@
+//! How the command calls an actor: by HTTP at a door, as a game's backend would.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use clap::Args;
+use decant_core::api::operator::Standing;
+use decant_credentials::{BadKey, Claims, Keys, Minter, file};
+use decant_wire::{Address, typed::Message};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::StatusCode;
+use rustls::{
+    ClientConfig, RootCertStore,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+use tokio::time::sleep;
+
+use crate::{
+    cluster::Access,
+    failure::{Failure, Kind},
+    output::printable,
+};
+
+/// For so long a call is made again while no node answers it. That outlasts a recovery.
+const PATIENCE: Duration = Duration::from_secs(75);
+const CONNECT_TIME: Duration = Duration::from_secs(3);
+const PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Args)]
+pub(crate) struct Door {
+    /// Where clients connect, such as wss://play.example.com. By default the cluster is asked
+    #[arg(long, global = true, value_name = "URL")]
+    url: Option<String>,
+    /// A client's token that covers the actor. By default a backend's is signed with token.key
+    #[arg(long, global = true, env = "DECANT_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+/// One call, which runs once however often it is made.
+pub(crate) struct Call<'a> {
+    pub(crate) actor: &'a Address,
+    pub(crate) message: &'a str,
+    pub(crate) json: String,
+    /// Without one, a new one is made up.
+    pub(crate) key: Option<String>,
+}
+
+impl Door {
+    pub(crate) async fn ask<M: Message>(
+        &self,
+        access: &Access,
+        actor: &Address,
+        message: &M,
+    ) -> Result<M::Reply, Failure> {
+        let json = serde_json::to_string(message).expect("a message is plain data");
+        let answer = self.call(access, Call { actor, message: M::NAME, json, key: None }).await?;
+        serde_json::from_str(&answer).map_err(|why| Kind::Failed.because(why))
+    }
+
+    /// Returns the answer as JSON.
+    pub(crate) async fn call(&self, access: &Access, call: Call<'_>) -> Result<String, Failure> {
+        let Call { actor, message, json, key } = call;
+        let token = self.token.clone().or_else(|| {
+            let claims = Claims::new("decant", [actor.as_str()], PATIENCE * 2);
+            sign(access, &Claims { backend: true, ..claims })
+        });
+        let token = token.ok_or_else(|| {
+            Kind::Usage.because("this command can't sign a token; give it one with --token")
+        })?;
+        let key = key.unwrap_or_else(|| format!("{:032x}", fastrand::u128(..)));
+        let http = reqwest::Client::builder().connect_timeout(CONNECT_TIME).timeout(PATIENCE);
+        let http =
+            http.no_proxy().tls_backend_preconfigured(client_tls(access.read(file::CA).ok()));
+        let http = http.build().map_err(|why| Kind::Failed.because(why))?;
+        let escape = |text| utf8_percent_encode(text, NON_ALPHANUMERIC);
+        let path = format!("v1/call/{}/{}", escape(actor.as_str()), escape(message));
+        let (began, mut why) = (Instant::now(), "no node takes clients".to_owned());
+        for url in
+            self.urls(access).await?.iter().cycle().take_while(|_| began.elapsed() < PATIENCE)
+        {
+            let request = http.post(format!("{url}/{path}")).bearer_auth(token.trim());
+            let request = request.header("Idempotency-Key", &key).body(json.clone());
+            let exchange = async {
+                let response = request.send().await?;
+                Ok::<_, reqwest::Error>((response.status(), response.text().await?))
+            };
+            why = match exchange.await {
+                Ok((StatusCode::OK, answer)) => return Ok(answer.trim_end().into()),
+                Ok((StatusCode::SERVICE_UNAVAILABLE | StatusCode::BAD_GATEWAY, text)) => {
+                    reason_in(&text)
+                }
+                Ok((status, text)) => return Err(kind_of(status).because(reason_in(&text))),
+                Err(error) if error.is_builder() => return Err(Kind::Usage.because(cause(&error))),
+                Err(error) => format!("{url}: {}", cause(&error)),
+            };
+            sleep(PAUSE).await;
+        }
+        let advice = format!("It may have run. To learn that, repeat it with the key {key}.");
+        Err(Kind::Unreachable.because(why).and(advice))
+    }
+
+    async fn urls(&self, access: &Access) -> Result<Vec<String>, Failure> {
+        let mut urls = Vec::from_iter(self.url.clone());
+        if urls.is_empty() {
+            let cluster = access.connect().await?;
+            urls.extend(cluster.status.doors.iter().map(|door| door.url.clone()));
+            let active = cluster.live().filter(|it| it.standing == Standing::Active);
+            let own = active.map(|it| it.identity.client_url.clone());
+            urls.extend(own.filter(|_| cluster.status.doors.is_empty()));
+        }
+        let as_http = |url: &String| match url.strip_prefix("ws") {
+            Some(rest) => format!("http{}", rest.trim_end_matches('/')),
+            None => url.trim_end_matches('/').into(),
+        };
+        Ok(urls.iter().map(as_http).collect())
+    }
+}
+
+fn kind_of(status: StatusCode) -> Kind {
+    match status.as_u16() {
+        400 | 404 | 413 | 422 => Kind::Usage,
+        401 => Kind::Unauthorized,
+        403 | 429 => Kind::Refused,
+        504 => Kind::TimedOut,
+        _ => Kind::Failed,
+    }
+}
+
+fn reason_in(response: &str) -> String {
+    printable(
+        &serde_json::from_str(response)
+            .map_or(response.into(), |it: decant_wire::Failure| it.reason),
+    )
+}
+
+fn cause(error: &dyn std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), cause)
+}
+
+/// A token with these claims, if the credentials have the secret for that.
+pub(crate) fn sign(access: &Access, claims: &Claims) -> Option<String> {
+    let secret = access.read(file::TOKEN_KEY).ok();
+    let secret = secret.filter(|key| Keys::secret(key).err() != Some(BadKey::PublicAsSecret))?;
+    Some(Minter::new(secret).ok()?.mint(claims))
+}
+
+/// TLS as a client has it, which trusts the system's authorities and the cluster's own.
+pub(crate) fn client_tls(ca: Option<String>) -> ClientConfig {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    let ca = ca.unwrap_or_default();
+    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(ca.as_bytes()).flatten());
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("the provider has ciphers and groups for both versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth()
+}

@@ -1,0 +1,45 @@
+//! Calls by HTTP, as the door and the desk know them.
+//!
+//! A *desk* is one of Decant's own actors, which makes one subject's calls. It passes each on as a letter, so
+//! that it runs exactly once, and keeps the outcome under the call's idempotency key.
+
+use bytes::Bytes;
+use decant_data::data;
+use decant_wire::{Address, Failure, message};
+
+/// The desks' kind.
+pub const DESK: &str = "decant.desk";
+
+/// What a door asks a desk.
+#[data]
+pub struct Call {
+    /// The actor, which the caller's token covers.
+    pub to: Address,
+    /// The message's name.
+    pub name: String,
+    /// Its body, as MessagePack.
+    pub body: Bytes,
+    /// Without one, each call runs.
+    pub key: Option<IdempotencyKey>,
+}
+message!(Call, "call" => Outcome);
+
+/// What makes a repeated call the same call.
+#[data]
+pub struct IdempotencyKey {
+    /// As the caller wrote it.
+    pub text: String,
+    /// A hash of the actor, the message's name and its body.
+    pub fingerprint: u128,
+}
+
+/// What came of a call.
+#[data]
+pub enum Outcome {
+    /// The actor's answer, as MessagePack.
+    Answer(Bytes),
+    /// Why there is none.
+    Failed(Failure),
+    /// The key belongs to another call.
+    KeyIsTaken,
+}

@@ -1,0 +1,39 @@
+//! Calls by HTTP, and jobs.
+
+use std::time::Duration;
+
+use super::secs;
+
+/// The longest idempotency key.
+pub const MAX_KEY_BYTES: usize = 255;
+/// A desk keeps a call's outcome for at least this long.
+pub const RECEIPTS_KEPT: Duration = secs(24 * 3600);
+/// A desk drops its old receipts this often. It is also the span in which it counts a player's actors.
+pub const DESK_SWEEP: Duration = secs(3600);
+/// A backend's calls are spread over so many desks. Changing it would lose their receipts.
+pub(crate) const DESKS_OF_A_BACKEND: u64 = 64;
+/// A player's desk takes no new key while its receipts weigh this much.
+pub const PLAYER_RECEIPT_BYTES: u64 = 1 << 20;
+/// The same for each desk of a backend. It leaves room in the state for the answers that are on their way.
+pub const BACKEND_RECEIPT_BYTES: u64 = 128 << 20;
+/// What a receipt weighs besides its key and its answer.
+pub const RECEIPT_BYTES: u64 = 100;
+/// How many repeats may wait for one call. Of more, the oldest run out of time.
+pub const WAITING_REPEATS: usize = 64;
+/// How many actors a player may call between two sweeps, since each call may create one.
+pub const ACTORS_OF_A_PLAYER: usize = 1000;
+
+/// A run of a job is divided among so many actors. Each keeps some bytes for two minutes after a message.
+pub const JOB_PARTS: u32 = 64;
+/// How many of a part's messages are on their way at once.
+pub const JOB_WINDOW: u32 = 16;
+/// A part reports its progress this often.
+pub const JOB_REPORT: Duration = secs(1);
+/// After so many reports, it stops waiting for the answers so far. So a halted actor holds up no other.
+pub const JOB_PATIENCE_REPORTS: u32 = 10;
+/// How many jobs a cluster keeps, finished ones included.
+pub const MAX_JOBS: usize = 256;
+/// The longest name of a job.
+pub const MAX_JOB_NAME_BYTES: usize = 100;
+/// The largest message of a job.
+pub const MAX_JOB_BODY_BYTES: usize = 64 << 10;

@@ -1,0 +1,236 @@
+//! The [desk](decant_core::api::calls), which makes one subject's calls by HTTP.
+
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use decant_core::api::calls::{Call, DESK, IdempotencyKey, Outcome};
+use decant_core::api::tuning::calls::{
+    ACTORS_OF_A_PLAYER, BACKEND_RECEIPT_BYTES, DESK_SWEEP, PLAYER_RECEIPT_BYTES, RECEIPT_BYTES,
+    RECEIPTS_KEPT, WAITING_REPEATS,
+};
+use decant_core::api::tuning::limits::MAX_BODY_BYTES;
+use decant_data::data;
+use decant_wire::typed;
+
+use crate::{
+    Actor, Address, Asker, Client, Code, Context, Failure, Handle, HandleLater, Inbox, Map, Missed,
+    Sender, SessionId, Set, message,
+};
+
+#[data]
+#[derive(Default)]
+pub(crate) struct Desk {
+    receipts: Map<String, Receipt>,
+    /// The keys of the calls that have ended, by when they did.
+    by_age: Set<(SystemTime, String)>,
+    receipt_bytes: u64,
+    /// The actors that a player has called since the last sweep.
+    called: Set<Address>,
+    /// How many sessions are open, and how many letters have no answer yet.
+    under_way: u64,
+}
+
+#[data]
+struct Receipt {
+    fingerprint: u128,
+    progress: Progress,
+}
+
+#[data]
+enum Progress {
+    Running(Vec<Asker<Call>>),
+    Ended(Outcome),
+}
+
+/// Who gets the answer to a letter.
+#[data]
+enum Waiting {
+    Caller(Asker<Call>),
+    Receipt(String),
+}
+
+/// The body of a desk's letter, which has the name of the caller's message.
+#[data]
+pub(crate) struct Forwarded {
+    session: SessionId,
+    subject: String,
+    backend: bool,
+    claims: String,
+    body: Bytes,
+}
+
+impl Forwarded {
+    /// The caller, and the body of its message.
+    pub(crate) fn open(letter: &[u8]) -> Result<(SessionId, Client, Bytes), Failure> {
+        let Self { session, subject, backend, claims, body } = typed::decode_whole(letter)
+            .map_err(|why| Failure::new(Code::Malformed, why.to_string()))?;
+        Ok((session, Client { subject, backend, claims, subscribed: false }, body))
+    }
+}
+
+#[data]
+struct Sweep;
+message!(Sweep, "sweep");
+
+const OUTCOME: &str = "outcome";
+
+impl Actor for Desk {
+    const KIND: &str = DESK;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Call>().internal::<Sweep>().untyped_answer(OUTCOME, Self::take_answer);
+    }
+
+    fn on_start(&mut self, cx: &mut Context<Self>) {
+        cx.tick(DESK_SWEEP, Missed::Skip, Sweep);
+    }
+
+    fn on_join(&mut self, _: SessionId, _: &Client, _: &mut Context<Self>) {
+        self.under_way += 1;
+    }
+
+    fn on_leave(&mut self, _: SessionId, _: &Client, _: &Failure, _: &mut Context<Self>) {
+        self.under_way -= 1;
+    }
+}
+
+impl HandleLater<Call> for Desk {
+    fn handle_later(&mut self, call: Call, asker: Asker<Call>, cx: &mut Context<Self>) {
+        let known =
+            call.key.as_ref().and_then(|key| Some((self.receipts.get_mut(&key.text)?, key)));
+        match known {
+            Some((receipt, key)) if receipt.fingerprint != key.fingerprint => {
+                cx.answer(asker, Outcome::KeyIsTaken);
+            }
+            Some((Receipt { progress: Progress::Ended(outcome), .. }, _)) => {
+                cx.answer(asker, outcome.clone());
+            }
+            Some((Receipt { progress: Progress::Running(askers), .. }, _)) => {
+                askers.push(asker);
+                askers.drain(..askers.len().saturating_sub(WAITING_REPEATS));
+            }
+            None => {
+                if let Err(why) = self.forward(call, asker, cx) {
+                    cx.answer(asker, Outcome::Failed(why));
+                }
+            }
+        }
+    }
+}
+
+impl Desk {
+    fn forward(
+        &mut self,
+        Call { to, name, body, key }: Call,
+        asker: Asker<Call>,
+        cx: &mut Context<Self>,
+    ) -> Result<(), Failure> {
+        let from @ Sender::Session(session, client) = cx.sender() else {
+            return Err(Failure::new(Code::Denied, "only a door makes calls"));
+        };
+        // A letter that its receiver can't read would wait there for another release.
+        cx.game().check(to.kind(), (&name, &body), from)?;
+        self.check_room(client, &to, key.is_some())?;
+        let Client { subject, backend, claims, .. } = client.clone();
+        let letter = Forwarded { session, subject, backend, claims, body };
+        let body = typed::encode(&letter).expect("it is plain data");
+        let then =
+            key.as_ref().map_or(Waiting::Caller(asker), |it| Waiting::Receipt(it.text.clone()));
+        cx.ask_untyped(&to, decant_wire::Message { name, body }, (OUTCOME, &then))
+            .map_err(|why| Failure::new(Code::Halted, why.to_string()))?;
+        self.under_way += 1;
+        self.called.extend((!backend).then_some(to));
+        if let Some(IdempotencyKey { text, fingerprint }) = key {
+            self.receipts
+                .insert(text, Receipt { fingerprint, progress: Progress::Running(vec![asker]) });
+        }
+        Ok(())
+    }
+
+    fn check_room(&self, client: &Client, to: &Address, has_key: bool) -> Result<(), Failure> {
+        let most_bytes = if client.backend { BACKEND_RECEIPT_BYTES } else { PLAYER_RECEIPT_BYTES };
+        let running = (self.receipts.len() - self.by_age.len()) as u64;
+        let reason = if has_key && self.receipt_bytes + running * RECEIPT_BYTES >= most_bytes {
+            "too much is kept for this subject's idempotency keys of the last day".into()
+        } else if self.called.len() >= ACTORS_OF_A_PLAYER && !self.called.contains(to) {
+            format!("a player may call {ACTORS_OF_A_PLAYER} actors in an hour")
+        } else {
+            return Ok(());
+        };
+        Err(Failure::new(Code::Limited, reason))
+    }
+
+    fn take_answer(
+        &mut self,
+        answer: Result<&Bytes, &Failure>,
+        then: &[u8],
+        cx: &mut Context<Self>,
+    ) -> Result<(), Failure> {
+        let waiting = typed::decode_whole(then).expect("this desk wrote it");
+        // Any other failure has changed nothing, so its call may be made again.
+        let has_run =
+            answer.err().is_none_or(|why| matches!(why.code, Code::Expired | Code::Ended));
+        let outcome = match answer {
+            Ok(body) if body.len() + RECEIPT_BYTES as usize > MAX_BODY_BYTES => Outcome::Failed(
+                Failure::new(Code::Expired, "it has run, but its answer is too large for a call"),
+            ),
+            Ok(body) => Outcome::Answer(Bytes::copy_from_slice(body)),
+            Err(why) => Outcome::Failed(why.clone()),
+        };
+        self.under_way -= 1;
+        let askers = match waiting {
+            Waiting::Caller(asker) => vec![asker],
+            Waiting::Receipt(key) => {
+                self.end_receipt(key, has_run.then(|| outcome.clone()), cx.now())
+            }
+        };
+        askers.into_iter().for_each(|asker| cx.answer(asker, outcome.clone()));
+        Ok(())
+    }
+
+    /// Keeps the outcome, or forgets the key if there is none to keep. Returns who waits for it.
+    fn end_receipt(
+        &mut self,
+        key: String,
+        outcome: Option<Outcome>,
+        now: SystemTime,
+    ) -> Vec<Asker<Call>> {
+        let Some(Receipt { fingerprint, progress: Progress::Running(askers) }) =
+            self.receipts.remove(&key)
+        else {
+            unreachable!("a key runs from its letter until that one's answer");
+        };
+        if let Some(outcome) = outcome {
+            let receipt = Receipt { fingerprint, progress: Progress::Ended(outcome) };
+            self.receipt_bytes += receipt.weight(&key);
+            self.by_age.insert((now, key.clone()));
+            self.receipts.insert(key, receipt);
+        }
+        askers
+    }
+}
+
+impl Receipt {
+    fn weight(&self, key: &str) -> u64 {
+        let outcome = match &self.progress {
+            Progress::Ended(Outcome::Answer(body)) => body.len(),
+            Progress::Ended(Outcome::Failed(why)) => why.reason.len(),
+            _ => 0,
+        };
+        RECEIPT_BYTES + (2 * key.len() + outcome) as u64
+    }
+}
+
+impl Handle<Sweep> for Desk {
+    fn handle(&mut self, _: Sweep, cx: &mut Context<Self>) {
+        self.called.clear();
+        while self.by_age.first().is_some_and(|(ended, _)| *ended + RECEIPTS_KEPT <= cx.now()) {
+            let (_, key) = self.by_age.pop_first().expect("it was just seen");
+            let receipt = self.receipts.remove(&key).expect("each key has its receipt");
+            self.receipt_bytes -= receipt.weight(&key);
+        }
+        if self.receipts.is_empty() && self.under_way == 0 {
+            cx.end();
+        }
+    }
+}

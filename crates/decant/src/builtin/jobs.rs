@@ -1,0 +1,275 @@
+//! Jobs, each of which sends one message to every actor of a kind.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use decant_core::api::jobs::{CancelJob, JOBS, JobStatus, ListJobs, OrderJob, Progress};
+use decant_core::api::tuning::calls::{
+    JOB_PARTS, MAX_JOB_BODY_BYTES, MAX_JOB_NAME_BYTES, MAX_JOBS,
+};
+use decant_data::{codec, data};
+use decant_wire::json;
+
+use super::part::{Begin, Part, Report};
+use crate::{
+    Actor, Context, Handle, HandleLater, Inbox, Map, Message, Ref, Sender, TimerId, message,
+};
+
+/// The actor that keeps a cluster's jobs. Tell it a [`StartJob`].
+#[data]
+#[derive(Default)]
+pub struct Jobs {
+    jobs: Map<String, Job>,
+    /// How many runs there have been, of all jobs.
+    runs: u64,
+}
+
+impl Jobs {
+    /// The one actor of this kind.
+    pub fn all() -> Ref<Self> {
+        Self::at(decant_core::api::jobs::KEY)
+    }
+}
+
+#[data]
+struct Job {
+    order: StartJob,
+    /// Its newest run's number among all runs, and how many it has had.
+    run: u64,
+    runs: u64,
+    began: Option<SystemTime>,
+    progress: Progress,
+    next: Option<(SystemTime, TimerId)>,
+    /// Whether a run came due while the last one was still sending.
+    is_overdue: bool,
+}
+
+/// Starts a *job*, which sends one message to every actor of a kind, asleep or awake, exactly once.
+///
+/// A job outlasts drains and crashes, and gives way to the work that players wait for. It creates no
+/// actor. One that is created meanwhile may get the message or not. `decant job list` shows its progress.
+///
+/// The same order under the same name changes nothing, so it may be repeated. Another order under
+/// that name comes back as [undelivered](crate::HandleUndelivered), until the job is cancelled.
+///
+/// ```
+/// # use decant::*;
+/// # use std::time::Duration;
+/// # #[data] #[derive(Default)] struct Player {}
+/// # #[data] struct NewDay {}
+/// # message!(NewDay, "new_day");
+/// # impl Actor for Player { const KIND: &str = "player"; fn register(_: &mut Inbox<Self>) {} }
+/// # impl Handle<NewDay> for Player { fn handle(&mut self, _: NewDay, _: &mut Context<Self>) {} }
+/// # fn turn(cx: &mut Context<Player>) {
+/// let reset = StartJob::to_each::<Player, _>("daily-reset", &NewDay {});
+/// cx.tell(&Jobs::all(), reset.every(Duration::from_secs(24 * 3600)));
+/// # }
+/// ```
+#[data]
+#[derive(PartialEq)]
+pub struct StartJob {
+    name: String,
+    kind: String,
+    message: String,
+    body: Bytes,
+    every: Option<Duration>,
+    from: Option<SystemTime>,
+}
+message!(StartJob, "start");
+
+impl StartJob {
+    /// A job of this name that sends `message` to each `A`, once and now.
+    ///
+    /// # Panics
+    ///
+    /// If the message [can't be saved](Actor#what-a-state-may-hold).
+    #[track_caller]
+    pub fn to_each<A: HandleLater<M>, M: Message>(name: impl Into<String>, message: &M) -> Self {
+        let mut body = Vec::new();
+        if let Err(why) = codec::save(&mut body, message, MAX_JOB_BODY_BYTES) {
+            panic!("{:?} can't be a job's message: {why}", M::NAME);
+        }
+        let (name, kind, message) = (name.into(), A::KIND.into(), M::NAME.into());
+        Self { name, kind, message, body: body.into(), every: None, from: None }
+    }
+
+    /// Runs it in each period. Those count from 1970, so a day begins at midnight in UTC.
+    ///
+    /// Runs that are missed, as while the cluster is stopped, are made up by one.
+    #[must_use]
+    pub fn every(self, period: Duration) -> Self {
+        Self { every: Some(period), ..self }
+    }
+
+    /// Runs it at this time, and counts its periods from then.
+    #[must_use]
+    pub fn from(self, time: SystemTime) -> Self {
+        Self { from: Some(time), ..self }
+    }
+
+    /// The first time of its schedule that is after `now`.
+    fn next_after(&self, now: SystemTime) -> Option<SystemTime> {
+        let from = self.from.unwrap_or(UNIX_EPOCH);
+        let Ok(since) = now.duration_since(from) else { return Some(from) };
+        let period = self.every?;
+        let into_period = Duration::from_nanos((since.as_nanos() % period.as_nanos()) as u64);
+        now.checked_add(period - into_period)
+    }
+}
+
+#[data]
+struct Due(String);
+message!(Due, "due");
+
+impl Actor for Jobs {
+    const KIND: &str = JOBS;
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.backend::<OrderJob>().backend::<CancelJob>().backend::<ListJobs>();
+        inbox.internal::<StartJob>().internal::<Due>().internal::<Report>();
+    }
+}
+
+impl Jobs {
+    fn start(&mut self, order: StartJob, cx: &mut Context<Self>) -> Result<(), String> {
+        let name = order.name.clone();
+        match self.jobs.get(&name) {
+            Some(job) if job.order == order => return Ok(()),
+            Some(_) => return Err(format!("another job is named {name:?}; cancel it first")),
+            None => self.check(&order, cx)?,
+        }
+        let next = order.next_after(cx.now());
+        let (began, progress) = (None, Progress::default());
+        let job = Job { order, run: 0, runs: 0, began, progress, next: None, is_overdue: false };
+        self.jobs.insert(name.clone(), job);
+        match next {
+            Some(_) => self.schedule(&name, cx),
+            None => self.run(&name, cx),
+        }
+        Ok(())
+    }
+
+    fn check(&self, order: &StartJob, cx: &Context<Self>) -> Result<(), String> {
+        let StartJob { name, kind, message, body, every, .. } = order;
+        if name.is_empty() || name.len() > MAX_JOB_NAME_BYTES || name.contains(char::is_control) {
+            Err(format!(
+                "a job's name has 1 to {MAX_JOB_NAME_BYTES} bytes, and no control character"
+            ))
+        } else if body.len() > MAX_JOB_BODY_BYTES {
+            Err(format!("a job's message may have {MAX_JOB_BODY_BYTES} bytes at most"))
+        } else if every.is_some_and(|period| period < Duration::from_secs(1)) {
+            Err("a job's period must be at least a second".into())
+        } else if self.jobs.len() >= MAX_JOBS {
+            Err(format!("there are {MAX_JOBS} jobs already; cancel those that are done"))
+        } else if kind.starts_with(crate::Address::RESERVED) {
+            Err(format!("{kind} is one of Decant's own kinds"))
+        } else {
+            // Whoever gives the order must be allowed the message, and a part must be able to send it.
+            let senders = [cx.sender(), Sender::Actor(cx.address())];
+            let mut checks =
+                senders.into_iter().map(|it| cx.game().check(kind, (message, body), it));
+            checks.try_for_each(|it| it.map_err(|why| why.reason))
+        }
+    }
+
+    fn schedule(&mut self, name: &str, cx: &mut Context<Self>) {
+        let (job, now) = (self.jobs.get_mut(name).expect("it is there"), cx.now());
+        job.next = job.order.next_after(now).map(|time| {
+            (time, cx.after(time.duration_since(now).unwrap_or_default(), Due(name.into())))
+        });
+    }
+
+    /// Begins a run, unless the last one has yet to reach some actors. Then it begins after that.
+    fn run(&mut self, name: &str, cx: &mut Context<Self>) {
+        let job = self.jobs.get_mut(name).expect("it is there");
+        job.is_overdue = job.began.is_some() && job.progress.is_sending();
+        if job.is_overdue {
+            return;
+        }
+        self.runs += 1;
+        (job.run, job.runs) = (self.runs, job.runs + 1);
+        (job.began, job.progress) = (Some(cx.now()), Progress::default());
+        for number in 0..JOB_PARTS {
+            let StartJob { name: job, kind, message, body, .. } = job.order.clone();
+            let begin = Begin { job, run: self.runs, number, kind, message, body };
+            cx.tell(&Part::at(format!("{}-{number}", self.runs)), begin);
+        }
+    }
+
+    fn status(&self, name: &str) -> JobStatus {
+        let Job { order, runs, began, progress, next, .. } = self.jobs[name].clone();
+        let StartJob { name, kind, message, every, .. } = order;
+        let seconds =
+            |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let (began, next) = (began.map(seconds), next.map(|it| seconds(it.0)));
+        JobStatus {
+            name,
+            kind,
+            message,
+            every_s: every.map(|it| it.as_secs()),
+            runs,
+            began,
+            next,
+            progress,
+        }
+    }
+}
+
+impl Handle<StartJob> for Jobs {
+    fn handle(&mut self, order: StartJob, cx: &mut Context<Self>) {
+        // Its sender may wait for no answer, and a panic sends the letter back.
+        self.start(order, cx).unwrap_or_else(|why| panic!("the job can't be started: {why}"));
+    }
+}
+
+impl Handle<OrderJob> for Jobs {
+    fn handle(&mut self, order: OrderJob, cx: &mut Context<Self>) -> Result<JobStatus, String> {
+        let OrderJob { name, kind, message, json, every_s, from } = order;
+        let body = json::decode_body(json.as_bytes()).map_err(|why| why.to_string())?;
+        let time =
+            |it| UNIX_EPOCH.checked_add(Duration::from_secs(it)).ok_or("there is no such time");
+        let (every, from) = (every_s.map(Duration::from_secs), from.map(time).transpose()?);
+        self.start(StartJob { name: name.clone(), kind, message, body, every, from }, cx)?;
+        Ok(self.status(&name))
+    }
+}
+
+impl Handle<CancelJob> for Jobs {
+    fn handle(
+        &mut self,
+        CancelJob { name }: CancelJob,
+        cx: &mut Context<Self>,
+    ) -> Option<JobStatus> {
+        let last = self.jobs.contains_key(&name).then(|| self.status(&name))?;
+        self.jobs.remove(&name)?.next.into_iter().for_each(|(_, timer)| cx.cancel(timer));
+        Some(last)
+    }
+}
+
+impl Handle<ListJobs> for Jobs {
+    fn handle(&mut self, _: ListJobs, _: &mut Context<Self>) -> Vec<JobStatus> {
+        self.jobs.keys().map(|name| self.status(name)).collect()
+    }
+}
+
+impl Handle<Due> for Jobs {
+    fn handle(&mut self, Due(name): Due, cx: &mut Context<Self>) {
+        self.run(&name, cx);
+        self.schedule(&name, cx);
+    }
+}
+
+impl Handle<Report> for Jobs {
+    fn handle(
+        &mut self,
+        Report { job: name, run, since_last }: Report,
+        cx: &mut Context<Self>,
+    ) -> bool {
+        let Some(job) = self.jobs.get_mut(&name).filter(|job| job.run == run) else { return false };
+        job.progress.add(since_last);
+        if job.is_overdue {
+            self.run(&name, cx);
+        }
+        true
+    }
+}

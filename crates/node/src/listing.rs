@@ -1,0 +1,42 @@
+//! Carries out the [effect](decant_core::api::listing) by which a job lists actors, as an operator would.
+
+use std::{pin::Pin, sync::Arc};
+
+use decant_admin::Reloader;
+use decant_core::{api::listing::ListKind, ids::EffectId};
+use decant_wire::{Address, Message, typed, typed::Message as _};
+
+use crate::effects::EffectRunner;
+use crate::tuning::effects::{FIRST_RETRY, SLOWEST_RETRY};
+
+/// The game's effects, and that one.
+pub(crate) struct WithListing {
+    pub(crate) game: Arc<dyn EffectRunner>,
+    pub(crate) admin: Reloader,
+}
+
+impl EffectRunner for WithListing {
+    fn run(
+        &self,
+        actor: Address,
+        key: EffectId,
+        work: Message,
+    ) -> Pin<Box<dyn Future<Output = Message> + Send>> {
+        if work.name != ListKind::NAME || !actor.kind().starts_with(Address::RESERVED) {
+            return self.game.run(actor, key, work);
+        }
+        let admin = self.admin.clone();
+        Box::pin(async move {
+            let wanted: ListKind = typed::decode_whole(&work.body).expect("a job wrote it");
+            let mut pause = FIRST_RETRY;
+            loop {
+                let page = admin.list_actors(wanted.request()).await;
+                if let Some(listed) = page.ok().and_then(|page| wanted.answer(page)) {
+                    return typed::pack(&listed).expect("a list is plain data");
+                }
+                tokio::time::sleep(pause).await;
+                pause = (pause * 2).min(SLOWEST_RETRY);
+            }
+        })
+    }
+}

@@ -1,0 +1,5 @@
+//! A node of the league. Run it with `--dev`.
+
+fn main() -> std::process::ExitCode {
+    league::game().main()
+}

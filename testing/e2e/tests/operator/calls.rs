@@ -1,0 +1,136 @@
+//! Calls by HTTP, and `decant actor call`.
+
+use std::io::{Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{net::TcpStream, sync::Arc, thread, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use decant::Actor;
+use decant_harness::{cluster::Cluster, cluster::Plan, raw::trusting, stage::Stage};
+use league::{Player, Register, Show};
+use serde_json::{Value, json};
+
+use crate::command::{Exits, decant, has};
+
+pub(crate) fn league(nodes: usize) -> Plan {
+    Plan { arguments: vec!["league".into()], ..crate::plan(nodes) }
+}
+
+/// Sends these bytes to a door, and reads until the node closes. Returns the last status, and the body.
+fn exchange(cluster: &Cluster, request: &[u8]) -> Result<(u16, Value)> {
+    let url = fastrand::choice(cluster.doors()).context("no door")?;
+    let address = url.split('/').nth(2).context("no host")?;
+    let socket = TcpStream::connect_timeout(&address.parse()?, Duration::from_secs(1))?;
+    socket.set_read_timeout(Some(Duration::from_secs(5)))?;
+    let name = socket.peer_addr()?.ip().into();
+    let tls =
+        rustls::ClientConnection::new(Arc::new(trusting(cluster).with_no_client_auth()), name)?;
+    let (mut stream, mut text) = (rustls::StreamOwned::new(tls, socket), String::new());
+    stream.write_all(request)?;
+    stream.read_to_string(&mut text)?;
+    let text = text.trim_start_matches("HTTP/1.1 100 Continue\r\n\r\n");
+    let (head, body) = text.split_once("\r\n\r\n").context("no response")?;
+    Ok((head[9..12].parse()?, serde_json::from_str(body).unwrap_or_default()))
+}
+
+fn post(
+    cluster: &Cluster,
+    token: &str,
+    path: &str,
+    more: &str,
+    body: &str,
+) -> Result<(u16, Value)> {
+    let length = body.len();
+    let head = format!("Authorization: Bearer {token}\r\n{more}Content-Length: {length}");
+    exchange(cluster, format!("POST /v1/call/{path} HTTP/1.1\r\n{head}\r\n\r\n{body}").as_bytes())
+}
+
+#[test]
+fn a_call_is_answered_under_its_tokens_rights_and_bad_ones_say_why() -> Result<()> {
+    let cluster = &Stage::start(league(3))?;
+    let (ann, shop) =
+        (&cluster.token("ann", &["player/a n"], false), &cluster.token("shop", &["*"], true));
+    let call = |token, path, more, body| post(cluster, token, path, more, body);
+    let fails = |(status, body): (u16, Value), expected: u16, words: &str| {
+        ensure!(status == expected, "{status}, not {expected}: {body}");
+        has(body["reason"].as_str().unwrap_or_default(), words)
+    };
+    let (credit, key, gems) = ("player/a%20n/credit", "Idempotency-Key: 1\r\n", r#"{"gems": 5}"#);
+
+    // A call that changed nothing doesn't use up its key.
+    fails(call(shop, credit, key, gems)?, 404, "no such actor")?;
+    let long = format!("\u{feff}{{\"name\": \"{}\"}}\r\n", "é".repeat(200_000));
+    let registered = call(ann, "player/a%20n/register", "Expect: 100-continue\r\n", &long)?;
+    assert_eq!(registered, (200, Value::Null));
+    assert_eq!(call(shop, credit, key, gems)?, (200, json!(5)));
+    assert_eq!(call(shop, credit, key, r#"{"gems":5}"#)?, (200, json!(5)));
+    assert_eq!(call(shop, credit, "", gems)?, (200, json!(10)));
+    fails(call(shop, credit, key, r#"{"gems": 6}"#)?, 422, "another actor, message or body")?;
+    fails(call(shop, "player/bob/credit", key, gems)?, 422, "another actor, message or body")?;
+    // Another subject's key is another key.
+    assert_eq!(call(ann, "player/a%20n/show", key, "")?.1["gems"], 10);
+
+    fails(call(ann, credit, "", gems)?, 403, "doesn't take \"credit\" from this client")?;
+    fails(call(ann, "player/bob/show", "", "")?, 403, "doesn't cover player/bob")?;
+    fails(call(shop, "decant.jobs/all/list", "", "")?, 403, "doesn't cover decant.jobs/all")?;
+    fails(call("forged", credit, "", gems)?, 401, "token")?;
+    fails(call(shop, "player/a%20n/steal", "", "")?, 404, "no message named")?;
+    fails(call(shop, "dragon/1/show", "", "")?, 404, "no actors of kind")?;
+    fails(call(shop, "player", "", "")?, 404, "KIND/KEY/MESSAGE")?;
+    fails(call(shop, "player/a%20n/credit?gems=5", "", "")?, 400, "query")?;
+    fails(call(shop, credit, "", r#"{"gems": -1}"#)?, 400, "credit")?;
+    fails(call(shop, credit, "", "{gems: 5}")?, 400, "key must be a string")?;
+    fails(call(shop, credit, "Idempotency-Key: \r\n", gems)?, 400, "1 to 255 bytes")?;
+    fails(call(shop, credit, "Transfer-Encoding: chunked\r\n", "")?, 411, "Content-Length")?;
+    let head = format!("POST /v1/call/{credit} HTTP/1.1\r\nContent-Length: 2000000\r\n");
+    fails(exchange(cluster, format!("{head}\r\n").as_bytes())?, 401, "Authorization")?;
+    let large = format!("{head}Authorization: Bearer {shop}\r\n\r\n");
+    fails(exchange(cluster, large.as_bytes())?, 413, "at most")?;
+    assert_eq!(exchange(cluster, b"OPTIONS /v1/call/a/b/c HTTP/1.1\r\n\r\n")?.0, 204);
+
+    let mut command = decant(cluster, "actor call --key 1");
+    has(&command.args(["player/a n", "credit", gems]).exits_with(0)?, "15")?;
+    has(&command.exits_with(0)?, "15")?;
+    has(&decant(cluster, "actor call player/bob show").exits_with(2)?, "no such actor")
+}
+
+#[test]
+fn a_call_with_a_key_runs_once_through_a_drain_and_kills() -> Result<()> {
+    let (stage, player) = (&Stage::start(league(5))?, Player::at("ann"));
+    let (line, shop) = (stage.backend(&player)?, stage.token("shop", &["player/*"], true));
+    line.ask(Register { name: "Ann".into() })?;
+    let is_over = AtomicBool::new(false);
+    // Each payment is sent until it has two answers, as a provider that repeats its webhooks would.
+    let pay = |payer: usize| {
+        let mut balances = Vec::new();
+        while !is_over.load(Relaxed) {
+            let key = format!("Idempotency-Key: {payer}-{}\r\n", balances.len());
+            let tries =
+                (0..200).map(|_| post(stage, &shop, "player/ann/credit", &key, r#"{"gems": 1}"#));
+            let answers = tries.inspect(|_| thread::sleep(Duration::from_millis(20))).flatten();
+            let answers = Vec::from_iter(answers.filter(|it| it.0 != 503).take(2));
+            ensure!(answers.len() == 2 && answers[0] == answers[1], "{key} got {answers:?}");
+            balances.push(answers[0].1.as_u64().with_context(|| format!("{answers:?}"))?);
+        }
+        Ok(balances)
+    };
+    let mut balances = thread::scope(|scope| {
+        let payers = Vec::from_iter((0..4).map(|payer| scope.spawn(move || pay(payer))));
+        let faults = (|| {
+            let owner = stage.location(&player)?.node;
+            stage.drain(&owner)?;
+            stage.crash_owner(&player)?;
+            stage.wait_settled()?;
+            stage.kill(&stage.others(&[&owner, &stage.location(&player)?.node])[0])?;
+            stage.wait_settled()
+        })();
+        is_over.store(true, Relaxed);
+        let balances = payers.into_iter().map(|it| it.join().expect("a payer doesn't panic"));
+        faults.and(balances.collect::<Result<Vec<_>>>())
+    })?
+    .concat();
+    balances.sort_unstable();
+    let gems = line.ask(Show {})?.gems;
+    ensure!(gems > 20 && balances.iter().copied().eq(1..=gems), "{gems} gems, after {balances:?}");
+    Ok(())
+}
