@@ -13,14 +13,15 @@ use decant_core::api::operator::Command;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::address;
-use crate::world::World;
+use crate::world::{Happening, World};
 use crate::{Plan, Totals, Trace, Violation};
 
 const ACTORS_PER_NODE: u32 = 12_000;
 const DRAINS: usize = 50;
 const DRAINS_AT_ONCE: usize = 5;
 
-/// Founds a cluster, leaves it idle, and drains and restarts 50 nodes. Prints what each part cost.
+/// Founds a cluster and leaves it idle. Then a quarter of it leaves at once and is replaced, and 50 nodes
+/// are drained and restarted. Prints what each part cost.
 pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
     let door = |number: u32| DoorId(SocketAddrV4::new((10 << 24 | number).into(), 443));
     let doors = (0..nodes as u32 * doors_per_node).map(door).collect();
@@ -55,12 +56,19 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
     let mut world = World::new(plan, Trace::Off);
     println!(
         "| part | simulated s | CPU s | messages between nodes | directory writes | watch events \
-         | shards | directory, kB | memory, MB |\n|{}",
-        " --- |".repeat(9)
+         | moves | declined offers | shards | directory, kB | memory, MB |\n|{}",
+        " --- |".repeat(11)
     );
     world.measure("founding", World::found)?;
     world.measure("idle", |world| world.run_for(5 * SECOND))?;
     world.measure("players", World::storm)?;
+    world.measure("a quarter leaves", World::drain_a_quarter)?;
+    world.measure("it is replaced", |world| {
+        while world.machines.iter().any(|machine| machine.retired) {
+            world.join_machine();
+        }
+        world.wait_until("the cluster doesn't come to rest", World::unrest)
+    })?;
     world.measure("rolling drain", World::roll)?;
     world.heal()?;
     world.measure("settling", |world| {
@@ -89,15 +97,31 @@ impl World {
         run(self)?;
         let keys = &self.directory.keys;
         let Totals { peer_messages, directory_writes, watch_events, .. } = self.totals;
+        let count = |step| self.totals.move_steps.get(step).copied().unwrap_or(0);
+        let (handed, declined) = (count("handed"), count("declined"));
         println!(
             "| {part} | {:.1} | {:.2} | {peer_messages} | {directory_writes} | {watch_events} \
-             | {} | {} | {:.0} |",
+             | {handed} | {declined} | {} | {} | {:.0} |",
             (self.now() - began) as f64 / 1e6,
             (from_proc("schedstat", "") - cpu) / 1e9,
             keys.keys().filter(|key| key.starts_with("shard/")).count(),
             keys.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() / 1000,
             from_proc("status", "VmRSS:") / 1000.0,
         );
+        Ok(())
+    }
+
+    fn drain_a_quarter(&mut self) -> Verdict {
+        let began = self.now();
+        for host in 0..self.plan.nodes / 4 {
+            self.operator.drains.insert(host, began);
+            self.order(host, Command::DrainWithin { ms: 15_000 });
+            self.agenda.after(0, Happening::PollDrain(host));
+        }
+        while !self.operator.drains.is_empty() {
+            self.run_for(10 * MILLISECOND)?;
+            ensure!(self.now() - began < 15 * SECOND, Progress, "the drains are overdue");
+        }
         Ok(())
     }
 

@@ -139,6 +139,7 @@ impl Scripted {
         let options =
             Options { listen: ([127, 0, 0, 1], 0).into(), token, tls, most_connections: 256 };
         let cluster = ClusterStatus {
+            evens_out_clients: false,
             front: None,
             directory_reachable: true,
             replicas: 3,

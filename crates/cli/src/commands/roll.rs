@@ -145,7 +145,7 @@ impl Roll {
         eprintln!("{}: back", names.join(" "));
         self.wait(cluster, "the cluster to settle", |now| {
             check_bystanders(&returned, now, &[])?;
-            Ok(now.cluster.settled && now.problems.is_empty())
+            Ok(may_drain(now) && now.problems.is_empty())
         })
         .await
     }
@@ -188,7 +188,7 @@ impl Roll {
             Some(problem) => Err(Kind::Unhealthy
                 .because(problem)
                 .and("If the roll is the cure for that, see --despite.")),
-            None => Ok(now.cluster.settled),
+            None => Ok(may_drain(now)),
         })
         .await
     }
@@ -254,4 +254,9 @@ fn check_bystanders(before: &Fleet, now: &Fleet, rolling: &[String]) -> Result<(
         }
     }
     Ok(())
+}
+
+/// A roll doesn't wait for clients to even out, since its next drain fills the emptiest nodes anyway.
+fn may_drain(fleet: &Fleet) -> bool {
+    fleet.cluster.settled || fleet.cluster.evens_out_clients
 }

@@ -223,9 +223,11 @@ pub struct ClusterStatus {
     /// How many replicas of each log are wanted.
     pub replicas: usize,
     /// Whether every actor and door has a live owner, every log its replicas, and every node its
-    /// share.
+    /// share of the actors, the doors and the clients.
     pub settled: bool,
-
+    /// Whether it would be settled, but that some node is still inviting clients.
+    #[serde(default)]
+    pub evens_out_clients: bool,
     /// Every node.
     pub members: Vec<MemberStatus>,
     /// Every door.

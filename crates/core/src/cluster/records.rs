@@ -134,8 +134,23 @@ pub(crate) struct StandingRecord {
     /// neighbour without the directory is.
     #[serde(default)]
     pub(crate) knows_old_checkpoint: bool,
+    /// Whether it has too few clients, and is inviting more. It is left out while false, so that a record
+    /// without it is written again as it was.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) invites_clients: bool,
     /// Goes up with each change, so that the record never repeats an earlier value.
     pub(crate) serial: u64,
+}
+
+impl StandingRecord {
+    /// What holds for a node that has written none.
+    pub(crate) const FIRST: Self = Self {
+        standing: Standing::Active,
+        health: Health::Well,
+        knows_old_checkpoint: false,
+        invites_clients: false,
+        serial: 0,
+    };
 }
 
 /// The directory's entry for a node's standing. `None` gives the entry of an absent key.

@@ -157,7 +157,7 @@ impl Doors {
 
     /// Follows changes in the directory: of its members, or of these doors' records.
     pub(crate) fn learn(&mut self, cx: &mut Context, gateway: &mut Gateway, doors: &[DoorId]) {
-        self.planner.invalidate();
+        self.planner.learn(cx, doors);
         doors.iter().for_each(|&door| self.follow_record(cx, gateway, door));
     }
 
@@ -296,19 +296,19 @@ impl Doors {
         }
         let mut departures =
             self.departures().filter(|it| !it.is_idle()).count() + self.writing.len();
-        let most = if drains.count > 1 {
-            cx.config.tuning.doors.departures_beside_other_drains
-        } else {
-            cx.config.tuning.doors.max_departures
-        };
-        for (last, next) in self.planner.own_writes(cx, drains) {
+        let most = cx.config.tuning.doors.max_departures;
+        let may_give = departures < most
+            && !drains.own_is_waiting
+            && self.here.values().any(|door| matches!(door.role, Role::Serving));
+        // More claims wouldn't help a directory that has yet to answer the last.
+        let may_claim = !self.writing.iter().any(|(door, _)| !self.here.contains_key(door));
+        for (last, next) in self.planner.own_writes(cx, drains, may_give) {
             // The plan was made from the view, which may lack this node's last write.
             if self.record(cx, next.door) != last {
                 continue;
             }
-            let may_leave = self.here.get(&next.door).is_some_and(|door| door.address.is_idle())
-                && !drains.own_is_waiting;
-            if next.source.is_none() || (may_leave && departures < most) {
+            let is_idle = self.here.get(&next.door).is_some_and(|door| door.address.is_idle());
+            if next.source.map_or(may_claim, |_| may_give && is_idle && departures < most) {
                 departures += 1;
                 self.write(cx, last, next);
             }

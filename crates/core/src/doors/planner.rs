@@ -48,6 +48,13 @@ fn places(cx: &Context) -> Vec<(DoorId, Place)> {
     places.filter(|(_, place)| !matches!(place, Place::At(node) if is_kept(*node))).collect()
 }
 
+fn are_served(cx: &Context, doors: &[DoorId]) -> bool {
+    let is_served = |it: DoorRecord| {
+        !it.source.into_iter().chain([it.owner]).any(|node| is_gone(&cx.view, node))
+    };
+    doors.iter().all(|door| cx.view.door(*door).is_some_and(is_served))
+}
+
 /// Whether no door is moving or should be.
 pub(crate) fn are_settled(cx: &Context) -> bool {
     let (places, eligible) = (places(cx), eligible_nodes(cx).collect::<Vec<_>>());
@@ -76,16 +83,20 @@ pub(super) struct Planner {
     stable_at: Instant,
     /// Whether the last plan was final and empty, and nothing has changed since.
     is_done: bool,
-    /// Since when each door has waited to be claimed.
-    unclaimed: BTreeMap<DoorId, Instant>,
+    /// Whether every door is known to have a record that names no dead node, and how many were dead then.
+    all_served_at: Option<usize>,
+    /// How many doors wait to be claimed, and since when it has been that many.
+    unclaimed: (usize, Instant),
     /// The moves whose source is dead and whose target lives, each with the time that was first seen.
     orphans: BTreeMap<DoorId, (DoorRecord, Instant)>,
     pub(super) sizes: Sizes,
 }
 
 impl Planner {
-    pub(super) fn invalidate(&mut self) {
+    /// Takes in a change of members, or of these doors' records.
+    pub(super) fn learn(&mut self, cx: &Context, doors: &[DoorId]) {
         self.is_done = false;
+        self.all_served_at.take_if(|dead| *dead != cx.view.dead().len() || !are_served(cx, doors));
     }
 
     pub(super) fn obstacle(&self, cx: &Context) -> Option<String> {
@@ -121,23 +132,36 @@ impl Planner {
         }
     }
 
-    /// The records that this node should replace, each with its replacement.
+    /// The records that this node should replace, each with its replacement. A plan looks at every door, so
+    /// the node makes one only if it can have a part in it.
     pub(super) fn own_writes(
         &mut self,
         cx: &mut Context,
         drains: Drains,
+        may_give: bool,
     ) -> Vec<(Option<DoorRecord>, DoorRecord)> {
         if self.is_done {
             return Vec::new();
         }
-        self.find_orphans(cx);
+        let was_served = self.all_served_at.is_some();
+        if !was_served {
+            self.find_orphans(cx);
+            self.all_served_at =
+                are_served(cx, &cx.config.doors.doors).then(|| cx.view.dead().len());
+        }
         if !eligible_nodes(cx).eq(self.eligible.iter().copied()) {
             (self.eligible, self.stable_at) =
                 (eligible_nodes(cx).collect(), cx.after(cx.config.tuning.doors.stable_for));
         }
-        let (is_stable, mut places) = (cx.is_past(self.stable_at), places(cx));
-        places.retain(|&(door, _)| is_stable || cx.view.door(door).is_some());
+        let is_stable = cx.is_past(self.stable_at);
         let is_final = is_stable && !drains.may_go_on;
+        let stays = self.eligible.binary_search(&cx.me.id).is_ok();
+        if was_served && (!may_give || (stays && !is_final)) {
+            self.is_done = stays && is_final;
+            return Vec::new();
+        }
+        let mut places = places(cx);
+        places.retain(|&(door, _)| is_stable || cx.view.door(door).is_some());
         // Nodes that drain together must make the same plan, and their reports differ.
         let drains_alone = cx.is_cordoned() && drains.count <= 1;
         let rank = |node| if drains_alone { connections_of(cx, node) } else { 0 };
@@ -150,9 +174,10 @@ impl Planner {
         let can_wait = |from: NodeId| self.eligible.binary_search(&from).is_ok();
         plan.retain(|it| busy.insert(it.to) || !it.from.is_some_and(can_wait));
 
-        let claims = plan.iter().filter(|assignment| assignment.from.is_none());
-        let since = |door| self.unclaimed.get(&door).copied().unwrap_or(cx.now.instant);
-        self.unclaimed = claims.map(|claim| (claim.door, since(claim.door))).collect();
+        let claims = plan.iter().filter(|assignment| assignment.from.is_none()).count();
+        if claims != self.unclaimed.0 {
+            self.unclaimed = (claims, cx.now.instant);
+        }
         let (mut given, mut plan): (Vec<_>, Vec<_>) =
             plan.into_iter().partition(|it| it.from == Some(cx.me.id));
         self.choose_by_size(cx, &mut given);
@@ -164,7 +189,7 @@ impl Planner {
         let mine = plan.into_iter().filter_map(|Assignment { door, from, to }| {
             let to = match from {
                 Some(from) => self.target(&takers, from, to)?,
-                None => self.claimant(cx, door, to),
+                None => self.claimant(cx, to),
             };
             let last = cx.view.door(door);
             (from.unwrap_or(to) == cx.me.id)
@@ -197,9 +222,9 @@ impl Planner {
         next.copied().filter(|next| *next == planned || self.eligible.binary_search(&from).is_err())
     }
 
-    /// The planned node, and after each timeout the next one.
-    fn claimant(&self, cx: &Context, door: DoorId, planned: NodeId) -> NodeId {
-        let waited = cx.now.instant.since(self.unclaimed[&door]);
+    /// The planned node, and after each timeout in which no door was claimed, the next one.
+    fn claimant(&self, cx: &Context, planned: NodeId) -> NodeId {
+        let waited = cx.now.instant.since(self.unclaimed.1);
         let timeouts =
             (waited.as_millis() / cx.config.tuning.doors.claim_timeout.as_millis()) as usize;
         let first = self.eligible.partition_point(|&node| node < planned);

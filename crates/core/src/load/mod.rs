@@ -18,7 +18,7 @@ mod vitals;
 
 pub(crate) use deadline::Deadline;
 pub(crate) use overload::Overload;
-pub(crate) use pace::{Holdings, Pace, Urgency, Work};
+pub(crate) use pace::{Holdings, Pace, PacedDrain, Urgency, Work};
 pub(crate) use peers::{Cargo, Peers};
 pub(crate) use pressure::Pressure;
 pub(crate) use profile::Profile;

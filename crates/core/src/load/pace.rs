@@ -1,9 +1,9 @@
 //! The one pacer, for the shards, copies of logs and clients that a node moves while its players go on.
 //!
 //! Its *gentle* pace follows the delay that it causes: it starts slowly, speeds up while the pressure
-//! stays as it was, and backs off when that rises. Nodes that drain together share one such pace,
-//! since they share the directory and their targets. Its *floor* is what is left to do, divided by the
-//! time that a deadline leaves for that. Work goes at the higher of the two.
+//! stays as it was, and backs off when that rises. Nodes that drain together begin by sharing one such
+//! pace, and speed up until each node that stays takes in what a lone drain gives. Its *floor* is what is
+//! left to do, divided by the time that a deadline leaves for that. Work goes at the higher of the two.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use super::{Deadline, Pressure};
 use crate::api::config::Config;
 use crate::api::tuning::pace::{
     BURST_BYTES, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LEAST_SHARE, LONGEST_COPY, MOST_HALVINGS,
-    QUICKEST_DRAIN, ROUTINE_HALVINGS,
+    QUICKEST_DRAIN, ROUTINE_HALVINGS, SPEED_UP_TOGETHER,
 };
 use crate::time::Instant;
 
@@ -20,7 +20,7 @@ use crate::time::Instant;
 pub(crate) enum Work {
     /// Bytes of images, and of a log that is copied.
     Bytes,
-    /// The shards of a drain, by their share of all ids. Each move is news to every node.
+    /// The shards of a drain, by their share of all ids, up to a move unit each. Each move is news to every node.
     Shards,
     /// Sockets that move, and clients that are asked to hand over.
     Clients,
@@ -44,6 +44,17 @@ pub(crate) struct Holdings {
     pub(crate) bytes: u64,
     pub(crate) share: f64,
     pub(crate) clients: u64,
+}
+
+/// What the pace must know of this node's drain.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct PacedDrain {
+    pub(crate) deadline: Deadline,
+    /// Whether it has begun to move things.
+    pub(crate) is_emptying: bool,
+    /// How many nodes drain, and how many take what they give.
+    pub(crate) drains: usize,
+    pub(crate) targets: usize,
 }
 
 /// A token bucket. Its rates are for a second.
@@ -138,12 +149,12 @@ impl Pace {
         }
     }
 
-    /// Sets the floors by what is `left`. A drain names its deadline, and how many nodes drain.
+    /// Sets the floors by what is `left`, and the gentle pace by the pressure.
     pub(crate) fn plan(
         &mut self,
         (config, pressure): (&Config, &Pressure),
         left: Holdings,
-        drain: Option<(Deadline, usize)>,
+        drain: Option<PacedDrain>,
         now: Instant,
     ) {
         // The last shard may have next to no share, and still waits until the one before is paid for.
@@ -153,10 +164,11 @@ impl Pace {
             (Work::Shards, share),
             (Work::Clients, left.clients as f64),
         ];
+        let deadline = drain.map(|it| it.deadline);
         let is_timed =
-            drain.is_some_and(|(it, _)| it.time_left(now).is_some_and(|left| !left.is_zero()));
+            deadline.and_then(|it| it.time_left(now)).is_some_and(|left| !left.is_zero());
         for (work, left) in all {
-            let time = drain.and_then(|(deadline, _)| deadline.time_for(&config.tuning, work, now));
+            let time = deadline.and_then(|it| it.time_for(&config.tuning, work, now));
             let bucket = &mut self.buckets[work as usize];
             // Nothing drives the clients of a node that stays.
             let is_driven = work == Work::Bytes || drain.is_some();
@@ -180,8 +192,19 @@ impl Pace {
         self.is_draining = drain.is_some();
         // What a drain has moved already is still part of its work.
         shards.top = shards.top.max(share.max(LEAST_SHARE) / QUICKEST_DRAIN.as_secs_f64());
-        self.sharers = drain.map_or(1, |(_, count)| count.max(1)) as f64;
+        self.sharers = drain.map_or(1.0, |it| self.next_sharers(it, pressure));
         self.follow(pressure, drain.is_some());
+    }
+
+    fn next_sharers(&self, drain: PacedDrain, pressure: &Pressure) -> f64 {
+        let all = drain.drains.max(1) as f64;
+        let for_each_target = (all / drain.targets.max(1) as f64).max(1.0);
+        match (drain.is_emptying, pressure.is_high()) {
+            (false, _) => all,
+            (true, true) => self.sharers * 2.0,
+            (true, false) => self.sharers / SPEED_UP_TOGETHER,
+        }
+        .clamp(for_each_target, all)
     }
 
     fn follow(&mut self, pressure: &Pressure, drains: bool) {
@@ -198,6 +221,35 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn one_of(drains: usize, deadline: Deadline) -> Option<PacedDrain> {
+        Some(PacedDrain { deadline, is_emptying: false, drains, targets: 25 })
+    }
+
+    #[test]
+    fn drains_speed_up_together_as_far_as_their_targets_and_their_pressure_allow() {
+        let (config, mut pressure, now) = (Config::default(), Pressure::default(), Instant(0));
+        let mut pace = Pace::new(&config);
+        let drain = one_of(50, Deadline::firm(Duration::from_secs(90), now)).unwrap();
+        let mut sharers_after = |ticks, commit_ms, is_emptying| {
+            for _ in 0..ticks {
+                pressure.note_commit(Duration::from_millis(commit_ms));
+                pressure.tick();
+                let left = Holdings { bytes: 0, share: 0.1, clients: 3000 };
+                pace.plan(
+                    (&config, &pressure),
+                    left,
+                    Some(PacedDrain { is_emptying, ..drain }),
+                    now,
+                );
+            }
+            pace.sharers.round()
+        };
+        assert_eq!(sharers_after(10, 1, false), 50.0);
+        assert_eq!(sharers_after(10, 1, true), 10.0);
+        assert_eq!(sharers_after(20, 1, true), 2.0);
+        assert_eq!(sharers_after(5, 20, true), 50.0);
+    }
 
     #[test]
     fn bulk_work_speeds_up_until_commits_slow_down() {
@@ -222,7 +274,7 @@ mod tests {
         let allows = |tick: u32| {
             let now = Instant(0) + Duration::from_millis(100) * tick;
             let left = Holdings { bytes: 0, share: 0.0, clients: 0 };
-            pace.plan((&config, &pressure), left, Some((deadline, 50)), now);
+            pace.plan((&config, &pressure), left, one_of(50, deadline), now);
             pace.allows(now, Work::Shards, Urgency::Awaited).is_ok()
         };
         assert!((0..80).any(allows));
@@ -237,21 +289,21 @@ mod tests {
         for tick in 0..91 {
             let now = Instant(0) + Duration::from_millis(100) * tick;
             let left = Holdings { bytes: 0, share: 0.0, clients: clients as u64 };
-            pace.plan((&config, &pressure), left, Some((deadline, 3)), now);
+            pace.plan((&config, &pressure), left, one_of(3, deadline), now);
             clients -= pace.rate(Work::Clients, Urgency::Floor) / 10.0;
         }
         assert!((-100.0..=0.0).contains(&clients), "{clients} are left after 9 s of 15");
     }
 
     #[test]
-    fn many_drains_share_the_gentle_pace_until_their_deadline_needs_more() {
+    fn many_drains_begin_with_one_gentle_pace_unless_their_deadline_needs_more() {
         let (config, pressure, now) = (Config::default(), Pressure::default(), Instant(0));
         let rate = |drains, seconds| {
             let (mut pace, deadline) =
                 (Pace::new(&config), Deadline::firm(Duration::from_secs(seconds), now));
             for _ in 0..FIRST_HALVINGS {
                 let left = Holdings { bytes: 0, share: 0.1, clients: 3000 };
-                pace.plan((&config, &pressure), left, Some((deadline, drains)), now);
+                pace.plan((&config, &pressure), left, one_of(drains, deadline), now);
             }
             pace.rate(Work::Clients, Urgency::Awaited) as u32
         };

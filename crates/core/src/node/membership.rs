@@ -13,14 +13,15 @@ use crate::host::{Host, Queue};
 use crate::ids::{AddressKey, Generation, Index, Range};
 use crate::log::{Log, Record};
 use crate::placement::Drain;
+use crate::time::Instant;
 
 #[derive(Debug)]
 pub(crate) enum Membership {
     Outside,
     /// The write that joins also declares the previous node of this name dead.
     Joining(Write),
-    /// A member of a cluster that has no shards yet.
-    Waiting,
+    /// A member, since then, of a cluster that has no shards yet.
+    Waiting(Instant),
     Restoring(Box<Restore>, Origin),
     /// The backup can't be read, for this reason.
     Unrestorable(DataError),
@@ -96,22 +97,23 @@ impl Membership {
         host: &mut Host,
         drain: &mut Drain,
     ) {
+        let waiting = Self::Waiting(cx.now.instant);
         *self = match *self {
             Self::Outside if cx.view.snapshots > 0 => Self::Joining(join(cx, drain)),
             Self::Joining(write) => match (cx.writes.was_repeated(write), cx.writes.verdict(write))
             {
                 (_, None) => return,
-                (_, Some(Verdict::Won)) => Self::Waiting,
+                (_, Some(Verdict::Won)) => waiting,
                 // The view was old: it lacked the death of this node's last run, for example.
                 (false, Some(Verdict::Lost(_))) => Self::Outside,
                 // An earlier try won, and the node has opened its log since.
-                (true, Some(Verdict::Lost(found))) if found.contains(&cx.guard()) => Self::Waiting,
+                (true, Some(Verdict::Lost(found))) if found.contains(&cx.guard()) => waiting,
                 // Either the view was old, or an earlier try won and this run is dead already.
                 (true, Some(Verdict::Lost(_))) => return cx.restart(RestartReason::NameTaken),
             },
-            Self::Waiting if cx.view.is_founded() => Self::Joined,
+            Self::Waiting(_) if cx.view.is_founded() => Self::Joined,
             // A node whose disk has failed is draining, and may be closing its log already.
-            Self::Waiting if is_founder(cx) && log.is_open() && !cx.is_cordoned() => {
+            Self::Waiting(since) if may_found(cx, since) && log.is_open() && !cx.is_cordoned() => {
                 match cx.view.value::<Manifest>(RESTORED) {
                     Some(it) => {
                         Self::Restoring(Box::new(Restore::new(&it)), Origin::restored(cx, &it))
@@ -125,7 +127,7 @@ impl Membership {
                 // Another node was quicker, and the indexes have been collected since.
                 Err(_) if cx.view.is_founded() => {
                     host.turn_away(cx, log, Range::ALL);
-                    Self::Waiting
+                    waiting
                 }
                 Err(why) => {
                     cx.warn(Warning::Unrestorable(why.clone()));
@@ -148,7 +150,7 @@ impl Membership {
                 }
                 Some(Verdict::Lost(_)) => {
                     host.turn_away(cx, log, Range::ALL);
-                    Self::Waiting
+                    waiting
                 }
             },
             // Until its view has the key of the hash, it can't tell where an address belongs.
@@ -171,8 +173,11 @@ fn join(cx: &mut Context, drain: &mut Drain) -> Write {
     cx.submit_unguarded(Txn { expect, write })
 }
 
-fn is_founder(cx: &Context) -> bool {
-    let mut active = cx.view.active().peekable();
-    active.peek().is_some_and(|first| first.id() == cx.me.id)
-        && active.count() >= cx.config.replicas
+/// The node with the lowest id founds the cluster at once. It may have lost the directory, so the others
+/// try too, ever more rarely. Only one founding can win.
+fn may_found(cx: &Context, waits_since: Instant) -> bool {
+    let wait = |rank: usize| cx.config.tuning.placement.founder_timeout * (rank * rank) as u32;
+    let rank = cx.view.active().position(|it| it.id() == cx.me.id);
+    rank.is_some_and(|rank| cx.is_past(waits_since + wait(rank)))
+        && cx.view.active().count() >= cx.config.replicas
 }

@@ -61,13 +61,16 @@ pub(crate) struct Offer {
 pub(crate) enum Purpose {
     /// An operator's order, or another move for which no other target would do.
     Required,
-    /// To even out shares. The source has this surplus.
+    /// To even out shares. The target declines if it would then own more than this share.
     Balance(f64),
     /// The owner is dead. The target declines as it does for `Unload`, but never for being full.
     Recovery(f64),
     /// To take load off a node that drains or is too full. The target declines if that would make
     /// it fuller than this, since the source has then chosen it by an old report.
     Unload(f64),
+    /// A drain's shard of several move units. The target declines as it does for `Unload`, and as it
+    /// does for `Balance`.
+    Fill { fullest: f64, most_share: f64 },
 }
 
 /// Why a move didn't happen.

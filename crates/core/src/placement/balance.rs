@@ -8,7 +8,7 @@ use super::heavy::HeavyActors;
 use super::{Choice, canary, relieves};
 use crate::api::config::Identity;
 use crate::api::operator::Standing;
-use crate::api::tuning::placement::{LENIENCE, MOST_STRAYS, OVERSIZE, SHARE_TOLERANCE};
+use crate::api::tuning::placement::{LENIENCE, MOST_STRAYS, NOTHING, OVERSIZE, SHARE_TOLERANCE};
 use crate::api::tuning::usage::HOT;
 use crate::cluster::records::ShardRecord;
 use crate::cluster::shares::{self, Shares};
@@ -53,7 +53,7 @@ fn is_within(view: &View, units: f64) -> bool {
         let surplus = shares.surplus(giver).max(0.0);
         let takers = shares::regular(view).filter(|it| it.can_relieve(giver));
         let lack = takers.map(|it| -shares.surplus(it)).fold(0.0, f64::max);
-        surplus.max(lack) <= slack || surplus.min(lack) == 0.0
+        surplus.max(lack) <= slack || surplus.min(lack) < NOTHING
     })
 }
 
@@ -115,7 +115,8 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
     // One new node needs a few units, not one from each of a thousand nodes: the fullest give.
     let takers = shares::regular(&cx.view).filter(|it| it.can_relieve(&cx.me));
     let lacks = takers.map(|it| -shares.surplus(it) / unit);
-    let units_lacking: f64 = lacks.filter(|units| *units > SHARE_TOLERANCE).sum();
+    let lacks = Vec::from_iter(lacks.filter(|units| *units > SHARE_TOLERANCE));
+    let units_lacking: f64 = lacks.iter().sum();
     let givers = shares::regular(&cx.view).filter(|it| cx.me.can_relieve(it));
     let fuller = givers.filter(|it| shares.surplus(it) > mine + unit / 1000.0).count();
     if !shares::regular(&cx.view).any(|it| it.id == cx.me.id)
@@ -124,31 +125,58 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
     {
         return None;
     }
-    let target = placer::pick_by_share(cx, handoffs.departing(), relieves(&cx.me))?;
-    let promised: f64 =
-        handoffs.departing().filter(|it| it.0 == target).map(|it| it.1.share()).sum();
-    let taker = cx.view.member(target).filter(|it| it.is_well())?;
-    let theirs = Shares::of(&cx.view).surplus(taker.identity()) + promised;
+    let promised = handoffs.promised(cx);
+    let target = placer::pick_by_share(cx, promised.iter().copied(), relieves(&cx.me))?;
+    let (shares, taker) = (Shares::of(&cx.view), cx.view.member(target).filter(|it| it.is_well())?);
+    let theirs = placer::surplus_with(&shares, taker.identity(), &promised);
     if theirs >= 0.0 || mine - theirs <= SHARE_TOLERANCE * unit {
         return None;
     }
     let wanted = mine.min(-theirs).max(unit).min((mine - theirs) * 0.75);
-    give(host, wanted, target, Purpose::Balance(mine))
+    let allowed = mine.min(SHARE_TOLERANCE * unit);
+    let largest = (wanted * OVERSIZE).min(wanted.midpoint(allowed - theirs));
+    let count = ((mine / wanted) as usize)
+        .min(lacks.iter().filter(|it| *it * unit * OVERSIZE >= wanted).count());
+    let purpose = Purpose::Balance(shares.due(taker.identity()) + allowed);
+    give(host, Piece { wanted, largest, count }, target, purpose)
 }
 
-/// Moves a shard of about the `wanted` share, or first splits one off.
-pub(super) fn give(host: &Host, wanted: f64, target: NodeId, purpose: Purpose) -> Option<Choice> {
+/// The shares of what a node is about to give away.
+#[derive(Clone, Copy)]
+pub(super) struct Piece {
+    wanted: f64,
+    /// A shard of up to this share goes without a split.
+    largest: f64,
+    /// How many nodes are to get such a piece. One split cuts them all.
+    count: usize,
+}
+
+impl Piece {
+    pub(super) fn about(wanted: f64) -> Self {
+        Self { wanted, largest: wanted * OVERSIZE, count: 1 }
+    }
+}
+
+/// Moves a shard that is such a piece, or first splits one off.
+pub(super) fn give(host: &Host, piece: Piece, target: NodeId, purpose: Purpose) -> Option<Choice> {
+    let Piece { wanted, largest, count } = piece;
     let idle = || host.shards().filter(|shard| shard.is_idle()).map(|shard| shard.record());
     let by_share = |a: &ShardRecord, b: &ShardRecord| a.range.share().total_cmp(&b.range.share());
-    let fitting = idle().filter(|shard| shard.range.share() <= wanted * OVERSIZE).max_by(by_share);
-    let larger = idle().filter(|shard| shard.range.share() > wanted * OVERSIZE).min_by(by_share);
+    let fitting = idle().filter(|shard| shard.range.share() <= largest).max_by(by_share);
+    let larger = idle().filter(|shard| shard.range.share() > largest).min_by(by_share);
     match (fitting, larger) {
         (Some(shard), _) if larger.is_none() || shard.range.share() >= wanted / 2.0 => {
             Some(Choice::Move { range: shard.range, target, purpose })
         }
         (_, larger) => larger.map(|shard| {
-            let last = ActorId(shard.range.first.0 + (wanted * u128::MAX as f64) as u128);
-            Choice::split(shard, shard.range.around(Range { last, ..shard.range }))
+            let fit = (shard.range.share() / wanted).round() as usize - 1;
+            let share = wanted * count.min(fit).clamp(1, Range::MOST_PARTS) as f64;
+            let last = ActorId(shard.range.first.0 + (share * u128::MAX as f64) as u128);
+            let (pieces, rest) = (
+                Range { last, ..shard.range },
+                Range { first: ActorId(last.0 + 1), ..shard.range },
+            );
+            Choice::split(shard, [pieces.parts(wanted), vec![rest]].concat())
         }),
     }
 }
@@ -200,7 +228,11 @@ mod tests {
     use crate::ids::{Generation, Index};
 
     fn join(view: &mut View, owner: NodeId, range: Range) {
-        let identity = Identity::for_test(owner);
+        join_as(view, Identity::for_test(owner), range);
+    }
+
+    fn join_as(view: &mut View, identity: Identity, range: Range) {
+        let owner = identity.id;
         let live = records::live(&identity.name, owner);
         let segments = vec![SegmentRecord { number: 0, replicas: Vec::new() }];
         let member = MemberRecord {
@@ -225,5 +257,23 @@ mod tests {
         };
         assert!(balanced_at(SHARE_TOLERANCE + 1e-12));
         assert!(!balanced_at(SHARE_TOLERANCE + 0.1));
+    }
+
+    /// Nobody gives, since the newer node can't, and the other has no surplus that it would notice.
+    #[test]
+    fn a_newer_node_with_too_much_leaves_the_cluster_balanced() {
+        let at = |share: f64| (share * u128::MAX as f64) as u128;
+        let cuts = [0, at(1.0 / 3.0 + 1e-13), at(0.6), u128::MAX];
+        let mut view = View::default();
+        for (nth, ends) in cuts.windows(2).enumerate() {
+            let kinds = [("room".into(), 1 + nth as u32 / 2)].into();
+            let identity = Identity { kinds, ..Identity::for_test(NodeId(nth as u64 + 1)) };
+            join_as(
+                &mut view,
+                identity,
+                Range { first: ActorId(ends[0] + 1), last: ActorId(ends[1]) },
+            );
+        }
+        assert!(is_balanced(&view));
     }
 }

@@ -4,9 +4,10 @@
 //! the regular node with the largest surplus, a piece at a time, and checks each offer against the
 //! share that it is meant to have.
 
-use super::{Choice, balance, takes_from};
+use super::balance::{self, Piece};
+use super::{Choice, takes_from};
 use crate::api::config::Identity;
-use crate::api::tuning::placement::{OVERSIZE, SHORTFALL};
+use crate::api::tuning::placement::{NOTHING, OVERSIZE, SHORTFALL};
 use crate::cluster::shares::{self, Shares};
 use crate::cluster::view::View;
 use crate::context::Context;
@@ -15,9 +16,6 @@ use crate::host::Host;
 use crate::load::Cargo;
 use crate::peer::handoff::Purpose;
 use crate::placer;
-
-/// Less than this is a rounding error, or the shards of single actors.
-const NOTHING: f64 = 1e-9;
 
 /// Whether no canary needs to receive or give away a shard.
 pub(super) fn are_settled(view: &View) -> bool {
@@ -54,11 +52,11 @@ pub(super) fn next(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option
     if cx.me.canary_share().is_some() {
         must_give(&cx.view, &shares, &cx.me).then_some(())?;
         let target = placer::pick_by_share(cx, std::iter::empty(), takes_from(&cx.me))?;
-        return balance::give(host, unit, target, Purpose::Required);
+        return balance::give(host, Piece::about(unit), target, Purpose::Required);
     }
     let is_mine = |it: &&Identity| giver(&cx.view, &shares, it).is_some_and(|it| it.id == cx.me.id);
     let is_willing = |it: &&Identity| !cx.peers.refuses(it.id, Cargo::Shard, cx.now.instant);
     let canary = canaries(&cx.view).filter(is_mine).find(is_willing)?;
     let wanted = (-shares.surplus(canary) * 0.99 / OVERSIZE).min(unit);
-    balance::give(host, wanted, canary.id, Purpose::Balance(shares.surplus(&cx.me)))
+    balance::give(host, Piece::about(wanted), canary.id, Purpose::Balance(shares.due(canary)))
 }

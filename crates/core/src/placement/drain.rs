@@ -80,6 +80,7 @@ pub(crate) struct Drain {
     pub(crate) health: Health,
     pub(crate) lacks_the_store: bool,
     pub(crate) knows_old_checkpoint: bool,
+    pub(super) invites_clients: bool,
     /// This node's standing as the directory records it.
     record: Option<StandingRecord>,
     writing: Option<(Write, StandingRecord)>,
@@ -124,12 +125,7 @@ impl Drain {
         let run = self.run.as_mut().filter(|run| run.is_inherited)?;
         run.empty = replicas_kept(cx) == 0;
         let standing = if run.empty { Standing::Drained } else { Standing::Draining };
-        self.record = Some(StandingRecord {
-            standing,
-            health: Health::Well,
-            knows_old_checkpoint: false,
-            serial: 1,
-        });
+        self.record = Some(StandingRecord { standing, serial: 1, ..StandingRecord::FIRST });
         Some(records::standing(cx.me.id, self.record))
     }
 
@@ -293,24 +289,17 @@ impl Drain {
         // A write that won can seem lost, if another node has swapped the key of emptyings since.
         let known = self.record.into_iter().chain(cx.view.standing_record(cx.me.id));
         self.record = known.max_by_key(|record| record.serial);
-        let first = StandingRecord {
-            standing: Standing::Active,
-            health: Health::Well,
-            knows_old_checkpoint: false,
-            serial: 0,
-        };
-        let last = self.record.unwrap_or(first);
+        let last = self.record.unwrap_or(StandingRecord::FIRST);
         let asks = self.health == Health::Emptying && last.health != Health::Emptying;
         let is_denied = asks && !health::is_under_the_cap(&cx.view, self.lacks_the_store);
         let health = if is_denied { Health::Sick } else { self.health };
-        let knows_old_checkpoint = self.knows_old_checkpoint;
-        if (standing, health, knows_old_checkpoint)
-            == (last.standing, last.health, last.knows_old_checkpoint)
-        {
+        let Self { knows_old_checkpoint, invites_clients, .. } = *self;
+        let wanted =
+            StandingRecord { standing, health, knows_old_checkpoint, invites_clients, ..last };
+        if wanted == last {
             return;
         }
-        let record =
-            StandingRecord { standing, health, knows_old_checkpoint, serial: last.serial + 1 };
+        let record = StandingRecord { serial: last.serial + 1, ..wanted };
         let [mut expect, mut write] =
             [self.record, Some(record)].map(|it| vec![records::standing(cx.me.id, it)]);
         if asks && !is_denied {

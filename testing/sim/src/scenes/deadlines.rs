@@ -280,7 +280,9 @@ fn a_directory_that_is_slow_for_all_targets_still_lets_a_drain_end() {
 
 #[test]
 fn a_drain_has_more_moves_at_once_if_its_deadline_needs_them() {
-    let slow_network = |plan: &mut Plan| plan.latency = 150 * MILLISECOND;
+    let slow_network = |plan: &mut Plan| {
+        (plan.latency, plan.config.tuning.placement.few_actors) = (150 * MILLISECOND, 0);
+    };
     tell_balanced(slow_network, |world| {
         world.order_drain(1, within(4));
         let (mut most, limit) = (0, world.now() + 4 * SECOND);

@@ -99,7 +99,11 @@ fn a_move_ends_though_a_turn_hangs() {
 /// The turn has only just begun when the shard is fenced, so nothing says yet that it is long.
 #[test]
 fn a_turn_that_grows_long_behind_the_fence_runs_once_and_keeps_no_neighbour_waiting() {
-    tell_with(quick_game, |world| {
+    let in_move_units = |plan: &mut crate::Plan| {
+        quick_game(plan);
+        plan.config.tuning.placement.few_actors = 0;
+    };
+    tell_with(in_move_units, |world| {
         let [seat, neighbour] = sit_at_neighbours(world)?;
         let source = world.owner(KEEPER)?;
         world.order(source, Command::Park(Phase::Prepared));

@@ -67,7 +67,10 @@ fn a_drain_that_gives_a_plain_client_its_time_is_not_named() {
 /// A writer that drains keeps its replicas until it is empty, and this one's passes are slow.
 #[test]
 fn a_drain_that_waits_for_the_steady_drain_of_a_writer_is_not_named() {
-    let patient = |plan: &mut Plan| plan.config.failure_timeout = Duration::from_secs(15);
+    let patient = |plan: &mut Plan| {
+        plan.config.failure_timeout = Duration::from_secs(15);
+        plan.config.tuning.placement.few_actors = 0;
+    };
     tell_with(patient, |world| {
         let writer = world.owner(SAVED)?;
         world.machines[writer].slowness =

@@ -16,14 +16,12 @@ variable! {
     least_rest: Duration = us(500), drawn from us(0) => ms(5);
     /// The most doors of one node that have sockets to move; only one does so at a time. Doors that
     /// only wait don't count, or a drain would last as long as several slow hooks in a row.
-    max_departures: usize = 8, drawn from 2 => 8;
-    /// The limit is lower while other nodes drain too, or all of them would write all their doors'
-    /// records in the same moment.
-    departures_beside_other_drains: usize = 2, drawn from 1 => 2;
+    max_departures: usize = 8, drawn from 1 => 8;
+
     /// Doors are first placed, or evened out, only once no node has come or gone for this long.
     stable_for: Duration = secs(1), drawn from ms(200) => secs(1);
-    /// A node that should claim a door and doesn't may be cut off, so after this long another
-    /// tries.
+    /// A node that should claim a door and doesn't may be cut off. So once no door has been claimed
+    /// for this long, another tries.
     claim_timeout: Duration = ms(700), drawn from ms(200) => secs(1);
     /// Doors are counted this often.
     count_every: Duration = secs(10), drawn from secs(1) => secs(10);

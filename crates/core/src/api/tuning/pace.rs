@@ -23,6 +23,9 @@ pub(crate) const FIRST_HALVINGS: u32 = 2;
 pub(crate) const ROUTINE_HALVINGS: u32 = 3;
 /// Under pressure the top pace is halved this many times at most.
 pub(crate) const MOST_HALVINGS: u32 = 6;
+/// Drains that run together each speed up by this factor in a tick without pressure. That doubles their
+/// pace in about half a second, which is long enough for them to feel what they cause.
+pub(crate) const SPEED_UP_TOGETHER: f64 = 1.17;
 /// Whatever the pressure, copying all of a node's awake actors takes no longer than this, unless a
 /// deadline says how long it may take.
 pub(crate) const LONGEST_COPY: Duration = secs(12);

@@ -8,8 +8,17 @@ variable! {
     Placement:
     /// How often a node that can't be given doors looks whether it has too few clients.
     invite_every: Duration = secs(10), drawn from secs(1) => secs(10);
-    /// It has if it is below this many percent of the mean, by more than this many clients.
+    /// It has if it is below this many percent of the mean, by more than this many clients. It then
+    /// invites clients until it is within that many of the mean itself.
     too_few_clients: (u64, u64) = (80, 16);
+    /// How many clients it invites in a second.
+    invited_per_second: u64 = 400, drawn from 4 => 400;
+    /// A drain cuts a shard of fewer actors than this only as small as its targets need.
+    few_actors: u64 = 512, drawn from 0 => 8;
+    /// How many shards a node gives away at once to even out shares, if none has an actor awake.
+    empty_departures: usize = 16, drawn from 2 => 16;
+    /// If the node with the lowest id doesn't found the cluster, the nth after it does so after n² times this.
+    founder_timeout: Duration = secs(1), drawn from ms(0) => secs(1);
     /// Nodes tend to join in groups, so balancing waits for the last.
     calm: Duration = ms(500), drawn from ms(50) => secs(1);
     /// Shards that have been left alone for this long are merged.
@@ -37,6 +46,8 @@ pub(crate) const OVERSIZE: f64 = 1.25;
 /// Extra tolerance for rounding, which differs between nodes. A share that its owner considers
 /// balanced must look balanced to every other node too.
 pub(crate) const LENIENCE: f64 = 1.001;
+/// A share of less than this is a rounding error, or the shards of single actors.
+pub(crate) const NOTHING: f64 = 1e-9;
 /// A canary may stay below its share by this fraction.
 pub(crate) const SHORTFALL: f64 = 1.0 / 16.0;
 /// How many move units a target may have beyond the emptiest.

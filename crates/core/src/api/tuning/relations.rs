@@ -52,8 +52,7 @@ impl Tuning {
     const fn check_doors(&self) {
         let it = &self.doors;
         assert!(it.renewals >= 3, "a door must go on answering if a renewal is late");
-        let few = it.departures_beside_other_drains;
-        assert!(1 <= few && few <= it.max_departures, "other drains only slow a drain down");
+        assert!(1 <= it.max_departures, "doors must be able to leave");
         assert!(
             fits(10, it.least_rest, doors::SILENCE_TIMEOUT),
             "a rest must not pass for silence"

@@ -1,0 +1,86 @@
+//! Which shard leaves a draining node next, how large it is cut, and where it goes.
+
+use std::cmp::Reverse;
+
+use super::{Choice, takes_from};
+use crate::api::config::Identity;
+use crate::api::tuning::placement::{CROWDED, LONGEST_WAIT, SHARE_TOLERANCE};
+use crate::api::tuning::usage::HOT;
+use crate::cluster::records::ShardRecord;
+use crate::cluster::shares::{self, Shares};
+use crate::context::Context;
+use crate::handoff::Handoffs;
+use crate::host::Host;
+use crate::ids::{NodeId, Range};
+use crate::load::{Cargo, Load};
+use crate::peer::handoff::Purpose;
+use crate::placer;
+
+/// The most CPU time goes first. That leaves the node time for the work of moving the rest, and the
+/// targets still have room for it.
+pub(super) fn next(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choice> {
+    let idle = host.shards().filter(|shard| shard.is_idle() && cx.is_emptying());
+    let loads = idle.map(|it| (it.record(), host.load_in(it.record().range)));
+    let (shard, load) = loads.min_by_key(|(_, load)| Reverse(load.cpu))?;
+    let (range, capacity) = (shard.range, Load::capacity(&cx.config));
+    let (units, promised) = (range.parts(shares::move_unit(&cx.view)), handoffs.promised(cx));
+    if units.len() > 1 {
+        let is_light = load.cpu < HOT
+            && !load.is_large(capacity)
+            && host.count_in(range) < cx.config.tuning.placement.few_actors;
+        return if is_light {
+            fill(cx, shard, load, &promised)
+        } else {
+            Some(Choice::split(shard, units))
+        };
+    }
+    let mut heavy = host.census.loads.heavy().filter(|_| range.first != range.last);
+    match heavy.find(|(id, it)| range.contains(*id) && it.moves_alone(capacity)) {
+        Some((actor, _)) => Some(Choice::isolate(shard, actor)),
+        None => to_any(cx, range, load, &promised),
+    }
+}
+
+fn to_any(
+    cx: &mut Context,
+    range: Range,
+    load: Load,
+    promised: &[(NodeId, Range)],
+) -> Option<Choice> {
+    let takes = takes_from(&cx.me);
+    let (target, fullest) = placer::pick_for_load(cx, load, promised.iter().copied(), takes)?;
+    Some(Choice::Move { range, target, purpose: Purpose::Unload(fullest) })
+}
+
+/// A light shard costs little but its writes to the directory. So it is cut only until some node lacks that
+/// much, and goes to such a node. If all of those refuse for long, any other will do.
+fn fill(
+    cx: &mut Context,
+    shard: ShardRecord,
+    load: Load,
+    promised: &[(NodeId, Range)],
+) -> Option<Choice> {
+    let (range, takes) = (shard.range, takes_from(&cx.me));
+    let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
+    let room = |node: &Identity| unit - placer::surplus_with(&shares, node, promised).min(0.0);
+    let largest = shares::regular(&cx.view).filter(|it| takes(it)).map(room).fold(unit, f64::max);
+    if range.share() > largest {
+        let count = (range.share() / largest).ceil();
+        return Some(Choice::split(shard, range.parts(range.share() / count)));
+    }
+    let is_fit = |node: &Identity| {
+        takes(node)
+            && room(node) >= range.share()
+            && cx.peers.is_worth_a_wait(node.id, Cargo::Shard, cx.now.instant)
+            && cx.peers.report(node.id).is_none_or(|it| it.fullness_with(load) <= CROWDED)
+    };
+    let fit = Vec::from_iter(shares::regular(&cx.view).filter(|it| is_fit(it)).map(|it| it.id));
+    if fit.is_empty() || cx.peers.in_vain_for(Cargo::Shard) >= LONGEST_WAIT {
+        return to_any(cx, range, load, promised);
+    }
+    let is_listed = |node: &Identity| fit.binary_search(&node.id).is_ok();
+    let (target, fullest) = placer::pick_for_load(cx, load, promised.iter().copied(), is_listed)?;
+    let due = Shares::of(&cx.view).due(cx.view.member(target)?.identity());
+    let purpose = Purpose::Fill { fullest, most_share: due + SHARE_TOLERANCE * unit };
+    Some(Choice::Move { range, target, purpose })
+}
