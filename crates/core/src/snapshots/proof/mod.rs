@@ -71,8 +71,8 @@ pub(crate) struct Proof {
     looks: BTreeMap<NodeId, Vec<RequestId>>,
     /// The last challenge that it has heard of from a proven node.
     newest: Option<(NodeId, u32)>,
-    /// And the newest object that a neighbour has stored.
-    newest_object: Option<ObjectId>,
+    /// And the last object of each neighbour, the newest last. Those of a recovered node may be deleted.
+    last_objects: Vec<ObjectId>,
     /// If the last verdict was against this node, the names of those that don't share its store.
     apart_from: Option<String>,
     witness: Witness,
@@ -90,7 +90,7 @@ impl Proof {
             receipts: BTreeMap::new(),
             looks: BTreeMap::new(),
             newest: None,
-            newest_object: None,
+            last_objects: Vec::new(),
             apart_from: None,
             witness: Witness::default(),
         }
@@ -115,11 +115,11 @@ impl Proof {
     /// Takes in a peer's last object, and the one that it named `before`. One that it has only just written
     /// is the newest whatever its date, since clocks may have been ahead, and their objects are deleted too.
     pub(crate) fn hear_of(&mut self, object: Option<ObjectId>, before: Option<ObjectId>) {
-        if before.is_none() {
-            self.newest_object = self.newest_object.max(object);
-        } else if object != before {
-            self.newest_object = object;
-        }
+        let Some(object) = object.filter(|_| object != before) else { return };
+        self.last_objects.retain(|it| it.writer != object.writer);
+        let is_older = |it: &ObjectId| before.is_some() || *it < object;
+        let place = self.last_objects.iter().rposition(is_older).map_or(0, |at| at + 1);
+        self.last_objects.insert(place, object);
     }
 
     /// Has the next proof made soon.
@@ -162,7 +162,8 @@ impl Proof {
     fn name_last_writes(&self, cx: &mut Context, asker: NodeId, number: u32) {
         if cx.store.is_proven && cx.store.refuses_for(cx.now.instant) > STORE_AWAY_AFTER {
             let newest = self.newest.map(|(node, number)| challenge_key(node, number));
-            let keys = [cx.store.last_write.clone(), newest, self.newest_object.map(ObjectId::key)];
+            let object = self.last_objects.last().copied().map(ObjectId::key);
+            let keys = [cx.store.last_write.clone(), newest, object];
             let keys = keys.into_iter().flatten().collect();
             cx.send(asker, Traffic::Proof(ProofMessage::LastWrites(number, keys)));
         }
@@ -170,6 +171,7 @@ impl Proof {
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.witness.forget_the_dead(cx);
+        self.last_objects.retain(|it| !is_recovered(cx, it.writer));
         match self.step {
             Step::Asking => self.ask(cx),
             Step::Decided(until) if cx.is_past(until) => {
@@ -268,13 +270,17 @@ impl Proof {
     }
 }
 
+fn is_recovered(cx: &Context, node: NodeId) -> bool {
+    cx.view.is_dead(node) && cx.view.member(node).is_none()
+}
+
 /// What is left of this node's proofs but its `last` challenge, and of those of recovered nodes. A node that
 /// the view doesn't know may be new, and in the middle of its proof.
 fn leftovers(cx: &Context, listing: Option<ObjectReply>, last: u32) -> Vec<String> {
     let Some(ObjectReply::Listed(objects)) = listing else { return Vec::new() };
     let asker = |key: &str| key.strip_prefix(PREFIX)?.split('-').next()?.parse().ok();
-    let is_gone = |node| cx.view.is_dead(node) && cx.view.member(node).is_none();
-    let is_over = |key: &String| asker(key).is_some_and(|it| it == cx.me.id || is_gone(it));
+    let is_over =
+        |key: &String| asker(key).is_some_and(|it| it == cx.me.id || is_recovered(cx, it));
     let kept = challenge_key(cx.me.id, last);
     objects.into_iter().map(|(key, _)| key).filter(|key| is_over(key) && *key != kept).collect()
 }
