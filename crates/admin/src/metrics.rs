@@ -204,6 +204,7 @@ fn counters(node: &NodeStatus) -> Vec<Figure<u64>> {
         ("moves_aborted", "Moves that were undone", all.moves_aborted),
         ("moves_refused", "Moves refused for want of the directory", all.moves_refused),
         ("claims_in_doubt", "Claims whose outcome stayed unknown", all.claims_in_doubt),
+        ("relays_shunned", "Relays of the directory that were given up", all.relays_shunned),
         ("redirects", "Redirects received", all.redirects),
         ("lookups", "Questions to peers about a silent owner", all.lookups),
         ("logged_bytes", "Bytes appended to the node's own log", all.logged_bytes),

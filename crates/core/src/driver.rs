@@ -86,8 +86,13 @@ pub enum Action {
     ExpectLoss(Vec<NodeId>),
     /// Run a transaction on the directory.
     Directory(directory::TxnId, directory::Txn),
-    /// Read the whole directory afresh, and report it as a snapshot.
-    ReloadDirectory,
+    /// Report when the view has caught up with the directory as it is now.
+    RefreshDirectory(directory::Refresh),
+    /// Watch the directory, and report its changes at most once in this span; or stop watching. A node
+    /// begins with a watch that gathers nothing.
+    WatchDirectory(Option<Duration>),
+    /// A relay has sent this. Report it like a change from the watch, unless it is old or leaves a gap.
+    UpdateDirectory(directory::Update),
     /// Use the disk.
     Disk(disk::DiskRequest),
     /// Use the object store. Exactly one [`Event::Object`] will carry the same id.

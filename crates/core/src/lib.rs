@@ -37,6 +37,7 @@ mod placer;
 mod pool;
 mod range_map;
 mod recovery;
+mod relays;
 mod requests;
 mod snapshots;
 mod stored;

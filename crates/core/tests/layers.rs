@@ -13,7 +13,7 @@ const LAYERS: &[&[&str]] = &[
     &["peer", "jobs"],
     &["driver"],
     &["context"],
-    &["placer", "health", "liveness", "detours", "snapshots", "hold_points"],
+    &["placer", "health", "liveness", "detours", "relays", "snapshots", "hold_points"],
     &["log"],
     &["host", "gateway"],
     &["handoff", "doors"],

@@ -41,6 +41,11 @@ impl Lineage {
         self.ends.len()
     }
 
+    /// What stands for it in a [`Position`](decant_core::api::directory::Position).
+    pub(crate) fn id(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(self.encode().as_bytes())
+    }
+
     pub(crate) fn encode(&self) -> String {
         serde_json::to_string(self).expect("a lineage is plain data")
     }

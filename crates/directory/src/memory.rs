@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use decant_core::api::directory::Entry;
+use decant_core::api::directory::{Entry, Update};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     files,
     lineage::{Lineage, Mark},
-    store::{self, Change},
+    store,
 };
 
 /// Holds the [`Mark`]. It is small, and written within a second of every change.
@@ -111,11 +111,11 @@ impl Memory {
         self.view = Some(view);
     }
 
-    pub(crate) fn note_change(&mut self, change: &Change) {
-        self.caught_up(change.count);
+    pub(crate) fn note_update(&mut self, update: &Update) {
+        self.caught_up(update.upto.count);
         if let Some(view) = &mut self.view {
-            store::apply(&mut view.entries, &change.write);
-            view.count = change.count;
+            store::apply(&mut view.entries, &update.entries);
+            view.count = update.upto.count;
         }
     }
 

@@ -106,7 +106,9 @@ impl Cluster {
             Action::Directory(number, txn) => {
                 Event::Directory(DirectoryEvent::Outcome(number, self.transact(txn)))
             }
-            Action::ReloadDirectory => Event::Directory(self.directory.snapshot()),
+            Action::RefreshDirectory(it) => Event::Directory(DirectoryEvent::Refreshed(it)),
+            // Every node is told of each change at once.
+            Action::WatchDirectory(_) | Action::UpdateDirectory(_) => return None,
             Action::Disk(request) => Event::Disk(self.machines.get_mut(&id)?.disk.serve(request)?),
             Action::Object(number, request) => Event::Object(number, self.objects.serve(request)),
             Action::Work(job) => Event::Done(job.run(&mut StoppedClock(self.now))),
@@ -120,7 +122,7 @@ impl Cluster {
     fn transact(&mut self, txn: Txn) -> Outcome {
         let outcome = self.directory.transact(&txn);
         for machine in self.machines.values_mut().filter(|_| outcome == Outcome::Won) {
-            machine.inbox.push_back(Event::Directory(DirectoryEvent::Changed(txn.write.clone())));
+            machine.inbox.push_back(Event::Directory(self.directory.last_change(&txn.write)));
         }
         outcome
     }

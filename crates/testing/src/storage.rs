@@ -3,19 +3,24 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use decant_core::api::directory::{DirectoryEvent, Entry, Outcome, Txn};
+use decant_core::api::directory::{DirectoryEvent, Entry, Outcome, Position, Txn, Update};
 use decant_core::api::disk::{DiskEvent, DiskRequest, Inventory};
 use decant_core::api::objects::{ObjectError, ObjectReply, ObjectRequest};
 use decant_core::ids::{Index, SegmentId};
 
 /// What stands for etcd.
 #[derive(Default)]
-pub(crate) struct Directory(BTreeMap<String, String>);
+pub(crate) struct Directory(BTreeMap<String, String>, Position);
 
 impl Directory {
     /// All keys.
     pub(crate) fn snapshot(&self) -> DirectoryEvent {
-        DirectoryEvent::Snapshot(self.0.clone().into_iter().collect())
+        DirectoryEvent::Snapshot(self.1, self.0.clone().into_iter().collect())
+    }
+
+    /// What tells of the last transaction that won, whose writes these are.
+    pub(crate) fn last_change(&self, write: &[Entry]) -> DirectoryEvent {
+        DirectoryEvent::Changed(Update::merged(self.1.count - 1, self.1, write.to_vec()))
     }
 
     /// If it wins, every node must then be told of its writes.
@@ -30,6 +35,7 @@ impl Directory {
                 None => self.0.remove(&key),
             };
         }
+        self.1.count += 1;
         Outcome::Won
     }
 }

@@ -6,6 +6,7 @@
 mod check;
 pub mod garbage;
 pub mod handoff;
+pub mod relays;
 pub mod rewinds;
 pub mod sealing;
 pub mod sockets;

@@ -4,6 +4,7 @@
 
 use decant_model::garbage::{self, Garbage};
 use decant_model::handoff::{self, Handoff};
+use decant_model::relays::{self, Relays};
 use decant_model::rewinds::{self, Rewinds};
 use decant_model::sealing::{self, Sealing};
 use decant_model::sockets::{self, Sockets};
@@ -15,6 +16,7 @@ const TWO_MOVES: Handoff = Handoff { moves: 2, deaths: 1, turns: 1, ..ONE_MOVE }
 const RESHAPED: Handoff = Handoff { deaths: 1, turns: 1, reshapes: 2, ..ONE_MOVE };
 const TWO_REWINDS: Rewinds = Rewinds { asks: 2, deaths: 2, moves: 0, flaw: None };
 const REWIND_AND_MOVE: Rewinds = Rewinds { deaths: 1, moves: 1, ..TWO_REWINDS };
+const RELAYS: Relays = Relays { transactions: 3, faults: 2, flaw: None };
 const LOST: &str = "nothing acknowledged is lost";
 
 #[track_caller]
@@ -154,5 +156,25 @@ fn a_real_time_match_needs_each_of_its_rules() {
     ] {
         let size = if flaw == MoveUnsaved { REWIND_AND_MOVE } else { TWO_REWINDS };
         breaks(flaw, promise, check(Rewinds { flaw: Some(flaw), ..size }));
+    }
+}
+
+#[test]
+fn a_relay_that_dies_stalls_or_is_cut_off_costs_only_time() {
+    holds("relays", check(RELAYS));
+}
+
+#[test]
+fn the_relays_need_each_of_their_rules() {
+    use relays::Flaw::*;
+    const REAL: &str = "a view is a state that the directory had";
+    for (flaw, promise) in [
+        (SkipGaps, REAL),
+        (TakeOld, REAL),
+        (MergeOnlyTheLast, REAL),
+        (NoProbe, PROGRESS),
+        (NoLastResort, PROGRESS),
+    ] {
+        breaks(flaw, promise, check(Relays { flaw: Some(flaw), ..RELAYS }));
     }
 }

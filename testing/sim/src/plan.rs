@@ -97,6 +97,10 @@ impl Plan {
         if plan.zones > 0 && Rng::with_seed(seed ^ 0x7a6f_6e65).bool() {
             plan.faults.extend(Vec::from_iter(plan.faults.iter().filter_map(|it| it.of_a_zone())));
         }
+        let rng = &mut Rng::with_seed(seed ^ 0x7265_6c61);
+        if rng.u8(..3) == 0 {
+            plan.use_relays(pick(rng, &[1, 1, 2]), pick(rng, &[1, 2, 16]));
+        }
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds
             // two messages passes fewer than the players send, and no wait could be bounded.
@@ -163,6 +167,12 @@ impl Plan {
         }
         plan.add_slowness(&mut Rng::with_seed(seed ^ 0x736c_6f77));
         plan
+    }
+
+    /// Has even a small cluster spread the directory's changes through relays.
+    pub(crate) fn use_relays(&mut self, roots: usize, fan_out: usize) {
+        let tuning = &mut self.config.tuning.directory;
+        (tuning.all_watch_up_to, tuning.roots, tuning.fan_out) = (0, roots, fan_out);
     }
 
     /// Has each actor retain this much, and no allowance besides.

@@ -44,6 +44,7 @@ impl Totals {
         self.count("early sleeps", counters.early_sleeps);
         self.count("fetches", counters.fetches);
         self.count("compactions", counters.compactions);
+        self.count("relays shunned", counters.relays_shunned);
         self.count("backfills", counters.backfills);
         self.count("rewinds", counters.rewinds);
     }

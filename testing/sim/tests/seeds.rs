@@ -272,6 +272,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "plain clients closed by a rewind",
         "proofs on a copy of the store",
         "quarantines lifted",
+        "relays shunned",
         "releases undone",
         "restores",
         "retries by the operator",
@@ -281,6 +282,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "stalls of nodes that were safe to switch off",
         "trims without the directory",
         "undos",
+        "updates from relays",
     ];
     let missed = rare.iter().filter(|what| totals.covered.get(*what).is_none_or(|it| *it == 0));
     assert_eq!(missed.collect::<Vec<_>>(), Vec::<&&str>::new());

@@ -1,5 +1,8 @@
 //! The directory, as the protocol sees it: keys, values, transactions and a watch.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 /// `live/NAME` holds the id of the one run of that node that may write to the directory.
@@ -61,13 +64,59 @@ pub enum Outcome {
     Unknown,
 }
 
+/// A moment in the directory's history.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// Names the history. A directory that is recovered begins another, whose counts don't compare.
+    pub era: u64,
+    /// How many transactions it has applied.
+    pub count: u64,
+    /// Where the driver's watch would go on from.
+    pub revision: u64,
+}
+
+/// The writes of one or more whole transactions. It brings any view up to `upto` that has had at least
+/// `after` transactions, and no more than `upto`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update {
+    /// How many transactions came before its first.
+    pub after: u64,
+    /// Where its last has left the directory.
+    pub upto: Position,
+    /// The last value of each key that they wrote.
+    pub entries: Arc<[Entry]>,
+}
+
+impl Update {
+    /// The update that these writes add up to, in this order.
+    pub fn merged(after: u64, upto: Position, writes: impl IntoIterator<Item = Entry>) -> Self {
+        let mut last = BTreeMap::new();
+        last.extend(writes);
+        Self { after, upto, entries: last.into_iter().collect() }
+    }
+
+    /// It only says how far its sender has come.
+    pub(crate) fn empty(at: Position) -> Self {
+        Self::merged(at.count, at, [])
+    }
+}
+
+/// Numbers a node's requests for a view that is no older than the request.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Refresh(pub u64);
+
 /// What the directory reports.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DirectoryEvent {
     /// All keys, as of one moment. It replaces what was known, and is never older than that.
-    Snapshot(Vec<(String, String)>),
-    /// The writes of the next one or more whole transactions, in order.
-    Changed(Vec<Entry>),
+    Snapshot(Position, Vec<(String, String)>),
+    /// The next transactions, from the watch or from a relay.
+    Changed(Update),
+    /// The directory has applied this many transactions, which is more than were reported. A node that
+    /// doesn't watch is told so a few times a second.
+    Reached(u64),
+    /// All that the directory had applied at the time of this request, and of earlier ones, has been reported.
+    Refreshed(Refresh),
     /// The directory stopped or started answering. It starts out unreachable.
     Reachable(bool),
     /// A transaction ended.

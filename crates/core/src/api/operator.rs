@@ -440,6 +440,9 @@ pub struct Counters {
     pub lookups: u64,
     /// Transactions sent to the directory.
     pub directory_writes: u64,
+    /// Times that it gave up the node from which it had the directory's changes.
+    #[serde(default)]
+    pub relays_shunned: u64,
     /// Bytes appended to its own log, once for all replicas.
     #[serde(default)]
     pub logged_bytes: u64,

@@ -13,7 +13,7 @@ use super::door_record::DoorRecord;
 use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
 use crate::api::access::Ban;
 use crate::api::config::Identity;
-use crate::api::directory::{ABORT, BAN, Entry, LIVE, QUARANTINE, Txn};
+use crate::api::directory::{ABORT, BAN, Entry, LIVE, Position, QUARANTINE, Refresh, Txn};
 use crate::api::door::DoorId;
 use crate::api::operator::{Health, Standing};
 use crate::api::work::Quarantine;
@@ -81,6 +81,9 @@ pub(crate) struct Changes {
 #[derive(Debug, Default)]
 pub(crate) struct View {
     pub(crate) reachable: bool,
+    pub(crate) position: Position,
+    /// The last request for a fresh view that it has met.
+    pub(crate) refreshed: Refresh,
     /// How many snapshots, and how many updates of any kind, it has had.
     pub(crate) snapshots: u64,
     pub(crate) updates: u64,
@@ -198,6 +201,11 @@ impl View {
     /// Such a key as it is now, for a write that expects it to be unchanged.
     pub(crate) fn entry(&self, key: &str) -> Entry {
         (key.into(), self.values.get(key).cloned())
+    }
+
+    /// Whether it has all that the directory had when this was asked for.
+    pub(crate) fn is_refreshed(&self, request: Refresh) -> bool {
+        self.refreshed >= request
     }
 
     pub(crate) fn is_founded(&self) -> bool {

@@ -13,8 +13,21 @@ impl Node {
         let cx = &mut self.cx;
         let key = cx.view.address_key();
         let changes = match event {
-            DirectoryEvent::Snapshot(entries) => cx.facts_mut().view.load(entries),
-            DirectoryEvent::Changed(entries) => cx.facts_mut().view.apply(entries),
+            DirectoryEvent::Snapshot(position, entries) => {
+                cx.facts_mut().view.position = position;
+                self.relays.take_snapshot(cx);
+                cx.facts_mut().view.load(entries)
+            }
+            DirectoryEvent::Changed(update) => {
+                cx.facts_mut().view.position = update.upto;
+                self.relays.spread(cx, update.clone());
+                cx.facts_mut().view.apply(update.entries.iter().cloned())
+            }
+            DirectoryEvent::Reached(count) => return self.relays.note_reached(cx, count),
+            DirectoryEvent::Refreshed(request) => {
+                cx.facts_mut().view.refreshed = request;
+                Changes::default()
+            }
             DirectoryEvent::Reachable(reachable) => {
                 cx.facts_mut().view.reachable = reachable;
                 if reachable {
@@ -37,6 +50,7 @@ impl Node {
             // The first node to start again is alone, but can't commit until others have come.
             let others = others.count().max(cx.config.replicas / 2);
             cx.clock.follow_members(others, &changes.died);
+            self.relays.follow_members(&changes.died);
         }
         if changes.is_snapshot {
             cx.clock.witness(Collector::time_of_last_round(cx));

@@ -130,6 +130,7 @@ impl Node {
                     self.handle_traffic(sender, traffic);
                 }
             }
+            Traffic::Relay(message) => self.relays.handle(cx, from, message),
             Traffic::Borrow(message) => self.borrowing.handle(cx, from, message),
             Traffic::Proof(message) => self.proof.handle(cx, from, message),
             Traffic::Liveness(message) => {

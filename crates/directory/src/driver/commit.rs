@@ -101,7 +101,7 @@ async fn commit<S: Store>(store: &S, shared: &Shared, txn: Txn) -> Result<Outcom
     };
     let glimpse = Glimpse { count: committed.count, whole, entries };
     shared
-        .learn(&mark, |memory| memory.note_glimpse(glimpse))
+        .learn(&mark.lineage, |memory| memory.note_glimpse(glimpse))
         .then_some(outcome)
         .ok_or_else(unsound)
 }

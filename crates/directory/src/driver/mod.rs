@@ -1,6 +1,7 @@
 //! The tasks that turn a store into the protocol's events.
 
 mod commit;
+mod deliver;
 mod follow;
 mod probe;
 mod save;
@@ -13,14 +14,18 @@ use std::{
     time::Duration,
 };
 
-use decant_core::api::directory::{DirectoryEvent, Outcome, Txn, TxnId};
+use decant_core::api::directory::{DirectoryEvent, Outcome, Refresh, Txn, TxnId, Update};
 use tokio::{
     sync::{Notify, mpsc, oneshot, watch},
     task::JoinSet,
 };
 
 use crate::{
-    Backend, Error, Memory, Options, embedded::Embedded, etcd::Etcd, lineage::Mark, store::Store,
+    Backend, Error, Memory, Options,
+    embedded::Embedded,
+    etcd::Etcd,
+    lineage::{Lineage, Mark},
+    store::Store,
 };
 
 /// A node's handle on the directory. Any thread may use it. Dropping the last clone stops it.
@@ -60,7 +65,9 @@ impl Directory {
             lag: Mutex::default(),
             answering: watch::Sender::new(false),
             probe_now: Notify::new(),
-            reload: Notify::new(),
+            delivered: Mutex::default(),
+            gathering: watch::Sender::new(Some(Duration::ZERO)),
+            recovered: Notify::new(),
             outage: Notify::new(),
         });
         let mut tasks = JoinSet::new();
@@ -107,9 +114,23 @@ impl Directory {
         save::erase(&self.shared).await;
     }
 
-    /// Asks for a fresh snapshot, which follows as soon as the directory answers.
-    pub fn reload(&self) {
-        self.shared.reload.notify_one();
+    /// Has `Refreshed` follow all that the directory has applied by now. Each request must be higher than the last.
+    pub fn refresh(&self, request: Refresh) {
+        lock(&self.shared.delivered).asked = request;
+        self.shared.probe_now.notify_one();
+    }
+
+    /// Has the watch report changes at most once in this span. Without one there is no watch, and
+    /// changes come only by [`take_update`](Self::take_update).
+    pub fn watch(&self, gathering: Option<Duration>) {
+        self.shared.gathering.send_replace(gathering);
+    }
+
+    /// Reports what another node's directory has reported, if that is what comes next here.
+    pub fn take_update(&self, update: Update) {
+        if self.shared.trusted.borrow().is_some() {
+            self.shared.deliver_update(update);
+        }
     }
 
     /// Why the directory can't be used just now, as a sentence for an operator.
@@ -144,7 +165,11 @@ struct Shared {
     /// has.
     answering: watch::Sender<bool>,
     probe_now: Notify,
-    reload: Notify,
+    /// It is locked before `memory` and `on_event`, and until the event is out.
+    delivered: Mutex<deliver::Delivered>,
+    gathering: watch::Sender<Option<Duration>>,
+    /// The store has another lineage than the view.
+    recovered: Notify,
     outage: Notify,
 }
 
@@ -157,10 +182,10 @@ impl Shared {
         lock(&self.on_event)(event);
     }
 
-    /// Notes something learnt under `mark`, unless a recovery has ended that era meanwhile.
-    fn learn(&self, mark: &Mark, note: impl FnOnce(&mut Memory)) -> bool {
+    /// Notes something learnt under `lineage`, unless a recovery has ended that era meanwhile.
+    fn learn(&self, lineage: &Lineage, note: impl FnOnce(&mut Memory)) -> bool {
         let mut memory = self.memory();
-        if !memory.follows(&mark.lineage) {
+        if !memory.follows(lineage) {
             return false;
         }
         note(&mut memory);

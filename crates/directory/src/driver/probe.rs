@@ -79,12 +79,14 @@ impl Alarm {
 
 async fn probe<S: Store>(store: &S, shared: &Shared) -> Result<Option<Distrust>, Error> {
     loop {
+        let request = lock(&shared.delivered).asked;
         let mark = shared.memory().mark.clone();
         let head = store.head().await?;
         let deadline = WRITE_DEADLINE + store.slowness();
         match (judge(mark.as_ref(), &head), mark) {
             (Ok(Some(lineage)), _) => {
-                trust(shared, lineage, head.count);
+                trust(shared, lineage.clone(), head.count);
+                shared.compare_with_head(&Mark { lineage, count: head.count }, request);
                 return Ok(None);
             }
             (Ok(None), _) => {

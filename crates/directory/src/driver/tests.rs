@@ -95,8 +95,8 @@ async fn follow_five(fault: Fault) -> Vec<usize> {
     let mut keys = BTreeMap::new();
     let on_event = move |event| {
         match event {
-            DirectoryEvent::Snapshot(all) => keys = all.into_iter().collect(),
-            DirectoryEvent::Changed(some) => crate::store::apply(&mut keys, &some),
+            DirectoryEvent::Snapshot(_, all) => keys = all.into_iter().collect(),
+            DirectoryEvent::Changed(some) => crate::store::apply(&mut keys, &some.entries),
             _ => return,
         }
         let whole = keys == Faulty::at(keys.len() as u64).entries;

@@ -37,6 +37,7 @@ macro_rules! on_both_stores {
 on_both_stores![
     transactions_compare_by_value_and_by_absence,
     racing_swaps_have_one_winner_and_every_watch_sees_each_whole,
+    a_node_without_a_watch_takes_updates_in_order_and_can_watch_again,
     an_outage_is_reported_and_loses_nothing,
     a_restored_backup_lets_no_stale_claim_win,
     a_restarted_node_notices_a_lost_directory,

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use decant_core::api::directory::{DirectoryEvent, Entry, Outcome, Txn, TxnId};
+use decant_core::api::directory::{DirectoryEvent, Entry, Outcome, Refresh, Txn, TxnId, Update};
 use decant_directory::{Backend, Directory, Options};
 use tokio::{
     sync::mpsc,
@@ -23,6 +23,10 @@ pub(crate) struct Node {
     pub(crate) snapshots: usize,
     /// The keys after each event that changed them.
     pub(crate) history: Vec<BTreeMap<String, String>>,
+    /// What it could pass on as a relay, and the highest count that it was told it lacks.
+    pub(crate) updates: Vec<Update>,
+    pub(crate) reached: u64,
+    pub(crate) refreshed: Refresh,
     outcomes: HashMap<TxnId, Outcome>,
     submitted: u64,
     events: mpsc::UnboundedReceiver<DirectoryEvent>,
@@ -46,6 +50,9 @@ impl Node {
             reachable: false,
             snapshots: 0,
             history: Vec::new(),
+            updates: Vec::new(),
+            reached: 0,
+            refreshed: Refresh::default(),
             outcomes: HashMap::new(),
             submitted: 0,
             events,
@@ -116,13 +123,16 @@ impl Node {
 
     fn note(&mut self, event: DirectoryEvent) {
         match event {
-            DirectoryEvent::Snapshot(keys) => {
+            DirectoryEvent::Snapshot(_, keys) => {
                 self.snapshots += 1;
                 self.keys = keys.into_iter().collect();
                 self.history.push(self.keys.clone());
             }
-            DirectoryEvent::Changed(entries) => {
-                for (key, value) in entries {
+            DirectoryEvent::Reached(count) => self.reached = count,
+            DirectoryEvent::Refreshed(request) => self.refreshed = request,
+            DirectoryEvent::Changed(update) => {
+                self.updates.push(update.clone());
+                for (key, value) in update.entries.iter().cloned() {
                     match value {
                         Some(value) => self.keys.insert(key, value),
                         None => self.keys.remove(&key),

@@ -1,8 +1,8 @@
 //! What every store must do.
 
-use std::fs;
+use std::{fs, time::Duration};
 
-use decant_core::api::directory::Outcome;
+use decant_core::api::directory::{Outcome, Position, Refresh, Update};
 use decant_directory::{Error, recover};
 use tokio::task::JoinSet;
 
@@ -35,10 +35,39 @@ pub(crate) async fn transactions_compare_by_value_and_by_absence<F: Fixture>() {
     assert_eq!(node.settle(&expect, &write).await, Outcome::Lost(values));
 
     node.sees(is("w199", 199)).await;
-    let (before, snapshots) = (node.keys.clone(), node.snapshots);
-    node.directory.reload();
-    node.until("a snapshot comes", |node| node.snapshots > snapshots).await;
-    assert_eq!(node.keys, before);
+    assert_eq!(Node::join(store.backend(), None).await.keys, node.keys);
+}
+
+pub(crate) async fn a_node_without_a_watch_takes_updates_in_order_and_can_watch_again<
+    F: Fixture,
+>() {
+    let store = F::start().await;
+    let mut relay = Node::join(store.backend(), None).await;
+    let mut node = Node::join(store.backend(), None).await;
+    node.directory.watch(None);
+    node.directory.refresh(Refresh(1));
+    node.until("it is fresh", |node| node.refreshed == Refresh(1)).await;
+    for step in 1..=3 {
+        relay.swap(if step == 1 { absent("a") } else { is("a", step - 1) }, is("a", step)).await;
+        relay.sees(is("a", step)).await;
+    }
+    let [first, second, third] = <[Update; 3]>::try_from(relay.updates.clone()).unwrap();
+    node.directory.refresh(Refresh(2));
+    node.until("it hears that it is behind", |node| node.reached == third.upto.count).await;
+
+    let foreign = Update { upto: Position { era: 0, ..first.upto }, ..first.clone() };
+    let foreign = Update { entries: [is("a", 9)].into(), ..foreign };
+    for update in [foreign, second.clone(), first.clone(), second, first] {
+        node.directory.take_update(update);
+    }
+    node.sees(is("a", 2)).await;
+    assert_eq!((node.updates.len(), node.refreshed), (2, Refresh(1)));
+    assert_eq!(node.directory.value("a").as_deref(), Some("2"));
+
+    node.directory.watch(Some(Duration::ZERO));
+    node.until("it is fresh again", |node| node.refreshed == Refresh(2)).await;
+    assert_eq!((&node.keys, node.snapshots), (&relay.keys, 1));
+    node.assert_never_went_back("a");
 }
 
 pub(crate) async fn racing_swaps_have_one_winner_and_every_watch_sees_each_whole<F: Fixture>() {
@@ -55,9 +84,9 @@ pub(crate) async fn racing_swaps_have_one_winner_and_every_watch_sees_each_whole
                 if node.settle(&[before], &write).await == Outcome::Won {
                     wins.push(round);
                 }
-                if round % 30 == 0 {
-                    node.directory.reload();
-                }
+                // The watch ends, begins again, and then gathers changes.
+                let gathering = Duration::from_millis(round % 30);
+                node.directory.watch((round % 30 > 0).then_some(gathering));
             }
             node.sees(is("a", ROUNDS)).await;
             node.assert_never_went_back("a");
@@ -98,13 +127,14 @@ pub(crate) async fn a_restored_backup_lets_no_stale_claim_win<F: Fixture>() {
     while !node.directory.problem().is_some_and(|why| why.contains("went back")) {
         assert_eq!(node.attempt(&[is("shard", 1)], &[is("shard", 3)]).await, Outcome::Unknown);
     }
-    node.directory.reload();
+    node.directory.refresh(Refresh(1));
 
     let mut newcomer = Node::start(store.backend(), None);
     newcomer.complains("closed, because it went back").await;
     assert_eq!(newcomer.attempt(&[is("shard", 1)], &[is("shard", 3)]).await, Outcome::Unknown);
     assert_eq!(newcomer.snapshots, 0);
     node.complains("decant directory recover").await;
+    assert_eq!(node.refreshed, Refresh::default());
     node.assert_never_went_back("shard");
 }
 

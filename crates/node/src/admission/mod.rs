@@ -48,8 +48,8 @@ impl Gate {
     pub(crate) fn pass(&self, event: DirectoryEvent) {
         let is_call = |(key, _): &(String, _)| key.starts_with(members::ROLL_CALL);
         match &event {
-            DirectoryEvent::Changed(entries) if !entries.iter().any(is_call) => {}
-            DirectoryEvent::Outcome(..) => {}
+            DirectoryEvent::Changed(update) if !update.entries.iter().any(is_call) => {}
+            DirectoryEvent::Outcome(..) | DirectoryEvent::Reached(_) => {}
             _ => self.roll_call.notify_one(),
         }
         match &mut *self.held() {

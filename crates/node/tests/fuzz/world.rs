@@ -12,7 +12,7 @@ use decant_core::{
     api::{
         client::{ClientAction, ClientEvent, Grant},
         config::{Config, Identity},
-        directory::{DirectoryEvent, Outcome, Txn, TxnId},
+        directory::{DirectoryEvent, Outcome, Position, Txn, TxnId, Update},
         disk::{DiskEvent, DiskRequest, Inventory},
         objects::{ObjectError, ObjectReply, ObjectRequest},
         operator::{Command, Notice, Ticket},
@@ -76,7 +76,10 @@ impl World {
             let (game, empty) = (Arc::new(Counters), Inventory::default());
             let seed = seed * NODES + number;
             let node = Node::new(Config::default(), identity, game, empty, seed, world.now());
-            let first = [DirectoryEvent::Snapshot(Vec::new()), DirectoryEvent::Reachable(true)];
+            let first = [
+                DirectoryEvent::Snapshot(Position::default(), Vec::new()),
+                DirectoryEvent::Reachable(true),
+            ];
             let inbox = first.map(Event::Directory).into();
             world.machines.insert(NodeId(number), Machine { node, inbox, disk: BTreeMap::new() });
         }
@@ -172,9 +175,8 @@ impl World {
                 self.post(node, Event::LinkUp(id));
             }
             Action::Directory(number, txn) => self.transact(id, number, txn),
-            Action::ReloadDirectory => {
-                let all = self.directory.clone().into_iter().collect();
-                self.post(id, Event::Directory(DirectoryEvent::Snapshot(all)));
+            Action::RefreshDirectory(request) => {
+                self.post(id, Event::Directory(DirectoryEvent::Refreshed(request)));
             }
             Action::Work(job) => {
                 let done = job.run(&mut StoppedClock(self.now().instant));
@@ -202,8 +204,10 @@ impl World {
             return self.post(id, Event::Directory(DirectoryEvent::Outcome(number, lost)));
         }
         self.post(id, Event::Directory(DirectoryEvent::Outcome(number, Outcome::Won)));
+        // So few nodes have no relays, and only those read an update's position.
+        let update = Update::merged(0, Position::default(), write.clone());
         for machine in self.machines.values_mut() {
-            machine.inbox.push(Event::Directory(DirectoryEvent::Changed(write.clone())));
+            machine.inbox.push(Event::Directory(DirectoryEvent::Changed(update.clone())));
         }
         for (key, value) in write {
             match value {

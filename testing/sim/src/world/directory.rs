@@ -1,14 +1,17 @@
 //! The directory: always consistent, but often away, late or silent.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use decant_core::api::directory::{DirectoryEvent, Entry, Outcome, QUARANTINE, Txn, TxnId};
+use decant_core::api::directory::{
+    DirectoryEvent, Entry, Outcome, Position, QUARANTINE, Txn, TxnId, Update,
+};
 use decant_core::driver::Event;
 use decant_core::ids::NodeId;
 use rustc_hash::FxHashSet;
 
 use super::{Happening, Host, World};
-use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::agenda::{Micros, SECOND};
 use crate::check::{Verdict, ensure};
 
 const TIMEOUT: Micros = SECOND;
@@ -36,9 +39,19 @@ impl Directory {
         self.keys.clone().into_iter().filter(|(key, _)| key.starts_with(QUARANTINE))
     }
 
-    #[cfg(test)]
     pub(crate) fn count(&self) -> usize {
         self.changes.len()
+    }
+
+    pub(super) fn snapshot(&self) -> DirectoryEvent {
+        DirectoryEvent::Snapshot(position(self.count()), self.keys.clone().into_iter().collect())
+    }
+
+    /// The update that these changes make, and how many events a watch has for them.
+    pub(super) fn update(&self, changes: Range<usize>) -> (Update, usize) {
+        let writes = self.changes[changes.clone()].concat();
+        let events = writes.len();
+        (Update::merged(changes.start as u64, position(changes.end), writes), events)
     }
 
     /// Keeps only so many changes, as a recovery does that lacks the one node which knew of more.
@@ -69,21 +82,16 @@ impl Directory {
     }
 }
 
-/// One process's watch.
-#[derive(Default)]
-pub(crate) struct Watch {
-    /// How many changes it has had; `None` asks for a snapshot.
-    pub(super) cursor: Option<usize>,
-    reachable: bool,
-    due: bool,
+fn position(count: usize) -> Position {
+    Position { count: count as u64, ..Position::default() }
 }
 
 impl World {
-    fn directory_delay(&mut self) -> Micros {
+    pub(super) fn directory_delay(&mut self) -> Micros {
         self.rng.u64(1..=self.plan.directory_latency)
     }
 
-    fn reaches_directory(&self, host: Host) -> bool {
+    pub(super) fn reaches_directory(&self, host: Host) -> bool {
         let machine = &self.machines[host];
         // One that has been given up must start again, like any machine that the runbook asks for.
         let is_member =
@@ -182,56 +190,5 @@ impl World {
         {
             self.history().excuses.note_failure(node);
         }
-    }
-
-    /// Has the watch look for news soon.
-    pub(crate) fn stir_watch(&mut self, host: Host) {
-        let delay = 2 * self.directory_delay();
-        let Some(process) = &mut self.machines[host].process else { return };
-        if !std::mem::replace(&mut process.watch.due, true) {
-            self.agenda.after(delay, Happening::Watch(process.id));
-        }
-    }
-
-    pub(super) fn watch(&mut self, node: NodeId) {
-        let Some(host) = self.host_of(node) else { return };
-        let reachable = self.reaches_directory(host);
-        let lagging = self.machines[host].watch_lags_until > self.now();
-        let watch = &mut self.machines[host].process.as_mut().expect("it has a host").watch;
-        let mut news = Vec::new();
-        if reachable && !lagging {
-            let all = self.directory.changes.len();
-            // A watch that was cut may find its place compacted away.
-            let compacted = !watch.reachable && self.rng.bool();
-            match watch.cursor.replace(all).filter(|_| !compacted) {
-                Some(cursor) if cursor == all => {}
-                Some(cursor) => {
-                    let upto = if self.rng.bool() { all } else { self.rng.usize(cursor + 1..=all) };
-                    watch.cursor = Some(upto);
-                    self.totals.watch_events +=
-                        self.directory.changes[cursor..upto].iter().map(Vec::len).sum::<usize>()
-                            as u64;
-                    news.push(DirectoryEvent::Changed(
-                        self.directory.changes[cursor..upto].concat(),
-                    ));
-                }
-                None => {
-                    let keys = self.directory.keys.clone();
-                    news.push(DirectoryEvent::Snapshot(keys.into_iter().collect()));
-                }
-            }
-        }
-        // It takes a while to notice that the directory is gone.
-        if watch.reachable != reachable && !lagging && (reachable || self.rng.u8(..4) == 0) {
-            watch.reachable = reachable;
-            news.push(DirectoryEvent::Reachable(reachable));
-        }
-        watch.due = !reachable || lagging;
-        if watch.due {
-            self.agenda.after(100 * MILLISECOND, Happening::Watch(node));
-        } else if watch.cursor != Some(self.directory.changes.len()) {
-            self.stir_watch(host);
-        }
-        news.into_iter().for_each(|event| self.post(host, Event::Directory(event)));
     }
 }

@@ -180,8 +180,7 @@ impl World {
         // After a pause, the watch takes a moment to catch up.
         let seen = (machine.no_directory_until <= now).then(|| self.directory.count());
         if seen != machine.seen && now > machine.paused_until + SECOND / 2 {
-            let keys = seen.map(|_| self.directory.keys.clone().into_iter().collect());
-            let news = keys.map(DirectoryEvent::Snapshot).into_iter();
+            let news = seen.map(|_| self.directory.snapshot()).into_iter();
             events.extend(
                 news.chain([DirectoryEvent::Reachable(seen.is_some())]).map(Event::Directory),
             );

@@ -15,8 +15,8 @@ use decant_core::driver::{Action, Event, RestartReason};
 use decant_core::ids::{ActorId, BuildId, EffectId, NodeId};
 use decant_core::time::{Instant, Now, WallTime};
 
-use super::directory::Watch;
 use super::disk::Reads;
+use super::watch::Watch;
 use super::{Disk, Happening, Host, Slowness, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Record, Verdict, ensure};
@@ -338,10 +338,9 @@ impl World {
             Action::Link { node, .. } => self.link(id, node),
             Action::Unlink(node) => self.unlink(id, node),
             Action::Directory(txn_id, txn) => self.submit(id, txn_id, txn)?,
-            Action::ReloadDirectory => {
-                self.machines[host].process.as_mut().expect("it is running").watch.cursor = None;
-                self.stir_watch(host);
-            }
+            Action::RefreshDirectory(request) => self.refresh_view(host, request),
+            Action::WatchDirectory(gathering) => self.set_watch(host, gathering),
+            Action::UpdateDirectory(update) => self.take_update(host, update)?,
             Action::Disk(request) => {
                 let is_trim = matches!(request, DiskRequest::Trim { .. });
                 self.totals.count("trims without the directory", u64::from(is_trim));

@@ -11,6 +11,7 @@ mod machine;
 mod network;
 mod objects;
 mod slowness;
+mod watch;
 mod workers;
 
 use std::collections::BTreeSet;

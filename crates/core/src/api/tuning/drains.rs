@@ -41,8 +41,6 @@ pub(crate) const MOST_VANISHED: u64 = 10;
 /// Other nodes' logs often leave this node a moment after its own actors and connections. A delay
 /// up to this long is not reported.
 pub(crate) const WRITERS_LAG: Duration = secs(1);
-/// A node that is told to drain again and again, and can't, reads the whole directory no more often
-/// than this.
-pub(crate) const RELOAD_GAP: Duration = secs(1);
+
 /// How many commit intervals a lull lasts longer.
 pub(crate) const LULL_COMMITS: u32 = 10;

@@ -56,6 +56,7 @@ areas! {
     recovery: Recovery,
     snapshots: Snapshots,
     turns: Turns,
+    directory: Directory,
 }
 
 const _: () = Tuning::DEFAULT.check();

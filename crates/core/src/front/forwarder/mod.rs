@@ -166,8 +166,9 @@ impl Forwarder {
     fn handle_directory(&mut self, event: DirectoryEvent) {
         let view = &mut self.nodes.view;
         let changes = match event {
-            DirectoryEvent::Snapshot(entries) => view.load(entries),
-            DirectoryEvent::Changed(entries) => view.apply(entries),
+            DirectoryEvent::Snapshot(_, entries) => view.load(entries),
+            DirectoryEvent::Changed(update) => view.apply(update.entries.iter().cloned()),
+            DirectoryEvent::Reached(_) | DirectoryEvent::Refreshed(_) => return,
             DirectoryEvent::Reachable(reachable) => return view.reachable = reachable,
             DirectoryEvent::Outcome(id, outcome) => return self.take_outcome(id, &outcome),
         };
