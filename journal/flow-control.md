@@ -66,4 +66,4 @@ These are single runs of a test build, on a machine that was overloaded by other
 
 - A gateway still holds each delivery whole, so many slow downloads can hold up other large ones. Pieces from the actor would end that for the libraries only.
 - An owner grants gateways and writers no credit. It drops the mail that its pool has no room for, and calls the sender back. That bound doesn't grow with the number of nodes.
-- Accounts that confirm nothing shrink what the other actors of their node retain.
+- Accounts that confirm nothing shrink what the other actors of their node retain. *[A quota for each player](quota.md) has ended that.*

@@ -142,6 +142,8 @@ impl Plan {
         };
         if plan.config.retention_bytes < 1 << 20 {
             plan.retain_only(plan.config.retention_bytes);
+        } else if seed % 8 == 3 {
+            plan.allow_a_player(0);
         }
         plan.early = !plan.is_gentle() && rng.u8(..8) == 0;
         plan.config = with_object_store(plan.config, &mut Rng::with_seed(seed ^ 0x7374_6f72));
@@ -179,6 +181,11 @@ impl Plan {
     pub(crate) fn retain_only(&mut self, bytes: usize) {
         self.config.retention_bytes = bytes;
         self.config.tuning.credit.session_allowance_bytes = 0;
+    }
+
+    /// Has a player's messages wait once this much is retained for it.
+    pub(crate) fn allow_a_player(&mut self, bytes: usize) {
+        self.config.tuning.credit.quota_bytes = bytes;
     }
 
     fn add_faults_of_state(&mut self, rng: &mut Rng) {

@@ -45,11 +45,7 @@ pub(super) fn payer_of(
     is_outflow_short: bool,
 ) -> Option<SubjectId> {
     match input {
-        Input::Send { session, .. } => {
-            let session = sessions.get(*session).filter(|it| !it.client.backend)?;
-            let subject = SubjectId::of(&session.client.subject);
-            Some(if session.rights.has_expired_token { subject.past_expiry() } else { subject })
-        }
+        Input::Send { session, .. } => sessions.get(*session)?.player(),
         Input::Letter(letter) if is_outflow_short => Some(SubjectId::of(letter.from.as_str())),
         _ => None,
     }

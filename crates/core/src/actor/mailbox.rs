@@ -321,8 +321,7 @@ impl Actor {
         report: &mut Report,
     ) {
         if mail.received().is_some_and(|received| self.runtime.sessions.hear(id, received)) {
-            let out = &mut report.outputs;
-            self.runtime.sessions.with(id, |it, feed| it.tell(feed, News::Reattach, out));
+            self.runtime.sessions.go_on_after_confirmation(id, setup, report);
         }
         let (tuning, queue) = (&setup.tuning, &mut self.mailbox.from_clients);
         let sessions = &mut self.runtime.sessions;

@@ -1,129 +1,326 @@
-//! How much an actor retains of the deliveries that its clients haven't confirmed.
+//! What an actor retains of the deliveries that its clients haven't confirmed.
 //!
-//! A broadcast counts once, however many sessions lack it. When there is too much, the sessions that are
-//! furthest behind are closed as too slow. Nothing else closes a channel with that code.
+//! A client causes its *answers*, so those are bounded by making its asks wait, and close no reader. Others
+//! cause its *pushes*, so nobody waits for those: beyond `retention_bytes` the sessions that are furthest
+//! behind are closed as too slow. A broadcast counts once, however many sessions lack it.
 //!
-//! Answers don't count towards `retention_bytes`, since their asks wait while a client is behind. Nor does
-//! what may have been confirmed before a move. The room that the actor's node has for it is another limit.
-//! Answers that fill it make all asks wait, and close only a client that has stopped confirming them.
+//! The actor reports both to its node, which bounds the sums for each player and for all. It does that
+//! with [`Hold`]s, and with orders to [`Shed`].
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use decant_wire::{Code, Failure};
+use rustc_hash::FxHashSet;
 
+use super::feed::Feed;
 use super::run::Run;
+use super::session::Session;
 use super::sessions::Sessions;
 use super::turn::Input;
-use super::{Actor, Setup};
-use crate::api::tuning::actors::{BYTES_BETWEEN_LOOKS, DEFERRED_ASK_BYTES, TIME_TO_CONFIRM_MS};
+use super::{Actor, Report, Setup};
+use crate::api::access::SubjectId;
+use crate::api::config::Config;
+use crate::api::tuning::actors::{BYTES_BETWEEN_LOOKS, DEFERRED_ASK_BYTES};
 use crate::ids::SessionId;
+use crate::mail::News;
 
-/// What the sessions retained when they were last measured, which takes a look at each of them.
-#[derive(Debug, Default)]
-pub(super) struct Retained {
-    bytes: usize,
-    /// The answers among that.
-    pub(super) answer_bytes: usize,
-    /// About how much has been added and freed since.
-    pub(super) turnover: usize,
+/// A reason for which a node has messages wait.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Hold {
+    /// Answers fill the node's pool, so all asks wait.
+    AllAsks,
+    /// This player has its quota of answers.
+    AsksOf(SubjectId),
+    /// This player has more than that with its pushes, so it may send nothing on a channel that is behind.
+    ChannelsOf(SubjectId),
 }
 
-/// What shares are counted for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Limit {
-    Memory,
-    Room,
-    Retention,
+/// An order to close the sessions that are furthest behind with their pushes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Shed {
+    DownTo(usize),
+    AllOf(SubjectId),
+}
+
+/// What a node tells all its actors.
+#[derive(Default, Clone)]
+pub(crate) struct Limits {
+    /// The most pushes that one actor retains.
+    push_bytes: usize,
+    /// What is retained for one player before its messages wait.
+    quota_bytes: usize,
+    pub(crate) holds: FxHashSet<Hold>,
+    /// How many bytes of answers they have ever come to retain. Hundreds of visits can be out at once, and
+    /// none knows of the holds that the others' answers will cause. So they stop when this is a quota ahead
+    /// of what the node has counted.
+    answered: Arc<AtomicUsize>,
+}
+
+impl Limits {
+    pub(crate) fn new(config: &Config) -> Self {
+        let (push_bytes, quota_bytes) = (config.most_pushes_bytes(), config.quota_bytes());
+        Self { push_bytes, quota_bytes, ..Self::default() }
+    }
+
+    pub(crate) fn answered(&self) -> usize {
+        self.answered.load(Relaxed)
+    }
+}
+
+/// Bytes beyond the sessions' allowances. An ask that is yet to be answered counts among the answers.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Weights {
+    pub(crate) answers: usize,
+    pub(crate) pushes: usize,
+}
+
+#[derive(Debug, Default, Clone)]
+pub(crate) struct Retained {
+    pub(crate) all: Weights,
+    /// In ascending order. This leaves out what may have been confirmed before a move.
+    pub(crate) players: Vec<(SubjectId, Weights)>,
+}
+
+/// When the sessions are to be measured again, which takes a look at each of them.
+#[derive(Debug, Default)]
+pub(super) struct Meter {
+    /// The answers that the last look found.
+    answers: usize,
+    /// About how much has been added and freed since.
+    pub(super) turnover: usize,
+    /// Whether a hold may end with the next.
+    is_awaited: bool,
 }
 
 /// What is retained for one session.
+#[derive(Clone, Copy)]
 struct Share {
     session: SessionId,
-    unread: usize,
-    /// What is retained for it alone, beyond its allowance, and how much of the feed it needs.
+    player: Option<SubjectId>,
+    answers: usize,
+    /// Its own pushes, and how much of the feed it needs.
     own: usize,
     in_feed: usize,
+    /// How much of all that may have been confirmed before a move.
+    doubted: usize,
+    is_stalled: bool,
+}
+
+impl Share {
+    fn without_doubts(&self) -> Self {
+        let own = self.own.saturating_sub(self.doubted.saturating_sub(self.in_feed));
+        let [answers, in_feed] =
+            [self.answers, self.in_feed].map(|it| it.saturating_sub(self.doubted));
+        Self { answers, own, in_feed, ..*self }
+    }
+}
+
+/// A sum of shares.
+#[derive(Default, Clone, Copy)]
+struct Sum {
+    answers: usize,
+    own: usize,
+    feed: usize,
+}
+
+impl Sum {
+    fn with(mut self, share: &Share, allowance: usize) -> Self {
+        self.answers += share.answers.saturating_sub(allowance);
+        if share.own + share.in_feed > allowance {
+            self.own += share.own.saturating_sub(allowance);
+            self.feed = self.feed.max(share.in_feed);
+        }
+        self
+    }
+
+    fn bytes(self) -> Weights {
+        Weights { answers: self.answers, pushes: self.own + self.feed }
+    }
 }
 
 impl Actor {
-    /// What it retains beyond its sessions' allowances.
-    pub(crate) fn retained_bytes(&self) -> usize {
-        self.runtime.sessions.retained.bytes
-    }
-
-    /// Ends the sessions that are too slow, before anything else runs.
-    pub(super) fn shed_slow_clients(&mut self, run: &Run) {
+    /// Measures what is retained. The sessions that are too slow end before anything else runs.
+    pub(super) fn shed_slow_clients(&mut self, run: &mut Run, order: Option<Shed>) {
         // Those that an earlier look has found go first, or each would be queued again for each other.
         if self.mailbox.sheds() {
             return;
         }
-        let leaves = self.runtime.sessions.too_slow(run.runner.setup, run.room_to_retain);
-        leaves.into_iter().rev().for_each(|leave| self.mailbox.from_within.push_front(leave));
+        let (setup, sessions) = (run.runner.setup, &mut self.runtime.sessions);
+        sessions.trim_feed();
+        let mut shares = sessions.shares(setup);
+        for (session, reason) in take_too_slow(setup, &mut shares, order) {
+            let why = Failure::new(Code::TooSlow, reason);
+            self.mailbox.from_within.push_front(Input::Leave { session, why });
+        }
+        let retained = add_up(setup, shares);
+        let growth = retained.all.answers.saturating_sub(sessions.meter.answers);
+        if growth > 0 {
+            setup.retention.answered.fetch_add(growth, Relaxed);
+            run.report.answered += growth;
+        }
+        sessions.meter = Meter { answers: retained.all.answers, ..Meter::default() };
+        run.report.retained = Some(retained);
     }
 }
 
 impl Sessions {
     pub(super) fn is_due_a_look(&self) -> bool {
-        self.retained.turnover > BYTES_BETWEEN_LOOKS + 4 * self.all.len()
+        self.meter.turnover > BYTES_BETWEEN_LOOKS + 4 * self.all.len() || self.meter.is_awaited
     }
 
-    /// Measures what is retained, and returns the leaves that bring it within the actor's limit and the node's `room`.
-    fn too_slow(&mut self, setup: &Setup, room: usize) -> Vec<Input> {
-        self.trim_feed();
-        let all = self.shares(setup, Limit::Memory);
-        let feed = all.iter().map(|it| it.in_feed).max().unwrap_or(0);
-        let bytes = feed + all.iter().map(|it| it.own).sum::<usize>();
-        let allowance = setup.tuning.credit.session_allowance_bytes;
-        let answers =
-            self.all.values_mut().map(|it| it.unread.answer_bytes().saturating_sub(allowance));
-        self.retained = Retained { bytes, answer_bytes: answers.sum(), turnover: 0 };
-        if bytes <= setup.retention_bytes.min(room) {
-            return Vec::new();
-        }
-        let mut leaves =
-            furthest_behind(self.shares(setup, Limit::Retention), setup.retention_bytes);
-        if leaves.is_empty() {
-            // A node that has no room at all can't wait for anybody.
-            leaves = furthest_behind(
-                if room == 0 { all } else { self.shares(setup, Limit::Room) },
-                room,
-            );
-        }
-        leaves
+    /// The session of this input, if it is a message that has to wait.
+    pub(super) fn holds_back(&mut self, input: &Input, run: &mut Run) -> Option<SessionId> {
+        let Input::Send { session: id, ask, .. } = *input else { return None };
+        let session = self.all.get_mut(&id)?;
+        must_wait(session, ask, &self.feed, (run.runner.setup, run.report)).then(|| {
+            (session.queued, session.held_back_ask) = (0, Some(ask));
+            id
+        })
     }
 
-    /// The shares of the sessions whose holders have had the time to attach.
-    fn shares(&mut self, setup: &Setup, limit: Limit) -> Vec<Share> {
+    /// A player whose asks are held may have nothing more to confirm, so that is measured at once.
+    pub(super) fn go_on_after_confirmation(
+        &mut self,
+        id: SessionId,
+        setup: &Setup,
+        report: &mut Report,
+    ) {
+        let holds = &setup.retention.holds;
+        let is_held = |player| holds.contains(&Hold::AsksOf(player));
+        if !holds.is_empty() && self.meter.answers > 0 {
+            self.meter.is_awaited |= self.all[&id].player().is_some_and(is_held);
+        }
+        if self.all[&id].held_back_ask.is_some() {
+            self.call_back(Some(id), setup, report);
+        }
+    }
+
+    /// Has the gateways send again what needn't wait any more, of one session or of all.
+    pub(super) fn call_back(
+        &mut self,
+        only: Option<SessionId>,
+        setup: &Setup,
+        report: &mut Report,
+    ) {
+        let sessions = match only {
+            Some(id) => self.all.range_mut(id..=id),
+            None => self.all.range_mut(..),
+        };
+        for (_, session) in sessions {
+            if let Some(ask) = session.held_back_ask
+                && !must_wait(session, ask, &self.feed, (setup, report))
+            {
+                session.held_back_ask = None;
+                session.tell(&self.feed, News::Reattach, &mut report.outputs);
+            }
+        }
+    }
+
+    /// The shares of the sessions that are beyond their allowance, and whose holders have had the time to attach.
+    fn shares(&mut self, setup: &Setup) -> Vec<Share> {
         let known = self.all.iter_mut().filter(|(_, it)| !it.awaits_holder());
         let allowance = setup.tuning.credit.session_allowance_bytes;
-        let shares = known.map(|(&session, it)| {
-            let mut own = it.unread.own_bytes() + it.deferred as usize * DEFERRED_ASK_BYTES;
-            let mut in_feed = self.feed.bytes_from(it.unread.needs(&self.feed));
-            if limit == Limit::Room && it.stalled_ms <= TIME_TO_CONFIRM_MS {
-                own -= it.unread.answer_bytes();
-            } else if limit == Limit::Retention {
-                own = own.saturating_sub(
-                    it.unread.answer_bytes() + it.doubted_bytes.saturating_sub(in_feed),
-                );
-                in_feed = in_feed.saturating_sub(it.doubted_bytes);
-            }
-            Share { session, unread: own + in_feed, own: own.saturating_sub(allowance), in_feed }
+        let shares = known.filter_map(|(&session, it)| {
+            let answered = it.unread.answer_bytes();
+            let answers = answered + it.deferred as usize * DEFERRED_ASK_BYTES;
+            let own = it.unread.own_bytes() - answered;
+            let in_feed = self.feed.bytes_from(it.unread.needs(&self.feed));
+            (answers.max(own + in_feed) > allowance).then(|| {
+                let (player, doubted, is_stalled) =
+                    (it.player(), it.doubted_bytes, it.is_stalled());
+                Share { session, player, answers, own, in_feed, doubted, is_stalled }
+            })
         });
-        shares.filter(|it| it.unread > allowance).collect()
+        shares.collect()
     }
 }
 
-/// The leaves of those for whom `limit` has no room, once all who are less far behind have theirs.
-fn furthest_behind(mut shares: Vec<Share>, limit: usize) -> Vec<Input> {
-    shares.sort_unstable_by_key(|it| (it.unread, it.session));
-    let (mut own, mut feed) = (0, 0);
-    shares.retain(|it| {
-        (own, feed) = (own + it.own, it.in_feed.max(feed));
-        own + feed > limit
-    });
-    let reason =
-        format!("its actor retains {limit} bytes of unread deliveries, and it fell further behind");
-    let leave = |it: &Share| Input::Leave {
-        session: it.session,
-        why: Failure::new(Code::TooSlow, &*reason),
+/// Whether a session's next message has to wait, for its client or for a hold, which the report then names.
+fn must_wait(
+    session: &mut Session,
+    is_ask: bool,
+    feed: &Feed,
+    (setup, report): (&Setup, &mut Report),
+) -> bool {
+    let Limits { holds, quota_bytes, .. } = &setup.retention;
+    let allowance = setup.tuning.credit.session_allowance_bytes;
+    // A hold would come only after this visit.
+    let has_whole_quota =
+        session.unread.own_bytes() > allowance + quota_bytes && !session.client.backend;
+    if has_whole_quota || (is_ask && session.must_read_first()) {
+        return true;
+    } else if holds.is_empty() {
+        return false;
+    }
+    let player = session.player();
+    let is_behind = session.unread.bytes(feed) > allowance;
+    let own = [
+        is_ask.then_some(Hold::AllAsks),
+        player.filter(|_| is_ask).map(Hold::AsksOf),
+        player.filter(|_| is_behind).map(Hold::ChannelsOf),
+    ];
+    let hold = own.into_iter().flatten().find(|it| holds.contains(it));
+    report.held_by.extend(hold);
+    hold.is_some()
+}
+
+/// Takes out the shares of the sessions that are to be closed, and says why each is.
+fn take_too_slow(
+    setup: &Setup,
+    shares: &mut Vec<Share>,
+    order: Option<Shed>,
+) -> Vec<(SessionId, String)> {
+    let allowance = setup.tuning.credit.session_allowance_bytes;
+    let mut closed = Vec::new();
+    let mut close = |shares: &mut Vec<Share>, reason: &dyn Fn() -> String, pick: Pick| {
+        closed.extend(shares.extract_if(.., |it| pick(it)).map(|it| (it.session, reason())));
     };
-    shares.iter().rev().map(leave).collect()
+    if setup.retention.holds.contains(&Hold::AllAsks) {
+        let reason = || "its node retains no more answers, and it has left its own unread".into();
+        close(shares, &reason, &mut |it| it.is_stalled);
+    }
+    if let Some(Shed::AllOf(player)) = order {
+        let reason = || "its node retains no more of this subject's unread deliveries".into();
+        close(shares, &reason, &mut |it| {
+            let it = it.without_doubts();
+            it.player == Some(player) && it.own + it.in_feed > allowance
+        });
+    }
+    let ordered = if let Some(Shed::DownTo(bytes)) = order { bytes } else { usize::MAX };
+    // The node's memory is taken even by what may have been confirmed.
+    for (limit, counts_doubted) in [(setup.retention.push_bytes, false), (ordered, true)] {
+        let counted = |it: &Share| if counts_doubted { *it } else { it.without_doubts() };
+        let add = |sum: Sum, it: &Share| sum.with(&counted(it), allowance);
+        if shares.iter().fold(Sum::default(), add).bytes().pushes <= limit {
+            continue;
+        }
+        let pushes = |it: &Share| counted(it).own + counted(it).in_feed;
+        shares.sort_unstable_by_key(|it| (pushes(it), it.session));
+        let reason = || {
+            format!(
+                "its actor retains {limit} bytes of unread deliveries, and it fell further behind"
+            )
+        };
+        let mut sum = Sum::default();
+        close(shares, &reason, &mut |it| {
+            sum = add(sum, it);
+            sum.bytes().pushes > limit
+        });
+    }
+    closed
+}
+
+type Pick<'a> = &'a mut dyn FnMut(&Share) -> bool;
+
+fn add_up(setup: &Setup, mut shares: Vec<Share>) -> Retained {
+    let allowance = setup.tuning.credit.session_allowance_bytes;
+    let all = shares.iter().fold(Sum::default(), |sum, it| sum.with(it, allowance)).bytes();
+    shares.sort_unstable_by_key(|it| it.player);
+    let players = shares.chunk_by(|a, b| a.player == b.player).filter_map(|own| {
+        let add = |sum: Sum, it: &Share| sum.with(&it.without_doubts(), allowance);
+        let bytes = own.iter().fold(Sum::default(), add).bytes();
+        Some((own[0].player?, bytes)).filter(|_| bytes != Weights::default())
+    });
+    Retained { all, players: players.collect() }
 }

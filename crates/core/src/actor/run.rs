@@ -42,7 +42,7 @@ pub(super) struct Run<'a, 'b> {
     pub(super) room_for_letters: usize,
     pub(super) room_to_linger: usize,
     pub(super) is_outflow_short: bool,
-    pub(super) room_to_retain: usize,
+    pub(super) may_answer_upto: usize,
     pub(super) slowed: Arc<Vec<SubjectId>>,
     pub(super) crowding: Arc<FxHashSet<SubjectId>>,
     pub(super) overspent: Arc<FxHashSet<SubjectId>>,
@@ -114,11 +114,12 @@ impl Actor {
             && !self.state.is_only_in_image()
             && !self.has_lost_unsaved_turns()
             && !self.must_become_careful(run)
+            && run.runner.setup.retention.answered() <= run.may_answer_upto
             && let Some(input) = self.next_input(run, &Group::default())
         {
             self.run_group(run, input, slice_end);
             if self.runtime.sessions.is_due_a_look() {
-                self.shed_slow_clients(run);
+                self.shed_slow_clients(run, None);
             }
             if run.lap() >= slice_end || run.report.deliveries >= DELIVERIES_PER_VISIT {
                 return;
@@ -147,7 +148,7 @@ impl Actor {
             state.stop(Halt::TooManyParked);
             return None;
         }
-        if let Some(session) = runtime.sessions.holds_back(&input, run.room_to_retain) {
+        if let Some(session) = runtime.sessions.holds_back(&input, run) {
             // They wait at their gateway, since here they could hold the node's pool of mail for ever.
             mailbox.drop_messages_of(session);
             return None;

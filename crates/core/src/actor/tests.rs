@@ -146,7 +146,7 @@ impl Node {
             key: AddressKey(1),
             shows_panics: false,
             tuning: Config::default().tuning,
-            retention_bytes: Default::default(),
+            retention: Default::default(),
             sessions_per_player: Default::default(),
             parked_letter_bytes: Default::default(),
             parked_letter_timeout: Default::default(),

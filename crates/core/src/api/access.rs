@@ -105,6 +105,8 @@ pub enum Refused {
     Messages,
     /// The subject is sent too much.
     DeliveredBytes,
+    /// The node's actors retain too much for the subject, or of answers for all.
+    KeptBytes,
     /// A client didn't read, or didn't finish a large message, while the node had no room for more.
     Stalled,
     /// The subject has created too many actors.
@@ -117,7 +119,7 @@ pub enum Refused {
 
 impl Refused {
     /// Every reason, with its label.
-    pub const LABELS: [(Self, &str); 21] = [
+    pub const LABELS: [(Self, &str); 22] = [
         (Self::NodeFull, "node_full"),
         (Self::Overloaded, "overloaded"),
         (Self::Evicted, "evicted"),
@@ -135,6 +137,7 @@ impl Refused {
         (Self::Bytes, "bytes"),
         (Self::Messages, "messages"),
         (Self::DeliveredBytes, "delivered_bytes"),
+        (Self::KeptBytes, "kept_bytes"),
         (Self::Stalled, "stalled"),
         (Self::NewActors, "new_actors"),
         (Self::KeysUnavailable, "keys_unavailable"),
@@ -217,7 +220,7 @@ pub struct ConnectionInfo {
 }
 
 /// A hash that stands for a token's subject in tables.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SubjectId(u64);
 
 impl SubjectId {

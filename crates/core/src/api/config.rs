@@ -10,6 +10,7 @@ use super::door::DoorPool;
 use super::front::Layout;
 use super::tuning::Tuning;
 use super::tuning::credit::{MEMORY_FOR_FULL_POOLS, MEMORY_PARTS_FOR_RETENTION};
+use super::tuning::limits::MAX_RUNTIME_BYTES;
 use crate::ids::{AddressKey, BuildId, DiskId, NodeId};
 
 /// What the other nodes know about this one.
@@ -247,9 +248,19 @@ impl Config {
         (full as u128 * u128::from(memory)).div_ceil(MEMORY_FOR_FULL_POOLS.into()) as usize
     }
 
-    /// What all of the node's actors may retain of unconfirmed deliveries.
-    pub(crate) fn retention_pool_bytes(&self) -> usize {
+    /// What all of the node's actors may retain of unconfirmed pushes, and again of answers.
+    pub fn retention_pool_bytes(&self) -> usize {
         (self.memory_bytes / MEMORY_PARTS_FOR_RETENTION) as usize
+    }
+
+    /// What one of them may retain of pushes.
+    pub fn most_pushes_bytes(&self) -> usize {
+        self.retention_bytes.min(self.retention_pool_bytes() / 2).min(MAX_RUNTIME_BYTES)
+    }
+
+    /// What they retain for one player before its messages wait.
+    pub fn quota_bytes(&self) -> usize {
+        self.pool_bytes(self.tuning.credit.quota_bytes)
     }
 
     /// The size to which a log may still grow on a disk that is short of room.

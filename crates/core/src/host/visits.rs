@@ -9,7 +9,9 @@ use super::scheduler::{Class, Running};
 use super::shard::Gate;
 use super::writes::Then;
 use crate::actor::{Chores, Report, Visit};
+use crate::api::access::Refused;
 use crate::api::errors::Halt;
+use crate::api::operator::Notice;
 use crate::api::tuning::turns::{SLICE, START_WITHIN};
 use crate::api::warning::Warning;
 use crate::api::work::{Caller, JobId, Lane};
@@ -78,7 +80,7 @@ impl Host {
         let shard = self.shards.get(id).filter(|_| runs_turns);
         let room_for_letters = self.actors.room_for_letters(cx);
         let room_to_linger = self.actors.room_to_linger(cx);
-        let room_to_retain = self.actors.room_to_retain(cx, id);
+        let may_answer_upto = self.actors.retention.may_answer_upto(&cx.config, &self.setup);
         let slot = self.actors.enter(id, State::Visited);
         let mut visit = Visit {
             setup: self.setup.clone(),
@@ -100,7 +102,7 @@ impl Host {
             slowed: self.rates.slowed.clone(),
             crowding: self.rates.crowding.clone(),
             overspent: self.rates.overspent.clone(),
-            room_to_retain,
+            may_answer_upto,
             is_outflow_short: self.outflow.is_short(cx),
             lease: shard.map(|shard| (shard.record().generation, deadline)),
             slice: if lane == Lane::Quick { SLICE } else { slot.usage.long_slice() },
@@ -151,6 +153,11 @@ impl Host {
         }
         cx.meter.mail += u64::from(report.turns);
         self.rates.charge(cx, &report);
+        let holds = self.actors.count_retained(&cx.config, &self.shards, (id, &mut report));
+        if holds.iter().any(|it| !self.setup.retention.holds.contains(it)) {
+            cx.notice(Notice::Refused(Refused::KeptBytes));
+            self.change_setup(|setup| setup.retention.holds.extend(holds));
+        }
         cx.meter.turn_cpu += report.cpu_time;
         cx.counters.turns += u64::from(report.turns);
         let slot = self.actors.get_mut(id).expect("it is visited");

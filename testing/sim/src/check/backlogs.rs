@@ -1,4 +1,4 @@
-//! A client is closed as too slow only for deliveries that it hasn't confirmed.
+//! A client is closed as too slow only for pushes that it hasn't confirmed, or for answers that fill a node.
 //!
 //! The judge can't see what gateways report. But each message confirms all that its client had heard,
 //! which gives the most that can have been unconfirmed at any turn.
@@ -11,7 +11,7 @@ use decant_core::ids::SessionId;
 use decant_wire::Message;
 
 use super::{ChannelLog, Heard, History, Input, Record, TurnId, Verdict, ensure};
-use crate::game::Stamp;
+use crate::game::{Deed, Stamp};
 
 /// No delivery of the game weighs more than this beyond its body, with its name and its bookkeeping.
 const OVERHEAD_BYTES: usize = 128;
@@ -33,26 +33,33 @@ struct Backlog {
 
 pub(crate) fn check_backlogs(history: &History, all: &[ChannelLog], config: &Config) -> Verdict {
     let seen = history.seen();
+    // A client isn't told of the failures that are dropped with its session.
+    let failures = |it: &ChannelLog| it.sent.iter().filter(|deed| deed.fails()).count();
+    let fetched = |it: &ChannelLog| -> usize {
+        it.sent.iter().map(|deed| if let Deed::Fetch(bytes) = deed { *bytes } else { 0 }).sum()
+    };
+    let (pool, most) = (config.retention_pool_bytes(), config.most_pushes_bytes());
     for channel in all.iter().filter(|it| it.was_too_slow) {
         let Some(turns) = seen.get(&channel.actor) else { continue };
-        let Some((own, of_actor)) = peaks(turns, all, channel) else { continue };
-        // A client isn't told of the failures that are dropped with its session.
-        let failures = |it: &ChannelLog| it.sent.iter().filter(|deed| deed.fails()).count();
-        let of_all = all.iter().filter(|it| it.actor == channel.actor).map(failures).sum::<usize>();
-        // What a node has room for depends on all its actors. Only a story gives it so little.
-        let is_founded = of_actor + of_all * FAILURE_BYTES > config.retention_bytes
-            || config.memory_bytes < 64 << 20;
+        let (Some((own, of_actor)), _) = peaks(turns, all, channel) else { continue };
+        let failed = all.iter().filter(|it| it.actor == channel.actor).map(failures).sum::<usize>();
+        // One node may have had all actors, and one player all their sessions.
+        let of_all = || seen.values().map(|it| peaks(it, all, channel).1).sum::<usize>();
+        let is_founded = of_actor + failed * FAILURE_BYTES > most
+            || of_all() > pool.min(most + config.quota_bytes())
+            || (fetched(channel) > 0 && all.iter().map(fetched).sum::<usize>() > pool);
         ensure!(is_founded, Undisturbed, "{channel} was too slow, with {own} bytes unconfirmed");
     }
     Ok(())
 }
 
-/// The peaks of the channel's session, if its messages or its client say which that is.
+/// The peaks of the channel's session, if its messages or its client say which that is, and that of the actor.
 fn peaks(
     turns: &[(TurnId, &Record)],
     all: &[ChannelLog],
     channel: &ChannelLog,
-) -> Option<(usize, usize)> {
+) -> (Option<(usize, usize)>, usize) {
+    let mut peak = 0;
     let (mut backlogs, mut own) = (BTreeMap::<SessionId, Backlog>::new(), channel.session);
     for &(id, turn) in turns {
         match turn.input {
@@ -65,7 +72,7 @@ fn peaks(
                 *backlog = Backlog { peaks: backlog.peaks, ..Backlog::default() };
             }
             Input::Client { session, stamp: Stamp::Client(number), .. } => {
-                let sender = all.iter().rfind(|it| it.base < number)?;
+                let Some(sender) = all.iter().rfind(|it| it.base < number) else { continue };
                 own = if sender.base == channel.base { Some(session) } else { own };
                 let heard = sender.heard_before[(number - sender.base - 1) as usize];
                 backlogs.entry(session).or_default().confirm(sender.heard[..heard].last());
@@ -74,11 +81,12 @@ fn peaks(
         }
         backlogs.iter_mut().for_each(|(session, it)| it.add(*session, id, turn));
         let total = backlogs.values().map(|it| it.bytes).sum();
+        peak = peak.max(total);
         for it in backlogs.values_mut().filter(|it| it.is_open) {
             it.peaks = (it.peaks.0.max(it.bytes), it.peaks.1.max(total));
         }
     }
-    Some(backlogs.get(&own?)?.peaks)
+    (own.and_then(|it| backlogs.get(&it)).map(|it| it.peaks), peak)
 }
 
 impl Backlog {
@@ -92,13 +100,13 @@ impl Backlog {
             {
                 KEYED_OVERHEAD_BYTES + message.body.len()
             }
-            // It may be for any session.
-            Output::Answer { body, .. } => OVERHEAD_BYTES + body.len(),
+
             _ => 0,
         });
+        // An answer weighs nothing here, but confirms what came before it.
         let asks = matches!(turn.input, Input::Client { session, ask: true, .. } if session == me);
-        let bytes = delivered.sum::<usize>() + usize::from(asks) * OVERHEAD_BYTES;
-        if self.is_open && bytes > 0 {
+        let bytes = delivered.sum::<usize>();
+        if self.is_open && (asks || bytes > 0) {
             self.turns.push_back((id, bytes));
             self.bytes += bytes;
         }

@@ -419,6 +419,66 @@ fn confirmations_are_read_though_a_client_has_more_messages_than_its_window_hold
     fill_an_actor_for_a_paused_listener(1, 100);
 }
 
+#[test]
+fn a_client_is_not_closed_for_confirmations_that_its_node_leaves_unread() {
+    let adjust = |plan: &mut Plan| {
+        plan.retain_only(32 << 10);
+        no_room_for_input(plan);
+    };
+    tell_with(adjust, |world| {
+        let (speaker, listener) = paused_listener(world, 1)?;
+        (0..20).try_for_each(|_| world.ask(speaker, burst_of(50)))?;
+        world.run_for(2 * SECOND)?;
+        require_all_lines(world, listener)
+    });
+}
+
+#[test]
+fn a_client_is_not_closed_for_what_its_node_is_slow_to_deliver() {
+    tell_with(
+        |plan| plan.allow_a_player(16 << 10),
+        |world| {
+            let (speaker, listener) = speaker_and_listener(world)?;
+            world.delay_packets(0, 1, SECOND);
+            (0..10).try_for_each(|_| broadcast(world, speaker, 100))?;
+            world.run_for(2 * SECOND)?;
+            require_all_lines(world, listener)
+        },
+    );
+}
+
+fn require_all_lines(world: &World, listener: Seat) -> Verdict {
+    let log = world.log_of(listener);
+    ensure!(log.closed.is_none(), Undisturbed, "{log} was closed as {:?}", log.closed);
+    ensure!(log.heard.len() == 1001, NothingLost, "{log} has {} lines", log.heard.len());
+    Ok(())
+}
+
+#[test]
+fn a_player_has_time_to_read_more_answers_of_several_actors_than_are_kept_for_it() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.retention_bytes = 8 << 10;
+        plan.allow_a_player(0);
+    };
+    tell_with(adjust, |world| {
+        let (player, mut seats) = (world.add_player(false), Vec::new());
+        for actor in [ROOM, ROOM + 100, ROOM + 200] {
+            world.place(actor, 0)?;
+            seats.push(world.try_to_sit(player, actor)?);
+            world.ask(seats[seats.len() - 1], Deed::Nothing)?;
+        }
+        world.trickle(player);
+        world.stop_reading(player, true);
+        for seat in seats.iter().cycle().take(60) {
+            (0..10).try_for_each(|_| world.send_from(*seat, Deed::Nothing))?;
+            world.run_for(SECOND / 100)?;
+        }
+        world.run_for(SECOND)?;
+        world.stop_reading(player, false);
+        world.until("the answers", |world| seats.iter().all(|seat| world.is_answered(*seat)))
+    });
+}
+
 /// Its confirmations come behind the asks that its rate keeps waiting.
 fn ask_for_much_at_once(reads: bool) {
     let adjust = |plan: &mut Plan| {
@@ -500,12 +560,18 @@ fn known_issue_what_a_players_timers_broadcast_is_logged_no_faster_than_its_rate
 /// Its new node delivers it all again, and a library confirms no repeat.
 #[test]
 fn a_client_that_is_idle_after_a_slow_handover_is_not_closed_for_what_it_has_confirmed() {
-    read_during_a_slow_handover(150, 15 * SECOND);
+    read_during_a_slow_handover(|plan| plan.retain_only(16 << 10), 150, 15 * SECOND);
 }
 
-fn read_during_a_slow_handover(pushes: usize, then_idle_for: Micros) {
+/// Until its new node has resumed the channel, a library confirms nothing over its old connection.
+#[test]
+fn a_client_whose_handover_is_slow_is_not_closed_for_what_it_has_read_meanwhile() {
+    read_during_a_slow_handover(|plan| plan.allow_a_player(0), 300, SECOND);
+}
+
+fn read_during_a_slow_handover(limit: fn(&mut Plan), pushes: usize, then_idle_for: Micros) {
     let adjust = |plan: &mut Plan| {
-        plan.retain_only(16 << 10);
+        limit(plan);
         plan.config.failure_timeout = Duration::from_secs(10);
     };
     tell_with(adjust, |world| {

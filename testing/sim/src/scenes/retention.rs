@@ -153,7 +153,7 @@ fn a_client_is_not_closed_for_what_its_node_is_slow_to_deliver_and_no_actor_wait
 
 /// The node's pool has 1 MiB, and each room alone is within its half of that.
 #[test]
-fn the_more_actors_of_a_node_retain_much_the_less_each_may() {
+fn actors_retain_no_more_pushes_together_than_their_node_has_room_for() {
     tell_with(
         |plan| plan.config.memory_bytes = 8 << 20,
         |world| {
@@ -173,7 +173,7 @@ fn the_more_actors_of_a_node_retain_much_the_less_each_may() {
             world.run_for(2 * SECOND)?;
             let is_closed = |seat: Seat| world.closing_code(seat) == Some(Code::TooSlow);
             let closed = rooms.iter().filter(|(_, listener)| is_closed(*listener)).count();
-            ensure!(closed == 4, Undisturbed, "{closed} of 8 listeners were closed");
+            ensure!(closed == 3, Undisturbed, "{closed} of 8 listeners were closed");
             rooms.iter().try_for_each(|(speaker, _)| world.ask(*speaker, Deed::Fetch(50_000)))
         },
     );
@@ -249,10 +249,132 @@ fn asks_that_wait_for_players_who_do_not_read_hold_up_no_other_actors_mail() {
     });
 }
 
+/// Its pool for answers has 4 MiB.
+fn little_memory(plan: &mut Plan) {
+    plan.config.memory_bytes = 32 << 20;
+    plan.config.checkpoint_interval = Duration::from_secs(4);
+}
+
+/// Seats a player at so many actors of the node 0, from the `first` hundred on.
+fn sit_at_many(world: &mut World, first: u32, count: u32) -> Result<Vec<Seat>, Violation> {
+    let player = world.add_player(false);
+    let actors = (first..first + count).map(|number| ROOM + 100 * number);
+    actors.map(|it| world.place(it, 0).and_then(|()| subscribe(world, player, it))).collect()
+}
+
+fn asks_run(world: &World) -> usize {
+    world.history().count_turns(|it| matches!(it.input, Input::Client { .. }))
+}
+
+#[test]
+fn readers_who_ask_for_many_times_their_nodes_pool_at_once_all_get_it() {
+    tell_with(little_memory, |world| {
+        let seats = (0..24).map(|it| sit_at_many(world, it, 1)).collect::<Result<Vec<_>, _>>()?;
+        let (seats, before) = (seats.concat(), asks_run(world));
+        for seat in &seats {
+            world.trickle(seat.player);
+            world.stop_reading(seat.player, true);
+            world.send_from(*seat, Deed::Fetch(1_000_000))?;
+        }
+        world.run_for(SECOND)?;
+        let ran = asks_run(world) - before;
+        ensure!((5..=6).contains(&ran), Progress, "{ran} answers of 1 MB are retained");
+        seats.iter().for_each(|seat| world.stop_reading(seat.player, false));
+        until_answered(world, &seats)
+    });
+}
+
+/// All its asks come in one pass, so none of their visits knows of another's answer.
+#[test]
+fn an_account_that_confirms_nothing_has_only_its_quota_retained_and_holds_up_no_other() {
+    tell_with(
+        |plan| plan.config.checkpoint_interval = Duration::from_secs(4),
+        |world| {
+            let (seats, honest) = (sit_at_many(world, 0, 40)?, world.sit(ROOM)?);
+            let (player, before) = (seats[0].player, asks_run(world));
+            world.trickle(player);
+            world.stop_reading(player, true);
+            seats.iter().for_each(|it| world.say(player, it.channel, Deed::Fetch(1_000_000), true));
+            world.drive(player)?;
+            world.run_for(5 * SECOND)?;
+            let (ran, began) = (asks_run(world) - before, world.now());
+            ensure!((9..=17).contains(&ran), Progress, "{ran} answers of 1 MB are retained");
+            world.ask(honest, Deed::Fetch(1_000_000))?;
+            ensure!(world.now() - began < SECOND / 10, Undisturbed, "another's ask has waited");
+            world.stop_reading(player, false);
+            until_answered(world, &seats)
+        },
+    );
+}
+
+#[test]
+fn a_reader_whose_messages_have_it_pushed_more_than_its_actor_retains_is_not_closed() {
+    tell_with(little_memory, |world| {
+        let seat = world.sit(ROOM)?;
+        world.trickle(seat.player);
+        world.stop_reading(seat.player, true);
+        for _ in 0..30 {
+            world.send_from(seat, Deed::Shout(100_000))?;
+            world.run_for(SECOND / 100)?;
+        }
+        world.stop_reading(seat.player, false);
+        world.until("the answers", |world| world.is_answered(seat))?;
+        ensure!(world.closing_code(seat).is_none(), Undisturbed, "it was closed");
+        Ok(())
+    });
+}
+
+/// An actor may retain 2 MiB, and all 4 MiB. The honest listener is further behind than the other is in any room.
+#[test]
+fn an_account_that_listens_in_many_rooms_and_confirms_nothing_costs_no_other_its_retention() {
+    tell_with(little_memory, |world| {
+        let (honest, seats) = (sit_at_many(world, 0, 1)?[0], sit_at_many(world, 1, 12)?);
+        for (number, listener) in (0..).zip([honest].iter().chain(&seats)) {
+            let speaker = world.sit_at(0, ROOM + 100 * number)?;
+            world.trickle(listener.player);
+            world.stop_reading(listener.player, true);
+            world.ask(speaker, broadcasts(if number == 0 { 60 } else { 20 }, 20_000))?;
+            world.run_for(SECOND / 10)?;
+            world.ask(speaker, Deed::Nothing)?;
+        }
+        [honest, seats[0]].iter().for_each(|it| world.stop_reading(it.player, false));
+        world.run_for(2 * SECOND)?;
+        let open = seats.iter().filter(|it| world.closing_code(**it).is_none()).count();
+        ensure!(open == 5, Progress, "400 KB are retained in each of {open} rooms");
+        ensure!(world.closing_code(honest).is_none(), Undisturbed, "the other was closed");
+        Ok(())
+    });
+}
+
+#[test]
+fn accounts_whose_unread_answers_fill_a_node_are_closed_in_the_end_and_no_other() {
+    let adjust = |plan: &mut Plan| {
+        little_memory(plan);
+        // Or their gateways would end the connections, and they would read on new ones.
+        plan.config.tuning.credit.output_pool_bytes = 1 << 30;
+    };
+    tell_with(adjust, |world| {
+        let (reader, mut seats) = (sit_at_many(world, 0, 1)?[0], Vec::new());
+        for number in 0..5 {
+            let seat = sit_at_many(world, number, 1)?[0];
+            world.trickle(seat.player);
+            world.stop_reading(seat.player, true);
+            world.send_from(seat, Deed::Fetch(900_000))?;
+            seats.push(seat);
+        }
+        world.run_for(SECOND)?;
+        world.send_from(reader, Deed::Fetch(900_000))?;
+        world.run_for(50 * SECOND)?;
+        ensure!(!world.is_answered(reader), Progress, "they had no time to read");
+        until_answered(world, &[reader])?;
+        seats.iter().for_each(|seat| world.stop_reading(seat.player, false));
+        Ok(())
+    });
+}
+
 /// The node's pool has 1 MiB, and the last room alone would have half of it.
 #[test]
-#[should_panic(expected = "was closed")]
-fn known_issue_accounts_that_confirm_nothing_leave_other_actors_their_retention() {
+fn accounts_that_confirm_nothing_leave_other_actors_their_retention() {
     tell_with(
         |plan| plan.config.memory_bytes = 8 << 20,
         |world| {
@@ -270,6 +392,7 @@ fn known_issue_accounts_that_confirm_nothing_leave_other_actors_their_retention(
             world.stop_reading(honest.player, false);
             world.run_for(2 * SECOND)?;
             ensure!(world.closing_code(honest).is_none(), Undisturbed, "it was closed");
+            (0..world.players.len()).for_each(|player| world.stop_reading(player, false));
             Ok(())
         },
     );

@@ -32,5 +32,5 @@ pub(crate) const TIME_TO_NAME_HOLDERS: Duration = secs(1);
 /// A member that says that its answer to an announcement is in the mail is waited for this much longer. It is
 /// asked again within half of that.
 pub(crate) const TIME_FOR_LATE_MAIL: Duration = super::mail::LONGEST_RESEND.saturating_mul(2);
-/// A client may confirm nothing for this long, before its answers count against its node's room.
+/// While all asks of a node wait, a client that is this far behind the least rate in reading its answers is closed.
 pub(crate) const TIME_TO_CONFIRM_MS: u64 = 30_000;

@@ -26,6 +26,8 @@ variable! {
     /// What an actor retains for each session outside all limits. It covers what a library has read and
     /// isn't yet due to confirm.
     session_allowance_bytes: usize = 16 << 10;
+    /// What a node's actors retain for one player before its messages wait.
+    quota_bytes: usize = 8 << 20;
     /// What an actor sends again for any attach. It covers what a client misses in a move.
     free_resend_bytes: u32 = 16 << 10;
     /// What it sends again for an attach that a connection has paid for.
@@ -88,8 +90,8 @@ pub(crate) const RECEIVERS_TO_FILL_PARKING: usize = 4;
 /// A node with less memory than this has smaller pools for what waits, in proportion. One with more has no
 /// larger ones, since longer queues would only make moves slow.
 pub(crate) const MEMORY_FOR_FULL_POOLS: u64 = 1 << 30;
-/// One part in this many of a node's memory is the pool for the deliveries that its actors retain. Those take
-/// over twice their weight, since they are in an image too.
+/// One part in this many of a node's memory is the pool for the pushes that its actors retain, and another for
+/// their answers. Those take over twice their weight, since they are in an image too.
 pub(crate) const MEMORY_PARTS_FOR_RETENTION: u64 = 8;
 /// One node's actors take as many of a player's messages, bytes and sessions as this many gateways allow.
 pub(crate) const GATEWAYS_PER_PLAYER: u64 = 2;

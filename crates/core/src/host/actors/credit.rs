@@ -1,5 +1,5 @@
 //! What all of a node's actors may hold together, of mail that waits for their turns, of letters
-//! that they have written, of unconfirmed deliveries, and of work that lingers: parked inputs, and players' timers and effects.
+//! that they have written, and of work that lingers: parked inputs, and players' timers and effects.
 //!
 //! Each is a [`Pool`]. A message or a letter that finds no room is dropped here, waits at its sender,
 //! and is called back. A letter that has been written can't be dropped, so its handler is told
@@ -16,7 +16,7 @@ use crate::actor::{Backlog, WaitingLine};
 use crate::api::tuning::credit::{
     Credit as Tuning, LETTER_BACKLOGS_PER_NODE, LINGERING_BYTES, LINGERING_POOL_BYTES,
 };
-use crate::api::tuning::limits::MAX_RUNTIME_BYTES;
+
 use crate::context::Context;
 use crate::host::shard::Shards;
 use crate::ids::{ActorId, StreamId};
@@ -29,7 +29,7 @@ pub(super) struct Credit {
     mail: Pool,
     letters: Pool,
     lingering: Pool,
-    retention: Pool,
+
     /// The actors that have turned senders away, which each tick looks at.
     listed: VecDeque<ActorId>,
 }
@@ -52,7 +52,6 @@ struct Drawn {
     mail: usize,
     letters: usize,
     lingering: usize,
-    retention: usize,
 }
 
 #[derive(Clone)]
@@ -111,7 +110,7 @@ impl Credit {
         self.mail.draw(&mut account.drawn.mail, 0);
         self.letters.draw(&mut account.drawn.letters, 0);
         self.lingering.draw(&mut account.drawn.lingering, 0);
-        self.retention.draw(&mut account.drawn.retention, 0);
+
         *account = Account::default();
     }
 
@@ -128,7 +127,6 @@ impl Credit {
         self.letters.draw(&mut account.drawn.letters, beyond);
         let lingering = actor.lingering_bytes().saturating_sub(tuning.allowance_bytes);
         self.lingering.draw(&mut account.drawn.lingering, lingering);
-        self.retention.draw(&mut account.drawn.retention, actor.retained_bytes());
     }
 
     /// Calls back those for whom the actor has room now. Returns its outputs for that.
@@ -215,15 +213,6 @@ impl Actors {
             .letters
             .free(cx.config.pool_bytes(most.saturating_mul(LETTER_BACKLOGS_PER_NODE)));
         (cx.config.tuning.credit.allowance_bytes + free).max(1).min(most)
-    }
-
-    /// How much an actor may retain for its clients: as much as that leaves free for the others. It is
-    /// 0 only once answers have filled the pool twice over.
-    pub(in crate::host) fn room_to_retain(&self, cx: &Context, id: ActorId) -> usize {
-        let drawn = self.get(id).map_or(0, |slot| slot.account.drawn.retention);
-        let free = self.credit.retention.free(cx.config.retention_pool_bytes() + drawn);
-        let least = self.credit.retention.may_be_overdrawn(cx.config.retention_pool_bytes());
-        (free / 2).clamp(least.into(), MAX_RUNTIME_BYTES)
     }
 
     /// How much lingering work an actor may have.

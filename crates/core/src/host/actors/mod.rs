@@ -2,6 +2,7 @@
 
 mod agenda;
 mod credit;
+mod retention;
 mod slot;
 mod state;
 mod stopped;
@@ -39,6 +40,7 @@ pub(super) struct Actors {
     tombstones: BTreeSet<ActorId>,
     pub(super) agenda: Agenda,
     credit: Credit,
+    pub(super) retention: retention::Ledger,
 }
 
 impl Actors {
@@ -96,6 +98,7 @@ impl Actors {
         self.tombstones.remove(&id);
         self.agenda.note(id, &mut slot.alarm, None);
         self.credit.close(&mut slot.account);
+        self.retention.forget(id);
         slot
     }
 
@@ -216,6 +219,10 @@ impl Actors {
                 self.stopped.insert(id, stopped);
             }
         }
+        if actor.halt().is_some() {
+            // It takes no confirmations, so its players would wait for ever.
+            self.retention.forget(id);
+        }
         let state = actor.halt().map_or(State::Idle, |_| State::Blocked(Obstacle::Halted));
         let slot = self.enter(id, state);
         slot.address.get_or_insert_with(|| actor.address().clone());
@@ -229,6 +236,7 @@ impl Actors {
     pub(super) fn lose(&mut self, cx: &mut Context, id: ActorId, why: DataError) {
         let address = self.enter(id, State::Blocked(Obstacle::Lost)).address.clone();
         self.credit.close(&mut self.by_id.get_mut(&id).expect("it is awake").account);
+        self.retention.forget(id);
         let stopped = Stopped { address, why: why.into() };
         if self.stopped(id).is_none() {
             cx.warn(stopped.warning(id));
