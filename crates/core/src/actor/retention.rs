@@ -22,6 +22,7 @@ use super::{Actor, Report, Setup};
 use crate::api::access::SubjectId;
 use crate::api::config::Config;
 use crate::api::tuning::actors::{BYTES_BETWEEN_LOOKS, DEFERRED_ASK_BYTES};
+
 use crate::ids::SessionId;
 use crate::mail::News;
 
@@ -48,8 +49,8 @@ pub(crate) enum Shed {
 pub(crate) struct Limits {
     /// The most pushes that one actor retains.
     push_bytes: usize,
-    /// What is retained for one player before its messages wait.
-    quota_bytes: usize,
+    /// What is retained for one session of a player alone before its messages wait. So those never close it.
+    own_bytes: usize,
     pub(crate) holds: FxHashSet<Hold>,
     /// How many bytes of answers they have ever come to retain. Hundreds of visits can be out at once, and
     /// none knows of the holds that the others' answers will cause. So they stop when this is a quota ahead
@@ -59,8 +60,10 @@ pub(crate) struct Limits {
 
 impl Limits {
     pub(crate) fn new(config: &Config) -> Self {
-        let (push_bytes, quota_bytes) = (config.most_pushes_bytes(), config.quota_bytes());
-        Self { push_bytes, quota_bytes, ..Self::default() }
+        let push_bytes = config.most_pushes_bytes();
+        let own_bytes =
+            config.quota_bytes().min(push_bytes / 2).max(config.tuning.credit.unconfirmed_bytes);
+        Self { push_bytes, own_bytes, ..Self::default() }
     }
 
     pub(crate) fn answered(&self) -> usize {
@@ -243,11 +246,11 @@ fn must_wait(
     feed: &Feed,
     (setup, report): (&Setup, &mut Report),
 ) -> bool {
-    let Limits { holds, quota_bytes, .. } = &setup.retention;
+    let Limits { holds, own_bytes, .. } = &setup.retention;
     let allowance = setup.tuning.credit.session_allowance_bytes;
     // A hold would come only after this visit.
     let has_whole_quota =
-        session.unread.own_bytes() > allowance + quota_bytes && !session.client.backend;
+        session.unread.own_bytes() > allowance + own_bytes && !session.client.backend;
     if has_whole_quota || (is_ask && session.must_read_first()) {
         return true;
     } else if holds.is_empty() {

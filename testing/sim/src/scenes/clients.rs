@@ -21,7 +21,7 @@ const ROOM: u32 = 3;
 pub(super) fn little_credit(plan: &mut Plan) {
     let credit = &mut plan.config.tuning.credit;
     (credit.allowance_bytes, credit.unwritten_bytes.0, credit.free_resend_bytes) = (0, 1, 0);
-    credit.input_window_bytes.0 = 1 << 20;
+    (credit.input_window_bytes.0, credit.unconfirmed_bytes) = (1 << 20, 1 << 20);
 }
 
 #[test]
@@ -486,6 +486,8 @@ fn ask_for_much_at_once(reads: bool) {
         plan.retain_only(96 << 10);
         plan.config.access.player.messages_per_second = 50;
         plan.config.tuning.credit.input_window_bytes.0 = 1 << 20;
+        // Its messages don't wait for it to read.
+        plan.config.tuning.credit.unconfirmed_bytes = 1 << 20;
     };
     tell_with(adjust, |world| {
         let seat = world.sit(ROOM)?;

@@ -517,6 +517,7 @@ fn a_client_that_is_closed_as_too_slow_first_hears_of_the_rewind() {
     let adjust = |it: &mut Plan| {
         plan(it);
         it.retain_only(2 << 10);
+        it.config.tuning.credit.unconfirmed_bytes = 1 << 20;
         little_credit(it);
     };
     tell_with(adjust, |world| {

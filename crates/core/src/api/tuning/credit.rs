@@ -28,6 +28,8 @@ variable! {
     session_allowance_bytes: usize = 16 << 10;
     /// What a node's actors retain for one player before its messages wait.
     quota_bytes: usize = 8 << 20;
+    /// A library confirms its deliveries only once they come to this much, so no message waits for less.
+    unconfirmed_bytes: usize = 8 << 10;
     /// What an actor sends again for any attach. It covers what a client misses in a move.
     free_resend_bytes: u32 = 16 << 10;
     /// What it sends again for an attach that a connection has paid for.
@@ -57,6 +59,7 @@ pub(crate) const PLAYER_WINDOW_BYTES: usize = 1 << 20;
 pub(crate) const BACKEND_WINDOW_BYTES: usize = 4 << 20;
 /// A smaller window could fill before a library is due to confirm anything.
 pub(crate) const LEAST_WINDOW_BYTES: u32 = 64 << 10;
+
 /// A gateway counts a channel's unconfirmed deliveries in runs of this weight.
 pub(crate) const RUN_BYTES: usize = LEAST_WINDOW_BYTES as usize / 4;
 /// So many of a connection's wants are looked at for each of its events.
