@@ -309,6 +309,9 @@ pub(crate) mod workers {
     /// A thread gets a cache for its memory after this many jobs, calls or passes of the loop. One that
     /// replaces a hung thread may soon hang too, and would keep its cache for good.
     pub(crate) const ROUNDS_TO_SETTLE: u64 = 256;
+    /// To read a thread's CPU clock takes a system call. So for this long after one, it is taken to run on.
+    #[cfg(linux)]
+    pub(crate) const CPU_READING_LASTS: Duration = Duration::from_micros(200);
     /// The load of a larger state gets six times as long as its save, since it may well take longer.
     pub(crate) const LARGE_STATE_BYTES: usize = 16 << 20;
     /// The watchdog looks this many times within a turn's limit.

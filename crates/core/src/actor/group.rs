@@ -109,6 +109,8 @@ impl Actor {
     /// Runs an input, and until then those that may follow it in its group.
     pub(super) fn run_group(&mut self, run: &mut Run, first: Input, until: Instant) {
         let (mut group, mut next) = (Group::default(), Some(first));
+        // A short group finds its changes while they are still in the cache.
+        let until = until.min(run.lap_began + WORTH_A_GROUP.max(2 * self.grouping.save_time));
         while let Some(input) = next.take() {
             self.run_turn(run, input).into_iter().for_each(|ran| group.add(ran));
             if self.may_go_on(run, &group) && run.lap() < until {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use decant_wire::{Address, Binding, Code, Delivery, Failure, Message};
 use serde::{Deserialize, Serialize};
 
+use super::Setup;
 use super::letters::{Letters, Post};
 use super::parking::{Parking, Unrun};
 use super::refusals::Refusals;
@@ -85,6 +86,8 @@ pub(crate) struct RuntimeState {
     /// What the running version of the game says of this kind.
     #[serde(skip)]
     pub(super) watches_presence: bool,
+    #[serde(skip)]
+    pub(super) is_real_time: bool,
     /// Whether it has had a visit that may run turns since it was restored.
     #[serde(skip)]
     pub(super) is_taken_over: bool,
@@ -148,14 +151,17 @@ impl RuntimeState {
             parking: Parking::default(),
             parked_letter_timeout: Duration::ZERO,
             watches_presence: false,
+            is_real_time: false,
             is_taken_over: false,
         }
     }
 
     /// Before the first turn after a restore, notes which deliveries and letters came with the image.
     /// The log lacks their confirmations, so they count against nobody.
-    pub(super) fn take_over(&mut self) {
+    pub(super) fn take_over(&mut self, setup: &Setup) {
         if !std::mem::replace(&mut self.is_taken_over, true) {
+            self.watches_presence = setup.game.watches_presence(&self.address);
+            self.is_real_time = setup.game.is_real_time(&self.address);
             let Sessions { all, feed, .. } = &mut self.sessions;
             all.values_mut().for_each(|session| session.await_holder(feed));
             self.letters.doubt_all();

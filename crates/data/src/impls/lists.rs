@@ -165,17 +165,28 @@ where
 /// Writes each run of words that differ, as far as both sides reach. They are the bytes from `offset` on.
 pub(crate) fn diff_words(offset: usize, new: &[u8], old: &[u8], to: &mut Splices) -> Result {
     const WORD: usize = 16;
-    let both = new.len().min(old.len());
-    let [(new_words, new_rest), (old_words, old_rest)] =
-        [new, old].map(|side| side[..both].as_chunks::<WORD>());
-    let words = std::iter::zip(new_words, old_words).map(|(new, old)| new != old);
-    let mut differs = words.chain([new_rest != old_rest]).enumerate();
-    while let Some((first, _)) = differs.find(|&(_, differs)| differs) {
-        let end = differs.find(|&(_, differs)| !differs).map_or(both, |(word, _)| word * WORD);
-        let run = &new[first * WORD..end];
-        to.splice(offset + first * WORD, run.len(), run)?;
+    const BLOCK: usize = 16 * WORD;
+    let (both, mut end) = (new.len().min(old.len()), 0);
+    while end < both {
+        let rest = |from: usize| (&new[from..both], &old[from..both]);
+        let mut start = end + leading::<BLOCK>(rest(end), true);
+        start += leading::<WORD>(rest(start), true);
+        end = start + leading::<WORD>(rest(start), false);
+        if both - end < WORD && new[end..both] != old[end..both] {
+            end = both;
+        } else if start == end {
+            break;
+        }
+        to.splice(offset + start, end - start, &new[start..end])?;
     }
     Ok(())
+}
+
+/// The bytes in the first chunks of `N` that are all `equal` on both sides, or all not.
+#[inline]
+fn leading<const N: usize>((new, old): (&[u8], &[u8]), equal: bool) -> usize {
+    let chunks = std::iter::zip(new.as_chunks::<N>().0, old.as_chunks::<N>().0);
+    N * chunks.take_while(|(new, old)| (new == old) == equal).count()
 }
 
 impl Data for Bytes {
@@ -189,7 +200,7 @@ impl Data for Bytes {
     }
 
     fn diff(&self, old: &Self, to: &mut Writer) -> Result {
-        if self.same(old) {
+        if std::ptr::eq::<[u8]>(&**self, &**old) {
             return Ok(());
         }
         let both = self.len().min(old.len());

@@ -236,6 +236,9 @@ pub(crate) struct Runner {
     /// When the latest call began.
     entered: Instant,
     rounds: u64,
+    /// When the thread's CPU clock was last read, and what it said.
+    #[cfg(linux)]
+    cpu_reading: (Instant, Instant),
     _watched: Watched,
 }
 
@@ -256,6 +259,8 @@ impl Runner {
             cores: pool.cores,
             entered: Instant::default(),
             rounds: 0,
+            #[cfg(linux)]
+            cpu_reading: Default::default(),
             _watched,
         })
     }
@@ -291,7 +296,11 @@ impl Worker for Runner {
 
     #[cfg(linux)]
     fn cpu_time(&mut self) -> Instant {
-        Instant::default() + super::thread_state::own_cpu_time()
+        let now = self.now();
+        if now.since(self.cpu_reading.0) >= crate::tuning::workers::CPU_READING_LASTS {
+            self.cpu_reading = (now, Instant::default() + super::thread_state::own_cpu_time());
+        }
+        self.cpu_reading.1 + now.since(self.cpu_reading.0)
     }
 
     fn enter(&mut self, actor: &Address, task: &str) {

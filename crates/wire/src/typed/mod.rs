@@ -2,10 +2,13 @@
 
 mod data;
 
+use std::sync::LazyLock;
+
 use bytes::Bytes;
 pub use decant_data::codec::{MAX_LEVELS, STACK_BYTES, read, write};
 use decant_data::{Data, codec};
 use memchr::memmem;
+
 use serde::{Serialize, de::DeserializeOwned};
 
 /// A value can't be written as MessagePack, or a body is not the value that was expected.
@@ -103,7 +106,8 @@ fn in_any_spelling<T>(
 ///
 /// A game may make a key of any text, and each later change to that value could then fail.
 pub fn decode_from_client<T: DeserializeOwned>(body: &[u8]) -> Result<T, BodyError> {
-    if memmem::find(body, RESERVED_KEY.as_bytes()).is_some() {
+    static FINDER: LazyLock<memmem::Finder> = LazyLock::new(|| memmem::Finder::new(RESERVED_KEY));
+    if FINDER.find(body).is_some() {
         return Err(BodyError::new(format!("the text {RESERVED_KEY:?} is reserved")));
     }
     decode(body)
