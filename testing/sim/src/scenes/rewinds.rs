@@ -521,7 +521,11 @@ fn a_client_that_is_closed_as_too_slow_first_hears_of_the_rewind() {
         little_credit(it);
     };
     tell_with(adjust, |world| {
-        let seat = world.sit_at_home(MATCH)?;
+        let mut seat = world.sit_at_home(MATCH)?;
+        // One whose connection ended with the actor's node would read on its next.
+        while world.gateway_of(seat.player) == Some(HOME) {
+            seat = world.sit(MATCH)?;
+        }
         world.be_shown(seat, Deed::Nothing)?;
         world.stop_reading(seat.player, true);
         world.send_from(seat, Deed::Nothing)?;
