@@ -30,7 +30,7 @@ fn the_table_of_open_files_is_grown_before_any_client_comes() {
 }
 
 #[test]
-fn an_idle_tls_connection_takes_at_most_20_kb() {
+fn an_idle_tls_connection_takes_at_most_6_kb() {
     let server = Server::start(config(Limits::default()));
     // The client's TLS state is dropped, and only its socket kept.
     let connect = |_| {
@@ -43,5 +43,5 @@ fn an_idle_tls_connection_takes_at_most_20_kb() {
     let _sockets: Vec<TcpStream> = (0..CONNECTIONS).map(connect).collect();
     let each = process_status("RssAnon:").saturating_sub(before) as f64 / CONNECTIONS as f64;
     println!("an idle TLS connection takes {each:.1} KB");
-    assert!(each <= 20.0);
+    assert!(each <= 6.0);
 }

@@ -45,16 +45,16 @@ impl Stream {
         if !origin.read_preamble(&mut self.input, proxies)? || self.input.is_empty() {
             return Ok(Step::Starved);
         }
-        let tls = match (&mut self.tls, acceptor) {
-            (Some(tls), _) => tls,
-            (fresh, Some(acceptor)) => fresh.insert(acceptor.accept()?),
-            (None, None) => {
-                self.websocket.input.unsplit(mem::take(&mut self.input));
-                return Ok(Step::Progress);
-            }
+        let Some(acceptor) = acceptor else {
+            self.websocket.input.unsplit(mem::take(&mut self.input));
+            return Ok(Step::Progress);
         };
-        let opened =
-            tls.open_record(&mut self.input, &mut self.websocket.input, &mut self.output)?;
+        let tls = match &mut self.tls {
+            Some(tls) => tls,
+            fresh => fresh.insert(acceptor.accept()?),
+        };
+        let plaintext = &mut self.websocket.input;
+        let opened = tls.open_record(acceptor, &mut self.input, plaintext, &mut self.output)?;
         Ok(if opened { Step::Progress } else { Step::Starved })
     }
 

@@ -26,6 +26,7 @@ pub(crate) enum Tls {}
 impl Tls {
     pub(crate) fn open_record(
         &mut self,
+        _: &Acceptor,
         _: &mut BytesMut,
         _: &mut BytesMut,
         _: &mut BytesMut,

@@ -1,4 +1,4 @@
-//! TLS between two buffers, by s2n-tls, which can save and restore a live connection.
+//! A connection of s2n-tls, which does the handshake, and can be saved and restored.
 //!
 //! s2n-tls is given one whole record at a time and its output is never refused, so between calls it
 //! holds nothing but keys and counters. Half a record stays in the caller's buffer and moves there.
@@ -16,94 +16,76 @@ use bytes::{Buf, BytesMut};
 use s2n_tls::{
     config::Config,
     connection::Connection,
-    enums::{Blinding, SerializationVersion},
+    enums::{Blinding, SerializationVersion, Version},
     error::Error,
     security,
 };
 
+use super::{MAX_PLAINTEXT_BYTES, TlsError};
 use crate::TlsIdentity;
-
-const HEADER_BYTES: usize = 5;
-const MAX_PLAINTEXT_BYTES: usize = 1 << 14;
-const MAX_RECORD_BYTES: usize = MAX_PLAINTEXT_BYTES + 2048;
-const CONTENT_TYPES: std::ops::RangeInclusive<u8> = 20..=23;
 
 thread_local! {
     /// Where a record is decrypted, so that no connection needs room for a large one.
     static PLAINTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_PLAINTEXT_BYTES]);
 }
 
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum TlsError {
-    #[error("the client doesn't speak TLS")]
-    NotTls,
-    #[error("the client ended TLS")]
-    Ended,
-    #[error(transparent)]
-    Library(#[from] Error),
+pub(super) fn configure(identity: &TlsIdentity) -> Result<Config, Error> {
+    let mut builder = Config::builder();
+    builder
+        .with_system_certs(false)?
+        .set_security_policy(&security::DEFAULT_TLS13)?
+        .set_serialization_version(SerializationVersion::V1)?
+        .load_pem(&identity.certificate_pem, &identity.key_pem)?;
+    builder.build()
 }
 
-/// What all connections share.
-pub(crate) struct Acceptor(Config);
+pub(super) struct S2n {
+    connection: Connection,
+    pub(super) established: bool,
+}
 
-impl Acceptor {
-    pub(crate) fn new(identity: &TlsIdentity) -> Result<Self, Error> {
-        let mut builder = Config::builder();
-        builder
-            .with_system_certs(false)?
-            .set_security_policy(&security::DEFAULT_TLS13)?
-            .set_serialization_version(SerializationVersion::V1)?
-            .load_pem(&identity.certificate_pem, &identity.key_pem)?;
-        builder.build().map(Self)
-    }
-
-    pub(crate) fn accept(&self) -> Result<Tls, TlsError> {
+impl S2n {
+    pub(super) fn accept(config: &Config) -> Result<Self, Error> {
         let mut connection = Connection::new_server();
         connection
-            .set_config(self.0.clone())?
+            .set_config(config.clone())?
             // Otherwise one bad record would put the event loop to sleep for 10 s or more.
             .set_blinding(Blinding::SelfService)?
             // Small records, since each write has a buffer of that size made and wiped for it.
             .prefer_low_latency()?
             .set_receive_callback(Some(receive))?
             .set_send_callback(Some(send))?;
-        Ok(Tls { connection, established: false })
+        Ok(Self { connection, established: false })
     }
 
-    pub(crate) fn restore(&self, secrets: &[u8]) -> Result<Tls, TlsError> {
-        let Tls { mut connection, .. } = self.accept()?;
-        connection.deserialize(secrets)?;
-        Ok(Tls { connection, established: true })
+    pub(super) fn restore(config: &Config, saved: &[u8]) -> Result<Self, Error> {
+        let Self { mut connection, .. } = Self::accept(config)?;
+        connection.deserialize(saved)?;
+        Ok(Self { connection, established: true })
     }
-}
 
-pub(crate) struct Tls {
-    connection: Connection,
-    established: bool,
-}
+    pub(super) fn speaks_1_3(&self) -> bool {
+        self.connection.actual_protocol_version().is_ok_and(|it| it == Version::TLS13)
+    }
 
-impl Tls {
     /// Whether [`save`](Self::save) would lose nothing: no handshake message is half read.
-    pub(crate) fn is_at_rest(&mut self) -> bool {
+    pub(super) fn is_at_rest(&mut self) -> bool {
         self.established && self.connection.release_buffers().is_ok()
     }
 
-    /// The keys and counters.
-    pub(crate) fn save(self) -> Result<Vec<u8>, TlsError> {
-        let mut secrets = vec![0; self.connection.serialization_length()?];
-        self.connection.serialize(&mut secrets)?;
-        Ok(secrets)
+    /// The keys and counters. The connection can't be used after that.
+    pub(super) fn save(&mut self) -> Result<Vec<u8>, Error> {
+        let mut saved = vec![0; self.connection.serialization_length()?];
+        self.connection.serialize(&mut saved)?;
+        Ok(saved)
     }
 
-    /// Reads the first record of `input`, and says whether a whole one was there.
-    pub(crate) fn open_record(
+    pub(super) fn open(
         &mut self,
-        input: &mut BytesMut,
+        record: &[u8],
         plaintext: &mut BytesMut,
         output: &mut BytesMut,
-    ) -> Result<bool, TlsError> {
-        let Some(length) = whole_record(input)? else { return Ok(false) };
-        let record = &input[..length];
+    ) -> Result<(), TlsError> {
         if self.established {
             PLAINTEXT.with_borrow_mut(|buffer| {
                 match self.with_wire(record, output, |tls| tls.poll_recv(buffer))? {
@@ -119,12 +101,11 @@ impl Tls {
             done?;
             self.established = true;
         }
-        input.advance(length);
         self.release_buffers();
-        Ok(true)
+        Ok(())
     }
 
-    pub(crate) fn seal(&mut self, plaintext: &[u8], output: &mut BytesMut) -> Result<(), TlsError> {
+    pub(super) fn seal(&mut self, plaintext: &[u8], output: &mut BytesMut) -> Result<(), TlsError> {
         match self.with_wire(&[], output, |tls| tls.poll_send(plaintext))? {
             Poll::Ready(sent) => assert_eq!(sent?, plaintext.len(), "output is never refused"),
             Poll::Pending => unreachable!("output is never refused"),
@@ -134,7 +115,7 @@ impl Tls {
     }
 
     /// Sends TLS's closing alert, if the connection's state still allows it.
-    pub(crate) fn end(&mut self, output: &mut BytesMut) {
+    pub(super) fn end(&mut self, output: &mut BytesMut) {
         let _ = self.with_wire(&[], output, |tls| tls.poll_shutdown_send().map_ok(drop));
     }
 
@@ -159,16 +140,6 @@ impl Tls {
         }
         Ok(call(&mut self.connection))
     }
-}
-
-/// The length of the record at the front, if all of it is there.
-fn whole_record(input: &[u8]) -> Result<Option<usize>, TlsError> {
-    let Some(&[content_type, _, _, high, low]) = input.first_chunk() else { return Ok(None) };
-    let length = HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]));
-    if !CONTENT_TYPES.contains(&content_type) || length > HEADER_BYTES + MAX_RECORD_BYTES {
-        return Err(TlsError::NotTls);
-    }
-    Ok((input.len() >= length).then_some(length))
 }
 
 unsafe extern "C" fn receive(context: *mut c_void, buffer: *mut u8, room: u32) -> c_int {
