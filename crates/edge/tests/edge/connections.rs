@@ -388,3 +388,31 @@ fn a_client_with_small_messages_is_read_while_large_ones_wait_and_it_has_a_downl
     client.close(None).unwrap();
     assert!(matches!(server.next(), EdgeEvent::Closed(_)));
 }
+
+#[test]
+fn a_crowd_whose_turns_are_shared_among_threads_is_served_in_order() {
+    let server = server();
+    let crowd = std::thread::scope(|scope| {
+        let address = server.address;
+        let connect = move || Vec::from_iter((0..5).map(|_| clients::connect(address)));
+        let threads = Vec::from_iter((0..32).map(|_| scope.spawn(connect)));
+        Vec::from_iter(threads.into_iter().flat_map(|it| it.join().unwrap()))
+    });
+    let mut crowd = Vec::from_iter(crowd.into_iter().map(|mut client| {
+        clients::assert_echoes(&mut client, "hello");
+        let EdgeEvent::Message { connection, .. } = server.next() else { panic!("it has spoken") };
+        server.with(move |edge| edge.pause(connection));
+        (client, connection)
+    }));
+    // Every tenth message is too long for a shared turn.
+    let message =
+        |client: usize, n: u8| vec![n; if client.is_multiple_of(10) { 3000 } else { client }];
+    for (number, (client, _)) in crowd.iter_mut().enumerate() {
+        (0..3).for_each(|n| client.send(message(number, n).into()).unwrap());
+    }
+    let ids = Vec::from_iter(crowd.iter().map(|(_, id)| *id));
+    server.with(move |edge| ids.into_iter().for_each(|id| edge.resume(id)));
+    for (number, (client, _)) in crowd.iter_mut().enumerate() {
+        (0..3).for_each(|n| assert_eq!(client.read().unwrap(), message(number, n).into()));
+    }
+}

@@ -57,7 +57,8 @@ impl Server {
     pub(crate) fn start(config: EdgeConfig) -> Self {
         let poll = Poll::new().unwrap();
         let waker = Arc::new(Waker::new(poll.registry(), WAKER).unwrap());
-        let edge = Edge::new(config, poll.registry(), 1..1 << 20).unwrap();
+        let mut edge = Edge::new(config, poll.registry(), 1..1 << 20).unwrap();
+        edge.share_with_threads(4);
         let address = edge.local_address();
         let ((orders, inbox), (outbox, events)) = (mpsc::channel(), mpsc::channel());
         let target = Arc::<Mutex<_>>::default();
