@@ -2,13 +2,13 @@
 //!
 //! Handing a turn to a worker costs more than most turns do. But any turn may turn out to be slow,
 //! or never end. So the thread puts the loop down for as long as it runs a job. If the loop is still
-//! lying there when the *sentinel* next looks, a new thread picks it up, and the old thread ends
-//! with its job.
+//! lying there when the *sentinel* next looks, another thread picks it up. Once its job has ended, the
+//! old thread is the spare for the next time, unless there is one already.
 
 use std::{
     io,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -42,6 +42,8 @@ struct State {
     /// Counts those jobs.
     jobs: u64,
     sentinel_sleeps: bool,
+    /// A thread that waits for the loop.
+    spare: Option<mpsc::Sender<Box<EventLoop>>>,
     outcome: Option<Outcome>,
 }
 
@@ -52,6 +54,7 @@ pub(crate) fn run(event_loop: EventLoop, commit_interval: Duration) -> Outcome {
     let mut state = relay.lock();
     loop {
         if let Some(outcome) = state.outcome.take() {
+            state.spare = None;
             return outcome;
         }
         let jobs_before = state.jobs;
@@ -61,7 +64,10 @@ pub(crate) fn run(event_loop: EventLoop, commit_interval: Duration) -> Outcome {
         }
         if let Some((mut event_loop, job)) = state.put_down.take() {
             event_loop.leave_behind(job);
-            relay.spawn(event_loop)?;
+            match state.spare.take() {
+                Some(spare) => spare.send(event_loop).expect("the spare waits until it is taken"),
+                None => relay.spawn(event_loop)?,
+            }
         } else {
             state.sentinel_sleeps = true;
             let asleep = |state: &mut State| state.sentinel_sleeps && state.outcome.is_none();
@@ -84,7 +90,7 @@ impl Relay {
         thread::Builder::new().name("loop".into()).stack_size(STACK_BYTES).spawn(run).map(drop)
     }
 
-    /// Runs passes until the loop ends, or until another thread has it.
+    /// Runs passes until the loop ends, or until this thread is needed no more.
     fn carry(
         &self,
         mut event_loop: Box<EventLoop>,
@@ -94,7 +100,8 @@ impl Relay {
         loop {
             event_loop.begin_pass(&mut stopwatch, deadline)?;
             while let Some(job) = event_loop.next_own_job() {
-                let Some(picked_up) = self.run_job(event_loop, &mut runner, job) else {
+                let Some(picked_up) = self.run_job(event_loop, &mut runner, job, &mut stopwatch)
+                else {
                     return Ok(None);
                 };
                 event_loop = picked_up;
@@ -107,12 +114,13 @@ impl Relay {
         }
     }
 
-    /// Returns the loop, unless another thread has picked it up meanwhile.
+    /// Returns the loop. If another thread has picked it up meanwhile, that is later or never.
     fn run_job(
         &self,
         event_loop: Box<EventLoop>,
         runner: &mut Runner,
         job: Job,
+        stopwatch: &mut Stopwatch,
     ) -> Option<Box<EventLoop>> {
         let mut state = self.lock();
         (state.put_down, state.jobs) = (Some((event_loop, job.id)), state.jobs + 1);
@@ -125,8 +133,15 @@ impl Relay {
         let mut state = self.lock();
         let is_mine = state.jobs == number;
         let Some((mut event_loop, _)) = state.put_down.take_if(|_| is_mine) else {
-            done.into_iter().for_each(|done| runner.inbox.post(Input::Event(Event::Done(done))));
-            return None;
+            // A thread that the watchdog has given up must end.
+            runner.inbox.post(Input::Event(Event::Done(done?)));
+            let (spare, handed_over) = state.spare.is_none().then(mpsc::channel)?;
+            state.spare = Some(spare);
+            drop(state);
+            let mut event_loop = handed_over.recv().ok()?;
+            event_loop.workers.give_up_cheap_jobs();
+            *stopwatch = Stopwatch::new("the loop");
+            return Some(event_loop);
         };
         drop(state);
         done.into_iter().for_each(|done| event_loop.take_result(done));

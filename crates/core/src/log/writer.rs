@@ -61,6 +61,8 @@ pub(crate) struct Log {
     lease_until: Instant,
     /// The outputs that are held back, with the batch that they wait for and the time since when.
     held: BTreeMap<Index, (Instant, Vec<Outgoing>)>,
+    /// How many the last commit let go. The next batch likely has as many.
+    last_outputs: usize,
 
     /// What its records come to, for a checkpoint to repeat.
     holds: RangeMap<Generation>,
@@ -266,7 +268,8 @@ impl Log {
         if index <= self.committed {
             outputs.drain(..).for_each(|outgoing| cx.release(outgoing));
         } else if !outputs.is_empty() {
-            self.held.entry(index).or_insert((cx.now.instant, Vec::new())).1.append(outputs);
+            let empty = || (cx.now.instant, Vec::with_capacity(self.last_outputs * 5 / 4));
+            self.held.entry(index).or_insert_with(empty).1.append(outputs);
         }
     }
 
@@ -370,6 +373,7 @@ impl Log {
             cx.note_commit(took);
             cx.notice(Notice::Commit(took));
             let (since, outputs) = self.held.remove(&proposal.index).unwrap_or_default();
+            self.last_outputs = outputs.len();
             release(cx, since, outputs);
             self.in_flight.pop_front();
         }

@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
-    sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant},
 };
 
@@ -28,7 +28,6 @@ pub(super) struct Pool {
     pub(super) roster: Roster,
     pub(super) inbox: Inbox,
     state: Mutex<State>,
-    has_jobs: Condvar,
 }
 
 #[derive(Default)]
@@ -43,8 +42,9 @@ struct State {
     /// asleep or overdue are not among them.
     busy: BTreeMap<usize, Option<(JobId, Instant)>>,
     collected_at: Option<Instant>,
-    asleep: usize,
-    /// How many of those have been told to wake.
+    /// The last to fall asleep is woken first, since its core still has the state of a busy actor.
+    asleep: Vec<std::thread::Thread>,
+    /// How many more have been told to wake.
     called: usize,
     spawned: usize,
 }
@@ -57,15 +57,7 @@ impl Pool {
         roster: Roster,
         inbox: Inbox,
     ) -> Self {
-        Self {
-            lane,
-            cores,
-            clock,
-            roster,
-            inbox,
-            state: Mutex::default(),
-            has_jobs: Condvar::new(),
-        }
+        Self { lane, cores, clock, roster, inbox, state: Mutex::default() }
     }
 
     /// A job that takes longer than this is *overdue*. Its thread no longer counts,
@@ -105,13 +97,14 @@ impl Pool {
         let needed = needed.min(state.jobs.len()).saturating_sub(nearly_free);
         let needed = needed.max(usize::from(now - oldest.min(now) > 2 * WORTH_A_WAKE));
         let needed = needed.min(self.cores.saturating_sub(working));
-        let woken = needed.min(state.asleep - state.called);
-        state.called += woken;
-        let new = state.spawned..state.spawned + needed - woken;
+        let still_asleep = state.asleep.len().saturating_sub(needed);
+        let woken = state.asleep.split_off(still_asleep);
+        state.called += woken.len();
+        let new = state.spawned..state.spawned + needed - woken.len();
         state.busy.extend(new.clone().map(|number| (number, None)));
         state.spawned = new.end;
         drop(state);
-        (0..woken).for_each(|_| self.has_jobs.notify_one());
+        woken.iter().rev().for_each(std::thread::Thread::unpark);
         new.into_iter().try_for_each(|number| thread::spawn(self.clone(), number))?;
         Ok(true)
     }
@@ -161,13 +154,18 @@ impl Pool {
                 return Some(job);
             }
             state.busy.remove(&number);
-            if state.asleep >= self.cores {
+            // Twice as many as can be busy, or each stall of the machine would replace them all.
+            if state.asleep.len() >= 2 * self.cores {
                 return None;
             }
-            state.asleep += 1;
-            let wait = self.has_jobs.wait_while(state, |state| state.called == 0);
-            state = wait.unwrap_or_else(PoisonError::into_inner);
-            (state.asleep, state.called) = (state.asleep - 1, state.called - 1);
+            let me = std::thread::current();
+            state.asleep.push(me.clone());
+            while state.asleep.iter().any(|it| it.id() == me.id()) {
+                drop(state);
+                std::thread::park();
+                state = self.lock();
+            }
+            state.called -= 1;
         }
     }
 
