@@ -87,8 +87,11 @@ impl Records {
         }
         let (start, incoming) = (plaintext.len(), &mut self.incoming);
         plaintext.extend_from_slice(sealed);
-        let opened =
-            incoming.key.open_in_place(incoming.nonce(), Aad::from(header), &mut plaintext[start..]);
+        let opened = incoming.key.open_in_place(
+            incoming.nonce(),
+            Aad::from(header),
+            &mut plaintext[start..],
+        );
         // The true type is the last byte before any padding.
         let length = opened.ok().and_then(|inner| {
             inner.iter().rposition(|byte| *byte != 0).filter(|at| inner[*at] == DATA)
