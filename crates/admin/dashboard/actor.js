@@ -15,7 +15,7 @@ export function wireActor(show) {
   byId("actor-refresh").onclick = () => openActor(byId("actor-name").textContent);
 }
 
-async function openActor(name) {
+export async function openActor(name) {
   byId("actor-name").textContent = name;
   for (const part of ["condition", "facts", "error", "state"]) byId(`actor-${part}`).replaceChildren();
   if (!byId("actor").open) byId("actor").showModal();
@@ -32,7 +32,7 @@ function drawActor({ node, condition, why, quarantined, bytes, contents }) {
     ["node", node],
     ["why", why],
     ["in quarantine", quarantined],
-    ["image", bytes < 1000 ? `${bytes} bytes` : size(bytes)],
+    ["image", size(bytes)],
     ["sessions", contents && count(contents.sessions)],
     ["timers", contents && count(contents.timers)],
     ["effects", contents && count(contents.effects)],

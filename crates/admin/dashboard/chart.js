@@ -18,7 +18,7 @@ export function drawChart(target, delays) {
   const { clientWidth: width, clientHeight: height } = target;
   const [right, bottom] = [width - MARGIN.right, height - MARGIN.bottom];
   const now = delays.at(-1)?.second ?? 0;
-  const worstUs = Math.max(0, ...delays.flatMap((it) => [it.commit_max_us, it.pause_max_us]));
+  const worstUs = Math.max(0, ...delays.flatMap((it) => [it.commit_max_us, it.pause_max_us, it.answer_max_us, it.wait_max_us]));
   const [low, high] = [-1, Math.max(2, Math.ceil(Math.log10(worstUs / 1000)))];
   const x = (second) => right - ((now - second) / WINDOW_SECONDS) * (right - MARGIN.left);
   const y = (ms) => bottom - ((Math.max(low, Math.log10(ms)) - low) / (high - low)) * (bottom - MARGIN.top);
@@ -35,15 +35,15 @@ export function drawChart(target, delays) {
   }
   parts.push(level(FRAME_MS, "frame"), shape("text", { x: MARGIN.left + 4, y: y(FRAME_MS) - 5 }, "one frame, 16 ms"));
 
-  const commits = delays.filter((it) => it.commits > 0);
   const line = (kind, microseconds) => {
-    const steps = commits.map((it, index) => {
-      const joined = commits[index - 1]?.second === it.second - 1;
+    const steps = delays.filter((it) => microseconds(it) > 0).map((it, index, known) => {
+      const joined = known[index - 1]?.second === it.second - 1;
       return `${joined ? "L" : "M"}${x(it.second)} ${y(microseconds(it) / 1000)}h0`;
     });
     return shape("path", { class: kind, d: steps.join("") });
   };
-  parts.push(line("slowest", (it) => it.commit_max_us), line("mean", (it) => it.commit_total_us / it.commits));
+  parts.push(line("commit", (it) => it.commit_max_us), line("wait", (it) => it.wait_max_us));
+  parts.push(line("slowest", (it) => it.answer_max_us), line("mean", (it) => it.answer_total_us / it.answers));
   for (const { second, pause_max_us } of delays.filter((it) => it.pause_max_us > 0)) {
     const tip = shape("title", {}, `${(pause_max_us / 1000).toFixed(1)} ms`);
     parts.push(shape("circle", { class: "pause", cx: x(second), cy: y(pause_max_us / 1000), r: 3 }, tip));

@@ -5,6 +5,8 @@ import { WINDOW_SECONDS, drawChart } from "./chart.js";
 import { drawNodes, wireDetails } from "./nodes.js";
 import { drawPanels } from "./panels.js";
 import { updateRoster } from "./roster.js";
+import { wireTail } from "./tail.js";
+import { drawTop, wireTop } from "./top.js";
 import { byId, element, pill } from "./view.js";
 
 const INTERVAL_MS = 1000;
@@ -42,8 +44,7 @@ function remember(fresh) {
   // A later answer has more of the current second, but lacks any node that was switched off since.
   for (const delay of fresh) {
     const known = delays.get(delay.second) ?? delay;
-    const fuller = delay.commits >= known.commits ? delay : known;
-    delays.set(delay.second, { ...fuller, pause_max_us: Math.max(known.pause_max_us, delay.pause_max_us) });
+    delays.set(delay.second, Object.fromEntries(Object.entries(delay).map(([key, value]) => [key, Math.max(value, known[key] ?? 0)])));
   }
   const newest = Math.max(...delays.keys());
   for (const second of delays.keys()) if (second < newest - WINDOW_SECONDS) delays.delete(second);
@@ -60,6 +61,7 @@ async function poll() {
     nodes = updateRoster(fleet, now);
     drawPanels(fleet, nodes);
     drawNodes(nodes);
+    drawTop(fleet.top);
     drawChart(byId("chart"), remember(fleet.delays));
   } catch (error) {
     if (!sessionStorage.token) return;
@@ -79,6 +81,8 @@ function otherDashboards() {
 
 wireDetails((name, verb) => call("POST", `nodes/${encodeURIComponent(name)}/${verb}`));
 wireActor((actor) => call("POST", "actors/show", { actor }, ACTOR_TIMEOUT_MS));
+wireTail((actor, after) => call("POST", "actors/tail", { actor, after }));
+wireTop();
 byId("login").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.token = byId("token").value.trim();

@@ -1,8 +1,7 @@
-// The header's pills, the totals, the problems, the drains and the hottest actors.
+// The header's pills, the totals, the problems and the drains.
 
 import { bar, byId, count, drainedPart, element, faint, pill, seconds, split } from "./view.js";
 
-const MOST_HOT_ACTORS = 8;
 const MOST_NAMES = 5;
 
 export function drawPanels(fleet, nodes) {
@@ -10,7 +9,6 @@ export function drawPanels(fleet, nodes) {
   drawTotals(nodes);
   drawProblems(fleet.problems);
   drawDrains(nodes.filter((node) => node.drain));
-  drawHottest(nodes);
 }
 
 function drawPills({ directory_reachable, replicas, settled }) {
@@ -62,14 +60,4 @@ function describeDrain({ off, safe, blocked, actors_left, connections_left }) {
   const left = [[actors_left, "actor"], [connections_left, "connection"]].filter(([number]) => number > 0);
   const words = left.map(([number, what]) => `${count(number)} ${what}${number > 1 ? "s" : ""}`);
   return ["draining", left.length > 0 ? `${words.join(" and ")} to go` : "handing on its replicas of logs"];
-}
-
-function drawHottest(nodes) {
-  const all = nodes.flatMap(({ name, status }) => (status?.hottest ?? []).map(([actor, rate]) => ({ actor, rate, name })));
-  const top = all.sort((a, b) => b.rate - a.rate).slice(0, MOST_HOT_ACTORS);
-  const rows = top.map(({ actor, rate, name }) => {
-    const where = element("span", "", actor, " ", faint(`on ${name}`));
-    return element("div", "", split(where, element("b", "", count(rate))), bar(rate / top[0].rate));
-  });
-  byId("hottest").replaceChildren(...(rows.length > 0 ? rows : [faint("No actor is busy.")]));
 }

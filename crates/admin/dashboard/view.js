@@ -22,7 +22,8 @@ export function fill(target, part) {
 export const bar = (part) => fill(element("span", "bar"), part);
 
 export const count = (number) => (number == null ? "–" : Math.round(number).toLocaleString("en"));
-export const size = (bytes) => (bytes < 1e6 ? `${count(bytes / 1e3)} kB` : `${(bytes / 1e6).toFixed(1)} MB`);
+export const size = (bytes) => (bytes < 1e3 ? `${count(bytes)} bytes` : bytes < 1e6 ? `${count(bytes / 1e3)} kB` : `${(bytes / 1e6).toFixed(1)} MB`);
+export const micros = (us) => (us < 1e3 ? `${count(us)} µs` : us < 1e6 ? `${(us / 1e3).toFixed(1)} ms` : seconds(us / 1e3));
 export const seconds = (ms) => `${(ms / 1000).toFixed(1)} s`;
 
 export function drainedPart(drain) {

@@ -22,13 +22,15 @@ use hyper_util::{
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Error, Fleet, Quarantined,
+    AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Cursor, Error, Fleet,
+    Quarantined, Tail, TurnLine,
     messages::{
         ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, LiftRequest, MOST_ACTORS,
         MoveRequest, OwnReport, ParkedRequest, SubjectRequest, WhereRequest,
     },
     server::{ACTOR_TIME, IDLE_TIMEOUT, extra_time, move_time},
     tls,
+    turns::TailRequest,
 };
 
 type Answer<T> = Result<T, ClientError>;
@@ -88,6 +90,20 @@ impl Client {
     /// The cluster and every node's own status, gathered by this node.
     pub async fn fleet(&self) -> Answer<Fleet> {
         self.get("/v1/fleet").await
+    }
+
+    /// The same with the delays of the last `seconds`, and with the actors and handlers that use most.
+    pub async fn fleet_with_history(&self, seconds: u64) -> Answer<Fleet> {
+        self.get(&format!("/v1/fleet?seconds={seconds}")).await
+    }
+
+    /// An actor's turns since the answer whose `next` this is. The first request only begins to follow it.
+    pub async fn tail(&self, actor: &Address, after: Option<Cursor>) -> Answer<Tail> {
+        self.post("/v1/actors/tail", &TailRequest { actor: actor.clone(), after }).await
+    }
+
+    pub(crate) async fn own_turns(&self, request: &TailRequest) -> Answer<Vec<TurnLine>> {
+        self.post("/v1/actors/turns", request).await
     }
 
     /// This node's status.

@@ -12,6 +12,7 @@ mod problem;
 mod server;
 mod tls;
 mod token;
+mod turns;
 mod warnings;
 
 pub use client::Client;
@@ -24,4 +25,8 @@ pub use problem::Problem;
 pub use server::{NodeHandle, Options, Reloader, Server};
 pub use tls::Tls;
 pub use token::AdminToken;
+pub use turns::{
+    Cursor, HandlerName, HandlerUse, RunningEffect, Tail, Tails, Tally, Top, TopActor, TurnLine,
+    Turns, Wait,
+};
 pub use warnings::LARGE_CLUSTER;

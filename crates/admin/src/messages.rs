@@ -13,7 +13,7 @@ use decant_core::ids::ParkedId;
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::Problem;
+use crate::{Problem, Top};
 
 /// The most actors in one request for locations, so that the node's turns hardly wait for it.
 pub(crate) const MOST_ACTORS: usize = 2_000;
@@ -31,6 +31,9 @@ pub struct Fleet {
     pub warnings: Vec<String>,
     /// The delays of all nodes together, oldest first.
     pub delays: Vec<Delay>,
+    /// The actors and handlers that use most. Like the delays, they come only with a history.
+    #[serde(default)]
+    pub top: Top,
 }
 
 /// One node of a [`Fleet`].
@@ -46,6 +49,7 @@ pub struct Report {
 
 /// What players waited for in one second.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Delay {
     /// Since 1970.
     pub second: u64,
@@ -57,6 +61,14 @@ pub struct Delay {
     pub commit_max_us: u64,
     /// The longest time that a shard was fenced for a move.
     pub pause_max_us: u64,
+    /// How many of players' asks were answered.
+    pub answers: u64,
+    /// The times that those spent in the cluster, added up.
+    pub answer_total_us: u64,
+    /// The longest of them.
+    pub answer_max_us: u64,
+    /// The longest that a message waited for its turn, or a timer was late.
+    pub wait_max_us: u64,
 }
 
 impl Delay {
@@ -65,6 +77,10 @@ impl Delay {
         self.commit_total_us += other.commit_total_us;
         self.commit_max_us = self.commit_max_us.max(other.commit_max_us);
         self.pause_max_us = self.pause_max_us.max(other.pause_max_us);
+        self.answers += other.answers;
+        self.answer_total_us += other.answer_total_us;
+        self.answer_max_us = self.answer_max_us.max(other.answer_max_us);
+        self.wait_max_us = self.wait_max_us.max(other.wait_max_us);
     }
 }
 
@@ -148,6 +164,8 @@ pub(crate) struct SubjectRequest {
 pub(crate) struct OwnReport {
     pub(crate) status: NodeStatus,
     pub(crate) delays: Vec<Delay>,
+    #[serde(default)]
+    pub(crate) top: Top,
     #[serde(default)]
     pub(crate) lacks_keys: bool,
 }

@@ -3,12 +3,13 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use decant_core::api::objects::ObjectError;
 use decant_core::api::{
     access::Refused,
+    observed::Times,
     operator::{ClusterStatus, Health, NodeStatus, Notice, Standing},
 };
 use prometheus_client::{
@@ -22,7 +23,8 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{Delay, object_metrics::ObjectMetrics};
+use crate::turns::{TimesMetric, micros};
+use crate::{Delay, Turns, object_metrics::ObjectMetrics};
 
 /// In seconds. One bound is a frame at 60 Hz.
 const BUCKETS: [f64; 14] =
@@ -32,6 +34,11 @@ const HISTORY_SECONDS: usize = 300;
 /// Gathers what the node's notices say. Clones share the figures, and any thread may use one.
 #[derive(Debug, Clone)]
 pub struct Metrics {
+    /// Those of the game's own code.
+    pub turns: Turns,
+    answers: Arc<Mutex<Times>>,
+    spans_sent: Counter,
+    spans_dropped: Counter,
     pause: Histogram,
     commit: Histogram,
     history: Arc<Mutex<VecDeque<Delay>>>,
@@ -47,28 +54,61 @@ impl Default for Metrics {
         for (_, reason) in Refused::LABELS {
             drop(refusals.get_or_create(&[("reason", reason)]));
         }
-        Self { pause, commit, history: Arc::default(), refusals, objects: ObjectMetrics::default() }
+        let (turns, answers, spans_sent, spans_dropped, history, objects) = Default::default();
+        Self {
+            turns,
+            answers,
+            spans_sent,
+            spans_dropped,
+            pause,
+            commit,
+            history,
+            refusals,
+            objects,
+        }
     }
 }
 
 impl Metrics {
     /// Counts a notice, if it carries a figure.
     pub fn observe(&self, notice: &Notice) {
-        let micros = |time: &Duration| u64::try_from(time.as_micros()).unwrap_or(u64::MAX);
         let mut delay = Delay::default();
         match notice {
             Notice::Pause(time) => {
                 self.pause.observe(time.as_secs_f64());
-                delay.pause_max_us = micros(time);
+                delay.pause_max_us = micros(*time);
             }
             Notice::Commit(time) => {
                 self.commit.observe(time.as_secs_f64());
                 (delay.commits, delay.commit_total_us, delay.commit_max_us) =
-                    (1, micros(time), micros(time));
+                    (1, micros(*time), micros(*time));
+            }
+            Notice::Answered(times) => {
+                self.answers().absorb(times);
+                (delay.answers, delay.answer_total_us, delay.answer_max_us) =
+                    (times.count(), micros(times.total), micros(times.longest));
             }
             Notice::Refused(what) => return self.count_refusal(*what),
             _ => return,
         }
+        self.add_to_history(delay);
+    }
+
+    /// Must be called once a second.
+    pub(crate) fn end_second(&self) {
+        self.turns.tails.forget_old(Instant::now());
+        let wait_max_us = micros(self.turns.end_second());
+        if wait_max_us > 0 {
+            self.add_to_history(Delay { wait_max_us, ..Delay::default() });
+        }
+    }
+
+    /// Counts spans that the collector has taken, or that were dropped.
+    pub fn count_spans(&self, count: u64, were_taken: bool) {
+        if were_taken { &self.spans_sent } else { &self.spans_dropped }.inc_by(count);
+    }
+
+    fn add_to_history(&self, mut delay: Delay) {
         delay.second = this_second();
         let mut history = self.history();
         match history.back_mut() {
@@ -108,6 +148,11 @@ impl Metrics {
         let mut registry = Registry::with_prefix("decant");
         registry.register("pause_seconds", "How long a move fenced a shard", self.pause.clone());
         registry.register("commit_seconds", "How long a batch took to commit", self.commit.clone());
+        let help = "How long a player's ask took, from this gateway and back";
+        registry.register("answer_seconds", help, TimesMetric(self.answers().clone()));
+        self.turns.register(&mut registry);
+        registry.register("spans_sent", "Spans that the collector took", self.spans_sent.clone());
+        registry.register("spans_dropped", "Spans that it didn't", self.spans_dropped.clone());
         self.objects.register(&mut registry);
         registry.register("refusals", "Clients turned away or slowed down", self.refusals.clone());
         let stuck = ConstGauge::new(i64::from(state.is_none()));
@@ -123,6 +168,10 @@ impl Metrics {
         let mut out = String::new();
         text::encode(&mut out, &registry).expect("a string takes all that is written");
         out
+    }
+
+    fn answers(&self) -> MutexGuard<'_, Times> {
+        self.answers.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn history(&self) -> MutexGuard<'_, VecDeque<Delay>> {

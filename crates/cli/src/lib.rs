@@ -14,7 +14,7 @@ use crate::{
     cluster::Access,
     commands::{
         actor, actors, backup, bans, connections, credentials, directory, doctor, drain, forward,
-        job, parked, roll, salvage, status,
+        job, parked, roll, salvage, status, top,
     },
     failure::{EXIT_CODES, Failure},
     output::Output,
@@ -41,7 +41,9 @@ enum Command {
     Doctor(doctor::Doctor),
     /// List the nodes and their load
     Nodes,
-    /// List actors, show or call one, or resume, reset or delete it
+    /// Rank the actors and handlers by CPU time, wait or size
+    Top(top::Top),
+    /// List actors, show, follow or call one, or resume, reset or delete it
     #[command(subcommand)]
     Actor(actor::Command),
     /// Send one message to every actor of a kind, now or on a schedule
@@ -101,6 +103,7 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::Status => status::summary(&access.connect().await?, output).await,
         Command::Doctor(it) => it.run(access, output).await,
         Command::Nodes => status::nodes(&access.connect().await?, output).await,
+        Command::Top(it) => it.run(&access.connect().await?, output).await,
         Command::Actor(actor::Command::Call(it)) => it.run(access).await,
         Command::Actor(actor::Command::Operate(it)) => {
             it.run(&access.connect().await?, output).await

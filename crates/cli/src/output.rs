@@ -53,3 +53,12 @@ pub(crate) fn count(number: u64) -> String {
 pub(crate) fn time(time: WallTime) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(time.0)).to_string()
 }
+
+/// Writes microseconds as 250 µs, 1.5 ms or 2.0 s.
+pub(crate) fn micros(us: u64) -> String {
+    match us {
+        ..1_000 => format!("{us} µs"),
+        1_000..1_000_000 => format!("{:.1} ms", us as f64 / 1e3),
+        _ => format!("{:.1} s", us as f64 / 1e6),
+    }
+}

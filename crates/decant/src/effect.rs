@@ -21,6 +21,9 @@ pub struct Job {
     /// The same each time that this work is run. Give it to the outside service as the idempotency
     /// key, and the work takes effect once.
     pub id: EffectId,
+    /// If the turn that started it is traced, the value for a `traceparent` header. An outside service that
+    /// gets it puts its own spans into that trace.
+    pub traceparent: Option<String>,
 }
 
 /// What an actor gets in place of a result that can't be delivered: its work, and the reason.
@@ -95,7 +98,8 @@ impl EffectRunner for Runner {
             let Some(worker) = worker else {
                 panic!("the game has no effect {name:?}; add it with `Game::effect`");
             };
-            let running = worker(&work.body, Job { actor: actor.clone(), id });
+            let traceparent = decant_node::current_trace().map(|it| it.to_string());
+            let running = worker(&work.body, Job { actor: actor.clone(), id, traceparent });
             let running = running
                 .unwrap_or_else(|error| panic!("the effect {name:?} can't be read: {error}"));
             let result = running.await.or_else(|why| match kinds.takes_back(&actor, &name) {

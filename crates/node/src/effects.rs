@@ -4,6 +4,7 @@
 use std::{collections::BTreeMap, io, pin::Pin, sync::Arc};
 
 use decant_core::{
+    api::observed::Trace,
     driver::Event,
     ids::{ActorId, EffectId, Range},
 };
@@ -19,6 +20,7 @@ use crate::tuning::workers::STACK_BYTES;
 use crate::{
     health::Health,
     inbox::{Inbox, Input},
+    observer::{EffectObserver, Observer},
     workers::{EffectWatch, Roster},
 };
 
@@ -41,6 +43,7 @@ pub(crate) struct Effects {
     inbox: Inbox,
     health: Health,
     watch: EffectWatch,
+    observer: Observer,
     /// Started by the first effect, since many games have none.
     runtime: Option<Runtime>,
     /// An effect is tried again only for as long as its sender is here. A try that is under way goes on.
@@ -55,12 +58,14 @@ impl Effects {
         inbox: Inbox,
         health: Health,
         roster: &Roster,
+        observer: &Observer,
     ) -> Self {
         Self {
             runner,
             inbox,
             health,
             watch: EffectWatch::new(roster),
+            observer: observer.clone(),
             runtime: None,
             wanted: BTreeMap::new(),
             prune_at: 0,
@@ -72,7 +77,7 @@ impl Effects {
         actor: ActorId,
         owner: (Address, Option<String>),
         effect: EffectId,
-        work: Message,
+        (work, trace): (Message, Option<Trace>),
     ) -> io::Result<()> {
         self.watch.note_start(&owner.0, owner.1.as_deref(), &work.name);
         let watch = self.watch.clone();
@@ -90,8 +95,8 @@ impl Effects {
                     .build()?,
             ),
         };
-        let (runner, inbox, health) =
-            ((self.runner.clone(), self.watch.clone()), self.inbox.clone(), self.health.clone());
+        let runner = (self.runner.clone(), self.watch.clone(), self.observer.clone());
+        let (inbox, health) = (self.inbox.clone(), self.health.clone());
         if self.wanted.len() >= self.prune_at {
             self.wanted.retain(|_, it| !it.is_closed());
             self.prune_at = 2 * self.wanted.len();
@@ -100,10 +105,11 @@ impl Effects {
         self.wanted.insert((actor, effect), wanted);
         runtime.spawn(async move {
             let report = |failure| health.note_effect((actor, effect), Some(failure));
-            let result = run_until_done(runner, owner, effect, work, report, dropped).await;
+            let result =
+                run_until_done(runner, owner, effect, (work, trace), report, dropped).await;
             health.note_effect((actor, effect), None);
-            if let Some(result) = result {
-                inbox.post(Input::Event(Event::EffectDone { actor, effect, result, trace: None }));
+            if let Some((result, trace)) = result {
+                inbox.post(Input::Event(Event::EffectDone { actor, effect, result, trace }));
             }
         });
         Ok(())
@@ -128,24 +134,27 @@ impl Drop for Effects {
 
 /// Returns nothing if the effect is `dropped` between two tries.
 async fn run_until_done(
-    runner: (Arc<dyn EffectRunner>, EffectWatch),
+    (runner, watch, observer): (Arc<dyn EffectRunner>, EffectWatch, Observer),
     (actor, player): (Address, Option<String>),
     effect: EffectId,
-    work: Message,
+    (work, trace): (Message, Option<Trace>),
     report: impl Fn(String),
     mut dropped: oneshot::Receiver<()>,
-) -> Option<Message> {
+) -> Option<(Message, Option<Trace>)> {
     let mut pause = FIRST_RETRY;
     loop {
-        let attempt = (runner.clone(), actor.clone(), player.clone(), work.clone());
-        let task = tokio::spawn(async move {
-            let ((runner, watch), actor, player, work) = attempt;
+        let attempt = (runner.clone(), watch.clone(), actor.clone(), player.clone(), work.clone());
+        let observed = EffectObserver::begin(&observer, &actor, &work.name, trace.as_ref());
+        let task = tokio::spawn(observed.in_scope(async move {
+            let (runner, watch, actor, player, work) = attempt;
             let name = work.name.clone();
             let future = async { runner.run(actor.clone(), effect, work).await };
             watch.run(&actor, player.as_deref(), &name, future).await
-        });
-        match task.await {
-            Ok(result) => return Some(result),
+        }));
+        let result = task.await;
+        let trace = observed.end(result.is_err());
+        match result {
+            Ok(result) => return Some((result, trace)),
             Err(why) if why.is_panic() => {
                 tracing::error!(%actor, work = work.name, %why, ?pause, "an effect will run again");
                 if pause >= WORRYING_RETRY {

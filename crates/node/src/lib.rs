@@ -40,6 +40,7 @@ mod health;
 mod inbox;
 mod listing;
 mod logging;
+mod observer;
 mod peers;
 mod process;
 mod relay;
@@ -64,6 +65,7 @@ pub use config::{Config, ConfigError, ForwarderConfig};
 pub use effects::EffectRunner;
 pub use error::Error;
 pub use forwarder::forward;
+pub use logging::current_trace;
 pub use start::App;
 use start::{Started, in_process};
 

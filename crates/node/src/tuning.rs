@@ -390,6 +390,34 @@ pub(crate) mod effects {
     pub(crate) const SLOWEST_RETRY: Duration = secs(30);
 }
 
+/// Showing a studio what its game does.
+pub(crate) mod observing {
+    use std::time::Duration;
+
+    use super::{ms, secs};
+
+    /// Each handler logs one slow turn and one late timer in this time, and each effect one slow try.
+    pub(crate) const WARNING_GAP: Duration = secs(10);
+    /// The most frames of a panic's backtrace.
+    pub(crate) const BACKTRACE_FRAMES: usize = 32;
+    /// The largest body that `decant actor tail` shows.
+    pub(crate) const TAILED_BODY_BYTES: usize = 512;
+    /// How many traces a node records only because players' messages ask for it.
+    pub(crate) const PLAYERS_TRACES_A_SECOND: u64 = 100;
+    /// How many spans may wait for the collector. Each takes about a kilobyte.
+    pub(crate) const QUEUED_SPANS: usize = 16_384;
+    /// The most spans in one request. Encoding them holds up the services' thread for under a millisecond.
+    pub(crate) const BATCH_SPANS: usize = 1024;
+    /// The pause after a request that wasn't full.
+    pub(crate) const BATCH_GAP: Duration = ms(200);
+    /// How long the collector may take over a request.
+    pub(crate) const POST_TIME: Duration = secs(5);
+    /// How long a node that ends waits for its last spans to be taken.
+    pub(crate) const FLUSH_TIME: Duration = ms(500);
+    /// A move that has had no last step after this long gets no span.
+    pub(crate) const LONGEST_MOVE_SPAN: Duration = secs(600);
+}
+
 /// How the driver's numbers must relate to the protocol's.
 const _: () = {
     use protocol::liveness::{PING_INTERVAL, TICK};

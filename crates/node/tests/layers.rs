@@ -7,7 +7,7 @@ const LAYERS: &[&[&str]] = &[
     &["tuning", "allocator", "findings"],
     &["clock", "config", "stalls"],
     &["error", "logging", "peers"],
-    &["process", "inbox"],
+    &["process", "inbox", "observer"],
     &["files", "health", "sleeper", "workers", "backups"],
     &["admission", "checkup", "clients", "cordon", "effects", "shutdown"],
     &["services", "listing", "event_loop"],

@@ -5,7 +5,7 @@ use axum::{Router, http::header, routing::get};
 const HTML: &str = "text/html; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", HTML, include_str!("../../dashboard/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../../dashboard/style.css")),
     ("/main.js", SCRIPT, include_str!("../../dashboard/main.js")),
@@ -14,6 +14,8 @@ const FILES: [(&str, &str, &str); 9] = [
     ("/nodes.js", SCRIPT, include_str!("../../dashboard/nodes.js")),
     ("/panels.js", SCRIPT, include_str!("../../dashboard/panels.js")),
     ("/roster.js", SCRIPT, include_str!("../../dashboard/roster.js")),
+    ("/tail.js", SCRIPT, include_str!("../../dashboard/tail.js")),
+    ("/top.js", SCRIPT, include_str!("../../dashboard/top.js")),
     ("/view.js", SCRIPT, include_str!("../../dashboard/view.js")),
 ];
 

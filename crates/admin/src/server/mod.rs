@@ -7,6 +7,7 @@ mod dashboard;
 mod node;
 mod readiness;
 mod routes;
+mod tail;
 
 use std::{net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
@@ -200,8 +201,11 @@ impl Server {
         let Self { listener, mut connections, reloader } = self;
         let mut sites = reloader.site.subscribe();
         let mut site = sites.borrow_and_update().clone();
+        let mut seconds = tokio::time::interval(Duration::from_secs(1));
+        seconds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
+                _ = seconds.tick() => reloader.parts.metrics.end_second(),
                 accepted = listener.accept(), if connections.has_room() => match accepted {
                     Ok((stream, from)) => connections.add(stream, from.ip(), site.clone()),
                     // Out of files, most likely, which passes.

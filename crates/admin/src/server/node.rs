@@ -25,9 +25,9 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{NodeHandle, extra_time, readiness::Readiness};
+use super::{NodeHandle, extra_time, readiness::Readiness, tail::Followed};
 use crate::{
-    Checkup, Client, ClientError, Delay, Fleet, Metrics, Problem, Report,
+    Checkup, Client, ClientError, Delay, Fleet, Metrics, Problem, Report, Top, TopActor,
     messages::{CloseBackupRequest, CommandRequest, MoveRequest, OwnReport},
     warnings::warnings,
 };
@@ -48,6 +48,7 @@ pub(super) struct Node {
     pub(super) readiness: Readiness,
     pub(super) metrics: Metrics,
     pub(super) peers: Client,
+    pub(super) followed: Followed,
     name: OnceCell<String>,
     started: Instant,
     /// When a health check last asked `/readyz`, counted from `started`.
@@ -61,6 +62,7 @@ impl Node {
             readiness: Readiness::default(),
             metrics,
             peers: peers.with_timeout(COMMAND_TIME * 2),
+            followed: Followed::default(),
             name: OnceCell::new(),
             started: Instant::now(),
             probed_ms: AtomicU64::new(0),
@@ -212,13 +214,20 @@ impl Node {
     pub(super) async fn own_report(&self, seconds: u64) -> Answer<OwnReport> {
         // The shards of a thousand nodes would be most of the answer, and nobody looks at them.
         // The token that only reads gets this too, and must not get the key.
-        let status = NodeStatus {
+        let mut status = NodeStatus {
             ranges: Vec::new(),
             address_key: Default::default(),
             ..self.status().await?
         };
+        let (actors, mut top) = (std::mem::take(&mut status.top_actors), Top::default());
+        if seconds > 0 {
+            let here = |used| TopActor { node: status.name.clone(), used };
+            top.actors = actors.into_iter().map(here).collect();
+            top.handlers = self.metrics.turns.recent();
+        }
         Ok(OwnReport {
             status,
+            top,
             delays: self.metrics.recent(seconds),
             lacks_keys: self.handle.lacks_keys(),
         })
@@ -227,7 +236,8 @@ impl Node {
     pub(super) async fn fleet(&self, seconds: u64) -> Answer<Fleet> {
         let (cluster, me) = (self.cluster().await?, self.name().await?);
         let reports = cluster.members.iter().map(|member| self.report_of(member, me, seconds));
-        let reports = join_all(reports).await;
+        let (mut reports, mut top) = (join_all(reports).await, Top::default());
+        reports.iter_mut().flatten().for_each(|it| top.absorb(std::mem::take(&mut it.top)));
 
         let mut delays = BTreeMap::<u64, Delay>::new();
         for delay in reports.iter().flatten().flat_map(|report| &report.delays) {
@@ -248,7 +258,14 @@ impl Node {
         }
         let mut warnings = warnings(&cluster);
         warnings.extend(Problem::gather_warnings(&nodes).iter().map(Problem::to_string));
-        Ok(Fleet { cluster, nodes, problems, warnings, delays: delays.into_values().collect() })
+        Ok(Fleet {
+            cluster,
+            nodes,
+            problems,
+            warnings,
+            delays: delays.into_values().collect(),
+            top,
+        })
     }
 
     async fn report_of(

@@ -25,13 +25,15 @@ use super::{
     node::{Answer, Node, as_status, unexpected},
 };
 use crate::{
-    AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined,
+    AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined, Tail,
+    TurnLine,
     messages::{
         ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, LiftRequest, MOST_ACTORS,
         MoveRequest, OwnReport, ParkRequest, ParkedRequest, PlainRequest, SubjectRequest,
         WhereRequest,
     },
     token::Rights,
+    turns::TailRequest,
 };
 
 type Here = State<Arc<Node>>;
@@ -53,6 +55,8 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/move", post(move_actor))
         .route("/v1/actors/list", post(list_actors))
         .route("/v1/actors/show", post(show_actor))
+        .route("/v1/actors/tail", post(tail))
+        .route("/v1/actors/turns", post(own_turns))
         .route("/v1/actors/resume", post(|here, body| treat(here, body, Remedy::Resume)))
         .route("/v1/actors/reset", post(|here, body| treat(here, body, Remedy::Reset)))
         .route("/v1/actors/delete", post(|here, body| treat(here, body, Remedy::Delete)))
@@ -266,6 +270,20 @@ async fn show_actor(
 ) -> Answer<Json<ActorDetails>> {
     tracing::info!(actor = %body.actor, "an operator looked at an actor");
     node.show_actor(body.actor).await.map(Json)
+}
+
+async fn tail(State(node): Here, Body(body): Body<TailRequest>) -> Answer<Json<Tail>> {
+    if body.after.is_none() {
+        tracing::info!(actor = %body.actor, "an operator began to follow an actor");
+    }
+    node.tail(body).await.map(Json)
+}
+
+async fn own_turns(
+    State(node): Here,
+    Body(body): Body<TailRequest>,
+) -> Answer<Json<Vec<TurnLine>>> {
+    node.metrics.turns.tails.read(&body).map(Json)
 }
 
 async fn treat(

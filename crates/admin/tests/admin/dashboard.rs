@@ -2,10 +2,20 @@
 
 use std::time::Duration;
 
+use decant_admin::{Cursor, TurnLine, Wait};
+use decant_core::api::observed::{ActorUse, Times};
 use decant_core::api::operator::{Notice, Standing};
+use decant_core::{ids::Generation, time::WallTime};
+use decant_wire::{Code, Failure};
 use serde_json::json;
 
 use crate::{browser::Browser, scripted::Scripted};
+
+const HOSTILE: &str = "<img src=x onerror=alert(1)>";
+
+fn used(actor: &str, cpu_us: u64, bytes: u64) -> ActorUse {
+    ActorUse { actor: actor.parse().unwrap(), cpu_us, turns: 60, wait_us: cpu_us / 50, bytes }
+}
 
 /// Gives every node traffic until the future is dropped.
 async fn play(fleet: &Scripted) {
@@ -13,8 +23,14 @@ async fn play(fleet: &Scripted) {
         for (index, node) in fleet.world().nodes.iter_mut().enumerate() {
             let busy = 3 + index as u64 * 7 % 5;
             node.counters.turns += node.actors * busy / 100;
-            let room = format!("room/{}", 100 + index * 37 % 900).parse().unwrap();
-            node.hottest = vec![(room, 5_000 / (index as u64 + 1))];
+            let (room, rank) = (format!("room/{}", 100 + index * 37), index as u64 + 1);
+            node.top_actors = vec![used(&room, 500_000 / rank, 1_000 * rank)];
+            let (took, mut answers) = (Duration::from_micros(busy * 900), Times::default());
+            [took, took * 3].into_iter().for_each(|time| answers.add(time));
+            fleet.metrics[index].observe(&Notice::Answered(answers.into()));
+            let tally = |message| fleet.metrics[index].turns.tally(("room", message));
+            tally("tick").count(took, Wait::Timer(took / 4), 100, None);
+            tally("chat").count(took / 100, Wait::Mailbox(took / 9), 900, Some(Code::Panicked));
             fleet.metrics[index].observe(&Notice::Commit(Duration::from_micros(busy * 400)));
             if node.drain.is_some() {
                 fleet.metrics[index].observe(&Notice::Pause(Duration::from_micros(busy * 1_300)));
@@ -56,7 +72,16 @@ async fn an_operator_signs_in_and_drains_one_of_five_nodes() {
         assert_eq!(draining, [false, false, false, true, false]);
         fleet.world().set_drained(3, Some(0.6));
         page.shows("#drains", "4,800 actors").await;
-        page.shows("#hottest", "room/100 on node-1").await;
+        page.shows("#top-actors > :first-child", "room/100 on node-1").await;
+        page.shows("#top-handlers > :first-child", "room tick").await;
+        page.evaluate(
+            "Object.assign(document.querySelector('#top-by'), {value: 'size'}).onchange()",
+        )
+        .await;
+        page.shows("#top-actors > :first-child", "on node-5").await;
+        page.shows("#top-handlers > :first-child", "room chat").await;
+        page.until("document.querySelector('#chart .slowest').getAttribute('d').includes('L')")
+            .await;
         page.until("document.querySelector('#chart circle.pause') != null").await;
         page.photograph("dashboard-5", "light").await;
 
@@ -94,9 +119,46 @@ async fn two_hundred_nodes_fit_on_one_screen() {
     };
     tokio::select! { () = play(&fleet) => {}, () = look => {} }
 
-    let hostile = "room/<img src=x onerror=alert(1)>";
-    fleet.world().nodes[7].hottest = vec![(hostile.parse().unwrap(), 9_000)];
-    page.shows("#hottest", hostile).await;
+    fleet.world().nodes[7].top_actors = vec![used(&format!("room/{HOSTILE}"), 900_000, 1)];
+    page.shows("#top-actors", HOSTILE).await;
+    page.close().await;
+}
+
+#[tokio::test]
+async fn the_busiest_of_a_thousand_nodes_actors_is_found_and_followed() {
+    let fleet = Scripted::start(1000, false).await;
+    let token = &fleet.credentials.admin_token;
+    let mut page = Browser::open(&format!("http://{}/#token={token}", fleet.addresses[0])).await;
+    let look = async {
+        page.shows("#totals", "1000 of 1000").await;
+        page.shows("#top-actors > :first-child", "room/100 on node-1").await;
+        page.shows("#top-handlers > :first-child", "room tick").await;
+        assert_eq!(page.evaluate("document.querySelectorAll('#top tbody tr').length").await, 12);
+        page.photograph("dashboard-1000", "light").await;
+    };
+    tokio::select! { () = play(&fleet) => {}, () = look => {} }
+
+    page.evaluate("document.querySelector('#top').scrollIntoView()").await;
+    page.photograph("dashboard-top", "dark").await;
+    page.click("#top-actors button").await;
+    page.shows("#actor-error", "no such actor").await;
+    page.click("#actor-follow").await;
+    page.shows("#actor-turns", "Following it on node-1").await;
+    let turn = TurnLine {
+        cursor: Cursor { generation: Generation(1), at: WallTime(1 << 50), number: 0 },
+        node: "node-1".into(),
+        message: HOSTILE.into(),
+        from: format!("player {HOSTILE}"),
+        body: Some(json!({ "text": HOSTILE })),
+        wait_us: Some(1_500),
+        took_us: 20,
+        failure: Some(Failure::new(Code::Panicked, HOSTILE)),
+        trace: None,
+    };
+    fleet.metrics[0].turns.tails.record(&"room/100".parse().unwrap(), turn);
+    page.shows("#actor-turns", &format!("from player {HOSTILE}, took 20 µs, waited 1.5 ms")).await;
+    assert_eq!(page.evaluate("document.querySelector('img')").await, json!(null));
+    page.photograph("dashboard-tail", "light").await;
     page.close().await;
 }
 

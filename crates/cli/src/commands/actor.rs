@@ -32,6 +32,8 @@ pub(crate) enum Operation {
     List(List),
     /// Show an actor's state, without creating or waking it
     Show(One),
+    /// Print an actor's turns as they run, on whichever node
+    Tail(super::tail::Tail),
     /// Let a halted actor go on, as its turns left it
     Resume(One),
     /// Drop an actor's state and close its sessions; its next message starts it anew
@@ -67,6 +69,7 @@ impl Operation {
         let node = &cluster.entry;
         let (done, changed, actor) = match self {
             Self::List(list) => return list.run(node, output).await,
+            Self::Tail(tail) => return tail.run(cluster, output).await,
             Self::Show(One { actor }) => {
                 let details = node.show_actor(&actor).await?;
                 output.result(&details, || describe(&details));

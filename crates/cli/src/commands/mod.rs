@@ -16,3 +16,5 @@ pub(crate) mod parked;
 pub(crate) mod roll;
 pub(crate) mod salvage;
 pub(crate) mod status;
+pub(crate) mod tail;
+pub(crate) mod top;

@@ -11,8 +11,6 @@
 
 use std::time::Duration;
 
-use decant_wire::Code;
-
 use super::Actor;
 use super::run::{Ran, Run};
 use super::runtime_state::RuntimeState;
@@ -191,8 +189,8 @@ impl Actor {
         state.drop_unloaded_for(run.runner.worker, culprit);
         let count = group.turns.len();
         if let Some(why) = unsaveable {
-            if count == 1 && why.code == Code::Panicked {
-                run.runner.worker.note_unsaved(culprit.address, culprit.handler, &why.reason);
+            if count == 1 {
+                run.runner.worker.note_unsaved(culprit.address, culprit.handler, &why);
             }
             let words = "the handler left a state that can't be saved";
             let why = runtime.hide_panic(run.runner.setup, &group.turns[0].input, why, words);

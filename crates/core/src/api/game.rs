@@ -189,6 +189,10 @@ pub enum Call<'a> {
     Undelivered { to: &'a Address, message: &'a Message, why: &'a Failure },
 }
 
+/// The [names](Call::name) of the calls that have no message.
+pub const HOOKS: [&str; 6] =
+    ["on_join", "on_delete", "on_leave", "on_away", "on_back", "on_undelivered"];
+
 impl<'a> Call<'a> {
     pub(crate) fn caller(self) -> Caller<'a> {
         match self {

@@ -95,3 +95,11 @@ pub struct ActorUse {
     /// The size of its image.
     pub bytes: u64,
 }
+
+/// One figure of an [`ActorUse`].
+pub type Measure = fn(&ActorUse) -> u64;
+
+impl ActorUse {
+    /// What actors are ranked by.
+    pub const MEASURES: [Measure; 3] = [|it| it.cpu_us, |it| it.wait_us, |it| it.bytes];
+}

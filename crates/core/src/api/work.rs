@@ -58,7 +58,7 @@ pub trait Worker {
     fn expect_state(&mut self, _bytes: usize) {}
 
     /// A turn has failed, because the state that this handler left can't be saved.
-    fn note_unsaved(&mut self, _actor: &Address, _handler: &str, _why: &str) {}
+    fn note_unsaved(&mut self, _actor: &Address, _handler: &str, _why: &Failure) {}
 
     /// A turn is about to run its handler. [`end_turn`](Self::end_turn) follows, unless that hangs.
     fn begin_turn(&mut self, _turn: &TurnStart) {}

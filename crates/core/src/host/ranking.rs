@@ -3,16 +3,13 @@
 use crate::api::observed::ActorUse;
 use crate::api::tuning::usage::RANKED_ACTORS;
 
-type Measure = fn(&ActorUse) -> u64;
-const MEASURES: [Measure; 3] = [|it| it.cpu_us, |it| it.wait_us, |it| it.bytes];
-
 /// One list for each measure, in descending order.
 #[derive(Debug, Default)]
-pub(crate) struct Ranking([Vec<ActorUse>; MEASURES.len()]);
+pub(crate) struct Ranking([Vec<ActorUse>; ActorUse::MEASURES.len()]);
 
 impl Ranking {
     pub(super) fn consider(&mut self, actor: &ActorUse) {
-        for (list, measure) in self.0.iter_mut().zip(MEASURES) {
+        for (list, measure) in self.0.iter_mut().zip(ActorUse::MEASURES) {
             if measure(actor) > list.get(RANKED_ACTORS - 1).map_or(0, measure) {
                 list.truncate(RANKED_ACTORS - 1);
                 let rank = list.partition_point(|other| measure(other) >= measure(actor));

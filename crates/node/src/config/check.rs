@@ -37,6 +37,7 @@ impl Config {
         self.balancer.iter().try_for_each(|balancer| balancer.check())?;
         Oidc::check_all(&self.oidc)?;
         self.directory.check()?;
+        self.traces.iter().try_for_each(|traces| traces.check())?;
         self.check_numbers()
     }
 

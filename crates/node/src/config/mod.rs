@@ -12,6 +12,7 @@ mod protocol;
 mod relations;
 mod secrets;
 mod snapshots;
+mod traces;
 
 use std::{
     net::SocketAddr,
@@ -24,6 +25,7 @@ pub(crate) use oidc::{Oidc, is_safe_for_keys};
 pub(crate) use secrets::{Certificates, Part, Secrets};
 use serde::Deserialize;
 pub(crate) use snapshots::Snapshots;
+pub(crate) use traces::Traces;
 
 /// How the node was started: with a configuration, or with `--dev`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -126,6 +128,9 @@ pub struct Config {
     pub(crate) protocol: protocol::Protocol,
     #[serde(default)]
     pub(crate) log: Log,
+    /// Sends spans of some turns, and of all moves, to a collector. It is off by default because it needs
+    /// one. Turn it on to follow a message through actors and effects. See `journal/seeing-inside.md`.
+    pub(crate) traces: Option<Traces>,
 }
 
 fn default_cluster() -> String {
@@ -171,11 +176,20 @@ pub(crate) struct Directory {
     pub(crate) embedded: Option<SocketAddr>,
 }
 
-#[derive(Debug, Clone, Default, Deserialize)]
+#[derive(Debug, Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct Log {
     pub(crate) level: LogLevel,
     pub(crate) format: LogFormat,
+    pub(crate) slow_turn_ms: u64,
+    pub(crate) slow_effect_ms: u64,
+}
+
+impl Default for Log {
+    fn default() -> Self {
+        let (level, format) = Default::default();
+        Self { level, format, slow_turn_ms: 100, slow_effect_ms: 500 }
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default, Deserialize)]

@@ -31,7 +31,7 @@ pub(crate) use self::{
     gluttons::Gluttons,
 };
 use crate::tuning::workers::{CHEAP, LOOK_GAP};
-use crate::{clock::Clock, inbox::Inbox};
+use crate::{clock::Clock, inbox::Inbox, observer::Observer};
 
 /// The event loop's handle on the workers.
 pub(crate) struct Workers {
@@ -50,9 +50,22 @@ struct LaneHandle {
 }
 
 impl Workers {
-    pub(crate) fn new(cores: usize, clock: Clock, roster: &Roster, inbox: &Inbox) -> Self {
+    pub(crate) fn new(
+        cores: usize,
+        clock: Clock,
+        roster: &Roster,
+        inbox: &Inbox,
+        observer: &Observer,
+    ) -> Self {
         let handle = |lane| LaneHandle {
-            pool: Arc::new(Pool::new(lane, cores, clock, roster.clone(), inbox.clone())),
+            pool: Arc::new(Pool::new(
+                lane,
+                cores,
+                clock,
+                roster.clone(),
+                inbox.clone(),
+                observer.clone(),
+            )),
             unsent: Vec::new(),
             needs_a_look: false,
         };

@@ -18,6 +18,7 @@ use crate::tuning::workers::WORTH_A_WAKE;
 use crate::{
     clock::Clock,
     inbox::{Inbox, Input},
+    observer::Observer,
     stalls,
 };
 
@@ -27,6 +28,7 @@ pub(super) struct Pool {
     pub(super) clock: Clock,
     pub(super) roster: Roster,
     pub(super) inbox: Inbox,
+    pub(super) observer: Observer,
     state: Mutex<State>,
 }
 
@@ -56,8 +58,9 @@ impl Pool {
         clock: Clock,
         roster: Roster,
         inbox: Inbox,
+        observer: Observer,
     ) -> Self {
-        Self { lane, cores, clock, roster, inbox, state: Mutex::default() }
+        Self { lane, cores, clock, roster, inbox, observer, state: Mutex::default() }
     }
 
     /// A job that takes longer than this is *overdue*. Its thread no longer counts,

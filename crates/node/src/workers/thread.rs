@@ -14,12 +14,13 @@ use std::{
 
 use decant_core::api::tuning::limits::PANIC_CHARS;
 use decant_core::{
+    api::observed::{Observed, TurnStart},
     api::work::{Admission, Caller, JobId, Lane, Worker},
     api::{aborts::Abort, access::SubjectId},
     driver::{Done, Job},
     time::Instant,
 };
-use decant_wire::Address;
+use decant_wire::{Address, Code, Failure};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
@@ -29,7 +30,7 @@ use super::{
     thread_state::Thread,
 };
 use crate::tuning::workers::{ROUNDS_TO_SETTLE, STACK_BYTES};
-use crate::{allocator, clock::Clock, inbox::Inbox};
+use crate::{allocator, clock::Clock, inbox::Inbox, logging, observer::TurnObserver};
 
 thread_local! {
     pub(super) static IN_TURN: Cell<bool> = const { Cell::new(false) };
@@ -239,6 +240,7 @@ pub(crate) struct Runner {
     /// When the thread's CPU clock was last read, and what it said.
     #[cfg(linux)]
     cpu_reading: (Instant, Instant),
+    observer: TurnObserver,
     _watched: Watched,
 }
 
@@ -261,6 +263,7 @@ impl Runner {
             rounds: 0,
             #[cfg(linux)]
             cpu_reading: Default::default(),
+            observer: TurnObserver::new(&pool.observer, clock),
             _watched,
         })
     }
@@ -305,6 +308,7 @@ impl Worker for Runner {
 
     fn enter(&mut self, actor: &Address, task: &str) {
         self.entered = self.now();
+        self.observer.enter(actor, task);
         let mut call = self.notes.call();
         call.number += 1;
         call.actor = Some(actor.clone());
@@ -332,13 +336,30 @@ impl Worker for Runner {
         call.set_caller(caller);
     }
 
-    fn note_unsaved(&mut self, actor: &Address, handler: &str, reason: &str) {
-        tracing::warn!(actor = actor.as_str(), handler, reason, "a turn's state can't be saved");
+    fn note_unsaved(&mut self, actor: &Address, handler: &str, Failure { code, reason }: &Failure) {
+        self.observer.note_unsaved(actor, handler, *code);
+        if *code == Code::Panicked {
+            tracing::warn!(
+                actor = actor.as_str(),
+                handler,
+                reason,
+                "a turn's state can't be saved"
+            );
+        }
+    }
+
+    fn begin_turn(&mut self, turn: &TurnStart) {
+        self.observer.begin(turn);
+    }
+
+    fn end_turn(&mut self, turn: &TurnStart, result: Result<usize, &Failure>) -> Observed {
+        self.observer.end(turn, result)
     }
 
     fn leave(&mut self) {
         self.count_round();
         IN_TURN.set(false);
+        self.observer.leave(self.entered);
         let mut call = self.notes.call();
         if let Some(((at, reason), actor)) = PANIC.take().zip(call.actor.as_ref()) {
             let (handler, player) = (call.task.as_str(), call.player.as_str());
@@ -403,14 +424,17 @@ fn work(pool: &Pool, number: usize) -> io::Result<()> {
 }
 
 /// A handler's panic only fails its message, and a client may cause one at will. So it gets a line
-/// in the log, but not a backtrace and a blocking write.
+/// in the log, but not a blocking write, and only the first at each place gets a backtrace.
 pub(crate) fn quieten_panics_in_turns() {
     let usual = panic::take_hook();
     panic::set_hook(Box::new(move |panic| match panic.location() {
         Some(at) if IN_TURN.get() => {
             let reason = panic.payload_as_str().unwrap_or_default();
+            logging::log_first_backtrace(&at.to_string());
             PANIC.set(Some((at.to_string(), reason.chars().take(PANIC_CHARS).collect())));
         }
+        // An effect's panic is logged when it is caught.
+        Some(at) if logging::is_in_scope() => logging::log_first_backtrace(&at.to_string()),
         _ => usual(panic),
     }));
 }

@@ -19,6 +19,8 @@ mod shapes;
 mod status;
 mod storage;
 mod timers;
+mod traces;
+mod turns;
 
 use decant_harness::cluster::Plan;
 

@@ -1,5 +1,8 @@
 //! Logs. A thread of its own writes them, so that a full pipe never holds up the loop.
 
+mod backtraces;
+mod scope;
+
 use std::{
     io::{self, Write},
     sync::Mutex,
@@ -10,6 +13,10 @@ use tracing::Level;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::{Layer, filter::Targets, fmt, prelude::*};
 
+pub(crate) use self::backtraces::log_first_backtrace;
+use self::scope::WithScope;
+pub use self::scope::current_trace;
+pub(crate) use self::scope::{Scope, is_in_scope, set_scope, trace_id, within};
 use crate::config::{Log, LogFormat, LogLevel};
 use crate::tuning::stopping::QUEUED_LINES;
 
@@ -66,8 +73,11 @@ pub(crate) fn start(config: &Log) -> Logs {
         .finish(OneLine(io::stderr()));
     let lines = fmt::layer().with_writer(writer).with_target(false).with_ansi(false);
     let lines = match config.format {
-        LogFormat::Text => lines.boxed(),
-        LogFormat::Json => lines.json().flatten_event(true).boxed(),
+        LogFormat::Text => lines.map_event_format(|it| WithScope(it, config.format)).boxed(),
+        LogFormat::Json => {
+            let lines = lines.json().flatten_event(true);
+            lines.map_event_format(|it| WithScope(it, config.format)).boxed()
+        }
     };
     let subscriber = tracing_subscriber::registry().with(lines).with(filter);
     if let (Ok(()), Ok(mut writer)) =

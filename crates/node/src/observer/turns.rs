@@ -1,0 +1,212 @@
+//! What one thread does about each turn that it runs.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use decant_admin::{Cursor, Tally, TurnLine, Wait};
+use decant_core::api::{
+    game::{Call, Sender},
+    observed::{Observed, TurnStart},
+    tuning::limits::PANIC_CHARS,
+    work::{LOAD, SAVE},
+};
+use decant_wire::{Address, Code, Failure, json};
+
+use super::{Observer, handlers::Handler, spans::OpenSpan};
+use crate::logging::{self, Scope};
+use crate::{clock::Clock, tuning::observing::TAILED_BODY_BYTES};
+
+pub(crate) struct TurnObserver {
+    observer: Observer,
+    clock: Clock,
+    /// One for each handler, once this thread has run that.
+    tallies: Vec<Option<Arc<Tally>>>,
+    /// A copy of the followed actors, with its version.
+    followed: (u64, Vec<Address>),
+    running: Option<Running>,
+    /// The handler under which the save or load that is under way counts.
+    state_task: Option<usize>,
+}
+
+struct Running {
+    handler: usize,
+    began: Instant,
+    span: Option<OpenSpan>,
+}
+
+/// A turn that has ended.
+struct Ended<'a> {
+    turn: &'a TurnStart<'a>,
+    wait: Wait,
+    took: Duration,
+    failure: Option<&'a Failure>,
+}
+
+impl TurnObserver {
+    pub(crate) fn new(observer: &Observer, clock: Clock) -> Self {
+        let tallies = vec![None; observer.0.handlers.all().len()];
+        let (observer, followed) = (observer.clone(), (0, Vec::new()));
+        Self { observer, clock, tallies, followed, running: None, state_task: None }
+    }
+
+    /// Several turns may share a save, so saves and loads count as handlers of their own.
+    pub(crate) fn enter(&mut self, actor: &Address, task: &str) {
+        if self.running.is_none() && [SAVE, LOAD].contains(&task) {
+            let handlers = &self.observer.0.handlers;
+            let index = *self.state_task.insert(handlers.index_of(actor.kind(), task));
+            let (actor, (_, handler)) = (actor.clone(), handlers.all()[index].name);
+            logging::set_scope(Some(Scope { actor, handler, trace: None }));
+        }
+    }
+
+    pub(crate) fn leave(&mut self, entered: decant_core::time::Instant) {
+        let Some(index) = self.state_task.take() else { return };
+        let now = Instant::now();
+        let took = self.clock.instant(now).since(entered);
+        self.tally(index).count(took, Wait::Unknown, 0, None);
+        if took >= self.observer.0.slow_turn
+            && let Some(left_out) = self.observer.0.handlers.all()[index].slow.pass(now)
+        {
+            tracing::warn!(
+                ms = took.as_millis() as u64,
+                left_out,
+                "a state was slow to save or load"
+            );
+        }
+        logging::set_scope(None);
+    }
+
+    /// Counts the failure of a turn that has ended well, and whose state then couldn't be saved.
+    pub(crate) fn note_unsaved(&mut self, actor: &Address, handler: &str, code: Code) {
+        self.tally(self.observer.0.handlers.index_of(actor.kind(), handler)).count_failure(code);
+    }
+
+    fn tally(&mut self, index: usize) -> &Tally {
+        let shared = &*self.observer.0;
+        let new = || shared.metrics.turns.tally(shared.handlers.all()[index].name);
+        self.tallies[index].get_or_insert_with(new)
+    }
+
+    pub(crate) fn begin(&mut self, turn: &TurnStart) {
+        let shared = &*self.observer.0;
+        let handler = shared.handlers.index_of(turn.actor.kind(), turn.call.name());
+        let span = shared.tracer.as_ref().and_then(|tracer| tracer.open_turn(turn));
+        let trace = span.as_ref().map(|it| &it.context).or(turn.trace).map(|it| **it);
+        let (actor, (_, message)) = (turn.actor.clone(), shared.handlers.all()[handler].name);
+        logging::set_scope(Some(Scope { actor, handler: message, trace }));
+        self.running = Some(Running { handler, began: Instant::now(), span });
+    }
+
+    pub(crate) fn end(&mut self, turn: &TurnStart, result: Result<usize, &Failure>) -> Observed {
+        let Running { handler: index, began, span } = self.running.take().expect("it has begun");
+        let took = began.elapsed();
+        let waited = turn.waited.map(|(waited, at)| waited + self.clock.instant(began).since(at));
+        let wait = match turn.call {
+            Call::Message { from: Sender::Timer(_), .. } => waited.map(Wait::Timer),
+            _ => waited.map(Wait::Mailbox),
+        };
+        let ended =
+            Ended { turn, wait: wait.unwrap_or(Wait::Unknown), took, failure: result.err() };
+
+        let bytes = body_of(turn.call).map_or(0, <[u8]>::len) + result.unwrap_or(0);
+        self.tally(index).count(took, ended.wait, bytes, ended.failure.map(|why| why.code));
+        let shared = &*self.observer.0;
+        let (handler, turns) = (&shared.handlers.all()[index], &shared.metrics.turns);
+        ended.warn(handler, shared.slow_turn, began);
+        logging::set_scope(None);
+
+        let trace = match (&shared.tracer, span) {
+            (Some(tracer), Some(span)) => Some(tracer.close(ended.describe(span, handler), took)),
+            (Some(_), None) => None,
+            // Other nodes may have a collector, and so may the services that effects call.
+            (None, _) => turn.trace.cloned(),
+        };
+        let version = turns.tails.version();
+        if self.followed.0 != version {
+            self.followed = (version, turns.tails.actors());
+        }
+        if self.followed.1.contains(turn.actor) {
+            let id = trace.as_deref().filter(|it| it.is_sampled).map(logging::trace_id);
+            turns.tails.record(turn.actor, ended.line(&shared.node, id));
+        }
+        Observed { waited: waited.unwrap_or_default(), trace }
+    }
+}
+
+impl Ended<'_> {
+    fn warn(&self, handler: &Handler, limit: Duration, now: Instant) {
+        if self.took >= limit
+            && let Some(left_out) = handler.slow.pass(now)
+        {
+            let (ms, from) = (self.took.as_millis() as u64, sender_of(self.turn.call));
+            tracing::warn!(ms, from, left_out, "a turn was slow");
+        }
+        if let Wait::Timer(late) = self.wait
+            && late >= limit
+            && let Some(left_out) = handler.late.pass(now)
+        {
+            tracing::warn!(ms = late.as_millis() as u64, left_out, "a timer was late");
+        }
+    }
+
+    fn describe(&self, span: OpenSpan, handler: &Handler) -> OpenSpan {
+        let (kind, message) = handler.name;
+        span.named(format!("{kind} {message}"))
+            .with_text("decant.actor", self.turn.actor.as_str())
+            .with_text("decant.from", &sender_of(self.turn.call))
+            .with_number("decant.wait_us", self.wait.time().map(micros))
+            // A panic's words may quote the state, so they are only for the node's log.
+            .failed_if(self.failure.map(|why| format!("{:?}", why.code)))
+    }
+
+    fn line(&self, node: &str, trace: Option<String>) -> TurnLine {
+        let TurnStart { call, generation, .. } = *self.turn;
+        let at = decant_core::time::WallTime(Clock::wall().0.saturating_sub(micros(self.took)));
+        let body = body_of(call).filter(|body| body.len() <= TAILED_BODY_BYTES);
+        TurnLine {
+            cursor: Cursor { generation, at, number: 0 },
+            node: node.into(),
+            message: call.name().chars().take(PANIC_CHARS).collect(),
+            from: sender_of(call),
+            body: body.map(json::from_message_pack),
+            wait_us: self.wait.time().map(micros),
+            took_us: micros(self.took),
+            failure: self.failure.cloned(),
+            trace,
+        }
+    }
+}
+
+fn micros(time: Duration) -> u64 {
+    time.as_micros() as u64
+}
+
+fn body_of(call: Call<'_>) -> Option<&[u8]> {
+    match call {
+        Call::Message { message, .. } | Call::Undelivered { message, .. } => Some(&message.body),
+        Call::Answer { answer, .. } => answer.ok().map(|body| &**body),
+        _ => None,
+    }
+}
+
+fn sender_of(call: Call) -> String {
+    match call {
+        Call::Message { from: Sender::Session(_, client), .. }
+        | Call::Join { client, .. }
+        | Call::Admit { client, .. }
+        | Call::Leave { client, .. }
+        | Call::Away { client, .. }
+        | Call::Back { client, .. } => {
+            format!("{} {}", if client.backend { "backend" } else { "player" }, client.subject)
+        }
+        Call::Message { from: Sender::Actor(actor), .. } | Call::Undelivered { to: actor, .. } => {
+            format!("actor {actor}")
+        }
+        Call::Answer { from, .. } => format!("the answer of {from}"),
+        Call::Message { from: Sender::Timer(_), .. } => "a timer".into(),
+        Call::Message { from: Sender::Effect(_), .. } => "an effect".into(),
+        _ => "an operator".into(),
+    }
+}
