@@ -2,6 +2,7 @@
 //!
 //! `cargo test -p decant-model -- --nocapture` prints the counts and the counterexamples.
 
+use decant_model::front::{self, Front};
 use decant_model::garbage::{self, Garbage};
 use decant_model::handoff::{self, Handoff};
 use decant_model::relays::{self, Relays};
@@ -177,4 +178,18 @@ fn the_relays_need_each_of_their_rules() {
     ] {
         breaks(flaw, promise, check(Relays { flaw: Some(flaw), ..RELAYS }));
     }
+}
+
+#[test]
+fn a_fronts_address_moves_without_a_dropped_packet_and_outlasts_deaths() {
+    holds("a front", check(Front { deaths: 2, flaw: None }));
+}
+
+#[test]
+fn a_front_needs_each_of_its_rules() {
+    use front::Flaw::*;
+    for flaw in [AnnounceEarly, NoCopies, TrustTheHook, HandBackAnnounced] {
+        breaks(flaw, "only a death drops a packet", check(Front { deaths: 0, flaw: Some(flaw) }));
+    }
+    breaks(AnnounceOnce, PROGRESS, check(Front { deaths: 1, flaw: Some(AnnounceOnce) }));
 }

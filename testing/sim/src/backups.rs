@@ -173,6 +173,7 @@ impl World {
         }
         let mut restored = self.restored_from(&manifest);
         restored.found()?;
+        restored.open_front()?;
         restored.hear_from_every_actor()?;
         self.totals.count("restores", 1);
         let states = restored.history().restored_from.take().unwrap_or_default();

@@ -124,6 +124,10 @@ pub enum Fault {
     ZonePause,
     /// A zone is cut off from the others, and perhaps from the directory. A firewall may refuse its dials.
     ZoneCut,
+    /// A forwarder is told to stop, and another starts. It excuses nothing.
+    ReplaceForwarder,
+    /// A forwarder dies, is frozen, loses its links or the directory, or has a slow kernel.
+    HarmForwarder,
 }
 
 impl Fault {
@@ -202,7 +206,7 @@ impl Fault {
 
     /// Whether it leaves all nodes, their links and their clients as they are.
     pub(crate) fn is_gentle(self) -> bool {
-        let is_order = Self::ORDERS.contains(&self) || self == Self::Backup;
+        let is_order = Self::ORDERS.contains(&self) || matches!(self, Self::Backup | Self::ReplaceForwarder);
         is_order || self.is_of_directory() || self.is_of_store()
     }
 
@@ -305,7 +309,10 @@ impl World {
             Fault::BreakLink | Fault::OneWayCut | Fault::Isolate | Fault::Partition => {
                 self.trouble_network(fault, host, span);
             }
-            Fault::DirectoryOutage => all.for_each(|host| self.cut_directory(host, until)),
+            Fault::DirectoryOutage => {
+all.for_each(|host| self.cut_directory(host, until));
+self.front.machines.iter_mut().for_each(|it| it.no_directory_until = until);
+}
             Fault::DirectoryCut => self.cut_directory(host, until),
             Fault::DirectoryFlaky => self.directory.flaky_until = until,
             Fault::WatchLag => self.machines[host].watch_lags_until = until,
@@ -381,6 +388,8 @@ impl World {
             | Fault::LastingDirectoryCut
             | Fault::LastingSlowDisks
             | Fault::LongTail => self.begin_lasting(fault, host, None)?,
+            Fault::ReplaceForwarder => self.replace_forwarder(span),
+            Fault::HarmForwarder => self.harm_forwarder(until),
             Fault::Hang => self.players.next_hangs = true,
             Fault::CleanUpgrade => {
                 self.operator.upgraded = true;

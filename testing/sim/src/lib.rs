@@ -11,6 +11,7 @@ mod agenda;
 mod backups;
 mod check;
 mod faults;
+mod forwarders;
 mod game;
 mod lasting;
 mod operator;

@@ -11,6 +11,7 @@ use fastrand::Rng;
 
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::faults::Fault;
+use crate::forwarders;
 use crate::game::RealTime;
 
 /// The shape of one run. Times are in microseconds.
@@ -101,6 +102,7 @@ impl Plan {
         if rng.u8(..3) == 0 {
             plan.use_relays(pick(rng, &[1, 1, 2]), pick(rng, &[1, 2, 16]));
         }
+        plan.add_front(&mut Rng::with_seed(seed ^ 0x6672_6f6e));
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds
             // two messages passes fewer than the players send, and no wait could be bounded.
@@ -203,6 +205,20 @@ impl Plan {
         }
         if rng.u8(..5) == 0 && !self.is_ruinous() {
             self.faults.push(Fault::Backup);
+        }
+    }
+
+    /// A quarter of the plans with doors have them behind forwarders.
+    fn add_front(&mut self, rng: &mut Rng) {
+        let doors = &mut self.config.doors.doors;
+        if doors.is_empty() || rng.u8(..4) > 0 {
+            return;
+        }
+        let layout = forwarders::layout(doors.len() as u16);
+        (*doors, self.config.front) = (layout.all_doors().collect(), Some(layout));
+        self.faults.push(Fault::ReplaceForwarder);
+        if !self.is_gentle() && rng.bool() {
+            self.faults.push(Fault::HarmForwarder);
         }
     }
 

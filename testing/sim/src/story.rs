@@ -23,6 +23,7 @@ const LONGEST_TIMER: Micros = REPEATS as u64 * SECOND;
 impl World {
     pub(crate) fn tell_story(&mut self) -> Verdict {
         self.found()?;
+        self.open_front()?;
         self.storm()?;
         self.drain_without_the_store()?;
         self.heal()?;
@@ -33,6 +34,7 @@ impl World {
             return self.judge(false);
         }
         self.come_forward_again()?;
+        self.mend_front()?;
         self.endure()?;
         self.wait_until("the players can't finish", Self::players_left)?;
         self.wait_until("the cluster doesn't come to rest", Self::unrest)?;

@@ -1,7 +1,7 @@
 //! Doors behind one public address, while nodes and forwarders come, go and fail.
 
 use decant_core::ForwarderEnding;
-use decant_core::api::front::{Hash, Layout};
+use decant_core::api::front::Layout;
 use decant_core::api::operator::{Command, Phase};
 
 use super::stage::{SAVED, tell_with};
@@ -11,8 +11,7 @@ use crate::game::Deed;
 use crate::world::World;
 
 pub(super) fn layout() -> Layout {
-    let (address, network) = ("203.0.113.1:443".parse().unwrap(), [198, 18, 0, 0].into());
-    Layout { address, network, doors: 10, tunnel_port: 7401, hash: Hash::Jhash, is_shared: false }
+    crate::forwarders::layout(10)
 }
 
 /// Tells a story with two forwarders, the first of which holds the address. Unless the story says
@@ -41,10 +40,6 @@ impl World {
         self.until("a way to every door", |world| world.door_out_of_reach().is_none())?;
         self.front.must_be_whole = true;
         Ok(())
-    }
-
-    fn tell_to_leave(&mut self, forwarder: usize) {
-        self.front.machines[forwarder].process.as_mut().expect("it runs").leave();
     }
 
     fn until_left(&mut self, forwarder: usize) -> Verdict {

@@ -31,7 +31,6 @@ pub(super) struct Doors {
     learned: BTreeMap<DoorId, NodeId>,
 }
 
-#[cfg(test)]
 impl Doors {
     pub(super) fn is_open(&self, door: DoorId, node: NodeId) -> bool {
         self.open.contains_key(&(door, node))
@@ -49,7 +48,6 @@ fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> T {
 impl World {
     /// Whoever the network thinks has the door, or else whoever answers for it.
     fn route_to(&mut self, id: DoorId) -> Option<(NodeId, Host)> {
-        #[cfg(test)]
         if self.plan.config.front.is_some() {
             return self.route_through_front(id);
         }

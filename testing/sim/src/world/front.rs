@@ -23,6 +23,8 @@ pub(crate) struct Machine {
     /// `None` once it is switched off.
     pub(crate) process: Option<Forwarder>,
     pub(crate) ending: Option<ForwarderEnding>,
+    /// Whether it was told to stop.
+    pub(crate) was_told: bool,
     kernel: Steering,
     /// Events, each with the time at which it comes.
     inbox: Vec<(Micros, Event)>,
@@ -83,6 +85,7 @@ impl World {
                 self.rng.u32(..),
             )),
             ending: None,
+            was_told: false,
             kernel: Steering::default(),
             inbox: Vec::new(),
             seen: None,

@@ -326,14 +326,10 @@ impl World {
     fn perform(&mut self, host: Host, id: NodeId, action: Action) -> Verdict {
         self.detail(|| format!("n{host} -> {action:?}"));
         match action {
-            #[cfg(test)]
             Action::Send { to, message } if self.front.has(to) => {
                 self.send_to_forwarder(id, to, message)
             }
-            #[cfg(test)]
             Action::Front(action) => self.steer_node(id, action),
-            #[cfg(not(test))]
-            Action::Front(_) => unreachable!("only stories have a front"),
             Action::Send { to, message } => self.send(id, to, message),
             Action::Link { node, .. } => self.link(id, node),
             Action::Unlink(node) => self.unlink(id, node),

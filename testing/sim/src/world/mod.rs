@@ -5,7 +5,6 @@ mod connections;
 mod directory;
 mod disk;
 mod doors;
-#[cfg(test)]
 pub(crate) mod front;
 mod machine;
 mod network;
@@ -74,7 +73,6 @@ pub(crate) enum Happening {
     Watch(NodeId),
     Announced(NodeId, Ownership),
     /// A pass of every forwarder.
-    #[cfg(test)]
     Forward,
     Upstream(FlowId),
     Downstream(FlowId),
@@ -125,7 +123,6 @@ pub(crate) struct World {
     refusing: BTreeSet<NodeId>,
     sockets: Vec<Socket>,
     doors: doors::Doors,
-    #[cfg(test)]
     pub(crate) front: front::Front,
     /// The machine of every node that ever ran.
     hosts: FxHashMap<NodeId, Host>,
@@ -160,7 +157,6 @@ impl World {
             refusing: BTreeSet::new(),
             sockets: Vec::new(),
             doors: Default::default(),
-            #[cfg(test)]
             front: Default::default(),
             hosts: FxHashMap::default(),
             history,
@@ -246,7 +242,6 @@ impl World {
             Happening::Land(asker, txn) => self.land(asker, txn)?,
             Happening::Watch(node) => self.watch(node),
             Happening::Announced(node, ownership) => self.announced(node, ownership),
-            #[cfg(test)]
             Happening::Forward => self.forward()?,
             Happening::Upstream(flow) => self.upstream(flow)?,
             Happening::Downstream(flow) => self.downstream(flow)?,
