@@ -22,7 +22,7 @@ pub use messages::{
 };
 pub use metrics::Metrics;
 pub use problem::Problem;
-pub use server::{NodeHandle, Options, Reloader, Server};
+pub use server::{NodeHandle, Options, Reloader, Server, serve_forwarder};
 pub use tls::Tls;
 pub use token::AdminToken;
 pub use turns::{

@@ -9,7 +9,10 @@ use std::{
 
 use decant_core::{
     Forwarder, ForwarderEnding,
-    api::{config::Config, front::FrontAction},
+    api::{
+        config::Config,
+        front::{ForwarderStatus, FrontAction},
+    },
     driver::{Action, Event, PeerMessage},
     ids::NodeId,
 };
@@ -52,8 +55,14 @@ pub fn forward(config: &ForwarderConfig) -> Result<(), Error> {
     let _context = runtime.enter();
     let (signals, (orders, stop)) = (Signals::new()?, watch::channel(Stop::No));
     runtime.spawn(obey(signals, Duration::from_millis(config.stop_within_ms.get()), orders));
+    let (status, statuses) = watch::channel(ForwarderStatus::default());
+    if let Some(health) = &config.health {
+        let most = FileBudget::claim().admin_connections;
+        let server = decant_admin::serve_forwarder(health.listen, most, statuses);
+        runtime.spawn(server.map_err(|why| ConfigError::key("health.listen", why))?);
+    }
     loop {
-        match Run::start(config)?.until_its_end(&stop)? {
+        match Run::start(config)?.until_its_end(&stop, &status)? {
             ForwarderEnding::Left => {
                 tracing::info!("the forwarder has left: safe to switch off");
                 return Ok(());
@@ -123,7 +132,11 @@ impl Run {
         Ok(Self { forwarder, clock: Clock::new(), sleeper, peers, directory, front, _reload })
     }
 
-    fn until_its_end(mut self, stop: &watch::Receiver<Stop>) -> Result<ForwarderEnding, Error> {
+    fn until_its_end(
+        mut self,
+        stop: &watch::Receiver<Stop>,
+        status: &watch::Sender<ForwarderStatus>,
+    ) -> Result<ForwarderEnding, Error> {
         let mut obstacle = None;
         loop {
             let stop = *stop.borrow();
@@ -133,6 +146,7 @@ impl Run {
                 Stop::Unrelieved | Stop::AtOnce => self.forwarder.abandon(),
             }
             self.pass()?;
+            status.send_replace(self.forwarder.status(self.clock.instant(Instant::now())));
             if let Some(why) =
                 self.forwarder.obstacle().filter(|why| obstacle.as_ref() != Some(why))
             {

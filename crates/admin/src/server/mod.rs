@@ -4,6 +4,7 @@ mod actors;
 mod bans;
 mod connections;
 mod dashboard;
+mod forwarder;
 mod node;
 mod readiness;
 mod routes;
@@ -24,6 +25,7 @@ use tokio::{
     time::sleep,
 };
 
+pub use self::forwarder::serve_forwarder;
 use self::{
     connections::{Connections, Site},
     node::Node,
@@ -144,7 +146,12 @@ impl Parts {
         let health_checks = routes::health_checks(node.clone()).fallback(refuse);
         self.node.send_replace(Some(node.clone()));
         let router = routes::router(node, token.clone());
-        Ok(Site { token, tls: tls.map(|tls| Arc::new(tls).into()), router, health_checks })
+        Ok(Site {
+            token: Some(token),
+            tls: tls.map(|tls| Arc::new(tls).into()),
+            router,
+            health_checks,
+        })
     }
 }
 
@@ -198,25 +205,34 @@ impl Server {
 
     /// Serves until the future is dropped.
     pub async fn run(self) {
-        let Self { listener, mut connections, reloader } = self;
-        let mut sites = reloader.site.subscribe();
-        let mut site = sites.borrow_and_update().clone();
-        let mut seconds = tokio::time::interval(Duration::from_secs(1));
-        seconds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        loop {
-            tokio::select! {
-                _ = seconds.tick() => reloader.parts.metrics.end_second(),
-                accepted = listener.accept(), if connections.has_room() => match accepted {
-                    Ok((stream, from)) => connections.add(stream, from.ip(), site.clone()),
-                    // Out of files, most likely, which passes.
-                    Err(_) => sleep(Duration::from_millis(100)).await,
-                },
-                () = connections.forget_next_ended() => {}
-                Ok(()) = sites.changed() => {
-                    let old = std::mem::replace(&mut site, sites.borrow_and_update().clone());
-                    if !old.token.is_same(&site.token) {
-                        connections.close_all();
-                    }
+        let Self { listener, connections, reloader: Reloader { parts, site } } = self;
+        let end_seconds = async {
+            let mut seconds = tokio::time::interval(Duration::from_secs(1));
+            seconds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+            loop {
+                seconds.tick().await;
+                parts.metrics.end_second();
+            }
+        };
+        tokio::join!(serve(listener, connections, site), end_seconds);
+    }
+}
+
+async fn serve(listener: TcpListener, mut connections: Connections, sender: watch::Sender<Site>) {
+    let mut sites = sender.subscribe();
+    let mut site = sites.borrow_and_update().clone();
+    loop {
+        tokio::select! {
+            accepted = listener.accept(), if connections.has_room() => match accepted {
+                Ok((stream, from)) => connections.add(stream, from.ip(), site.clone()),
+                // Out of files, most likely, which passes.
+                Err(_) => sleep(Duration::from_millis(100)).await,
+            },
+            () = connections.forget_next_ended() => {}
+            Ok(()) = sites.changed() => {
+                let old = std::mem::replace(&mut site, sites.borrow_and_update().clone());
+                if old.token.zip(site.token.as_ref()).is_some_and(|(old, new)| !old.is_same(new)) {
+                    connections.close_all();
                 }
             }
         }

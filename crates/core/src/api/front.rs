@@ -154,3 +154,18 @@ pub struct FrontStatus {
     /// The one that it is leaving.
     pub moving_from: Option<String>,
 }
+
+/// How a forwarder is doing.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct ForwarderStatus {
+    /// Whether it could take the address now, or could keep it.
+    pub is_ready: bool,
+    /// Whether it has told the network that the address is here, and has not been relieved.
+    pub is_holder: bool,
+    /// Whether it reaches the directory.
+    pub has_directory: bool,
+    /// How many nodes its kernel takes packets from.
+    pub nodes: usize,
+    /// How many doors its kernel has a route to.
+    pub doors: usize,
+}

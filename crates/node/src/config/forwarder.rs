@@ -1,6 +1,6 @@
 //! A forwarder's configuration file: those keys of a node's that concern it.
 
-use std::{num::NonZeroU64, path::Path};
+use std::{net::SocketAddr, num::NonZeroU64, path::Path};
 
 use serde::Deserialize;
 
@@ -19,11 +19,19 @@ pub struct ForwarderConfig {
     #[serde(default = "super::on")]
     tls: bool,
     pub(crate) peers: Endpoint,
+    pub(crate) health: Option<Health>,
     pub(crate) front: Front,
     pub(crate) directory: Directory,
     credentials: secrets::Files,
     #[serde(default)]
     pub(crate) log: Log,
+}
+
+/// Where health checks and metrics are served.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Health {
+    pub(crate) listen: SocketAddr,
 }
 
 impl ForwarderConfig {

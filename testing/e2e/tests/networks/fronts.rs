@@ -1,6 +1,7 @@
 //! One public address, behind a router that drops foreign sources.
 
 use std::{
+    io::{self, Write},
     net::{TcpStream, UdpSocket},
     sync::Arc,
     thread,
@@ -395,4 +396,26 @@ fn behind_haproxy_clients_keep_their_connections_and_their_addresses() -> Result
     cluster.take_forwarder(&holder(&cluster)?)?.retire()?;
     crowd.finish_undisturbed()?;
     clients.finish(0)
+}
+
+#[test]
+fn a_forwarder_says_whether_it_is_ready_and_whether_it_has_the_address() -> Result<()> {
+    let plan = Plan { directory: DirectoryKind::Embedded, forwarders: 1, ..plan("") };
+    let Some(cluster) = start(plan)? else { return Ok(()) };
+    let forwarder = cluster.take_forwarder("f1")?;
+    let expect = |path: &str, words: &str| {
+        eventually(|| {
+            let mut socket = forwarder.network.inside(|| TcpStream::connect(forwarder.health))?;
+            write!(socket, "GET {path} HTTP/1.0\r\n\r\n")?;
+            let answer = io::read_to_string(socket)?;
+            check!(answer.contains(words), "{path} lacks {words:?}: {answer}")
+        })
+    };
+    expect("/readyz", "200 OK")?;
+    expect("/metrics", "decant_forwarder_holder 1\n")?;
+    expect("/metrics", "decant_forwarder_nodes 4\n")?;
+    // It is the last, so it stays.
+    forwarder.tell_to_stop()?;
+    expect("/readyz", "503 Service")?;
+    expect("/healthz", "200 OK")
 }

@@ -57,6 +57,7 @@ impl Balancer {
             NetworkKind::HaproxyPassthrough => false,
             NetworkKind::Best
             | NetworkKind::Front
+            | NetworkKind::ArpFront
             | NetworkKind::SharedFront
             | NetworkKind::NoDoors
             | NetworkKind::Loopback => return Ok(None),

@@ -12,8 +12,8 @@ use nix::sys::signal::Signal;
 use toml::{Table, toml};
 
 use super::{
-    Cluster, DOORS_PER_NODE, Namespace, Process, ecmp, merge,
-    network::{DOOR_PORT, PEER_PORT},
+    Cluster, DOORS_PER_NODE, Namespace, NetworkKind, Process, ecmp, merge,
+    network::{ADMIN_PORT, DOOR_PORT, PEER_PORT},
     process::{log_to, tethered},
     set,
 };
@@ -30,6 +30,8 @@ pub struct Forwarder {
     pub name: String,
     /// Its machine's network.
     pub network: Namespace,
+    /// Where it serves health checks and metrics.
+    pub health: SocketAddr,
     process: Process,
 }
 
@@ -97,6 +99,10 @@ impl Cluster {
 
     /// Sets the router up, and starts the plan's forwarders.
     pub(super) fn start_front(&self) -> Result<()> {
+        if self.plan.network == NetworkKind::ArpFront {
+            let add = |_| self.add_forwarder_on_the_segment().map(drop);
+            return (0..self.plan.forwarders).try_for_each(add);
+        }
         let router = &self.site.network.outside;
         router.tune("ipv4/ip_forward", "1")?;
         router.tune("ipv4/fib_multipath_hash_policy", "1")?;
@@ -141,12 +147,13 @@ impl Cluster {
         host: &str,
         own: Table,
     ) -> Result<String> {
-        let name = format!("f{number}");
+        let (name, health) = (format!("f{number}"), SocketAddr::new(host.parse()?, ADMIN_PORT));
         let mut settings = toml! {
             name = (name.as_str())
             tls = (self.plan.tls)
             credentials.dir = "credentials"
             peers.listen = (format!("{host}:{PEER_PORT}"))
+            health.listen = (health.to_string())
             front.interface = "eth0"
         };
         for more in
@@ -160,7 +167,7 @@ impl Cluster {
         command.args(["forward", "--config"]).arg(path);
         log_to(&mut command, &self.site.log_path(&name))?;
         let process = self.site.launcher.start(command, &network)?;
-        self.forwarders.lock().push(Forwarder { name: name.clone(), network, process });
+        self.forwarders.lock().push(Forwarder { name: name.clone(), network, health, process });
         Ok(name)
     }
 

@@ -138,6 +138,8 @@ pub enum NetworkKind {
     NoDoors,
     /// One address that forwarders hold, behind a router that drops foreign sources. Sockets move.
     Front,
+    /// The same on the nodes' Ethernet segment, where it moves by ARP as the doors of `Best` do.
+    ArpFront,
     /// One address whose packets a router spreads over the nodes. Sockets move.
     SharedFront,
     /// One URL, at which HAProxy ends TLS. Clients get handovers through it.
@@ -150,7 +152,7 @@ pub enum NetworkKind {
 
 impl NetworkKind {
     fn has_front(self) -> bool {
-        matches!(self, Self::Front | Self::SharedFront)
+        matches!(self, Self::Front | Self::ArpFront | Self::SharedFront)
     }
 }
 

@@ -15,7 +15,7 @@ use super::nodes::Nodes;
 use super::relink;
 use crate::api::directory::{DirectoryEvent, FRONT};
 use crate::api::door::{DoorId, Ownership};
-use crate::api::front::{FrontAction, FrontEvent, Layout, Steering};
+use crate::api::front::{ForwarderStatus, FrontAction, FrontEvent, Layout, Steering};
 use crate::api::operator::Notice;
 use crate::api::tuning::liveness::TICK;
 use crate::api::warning::Warning;
@@ -115,6 +115,23 @@ impl Forwarder {
     /// Why this run is over, if it is.
     pub fn ending(&self) -> Option<&Ending> {
         self.ending.as_ref()
+    }
+
+    /// How it is doing.
+    pub fn status(&self, now: Instant) -> ForwarderStatus {
+        ForwarderStatus {
+            is_ready: self.order == Order::Stay && self.ending.is_none() && self.is_fit(now),
+            is_holder: self.announcement.as_ref().is_some_and(|it| it.has_succeeded),
+            has_directory: self.nodes.view.reachable,
+            nodes: self.kernel.applied.senders.len(),
+            doors: self.kernel.applied.owners.len(),
+        }
+    }
+
+    /// Whether it may claim the address.
+    fn is_fit(&self, now: Instant) -> bool {
+        let steers = self.kernel.applied.seed.is_some() && self.repairs.problem(now).is_none();
+        steers && self.nodes.grant_a_lease(now)
     }
 
     /// The next thing for the driver to do.

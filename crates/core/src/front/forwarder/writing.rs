@@ -73,15 +73,13 @@ impl Forwarder {
                 self.warn(Warning::RemovingForwarder { name: other.name });
             }
         }
-        let is_fit = self.kernel.applied.seed.is_some() && self.repairs.problem(now).is_none();
+
         // A holder that has yet to announce can hand the address back to its source.
         let is_needed = (next.holder == Some(me)
             && (next.source.is_none() || self.may_have_announced()))
             || (next.source == Some(me) && self.ebb != Ebb::Quiet);
         match self.order {
-            Order::Stay if next.is_vacant() && is_fit && self.nodes.grant_a_lease(now) => {
-                next.claim(me)
-            }
+            Order::Stay if next.is_vacant() && self.is_fit(now) => next.claim(me),
             Order::Stay => {}
             Order::Leave if is_needed => {
                 next.forwarders.iter_mut().for_each(|it| it.is_leaving |= it.id == me)
