@@ -3,6 +3,7 @@
 export PATH := $(CURDIR)/target/tools/bin:$(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
 .PHONY: build check test clients networks packages dependencies simulate mutants audit demo
+.PHONY: kubernetes chart-lint python-lint
 .PHONY: lint formatting clippy rustdoc mutant-patches build-tools lab-tools test-tools
 
 # Link-time optimization generates a whole node anew for each program, so this builds only these two.
@@ -34,6 +35,25 @@ dependencies: test-tools
 
 networks: test-tools
 	cargo test --locked -p decant-e2e --test networks -- --include-ignored --nocapture
+
+tools := $(CURDIR)/target/tools
+python := PYTHONPATH=$(tools)/python python3
+
+# The Helm chart under traffic, on a real control plane. It needs root, and takes ten minutes.
+kubernetes:
+	@scripts/install-tools kubernetes
+	cargo build --release --locked -p decant-cli -p decant --bin decant --example counter
+	PATH="$(tools)/etcd:$(tools)/kubernetes/bin:$$PATH" $(python) -m testing.kubernetes $(STORIES)
+
+# These two need `test-tools`.
+chart-lint:
+	helm lint --strict deploy/kubernetes --values testing/kubernetes/front.yaml --set autoscaling.maxReplicas=9
+	helm lint --strict deploy/kubernetes --values testing/kubernetes/balancer.yaml
+
+python-lint:
+	$(tools)/python/bin/ruff format --check
+	$(tools)/python/bin/ruff check
+	$(python) -m mypy
 
 demo: build-tools
 	cargo run --release --locked --package arcade --example demo

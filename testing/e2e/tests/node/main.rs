@@ -8,7 +8,7 @@ mod doors;
 mod extremes;
 mod full_nodes;
 mod links;
-mod manifest;
+mod chart;
 mod membership;
 mod snapshots;
 mod stopping;

@@ -1,0 +1,26 @@
+{{- with .Values }}
+{{- if lt (int .nodes.replicas) (add .nodes.batch 3) }}
+{{- fail "nodes.replicas must be at least three more than nodes.batch, since three nodes must stay while a batch drains" }}
+{{- end }}
+{{- if and .autoscaling.maxReplicas (lt (int .autoscaling.maxReplicas) (int .nodes.replicas)) }}
+{{- fail "autoscaling.maxReplicas must be 0, or at least nodes.replicas" }}
+{{- end }}
+{{- if eq (empty .etcd.image) (empty .etcd.endpoints) }}
+{{- fail "give either etcd.image, to have the chart run etcd, or etcd.endpoints" }}
+{{- end }}
+{{- if and .etcd.endpoints (not .etcd.secret) }}
+{{- fail "etcd.endpoints needs etcd.secret, with ca.crt, tls.crt and tls.key" }}
+{{- end }}
+{{- end -}}
+apiVersion: v1
+kind: ConfigMap
+metadata: { name: {{ .Release.Name }} }
+data:
+  start.sh: |
+    {{- .Files.Get "files/start.sh" | nindent 4 }}
+  node.toml: |
+    {{- include "decant.nodeSettings" . | nindent 4 }}
+  {{- if .Values.front.address }}
+  forwarder.toml: |
+    {{- include "decant.forwarderSettings" . | nindent 4 }}
+  {{- end }}
