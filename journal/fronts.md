@@ -44,6 +44,8 @@ balancer that pins flows, is caught as a forwarder catches a slow cloud: the mac
 
 - A forwarder that was stopped while it took the address wrote itself out of the record and ran its hook, in the same tick. It was then called safe while the cloud moved
   the address to it. A story found that with its seventh seed. One that is told to go now begins no announcement while it has a source.
+- Seed 105 failed on the day that random seeds got fronts. A late call of the old holder took the address back from a new one that had been told to stop. That one never called again,
+  so both waited for ever. Now a holder repeats its call unless it can still hand the address back. The model missed it: with three forwarders, of which one must stay, that order can't arise.
 - A drain broke connections while no forwarder held the address. Replies had a blackhole for a route, and without a route a frozen socket can be restored
   neither at its target nor at its source. Replies now always have a route.
 - `nft` 1.0.6 can't list two tables in one script.
@@ -59,6 +61,30 @@ All runs passed, with no handover and no reconnect.
 | doors | 101, 93, 96 | 3,593, 1,522, 937 |
 | a front | 127, 84, 202 | 748, 3,550, 224 |
 
-Both columns vary with the machine's load too much to say what a front costs. A comparison on quiet cores is still to be made.
+Both columns vary with the machine's load too much to say what a front costs.
+
+On 32 quiet cores, `drain-one` ran with doors and with a front in turn. All runs passed, with no reconnect.
+
+| | main number, ms | the nodes' cost of a message, µs | cores of the generators |
+| --- | --- | --- | --- |
+| doors | 35, 46, 57 | 193, 198, 197 | 4.5 to 4.6 |
+| `front` | 90, 56, 52 | 231, 231, 230 | 6.2 |
+| doors, a few commits earlier | 83, 46, 39 | 200, 188, 185 | 4.4 to 4.7 |
+| `arp-front`, beside those | 61, 88, 65 | 220, 226, 217 | 6.0 to 6.2 |
+| `front`, beside the first of those | 62 | 228 | 6.3 |
+
+So the medians' main number is 1.2 or 1.4 times that of doors. No change brought that about: an earlier 1.9 was one pair of runs, and runs vary twofold. The cost is 34 µs more, where the goal is 20.
+
+A profile of 4,000 clients on a busy machine shows where it goes. On one machine a `send` carries its packet through every hop before it returns, so the node pays for the forwarder and the router.
+
+| samples of the nodes' threads for clients | doors | `front` |
+| --- | --- | --- |
+| in `tcp_sendmsg` | 3,845 | 9,496 |
+| of those, after the packet has left the node | 2,747 | 7,953 |
+| the rest: the node's own work | 1,098 | 1,543 |
+
+Nine tenths of the increase is other machines' work. The guess that the lab's router makes up half of it was wrong: without the router, `arp-front` costs 32 µs more.
+Two ways were not tried. Merging the guard's chains into the others would spare a reply 4 of its 12 chains, and by the profile 3 µs at most. Steering the forwarder's packets to another
+core would meet the goal on paper, but would also stop charging the node for the clients' kernels, which a run with doors pays for. A real cut needs a path around the forwarder's IP stack, such as BPF.
 
 With 1,600 doors on four nodes and no clients, a drain moved 400 doors in 34 s. With 64, it moved 16 in 1.7 s. In both runs, nodes and forwarders had only the three capabilities, and no root.

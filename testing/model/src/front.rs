@@ -162,7 +162,8 @@ impl Front {
             Deed::Listen if copy.source == Some(me) => {
                 let is_relieved = state.forwarders[copy.holder?].announced == Some(copy.generation);
                 let has_ceased = state.at != me || self.has(Flaw::TrustTheHook);
-                state.forwarders[me].quiet = Some((is_relieved && has_ceased).then_some(copy.generation)?);
+                state.forwarders[me].quiet =
+                    Some((is_relieved && has_ceased).then_some(copy.generation)?);
             }
             _ => return None,
         }
@@ -176,7 +177,9 @@ impl Front {
         let replies_come =
             state.steering.generation >= copy.generation || self.has(Flaw::AnnounceEarly);
         let is_due = announced != Some(copy.generation) || !self.has(Flaw::AnnounceOnce);
-        let may_begin = copy.source.is_none() || (life == Life::Staying && replies_come);
+        let may_begin = copy.source.is_none()
+            || announced == Some(copy.generation)
+            || (life == Life::Staying && replies_come);
         copy.holder == Some(me) && has_lease && is_due && may_begin
     }
 

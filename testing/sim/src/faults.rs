@@ -206,7 +206,8 @@ impl Fault {
 
     /// Whether it leaves all nodes, their links and their clients as they are.
     pub(crate) fn is_gentle(self) -> bool {
-        let is_order = Self::ORDERS.contains(&self) || matches!(self, Self::Backup | Self::ReplaceForwarder);
+        let is_order =
+            Self::ORDERS.contains(&self) || matches!(self, Self::Backup | Self::ReplaceForwarder);
         is_order || self.is_of_directory() || self.is_of_store()
     }
 
@@ -310,9 +311,9 @@ impl World {
                 self.trouble_network(fault, host, span);
             }
             Fault::DirectoryOutage => {
-all.for_each(|host| self.cut_directory(host, until));
-self.front.machines.iter_mut().for_each(|it| it.no_directory_until = until);
-}
+                all.for_each(|host| self.cut_directory(host, until));
+                self.front.machines.iter_mut().for_each(|it| it.no_directory_until = until);
+            }
             Fault::DirectoryCut => self.cut_directory(host, until),
             Fault::DirectoryFlaky => self.directory.flaky_until = until,
             Fault::WatchLag => self.machines[host].watch_lags_until = until,

@@ -12,7 +12,8 @@ const FORWARDERS: usize = 2;
 const MOST_FORWARDERS: usize = 40;
 
 pub(crate) fn layout(doors: u16) -> Layout {
-    let (address, network) = ("203.0.113.1:443".parse().expect("it is one"), [198, 18, 0, 0].into());
+    let (address, network) =
+        ("203.0.113.1:443".parse().expect("it is one"), [198, 18, 0, 0].into());
     Layout { address, network, doors, tunnel_port: 7401, hash: Hash::Jhash, is_shared: false }
 }
 

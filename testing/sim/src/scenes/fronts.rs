@@ -157,6 +157,18 @@ fn a_forwarder_that_is_stopped_while_it_takes_the_address_drops_no_packet() {
 }
 
 #[test]
+fn a_new_holder_that_is_stopped_still_repeats_a_call_that_the_cloud_has_not_obeyed() {
+    tell(|world, [holder, reserve]| {
+        world.front.cloud_lag = 3600 * SECOND;
+        world.tell_to_leave(holder);
+        world.expect_to_stay(holder, 3 * SECOND, "the network still sends")?;
+        world.tell_to_leave(reserve);
+        world.front.cloud_lag = 0;
+        world.until_left(holder)
+    });
+}
+
+#[test]
 fn an_outage_of_the_directory_at_any_step_of_the_addresses_move_only_delays_it() {
     tell(|world, [holder, _]| {
         world.tell_to_leave(holder);

@@ -42,11 +42,11 @@ impl Forwarder {
         self.taken_by_another == Some(self.record.generation)
     }
 
-    /// Whether it may have told the network of the record's generation.
-    pub(super) fn may_have_announced(&self) -> bool {
+    /// Whether a holder can leave the address to its source, since it can't have told the network yet.
+    pub(super) fn can_hand_back(&self) -> bool {
         let current =
             self.announcement.as_ref().filter(|it| it.generation == self.record.generation);
-        current.is_some_and(Announcement::may_have_effect)
+        self.record.source.is_some() && !current.is_some_and(Announcement::may_have_effect)
     }
 
     pub(super) fn tend_address(&mut self, now: Instant) {
@@ -66,8 +66,7 @@ impl Forwarder {
         let replies_come =
             self.record.source.is_none() || self.nodes.one_behind(generation).is_none();
         let is_new = self.announcement.as_ref().is_none_or(|it| it.generation != generation);
-        // One that was told to go may be handing the address back to its source.
-        let may_announce = is_holder && (self.order == Order::Stay || self.record.source.is_none());
+        let may_announce = is_holder && (self.order == Order::Stay || !self.can_hand_back());
         if may_announce && is_new && replies_come {
             self.announcement = Some(Announcement::new(generation, now));
         }

@@ -74,9 +74,7 @@ impl Forwarder {
             }
         }
 
-        // A holder that has yet to announce can hand the address back to its source.
-        let is_needed = (next.holder == Some(me)
-            && (next.source.is_none() || self.may_have_announced()))
+        let is_needed = (next.holder == Some(me) && (next.source.is_none() || !self.can_hand_back()))
             || (next.source == Some(me) && self.ebb != Ebb::Quiet);
         match self.order {
             Order::Stay if next.is_vacant() && self.is_fit(now) => next.claim(me),
