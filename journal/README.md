@@ -59,6 +59,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The directory](directory.md): trusting etcd as little as possible.
 - [Doors](doors.md): moving TCP, TLS and WebSocket without dropping a packet. *Partly superseded.*
 - [Doors on real networks](doors-on-real-networks.md): handshakes, strangers, path MTUs, and knowing that an address has moved.
+- [The Helm chart](helm-chart.md): StatefulSets, rolls in batches, and a test on the real control plane.
 - [One public address](fronts.md): doors in a tunnel, forwarders, and an address that moves without a pause.
 - [Behind a load balancer](load-balancers.md): handovers through one URL, slow health checks, and the doctor. *Partly superseded.*
 - [The node](node.md): the event loop, the links and the watchdog. *Partly superseded.*

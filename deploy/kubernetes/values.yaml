@@ -45,7 +45,7 @@ autoscaling:
   maxReplicas: 0
   # Of `nodes.cores`. One event loop does much of a node's work, so lower this for many cores.
   cpuPercent: 50
-  # How long the load must be low before a node goes.
+  # How long the load must be low before a node goes. It is at least `nodes.stopWithinSeconds`.
   calmSeconds: 300
 
 # With an address, forwarders hold it and sockets move. Without, clients hand over behind a Service.

@@ -1,4 +1,5 @@
-{{- if .Values.autoscaling.maxReplicas -}}
+{{- if .Values.autoscaling.maxReplicas }}
+{{- $period := min 1800 .Values.nodes.stopWithinSeconds -}}
 apiVersion: autoscaling/v2
 kind: HorizontalPodAutoscaler
 metadata: { name: {{ .Release.Name }} }
@@ -14,7 +15,8 @@ spec:
   behavior:
     # Scaling in heeds no disruption budget. So one node goes, and has time to drain before the next.
     scaleDown:
-      stabilizationWindowSeconds: {{ int .Values.autoscaling.calmSeconds }}
+      # The policy counts from its period's start, so all nodes that came since could otherwise go together.
+      stabilizationWindowSeconds: {{ max $period .Values.autoscaling.calmSeconds }}
       policies:
-        - { type: Pods, value: 1, periodSeconds: {{ min 1800 .Values.nodes.stopWithinSeconds }} }
+        - { type: Pods, value: 1, periodSeconds: {{ $period }} }
 {{- end }}

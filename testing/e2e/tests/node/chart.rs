@@ -54,9 +54,11 @@ fn number(manifests: &str, part: &str, key: &str) -> u64 {
 
 #[test]
 fn the_start_script_writes_a_configuration_that_a_node_takes_in_ipv4_and_ipv6_pods() {
-    for (values, address, zone) in
-        [("front", "10.1.2.3", "eu-1a"), ("balancer", "10.1.2.3", "eu-1a"), ("balancer", "fd00::3", "")]
-    {
+    for (values, address, zone) in [
+        ("front", "10.1.2.3", "eu-1a"),
+        ("balancer", "10.1.2.3", "eu-1a"),
+        ("balancer", "fd00::3", ""),
+    ] {
         let (folder, manifests) = (tempfile::tempdir().unwrap(), render(values, "").unwrap());
         let table = start(&manifests, folder.path(), "node", address, zone);
         Config::load(&folder.path().join("config.toml")).unwrap();

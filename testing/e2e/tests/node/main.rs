@@ -2,13 +2,13 @@
 
 mod access;
 mod bad_input;
+mod chart;
 mod configuration;
 mod development;
 mod doors;
 mod extremes;
 mod full_nodes;
 mod links;
-mod chart;
 mod membership;
 mod snapshots;
 mod stopping;
