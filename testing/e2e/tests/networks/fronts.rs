@@ -405,7 +405,8 @@ fn a_forwarder_says_whether_it_is_ready_and_whether_it_has_the_address() -> Resu
     let forwarder = cluster.take_forwarder("f1")?;
     let expect = |path: &str, words: &str| {
         eventually(|| {
-            let mut socket = forwarder.network.inside(|| Ok(TcpStream::connect(forwarder.health)?))?;
+            let mut socket =
+                forwarder.network.inside(|| Ok(TcpStream::connect(forwarder.health)?))?;
             write!(socket, "GET {path} HTTP/1.0\r\n\r\n")?;
             let answer = io::read_to_string(socket)?;
             check!(answer.contains(words), "{path} lacks {words:?}: {answer}")

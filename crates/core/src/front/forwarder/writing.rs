@@ -74,7 +74,8 @@ impl Forwarder {
             }
         }
 
-        let is_needed = (next.holder == Some(me) && (next.source.is_none() || !self.can_hand_back()))
+        let is_needed = (next.holder == Some(me)
+            && (next.source.is_none() || !self.can_hand_back()))
             || (next.source == Some(me) && self.ebb != Ebb::Quiet);
         match self.order {
             Order::Stay if next.is_vacant() && self.is_fit(now) => next.claim(me),
