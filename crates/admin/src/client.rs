@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use decant_core::api::actors::{ActorDetails, ActorName, ActorPage, ListRequest, ParkedOrder};
-use decant_core::api::backup::Manifest;
 use decant_core::api::{
     access::{Ban, ConnectionFilter, ConnectionList},
     operator::{ClusterStatus, Command, Location, NodeStatus, Reply},
 };
+use decant_core::api::{backup::Manifest, dumps::Dump};
 use decant_credentials::PEER_NAME;
 use decant_directory::Memory;
 use decant_wire::Address;
@@ -25,8 +25,8 @@ use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Cursor, Error, Fleet,
     Quarantined, Tail, TurnLine,
     messages::{
-        ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, LiftRequest, MOST_ACTORS,
-        MoveRequest, OwnReport, ParkedRequest, SubjectRequest, WhereRequest,
+        ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, ImportRequest, LiftRequest,
+        MOST_ACTORS, MoveRequest, OwnReport, ParkedRequest, SubjectRequest, WhereRequest,
     },
     server::{ACTOR_TIME, IDLE_TIMEOUT, extra_time, move_time},
     tls,
@@ -191,6 +191,17 @@ impl Client {
         let request =
             ParkedRequest { actor: actor.clone(), action: order.action, only: order.only };
         self.allowing(ACTOR_TIME).post("/v1/actors/parked", &request).await
+    }
+
+    /// Gives these actors their states, and says for each why that was not done. This very node should own them.
+    pub async fn import(
+        &self,
+        actors: Vec<Dump>,
+        replace: bool,
+    ) -> Answer<Vec<Option<ClientError>>> {
+        self.allowing(ACTOR_TIME)
+            .post("/v1/actors/import", &ImportRequest { actors, replace })
+            .await
     }
 
     async fn about_actor<T: DeserializeOwned>(&self, verb: &str, actor: &ActorName) -> Answer<T> {

@@ -251,3 +251,14 @@ mod tests {
         assert_eq!([read("only"), read("id")], [Some(Some(ParkedId(3))), None]);
     }
 }
+
+/// The largest request that imports actors.
+pub(crate) const MAX_IMPORT_BYTES: usize = 1 << 30;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ImportRequest {
+    pub(crate) actors: Vec<decant_core::api::dumps::Dump>,
+    #[serde(default)]
+    pub(crate) replace: bool,
+}

@@ -13,8 +13,8 @@ use clap::{Parser, Subcommand};
 use crate::{
     cluster::Access,
     commands::{
-        actor, actors, backup, bans, connections, credentials, directory, doctor, drain, forward,
-        job, parked, roll, salvage, status, top,
+        actor, actors, backup, bans, connections, credentials, directory, doctor, drain, export,
+        forward, import, job, parked, roll, salvage, status, top,
     },
     failure::{EXIT_CODES, Failure},
     output::Output,
@@ -43,7 +43,7 @@ enum Command {
     Nodes,
     /// Rank the actors and handlers by CPU time, wait or size
     Top(top::Top),
-    /// List actors, show, follow or call one, or resume, reset or delete it
+    /// List actors, show, follow or call one, or resume, reset, restore or delete it
     #[command(subcommand)]
     Actor(actor::Command),
     /// Send one message to every actor of a kind, now or on a schedule
@@ -74,6 +74,10 @@ enum Command {
     Shapes,
     /// Write one consistent cut of the running cluster to a bucket or a folder
     Backup(backup::Backup),
+    /// Print actors as lines of JSON, from the cluster or from a backup
+    Export(export::Export),
+    /// Give actors the states that an export has
+    Import(import::Import),
     /// Let a dead node's actors go on without their last turns, when its log is lost for good
     Salvage(salvage::Salvage),
     /// Make the keys and certificates of a new cluster
@@ -122,6 +126,8 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::Bans => bans::list(&access.connect().await?, output).await,
         Command::Shapes => status::shapes(&access.connect().await?, output).await,
         Command::Backup(it) => it.run(&access.connect().await?, output).await,
+        Command::Export(it) => it.run(access).await,
+        Command::Import(it) => it.run(&access.connect().await?, output).await,
         Command::Salvage(it) => it.run(&access.connect().await?, output).await,
         Command::Credentials(it) => it.run(output),
         Command::Token(it) => it.run(access, output),

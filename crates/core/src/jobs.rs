@@ -42,6 +42,7 @@ pub(crate) enum JobResult {
     /// The long tails of a dead node's log.
     Tails(Packed),
     Backup(Box<Result<BackupSoFar, DataError>>),
+    Page(Box<crate::api::dumps::Page>),
     /// It only freed memory.
     Nothing,
 }

@@ -44,3 +44,5 @@ mod stored;
 
 pub use front::{Ending as ForwarderEnding, Forwarder};
 pub use node::Node;
+
+pub use backup::Pack;

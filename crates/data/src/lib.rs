@@ -10,6 +10,7 @@ pub mod collections;
 pub mod derived;
 mod error;
 mod fold;
+pub mod header;
 mod impls;
 pub mod item;
 mod local;

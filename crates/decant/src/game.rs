@@ -9,7 +9,7 @@ use decant_schema::Schema;
 use crate::builtin::{desk::Desk, part::Part};
 use crate::effect::{Effects, Runner};
 use crate::instance::Kind;
-use crate::state::{self, HEADER_BYTES, version_of};
+use crate::state::{self, version_of};
 use crate::{Actor, Address, Code, Failure, Inbox, Job, Jobs, Message, NodeError, Sender};
 
 /// Everything that a node runs. Build it in `main`, or hand it to a `World` of `decant-testing`.
@@ -180,7 +180,7 @@ impl protocol::Game for Kinds {
     }
 
     fn fields<'a>(&self, state: &'a [u8]) -> &'a [u8] {
-        state.get(HEADER_BYTES..).unwrap_or_default()
+        state.get(decant_data::header::HEADER_BYTES..).unwrap_or_default()
     }
 
     fn creates(&self, address: &Address, call: protocol::Call<'_>) -> bool {
@@ -197,6 +197,10 @@ impl protocol::Game for Kinds {
 
     fn create(&self, address: &Address) -> Result<Box<dyn Instance>, Failure> {
         Ok(self.of(address).map_err(|reason| Failure::new(Code::Unknown, reason))?.create())
+    }
+
+    fn import(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
+        self.of(address).map_err(LoadError::Foreign)?.import(state)
     }
 
     fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {

@@ -18,6 +18,7 @@ use crate::{Actor, Code, Context, Create, Failure, Inbox, Message, Sender};
 pub(crate) trait Kind: Send + Sync {
     fn create(self: Arc<Self>) -> Box<dyn Instance>;
     fn load(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, LoadError>;
+    fn import(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, LoadError>;
 
     fn is_real_time(&self) -> bool;
     fn watches_presence(&self) -> bool;
@@ -72,6 +73,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn create(self: Arc<Self>) -> Box<dyn Instance> {
         Box::new(Typed { state: State::new(), inbox: self, turns: 0 })
+    }
+
+    fn import(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
+        Ok(Box::new(Typed { state: State::import(state)?, inbox: self, turns: 0 }))
     }
 
     fn load(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {

@@ -120,17 +120,7 @@ impl Objects {
 
     /// The manifest of the backup at `place`, if that is complete.
     pub async fn read_backup(&self, place: Options) -> Result<Manifest, Error> {
-        self.run(|_| async move {
-            let backup = open(place)?;
-            let Stored { home, manifest } = read_manifest(&backup, MANIFEST.into()).await?;
-            let manifest = match attempts(&backup, &home).await?.pop() {
-                Some(last) => read_manifest(&backup, last).await?.manifest,
-                None => manifest,
-            };
-            require_parts(&backup.backend, &home, &manifest.parts).await?;
-            Ok(manifest)
-        })
-        .await
+        self.run(|_| async move { Ok(Backup::open(place).await?.manifest) }).await
     }
 
     /// Copies the objects with these keys and checksums from the backup at `place` into the cluster's
@@ -147,15 +137,47 @@ impl Objects {
                     if store.has(&key).await? {
                         return Ok(());
                     }
-                    let size = patiently(|| backup.backend.size(&from)).await?;
-                    let check = move |it: Bytes| (checksum([&it[..]]) == expected).then_some(it);
-                    put(&store, key, vec![get(&backup, from, size, check).await?]).await
+                    put(&store, key, vec![get_checked(&backup, from, expected).await?]).await
                 }
             };
             stream::iter(objects).map(copy).buffer_unordered(COPIES_AT_ONCE).try_collect().await
         })
         .await
     }
+}
+
+/// A finished backup, which is read on the caller's own Tokio runtime.
+pub struct Backup {
+    service: Arc<Service>,
+    home: String,
+    /// What it holds.
+    pub manifest: Manifest,
+}
+
+impl Backup {
+    /// Fails unless the backup at `place` is complete.
+    pub async fn open(place: Options) -> Result<Self, Error> {
+        let service = open(place)?;
+        let Stored { home, manifest } = read_manifest(&service, MANIFEST.into()).await?;
+        let manifest = match attempts(&service, &home).await?.pop() {
+            Some(last) => read_manifest(&service, last).await?.manifest,
+            None => manifest,
+        };
+        require_parts(&service.backend, &home, &manifest.parts).await?;
+        Ok(Self { service, home, manifest })
+    }
+
+    /// One of this part's objects, whole and sound.
+    pub async fn get(&self, part: &Part, key: &str) -> Result<Bytes, Error> {
+        let number = key.strip_prefix(&part.prefix).and_then(|it| it.parse::<usize>().ok());
+        let expected = number.and_then(|it| part.checksums.get(it)).ok_or(Error::Missing)?;
+        get_checked(&self.service, format!("{}{key}", self.home), *expected).await
+    }
+}
+
+async fn get_checked(backup: &Arc<Service>, key: String, expected: u64) -> Result<Bytes, Error> {
+    let size = patiently(|| backup.backend.size(&key)).await?;
+    get(backup, key, size, move |it: Bytes| (checksum([&it[..]]) == expected).then_some(it)).await
 }
 
 fn open(place: Options) -> Result<Arc<Service>, Error> {

@@ -26,7 +26,7 @@ use decant_core::api::objects::{ObjectError, ObjectReply, ObjectRequest, Request
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::{backend::Backend, requests::Service};
-pub use crate::{error::Error, marker::Marker};
+pub use crate::{backup::Backup, error::Error, marker::Marker};
 
 /// These only move bytes. Files are used, and large objects are signed, on further threads.
 const THREADS: usize = 2;

@@ -59,6 +59,10 @@ impl Game for CheckedGame {
         self.instance(address, logged, || self.game.load(address, state))
     }
 
+    fn import(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
+        self.game.import(address, state)
+    }
+
     fn foreign_version(&self, address: &Address, state: &[u8]) -> Option<u32> {
         self.game.foreign_version(address, state)
     }

@@ -82,7 +82,7 @@ impl Handle<Show> for Player {
 
 impl Handle<Credit> for Player {
     fn handle(&mut self, Credit { gems }: Credit, _: &mut Context<Self>) -> u64 {
-        self.gems += u64::from(gems);
+        self.gems = self.gems.checked_add(gems.into()).expect("nobody has that many gems");
         self.gems
     }
 }

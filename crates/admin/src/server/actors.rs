@@ -6,18 +6,22 @@ use decant_core::api::{
     aborts::Abort,
     actors::{ActorDetails, ActorName, ActorPage, ListRequest, Remedy},
     directory::{ABORT, LAST_LIFT, QUARANTINE},
+    dumps::{Dump, Import},
     operator::{Command, Refusal, Reply},
     work::{Quarantine, is_effect_task},
 };
 use decant_wire::Address;
+use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 use super::node::{Answer, Node, unexpected};
-use crate::ClientError;
+use crate::{ClientError, messages::ImportRequest};
 
 /// A page takes in no further shard once it has this many actors, or has taken this long.
 const PAGE_ACTORS: usize = 500;
 const PAGE_TIME: Duration = Duration::from_secs(1);
+/// Each may take a connection to another node, whose port holds only a few times as many.
+const IMPORTS_AT_ONCE: usize = 128;
 /// How many nodes are asked in turn, while the actor keeps moving ahead of the command.
 const MOST_HOPS: u32 = 32;
 /// Nodes learn of a move at different times, and may redirect to each other until all have.
@@ -67,7 +71,7 @@ impl Node {
     }
 
     pub(super) async fn treat_actor(&self, actor: ActorName, remedy: Remedy) -> Answer<()> {
-        self.ask_owner(Command::Treat(actor.clone(), remedy)).await?;
+        self.ask_owner(Command::Treat(actor.clone(), remedy.clone())).await?;
         // The quarantine applied to the actor's old state, which is now gone. Its effects are not.
         if let (ActorName::Address(actor), true) = (actor, remedy.ends_actor()) {
             let directory = self.directory()?;
@@ -87,6 +91,18 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Says for each actor why it was not imported.
+    pub(super) async fn import(
+        &self,
+        ImportRequest { actors, replace }: ImportRequest,
+    ) -> Vec<Option<ClientError>> {
+        let import = async |dump: Dump| {
+            let actor = ActorName::Address(dump.actor.clone());
+            self.treat_actor(actor, Remedy::Import(Import { dump, replace }.into())).await.err()
+        };
+        stream::iter(actors).map(import).buffered(IMPORTS_AT_ONCE).collect().await
     }
 
     pub(super) async fn lift_quarantine(&self, actor: &Address) -> Answer<()> {

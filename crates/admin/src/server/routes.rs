@@ -4,7 +4,7 @@ use std::{sync::Arc, time::SystemTime};
 
 use axum::{
     Extension, Json, Router,
-    extract::{FromRequest, MatchedPath, Path, Query, Request, State},
+    extract::{DefaultBodyLimit, FromRequest, MatchedPath, Path, Query, Request, State},
     http::{HeaderMap, Method, StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
@@ -28,9 +28,9 @@ use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined, Tail,
     TurnLine,
     messages::{
-        ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, LiftRequest, MOST_ACTORS,
-        MoveRequest, OwnReport, ParkRequest, ParkedRequest, PlainRequest, SubjectRequest,
-        WhereRequest,
+        ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, ImportRequest, LiftRequest,
+        MAX_IMPORT_BYTES, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, ParkedRequest,
+        PlainRequest, SubjectRequest, WhereRequest,
     },
     token::Rights,
     turns::TailRequest,
@@ -62,7 +62,8 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/actors/delete", post(|here, body| treat(here, body, Remedy::Delete)))
         .route("/v1/actors/delete-for-good", post(delete_for_good))
         .route("/v1/actors/parked", post(treat_parked))
-        .route("/v1/command", post(command))
+        .route("/v1/actors/import", post(import).layer(DefaultBodyLimit::max(MAX_IMPORT_BYTES)))
+        .route("/v1/command", post(command).layer(DefaultBodyLimit::max(MAX_IMPORT_BYTES)))
         .route("/v1/nodes/{name}/status", get(node_status))
         .route("/v1/nodes/{name}/connections", post(connections))
         .route("/v1/nodes/{name}/drain", post(drain))
@@ -305,6 +306,15 @@ struct DeleteForGood {
 async fn delete_for_good(here: Here, Body(body): Body<DeleteForGood>) -> Answer<Json<()>> {
     let actor = ActorName::Address(body.actor);
     treat(here, Body(ActorRequest { actor }), Remedy::DeleteForGood).await
+}
+
+async fn import(
+    State(node): Here,
+    Body(body): Body<ImportRequest>,
+) -> Json<Vec<Option<ClientError>>> {
+    let (first, actors) = (body.actors.first().map(|it| it.actor.as_str()), body.actors.len());
+    tracing::info!(first, actors, body.replace, "an operator imported actors");
+    Json(node.import(body).await)
 }
 
 async fn treat_parked(here: Here, Body(body): Body<ParkedRequest>) -> Answer<Json<()>> {

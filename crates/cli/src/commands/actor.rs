@@ -38,6 +38,8 @@ pub(crate) enum Operation {
     Resume(One),
     /// Drop an actor's state and close its sessions; its next message starts it anew
     Reset(One),
+    /// Do the same, and give it the state and the timers that it has in a backup
+    Restore(super::import::Restore),
     /// Give an actor a last turn, do the same, and also erase what its clients haven't read
     Delete {
         #[command(flatten)]
@@ -70,6 +72,7 @@ impl Operation {
         let (done, changed, actor) = match self {
             Self::List(list) => return list.run(node, output).await,
             Self::Tail(tail) => return tail.run(cluster, output).await,
+            Self::Restore(restore) => return restore.run(cluster, output).await,
             Self::Show(One { actor }) => {
                 let details = node.show_actor(&actor).await?;
                 output.result(&details, || describe(&details));

@@ -103,13 +103,8 @@ impl Backup {
         ours: &mut Option<CutNumber>,
     ) -> Result<Manifest, Failure> {
         let nodes = Node::all(cluster).await?;
-        let statuses = try_join_all(nodes.iter().map(|node| node.obey(BackupOrder::Look))).await?;
-        let is_busy = |it: &BackupStatus| matches!(it.step, BackupStep::Writing(_));
-        if statuses.iter().any(|it| is_busy(it) && Some(it.number) > *ours) {
-            return Err(Kind::Refused.because("another backup is under way; try again after it"));
-        }
-        let number = CutNumber(statuses.iter().map(|it| it.number.0).max().unwrap_or(0) + 1);
-        *ours = Some(number);
+        // An export that this cuts short goes on afterwards.
+        let number = next_cut(&nodes, ours, |it| matches!(it, BackupStep::Writing(_))).await?;
         let written = self.write(&nodes, number).await;
         join_all(nodes.iter().map(|node| node.obey(BackupOrder::End(number)))).await;
         written
@@ -137,14 +132,29 @@ impl Backup {
     }
 }
 
-struct Node {
-    identity: Identity,
+/// The number for a new cut, unless a node `is_busy` with a later one than `ours`.
+pub(super) async fn next_cut(
+    nodes: &[Node],
+    ours: &mut Option<CutNumber>,
+    is_busy: fn(&BackupStep) -> bool,
+) -> Result<CutNumber, Failure> {
+    let statuses = try_join_all(nodes.iter().map(|node| node.obey(BackupOrder::Look))).await?;
+    if statuses.iter().any(|it| is_busy(&it.step) && Some(it.number) > *ours) {
+        return Err(
+            Kind::Refused.because("another backup or export is under way; try again after it")
+        );
+    }
+    Ok(*ours.insert(CutNumber(statuses.iter().map(|it| it.number.0).max().unwrap_or(0) + 1)))
+}
+
+pub(super) struct Node {
+    pub(super) identity: Identity,
     admin: Client,
 }
 
 impl Node {
     /// Those that may have actors.
-    async fn all(cluster: &Cluster) -> Result<Vec<Self>, Failure> {
+    pub(super) async fn all(cluster: &Cluster) -> Result<Vec<Self>, Failure> {
         let status = async { cluster.ready_node().await?.cluster().await }.await;
         let mut nodes = Vec::new();
         for member in status.map_err(|why| Kind::Failed.because(why))?.members {
@@ -164,11 +174,11 @@ impl Node {
         Ok(nodes)
     }
 
-    fn failure(&self, why: impl std::fmt::Display) -> Failure {
+    pub(super) fn failure(&self, why: impl std::fmt::Display) -> Failure {
         Kind::Failed.because(format!("{}: {why}", self.identity.name))
     }
 
-    async fn obey(&self, order: BackupOrder) -> Result<BackupStatus, Failure> {
+    pub(super) async fn obey(&self, order: BackupOrder) -> Result<BackupStatus, Failure> {
         match self.admin.command(Command::Backup(order)).await {
             Ok(Reply::Backup(status)) if status.node == self.identity.id => Ok(status),
             Ok(_) => Err(self.failure("it has restarted")),
@@ -178,7 +188,11 @@ impl Node {
     }
 
     /// Gives an order about the cut `number`, and says what has become of that.
-    async fn follow(&self, number: CutNumber, order: BackupOrder) -> Result<BackupStep, Failure> {
+    pub(super) async fn follow(
+        &self,
+        number: CutNumber,
+        order: BackupOrder,
+    ) -> Result<BackupStep, Failure> {
         let status = self.obey(order).await?;
         match status.step {
             _ if status.number != number => Err(self.failure("another backup has begun")),
@@ -187,7 +201,7 @@ impl Node {
         }
     }
 
-    async fn cut(&self, number: CutNumber) -> Result<(NodeId, Cut), Failure> {
+    pub(super) async fn cut(&self, number: CutNumber) -> Result<(NodeId, Cut), Failure> {
         match self.follow(number, BackupOrder::Cut(number)).await? {
             BackupStep::Cut(cut) => Ok((self.identity.id, cut)),
             _ => Err(self.failure("it no longer has its cut")),

@@ -550,7 +550,7 @@ impl Actor {
             Input::CloseStream(receiver) => self.runtime.letters.can_close(receiver),
             Input::Retry(_) | Input::GiveUp(_) | Input::Discard(_) => true,
             Input::Letter(_) | Input::Timer(_) | Input::Reset | Input::Delete => true,
-            Input::DeleteForGood | Input::LastTurn => true,
+            Input::DeleteForGood | Input::LastTurn | Input::Import => true,
         }
     }
 

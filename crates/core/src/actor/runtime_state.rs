@@ -319,7 +319,7 @@ impl RuntimeState {
                 let (letters, mut post) = self.post(sink.key, out);
                 letters.close(&mut post, to);
             }
-            Input::Retry(_) | Input::LastTurn => {}
+            Input::Retry(_) | Input::LastTurn | Input::Import => {}
             Input::Reset => self.is_deleted_for_good = false,
             Input::GiveUp(id) => self.give_up_on(id, sink),
             Input::Discard(id) => self.discard(id, sink),

@@ -72,6 +72,8 @@ pub(crate) enum Input {
     DeleteForGood,
     /// The actor is about to be deleted.
     LastTurn,
+    /// An operator has given the actor its state. No handler runs.
+    Import,
 }
 
 impl Input {
@@ -265,7 +267,7 @@ impl RuntimeState {
             },
             Input::LastTurn => Call::Delete,
             Input::GiveUp(_) | Input::Discard(_) | Input::DeleteForGood => return None,
-            Input::CloseStream(_) | Input::Reset | Input::Delete => return None,
+            Input::CloseStream(_) | Input::Reset | Input::Delete | Input::Import => return None,
         })
     }
 

@@ -51,7 +51,7 @@ impl fmt::Display for ActorName {
 }
 
 /// What an operator can do to an actor.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Remedy {
     /// Rebuilds a halted actor as its turns left it.
@@ -64,6 +64,8 @@ pub enum Remedy {
     DeleteForGood,
     /// Does something with the actor's parked inputs.
     Parked(ParkedOrder),
+    /// Gives it a state, and creates it if need be.
+    Import(std::sync::Arc<super::dumps::Import>),
 }
 
 /// What an operator wants done with an actor's parked inputs.
@@ -150,8 +152,12 @@ impl fmt::Display for ParkedInput {
 
 impl Remedy {
     /// Whether it drops the actor's state.
-    pub fn ends_actor(self) -> bool {
-        matches!(self, Self::Reset | Self::Delete | Self::DeleteForGood)
+    pub fn ends_actor(&self) -> bool {
+        match self {
+            Self::Reset | Self::Delete | Self::DeleteForGood => true,
+            Self::Import(import) => import.replace,
+            Self::Resume | Self::Parked(_) => false,
+        }
     }
 }
 

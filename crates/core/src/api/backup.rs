@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::dumps::{Page, Wanted};
 use super::errors::BackupError;
 use crate::ids::{AddressKey, Generation, NodeId, Range};
 use crate::range_map::RangeMap;
@@ -23,6 +24,8 @@ pub enum BackupOrder {
     /// Write the actors in `ranges`, as they were at the cut, to `url`. A node that doesn't get
     /// this order again for some seconds gives the backup up.
     Write { number: CutNumber, url: String, ranges: Vec<Range> },
+    /// Give the page after the `taken` ones of the wanted actors in `ranges`. This order must be repeated too.
+    Export { number: CutNumber, wanted: Wanted, ranges: Vec<Range>, taken: u64 },
     /// Forget this cut.
     End(CutNumber),
 }
@@ -52,6 +55,8 @@ pub enum BackupStep {
     Cut(Cut),
     /// It has written this many actors so far.
     Writing(u64),
+    /// It exports. This is the page that the order has asked for, if that is ready.
+    Exporting(Option<Page>),
     /// It is done.
     Written(Part),
     /// It has given up, for this reason.

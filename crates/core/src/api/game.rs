@@ -24,6 +24,11 @@ pub trait Game {
     /// The actor with this whole state, which any build of the game may have written.
     fn load(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError>;
 
+    /// The same for a state that an operator gives it, which is checked against this build's shape.
+    fn import(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
+        self.load(address, state)
+    }
+
     /// Whether [`load`](Self::load) would run a migration. The state's patches are then folded into it
     /// first, and the next turn logs it whole. It must be cheap.
     fn migrates(&self, _address: &Address, _state: &[u8]) -> bool {

@@ -12,6 +12,7 @@ mod data;
 pub mod directory;
 pub mod disk;
 pub mod door;
+pub mod dumps;
 pub mod errors;
 pub mod front;
 pub mod game;

@@ -141,6 +141,10 @@ pub enum Refusal {
     OtherStore,
     #[error("{0}")]
     BadBackup(String),
+    #[error("it exists already")]
+    ActorExists,
+    #[error("{0}")]
+    BadImport(String),
     #[error("hold points are for tests; set hold_points = true to use them")]
     HoldPointsOff,
 }

@@ -1,34 +1,25 @@
-//! Writing a node's actors to a backup, one batch after another: gather, fetch, pack and export.
+//! Writing a node's actors to a backup, one batch after another: pack and export.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::batches::{Batch, Batches};
 use super::restore::WAS_AWAKE;
 use crate::actor::{Setup, address_in, fold_image, interruption, parked_in};
 use crate::api::actors::ActorName;
 use crate::api::backup::{Export, Part, checksum};
 use crate::api::errors::DataError;
-use crate::api::tuning::backups::{BATCH_ACTORS, BATCH_BYTES};
 use crate::api::tuning::operator::ACTORS_NAMED;
 use crate::api::work::{JobId, Lane, Worker};
 use crate::context::{Budget, Context};
 use crate::driver::Action;
 use crate::encoding::{Rope, encode_into};
-use crate::ids::{self, ActorId, Range};
-use crate::jobs::{BackupSoFar, Errand, Fetched, JobResult};
+use crate::jobs::{BackupSoFar, JobResult};
 use crate::log::{INDEX_SEAL, Record};
-use crate::recovery::RecoveredState;
-use crate::snapshots::Fetcher;
 use crate::stored::{Image, Item, Object, ObjectId, Packer, Parcel, Sleep, Wake};
 
 pub(super) struct Writer {
     url: String,
-    state: RecoveredState,
-    /// The ids that are yet to be gathered.
-    left: Vec<Range>,
-    batch: BTreeMap<ActorId, Parcel>,
-    batch_bytes: usize,
-    fetcher: Fetcher,
+    pub(super) batches: Batches,
     /// Absent while the `job` has it.
     packed: Option<BackupSoFar>,
     job: Option<JobId>,
@@ -38,18 +29,14 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub(super) fn new(cx: &Context, state: RecoveredState, url: String, left: Vec<Range>) -> Self {
+    pub(super) fn new(cx: &Context, batches: Batches, url: String) -> Self {
         let written = (cx.now.wall.0 / 1_000_000) as u32;
         let index = ObjectId { written, writer: cx.me.id, checkpoint: cx.last_cut.0, part: 0 };
         let key = index.key();
         let part = Part { prefix: key[..key.len() - 1].into(), ..Part::default() };
         Self {
             url,
-            state,
-            left,
-            batch: BTreeMap::new(),
-            batch_bytes: 0,
-            fetcher: Fetcher::new(Errand::Backup),
+            batches,
             packed: Some(BackupSoFar {
                 index,
                 records: Vec::new(),
@@ -74,11 +61,7 @@ impl Writer {
         setup: &Arc<Setup>,
         budget: Budget,
     ) -> Option<Part> {
-        if !self.gather(budget) {
-            cx.wake_now();
-            return None;
-        }
-        self.fetcher.advance(cx);
+        self.batches.advance(cx, budget);
         let packed = self.packed.as_mut().filter(|_| !self.is_exporting)?;
         if let Some(object) = packed.packer.objects.pop() {
             packed.part.objects += 1;
@@ -88,9 +71,9 @@ impl Writer {
             self.is_exporting = true;
         } else if self.is_last_batch {
             return Some(packed.part.clone());
-        } else if self.fetcher.waiting() == 0 {
-            (self.is_last_batch, self.batch_bytes) = (self.left.is_empty(), 0);
-            let (packed, batch) = (self.packed.take()?, std::mem::take(&mut self.batch));
+        } else if let Some((batch, left)) = self.batches.take() {
+            self.is_last_batch = left.is_empty();
+            let packed = self.packed.take()?;
             let (setup, is_last) = (setup.clone(), self.is_last_batch);
             let pack = move |worker: &mut dyn Worker| {
                 JobResult::Backup(Box::new(packed.add(&setup, worker, batch, is_last)))
@@ -101,42 +84,8 @@ impl Writer {
         None
     }
 
-    /// Returns whether the batch is complete.
-    fn gather(&mut self, budget: Budget) -> bool {
-        while self.batch.len() < BATCH_ACTORS
-            && self.batch_bytes < BATCH_BYTES
-            && let Some(range) = self.left.pop()
-        {
-            let Some(parcel) = self.state.first_in(range) else { continue };
-            self.left.extend(ids::after(range, Some(parcel.actor)));
-            self.batch_bytes += parcel.entries.len() + parcel.image.as_ref().map_or(0, Rope::len);
-            if let Some(place) = &parcel.place {
-                self.batch_bytes += place.extents().map(|it| it.len as usize).sum::<usize>();
-                self.fetcher.fetch(parcel.actor, place.extents().collect());
-            }
-            self.batch.insert(parcel.actor, parcel);
-            if self.batch.len().is_multiple_of(64) && !budget() {
-                return false;
-            }
-        }
-        true
-    }
-
     pub(super) fn take_packed(&mut self, packed: BackupSoFar) {
         (self.job, self.actors) = (None, self.packed.insert(packed).part.actors);
-    }
-
-    pub(super) fn take_fetched(&mut self, fetched: Fetched) -> Result<(), DataError> {
-        for (actor, extents) in self.fetcher.gather(fetched) {
-            let mut image = Rope::default();
-            extents?.into_iter().for_each(|extent| image.push(extent));
-            self.batch.get_mut(&actor).expect("it was fetched for the batch").image = Some(image);
-        }
-        Ok(())
-    }
-
-    pub(super) fn is_fetching(&self) -> bool {
-        self.fetcher.waiting() > 0
     }
 
     pub(super) fn waits_for(&self, job: JobId) -> bool {
@@ -146,11 +95,6 @@ impl Writer {
     pub(super) fn note_exported(&mut self) {
         self.is_exporting = false;
     }
-
-    pub(super) fn stop(self: Box<Self>, cx: &mut Context) {
-        self.fetcher.stop(cx);
-        cx.discard(self);
-    }
 }
 
 impl BackupSoFar {
@@ -158,7 +102,7 @@ impl BackupSoFar {
         mut self,
         setup: &Setup,
         worker: &mut dyn Worker,
-        batch: BTreeMap<ActorId, Parcel>,
+        batch: Batch,
         is_last: bool,
     ) -> Result<Self, DataError> {
         for Parcel { actor, place, image, entries } in batch.into_values() {

@@ -112,7 +112,7 @@ impl Host {
         };
         if visit.lease.is_some() {
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
-            visit.remedy = slot.remedy;
+            visit.remedy = slot.remedy.clone();
             visit.chores.snapshot &=
                 !matches!(slot.snapshot_job, SnapshotJob::Running(_)) || slot.holds_ended_state;
             // The last visit was discarded with its mail.
@@ -204,6 +204,7 @@ impl Host {
             let slot = self.actors.get_mut(id).expect("it was visited");
             // A snapshot erases the state that a reset has ended.
             (slot.remedy, slot.chores.snapshot) = (None, true);
+            report.refusal.take().into_iter().for_each(|why| self.note_refusal(id, *why));
         }
         self.hold_outputs(cx, log, id, report);
         self.moves.arrival_mut(id).into_iter().for_each(|it| it.note_followed(id));

@@ -11,6 +11,7 @@
 
 mod client;
 mod door;
+pub mod exact;
 mod pack;
 mod size;
 mod tagged;

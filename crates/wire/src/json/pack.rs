@@ -15,17 +15,33 @@ use crate::{DecodeError, MAX_DEPTH};
 
 const TO_MEMORY: &str = "writing to memory doesn't fail";
 
+/// Which JSON is read.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Dialect {
+    pub(super) most_levels: usize,
+    /// Whether it is [`exact`](super::exact). Then each only key that begins with `$` is a tag or escapes one.
+    pub(super) is_exact: bool,
+}
+
 pub(super) fn pack<'de>(body: impl Deserializer<'de>) -> Result<Bytes, DecodeError> {
-    let mut packer = Packer::default();
+    pack_in(Dialect { most_levels: MAX_DEPTH, is_exact: false }, body)
+}
+
+pub(super) fn pack_in<'de>(
+    dialect: Dialect,
+    body: impl Deserializer<'de>,
+) -> Result<Bytes, DecodeError> {
+    let mut packer = Packer { dialect, ..Packer::default() };
     match packer.deserialize(body) {
         Ok(()) => Ok(packer.out.into()),
-        Err(_) if packer.depth > MAX_DEPTH => Err(DecodeError::TooDeep),
+        Err(_) if packer.depth > dialect.most_levels => Err(DecodeError::TooDeep),
         Err(error) => Err(super::bad_json(error)),
     }
 }
 
 #[derive(Default)]
 struct Packer {
+    dialect: Dialect,
     out: Vec<u8>,
     depth: usize,
     /// Scratch space for the head of a container.
@@ -40,7 +56,7 @@ impl Packer {
         mut next: impl FnMut(&mut Self) -> Result<bool, E>,
     ) -> Result<(), E> {
         self.depth += 1;
-        if self.depth > MAX_DEPTH {
+        if self.depth > self.dialect.most_levels {
             return Err(E::custom(DecodeError::TooDeep));
         }
         // The head holds the count, so it is written last. Most heads take one byte.
@@ -56,15 +72,16 @@ impl Packer {
     }
 
     /// Replaces the map that was packed from `start` on, if it is a [tagged](super::tagged) value or escapes one.
-    fn untag(&mut self, start: usize) {
+    /// Returns false if it only looks like one.
+    fn untag(&mut self, start: usize) -> bool {
         let mut rest = &self.out[start..];
         let (Some(Item::Map(1)), Some(Item::Text(key))) =
             (item::take(&mut rest), item::take(&mut rest))
         else {
-            return;
+            return true;
         };
-        if !looks_like_tag(key) {
-            return;
+        if !(looks_like_tag(key) || self.dialect.is_exact && key.starts_with(b"$")) {
+            return true;
         }
         let (head, mut end) = (&mut self.head, self.out.len());
         match (key.strip_prefix(b"$$"), item::take(&mut { rest })) {
@@ -76,7 +93,7 @@ impl Packer {
             }
             (_, Some(Item::Text(name))) if key == FLOAT.as_bytes() => {
                 let Some((_, float)) = FLOATS.iter().find(|it| it.0.as_bytes() == name) else {
-                    return;
+                    return false;
                 };
                 encode::write_f64(head, *float).expect(TO_MEMORY);
             }
@@ -84,9 +101,13 @@ impl Packer {
             (_, Some(Item::SomeNil(somes))) if key == SOME.as_bytes() => {
                 write_some_nil(head, somes + 1);
             }
-            _ => return,
+            _ => match super::exact::untag(key, rest) {
+                Some(value) => head.extend(value),
+                None => return false,
+            },
         }
         self.out.splice(start..end, self.head.drain(..));
+        true
     }
 }
 
@@ -150,7 +171,10 @@ impl<'de> Visitor<'de> for &mut Packer {
                 None => Ok(false),
             },
         )?;
-        self.untag(start);
+        if !self.untag(start) && self.dialect.is_exact {
+            let why = "an object's only key begins with `$`, but is no tag with a fitting value";
+            return Err(de::Error::custom(why));
+        }
         Ok(())
     }
 }

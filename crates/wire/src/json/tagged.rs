@@ -8,6 +8,11 @@ pub(super) const FLOAT: &str = "$float";
 /// `{"$some": null}` is Rust's `Some` around a nil. It may hold another.
 pub(super) const SOME: &str = "$some";
 
+/// The tags that only [`exact`](super::exact) JSON has.
+pub(super) const BYTES: &str = "$bytes";
+pub(super) const EXTENSION: &str = "$ext";
+pub(super) const MAP: &str = "$map";
+
 /// The floats that are no JSON numbers, by their names in JavaScript.
 pub(super) const FLOATS: [(&str, f64); 3] =
     [("NaN", f64::NAN), ("Infinity", f64::INFINITY), ("-Infinity", f64::NEG_INFINITY)];

@@ -33,7 +33,7 @@ fn exchange(cluster: &Cluster, request: &[u8]) -> Result<(u16, Value)> {
     Ok((head[9..12].parse()?, serde_json::from_str(body).unwrap_or_default()))
 }
 
-fn post(
+pub(crate) fn post(
     cluster: &Cluster,
     token: &str,
     path: &str,

@@ -5,6 +5,7 @@ mod backups;
 mod calls;
 mod command;
 mod daily;
+mod data;
 mod deletion;
 mod doctor;
 mod erasure;

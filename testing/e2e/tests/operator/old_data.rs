@@ -56,7 +56,20 @@ fn restore_from(format: u32) -> Result<()> {
     let backup = format!("restore_from=file://{}", path(&cluster, "backup").display());
     cluster.change_settings(&[&backup]);
     start(&cluster)?;
-    check_all(&cluster, 401)
+    check_all(&cluster, 401)?;
+
+    // An export of the old backup has each sort of value, and gives the same actors again.
+    let from = format!("export --from file://{}", path(&cluster, "backup").display());
+    let exported = decant(&cluster, &from).exits_with(0)?;
+    let sleepers = exported.lines().filter(|line| line.contains("/asleep\","));
+    let copies = Vec::from_iter(sleepers.map(|line| line.replacen("/asleep", "/copy", 1)));
+    has(&crate::data::import(&cluster, "", copies.join("\n"))?.exits_with(0)?, "Imported 3")?;
+    for_each_kind!(check_copy(&cluster));
+    Ok(())
+}
+
+fn check_copy<const SORT: usize>(cluster: &Cluster) -> Result<()> {
+    check!(look::<SORT>(cluster, "copy")?.rows.into_iter().eq((0..401).map(Row::new)), "it differs")
 }
 
 fn path(cluster: &Cluster, name: &str) -> PathBuf {

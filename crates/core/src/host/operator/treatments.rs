@@ -1,4 +1,4 @@
-//! Resuming, resetting and deleting actors.
+//! Resuming, resetting, deleting and importing actors.
 //!
 //! A remedy stays in its actor's slot until a visit has applied it and is logged, so it outlasts a
 //! visit that is given up.
@@ -24,6 +24,8 @@ pub(super) struct Treatment {
     address: Option<Address>,
     /// Whether the actor's slot was given the remedy.
     is_under_way: bool,
+    /// Why the actor has turned the remedy down.
+    refusal: Option<Refusal>,
 }
 
 /// The outcome of a remedy, or `None` while it is pending.
@@ -37,13 +39,24 @@ impl Host {
         actor: &ActorName,
         remedy: Remedy,
     ) {
-        let address = match actor {
-            ActorName::Address(address) => Some(address.clone()),
-            ActorName::Id(_) => None,
+        let address = match (actor, &remedy) {
+            (_, Remedy::Import(import)) => Some(import.dump.actor.clone()),
+            (ActorName::Address(address), _) => Some(address.clone()),
+            (ActorName::Id(_), _) => None,
         };
-        let (actor, deadline) = (self.id_of(actor), cx.after(ACTOR_COMMAND_TIMEOUT));
-        let treatment = Treatment { ticket, remedy, deadline, actor, address, is_under_way: false };
+        let actor =
+            address.as_ref().map_or_else(|| self.id_of(actor), |it| self.setup.key.id_of(it));
+        let (deadline, refusal) = (cx.after(ACTOR_COMMAND_TIMEOUT), None);
+        let treatment =
+            Treatment { ticket, remedy, deadline, actor, address, is_under_way: false, refusal };
         self.commands.treatments.push(treatment);
+    }
+
+    pub(in crate::host) fn note_refusal(&mut self, id: ActorId, why: Refusal) {
+        let mut all = self.commands.treatments.iter_mut();
+        all.find(|it| it.actor == id && it.is_under_way)
+            .into_iter()
+            .for_each(|it| it.refusal = Some(why.clone()));
     }
 
     /// Whether an operator's remedy for the actor has yet to take effect.
@@ -73,7 +86,7 @@ impl Host {
         if it.is_under_way {
             return self.follow_remedy(cx, log, it, is_late);
         }
-        match self.give_remedy(cx, it.actor, it.remedy) {
+        match self.give_remedy(cx, log, it.actor, &it.remedy) {
             Ok(is_given) => it.is_under_way = is_given,
             Err(refusal) => return Some(Err(refusal)),
         }
@@ -81,11 +94,20 @@ impl Host {
     }
 
     /// Gives the actor the remedy. Returns false if that isn't possible yet.
-    fn give_remedy(&mut self, cx: &Context, id: ActorId, remedy: Remedy) -> Result<bool, Refusal> {
+    fn give_remedy(
+        &mut self,
+        cx: &Context,
+        log: &mut Log,
+        id: ActorId,
+        remedy: &Remedy,
+    ) -> Result<bool, Refusal> {
         if !self.runs_here(cx, id)? || self.actors.get(id).is_some_and(|it| it.remedy.is_some()) {
             return Ok(false);
         }
         match (remedy, self.actors.stopped(id)) {
+            (Remedy::Import(import), _) if !self.has(id) => {
+                self.create(log, id, import.dump.actor.clone())
+            }
             _ if !self.has(id) => return Err(Refusal::NoSuchActor),
             (Remedy::Resume, None) => return Err(Refusal::NotHalted),
             // Any other halt came from trying to load, which may work now.
@@ -95,7 +117,7 @@ impl Host {
             _ => {}
         }
         self.storage.wake(&mut self.actors, id);
-        self.actors.get_mut(id).expect("it is awake now").remedy = Some(remedy);
+        self.actors.get_mut(id).expect("it is awake now").remedy = Some(remedy.clone());
         self.actors.make_ready(id);
         Ok(true)
     }
@@ -107,7 +129,10 @@ impl Host {
         treatment: &mut Treatment,
         is_late: bool,
     ) -> Progress {
-        let (id, remedy) = (treatment.actor, treatment.remedy);
+        let (id, remedy) = (treatment.actor, treatment.remedy.clone());
+        if let Some(why) = treatment.refusal.take() {
+            return Some(Err(why));
+        }
         let still_stopped =
             self.actors.stopped(id).map(|it| Refusal::StillStopped(it.warning(id).to_string()));
         let Some(slot) = self.actors.get_mut(id) else {
@@ -127,12 +152,11 @@ impl Host {
             // Its counters are lost too. Senders go on from what was acknowledged to them.
             cx.notice(Notice::Info(format!("an operator gave up the lost image of actor {id}")));
             self.forget(cx, log, id);
-            let Some(address) =
-                treatment.address.clone().filter(|_| remedy == Remedy::DeleteForGood)
-            else {
+            let goes_on = matches!(remedy, Remedy::DeleteForGood | Remedy::Import(_));
+            let Some(address) = treatment.address.clone().filter(|_| goes_on) else {
                 return Some(Ok(()));
             };
-            // A blank actor takes its place, to bear the mark.
+            // A blank actor takes its place, to bear the mark or the imported state.
             self.create(log, id, address);
             self.actors.get_mut(id).expect("it was just made").remedy = Some(remedy);
             self.actors.make_ready(id);

@@ -1,0 +1,227 @@
+//! `decant import` and `decant actor restore`: giving actors the states that an export has.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs::File,
+    io::{self, BufRead, BufReader, Read},
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use clap::Args;
+use decant_admin::ClientError;
+use decant_core::api::{
+    dumps::{Dump, Lines, Wanted},
+    operator::{Refusal, Standing},
+};
+use decant_wire::Address;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use futures_util::future::join_all;
+use serde::Serialize;
+use tokio::time::sleep;
+
+use super::export::read_backup;
+use crate::{
+    cluster::Cluster,
+    failure::{Failure, Kind},
+    output::{Output, count, printable},
+};
+
+const BATCH_LINES: usize = 8000;
+const BATCH_BYTES: usize = 16 << 20;
+const PAUSE: Duration = Duration::from_millis(500);
+/// It gives up on a batch after so long. That outlasts a recovery.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Args)]
+pub(crate) struct Import {
+    /// Lines as `decant export` writes them. Without a file, they are read from standard input
+    file: Option<PathBuf>,
+    /// Reset an actor that exists, and give it the line's state. By default it is left alone
+    #[arg(long)]
+    replace: bool,
+}
+
+#[derive(Args)]
+pub(crate) struct Restore {
+    /// Such as player/7
+    actor: Address,
+    /// The backup: s3://BUCKET/PREFIX or file:///PATH
+    #[arg(long, value_name = "URL")]
+    from: String,
+}
+
+/// What has become of the lines.
+#[derive(Default, Serialize)]
+struct Tally {
+    imported: u64,
+    existed: u64,
+    /// Those that existed after a try with no answer, which may have imported them.
+    in_doubt: u64,
+    refused: u64,
+}
+
+struct Line {
+    number: usize,
+    dump: Dump,
+    was_tried: bool,
+}
+
+struct Importer<'a> {
+    cluster: &'a Cluster,
+    replace: bool,
+    tally: Tally,
+}
+
+impl Import {
+    pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        let bytes: Box<dyn Read> = match &self.file {
+            Some(path) => Box::new(
+                File::open(path)
+                    .map_err(|why| Kind::Usage.because(format!("{}: {why}", path.display())))?,
+            ),
+            None => Box::new(io::stdin()),
+        };
+        let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes);
+        let mut importer = Importer { cluster, replace: self.replace, tally: Tally::default() };
+        let read = importer.read(BufReader::new(text)).await;
+        let tally @ Tally { imported, existed, in_doubt, refused } = &importer.tally;
+        output.result(tally, || {
+            let others = [
+                (existed, "existed, and were left alone"),
+                (in_doubt, "existed after a try that got no answer, so either that has imported them or they were left alone"),
+                (refused, "were refused"),
+            ];
+            let others = others.iter().filter(|it| *it.0 > 0).map(|(n, what)| format!("\n{} {what}.", count(**n)));
+            format!("Imported {} actors.{}", count(*imported), String::from_iter(others))
+        });
+        read.and(if existed + refused == 0 {
+            Ok(())
+        } else {
+            Err(Failure { kind: Kind::Refused, error: None })
+        })
+    }
+}
+
+impl Restore {
+    pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        let (Self { actor, from }, mut text) = (self, String::new());
+        let mut keep = |lines: Lines| {
+            text += &lines.text;
+            lines.unreadable.first().map_or(Ok(()), |why| Err(Kind::Failed.because(why)))
+        };
+        read_backup(&from, &Wanted::Actor(actor.clone()), &mut keep).await?;
+        let mut importer = Importer { cluster, replace: true, tally: Tally::default() };
+        importer.read(text.as_bytes()).await?;
+        match importer.tally {
+            Tally { imported: 1, .. } => output
+                .result(&serde_json::json!({ "restored": actor }), || {
+                    format!("{actor} was restored.")
+                }),
+            Tally { refused: 0, .. } => {
+                return Err(Kind::Usage.because(format!("{from} has no {actor}")));
+            }
+            _ => return Err(Kind::Refused.because(format!("{actor} is as it was"))),
+        }
+        Ok(())
+    }
+}
+
+impl Importer<'_> {
+    async fn read(&mut self, text: impl BufRead) -> Result<(), Failure> {
+        let (mut batch, mut bytes, mut seen) = (Vec::new(), 0, HashSet::new());
+        for (line, number) in text.split(b'\n').zip(1..) {
+            let line = line.map_err(|why| Kind::Usage.because(format!("line {number}: {why}")))?;
+            match serde_json::from_slice::<Dump>(&line) {
+                Err(_) if line.trim_ascii().is_empty() => {}
+                Err(why) => self.refuse(number, why.to_string().replace(" at line 1 ", " at ")),
+                Ok(dump) if dump.actor.kind().starts_with(Address::RESERVED) => {
+                    self.refuse(number, format!("{} is one of Decant's own actors", dump.actor));
+                }
+                Ok(dump) if !seen.insert(dump.actor.clone()) => {
+                    self.refuse(number, format!("an earlier line has {} too", dump.actor));
+                }
+                Ok(dump) => batch.push(Line { number, dump, was_tried: false }),
+            }
+            bytes += line.len();
+            if batch.len() >= BATCH_LINES || bytes >= BATCH_BYTES {
+                self.send(std::mem::take(&mut batch)).await?;
+                bytes = 0;
+            }
+        }
+        self.send(batch).await
+    }
+
+    fn refuse(&mut self, number: usize, why: String) {
+        eprintln!("Line {number}: {}", printable(&why));
+        self.tally.refused += 1;
+    }
+
+    /// Tries until each line has an outcome, while nodes may leave or die.
+    async fn send(&mut self, mut lines: Vec<Line>) -> Result<(), Failure> {
+        let began = Instant::now();
+        while let Some(first) = lines.iter().map(|it| it.number).min() {
+            match self.try_to_send(&mut lines).await {
+                Ok(()) => {}
+                Err(why) if is_passing(&why) && began.elapsed() < PATIENCE => sleep(PAUSE).await,
+                Err(why) => {
+                    return Err(
+                        Failure::from(why).and(format!("The lines before {first} are dealt with."))
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives each line to its actor's node. Those without an outcome stay.
+    async fn try_to_send(&mut self, lines: &mut Vec<Line>) -> Result<(), ClientError> {
+        let (entry, replace) = (self.cluster.ready_node().await?, self.replace);
+        let places =
+            entry.locate(&Vec::from_iter(lines.iter().map(|it| it.dump.actor.clone()))).await?;
+        let (members, mut shares) = (entry.cluster().await?.members, BTreeMap::<_, Vec<_>>::new());
+        lines
+            .drain(..)
+            .zip(places)
+            .for_each(|(line, place)| shares.entry(place.node).or_default().push(line));
+        let send = async |(name, share): (String, Vec<Line>)| {
+            let owner =
+                members.iter().find(|it| it.identity.name == name && it.standing != Standing::Dead);
+            let node = owner.map_or(entry.clone(), |it| entry.at(&it.identity.admin_address));
+            let answer =
+                node.import(share.iter().map(|it| it.dump.clone()).collect(), replace).await;
+            let outcomes = answer.unwrap_or_else(|why| vec![Some(why); share.len()]);
+            share.into_iter().zip(outcomes)
+        };
+        let mut trouble = Ok(());
+        for (line, outcome) in join_all(shares.into_iter().map(send)).await.into_iter().flatten() {
+            match outcome {
+                None => self.tally.imported += 1,
+                Some(ClientError::Refused(Refusal::ActorExists)) if line.was_tried => {
+                    self.tally.in_doubt += 1
+                }
+                Some(ClientError::Refused(Refusal::ActorExists)) => {
+                    eprintln!(
+                        "Line {}: {} exists; --replace would reset it",
+                        line.number, line.dump.actor
+                    );
+                    self.tally.existed += 1;
+                }
+                Some(ClientError::Refused(
+                    Refusal::BadImport(why) | Refusal::StillStopped(why),
+                )) => {
+                    self.refuse(line.number, format!("{}: {why}", line.dump.actor));
+                }
+                Some(why) => {
+                    trouble = Err(why);
+                    lines.push(Line { was_tried: true, ..line });
+                }
+            }
+        }
+        trouble
+    }
+}
+
+fn is_passing(error: &ClientError) -> bool {
+    !matches!(error, ClientError::Unauthorized | ClientError::ReadOnly | ClientError::BadRequest(_))
+}

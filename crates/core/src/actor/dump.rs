@@ -1,0 +1,139 @@
+//! Exporting an actor's image, and importing what was exported.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use decant_data::header::{header, split};
+use decant_wire::{Message, json::exact};
+use serde_json::value::RawValue;
+
+use super::run::Run;
+use super::runtime_state::RuntimeState;
+use super::state::State;
+use super::turn::{Entry, Input, StateHash, TurnRecord, TurnResult};
+use super::{Actor, address_in};
+use crate::api::actors::ActorName;
+use crate::api::dumps::{Dump, DumpedTimer, Import, Json, Lines, Wanted};
+use crate::api::errors::DataError;
+use crate::api::game::{Output, Repeat, check_size};
+use crate::api::operator::Refusal;
+use crate::api::work::LOAD;
+use crate::encoding::{Rope, encode_into, take_stored};
+use crate::ids::ActorId;
+use crate::stored::Snapshot;
+use crate::time::WallTime;
+
+impl Lines {
+    /// Adds an actor if it is wanted, and exists. Its turns must have been folded into its snapshot.
+    pub(crate) fn add(
+        &mut self,
+        wanted: &Wanted,
+        id: ActorId,
+        image: Result<(Snapshot, Rope), DataError>,
+    ) {
+        let address =
+            image.as_ref().ok().and_then(|(snapshot, _)| address_in(&snapshot.runtime).ok());
+        if address.as_ref().is_some_and(|it| !wanted.includes(it)) {
+            return;
+        }
+        match image.and_then(|image| dump(&image)) {
+            Ok(None) => {}
+            Ok(Some(dump)) => {
+                self.text += &serde_json::to_string(&dump).expect("a dump is plain data");
+                self.text.push('\n');
+                self.actors += 1;
+            }
+            Err(why) => {
+                let name = address.map_or(ActorName::Id(id), ActorName::Address);
+                self.unreadable.push(format!("{name}: {why}"));
+            }
+        }
+    }
+}
+
+fn dump((snapshot, entries): &(Snapshot, Rope)) -> Result<Option<Dump>, DataError> {
+    let entries = entries.joined();
+    let mut rest = &entries[..];
+    while !rest.is_empty() {
+        if !matches!(take_stored(&mut rest)?, Entry::Interrupted | Entry::Salvaged | Entry::Aged(_))
+        {
+            return Err(DataError::Inconsistent("its last turns don't fit its state"));
+        }
+    }
+    let runtime: RuntimeState = take_stored(&mut &snapshot.runtime[..])?;
+    let Ok((version, true, fields)) = split(&snapshot.state) else { return Ok(None) };
+    let mut timers = Vec::from_iter(&runtime.timers);
+    timers.sort_by_key(|(_, timer)| timer.due);
+    let timers = timers.into_iter().map(|(&id, timer)| {
+        Ok(DumpedTimer {
+            id,
+            due_us: timer.due.time,
+            period_ns: timer.repeat.period().map(|it| it.as_nanos().try_into().unwrap_or(u64::MAX)),
+            skips: matches!(timer.repeat, Repeat::Skipping { .. }),
+            message: timer.message.name.clone(),
+            body: as_json(&timer.message.body)?,
+        })
+    });
+    let timers = timers.collect::<Result<_, DataError>>()?;
+    Ok(Some(Dump { actor: runtime.address, version, state: as_json(fields)?, timers }))
+}
+
+fn as_json(value: &[u8]) -> Result<Json, DataError> {
+    let json = exact::write(value).and_then(|text| RawValue::from_string(text).ok());
+    json.map(Json).ok_or(DataError::Inconsistent("it is no MessagePack"))
+}
+
+impl Actor {
+    /// Begins a new life with the imported state. No handler runs, and a refusal changes nothing.
+    pub(super) fn import(
+        &mut self,
+        run: &mut Run,
+        Import { dump, replace }: &Import,
+    ) -> Result<(), Refusal> {
+        if self.runtime.is_deleted_for_good {
+            return Err(Refusal::BadImport("it is deleted for good; reset it first".into()));
+        } else if self.runtime.started && !replace {
+            return Err(Refusal::ActorExists);
+        }
+        let time = run.time.max(self.runtime.time);
+        let state = whole_state(run, dump).map_err(Refusal::BadImport)?;
+        let outputs = dump.timers.iter().map(|timer| set_timer(timer, time));
+        let outputs = outputs.collect::<Result<Vec<_>, _>>().map_err(Refusal::BadImport)?;
+        check_size(None, &outputs).map_err(|why| Refusal::BadImport(why.reason))?;
+        if self.runtime.started || self.halt().is_some() || self.runtime.sessions.any_open() {
+            self.end(run, Input::Reset);
+        }
+        encode_into(&mut run.report.entries, &Entry::Whole(&state));
+        self.runtime.state_hash = StateHash::of_whole(&state);
+        self.state.replace(State::from_whole(state));
+        let result = Ok(TurnResult { handled: true, outputs, ..TurnResult::default() });
+        let seed = run.random.u64(..);
+        self.book(run, TurnRecord { time, seed, input: Input::Import, result });
+        Ok(())
+    }
+}
+
+/// The state as this build saves it, if this build can read all of it.
+fn whole_state(run: &mut Run, Dump { actor, version, state, .. }: &Dump) -> Result<Bytes, String> {
+    let fields = exact::read(state.0.get()).map_err(|why| why.to_string())?;
+    let (game, given) = (&run.runner.setup.game, [&header(*version, true), &fields[..]].concat());
+    run.runner.worker.expect_state(given.len());
+    let convert = || {
+        let (mut instance, mut whole) =
+            (game.import(actor, &given).map_err(|why| why.to_string())?, Vec::new());
+        instance.write_whole(&mut whole).map(|()| whole.into())
+    };
+    run.runner.run(actor, LOAD, convert).map_err(|why| why.reason).flatten()
+}
+
+/// A timer that is overdue fires once, as after a restore.
+fn set_timer(timer: &DumpedTimer, now: WallTime) -> Result<Output, String> {
+    let body = exact::read(timer.body.0.get()).map_err(|why| why.to_string())?;
+    let repeat = match (timer.period_ns.map(Duration::from_nanos), timer.skips) {
+        (None, _) => Repeat::Never,
+        (Some(period), false) => Repeat::CatchingUp(period),
+        (Some(period), true) => Repeat::Skipping { period, failed: 0 },
+    };
+    let message = Message { name: timer.message.clone(), body };
+    Ok(Output::SetTimer { id: timer.id, after: timer.due_us.since(now), repeat, message })
+}

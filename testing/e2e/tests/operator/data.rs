@@ -1,0 +1,228 @@
+//! `decant export`, `import`, `actor restore` and `job`.
+
+use std::{collections::BTreeMap, fs, process::Command, time::Instant};
+
+use anyhow::{Context, Result, ensure};
+use decant::Actor;
+use decant_e2e::gifts::{Hero, Ring, Wish};
+use decant_harness::{check, cluster::Cluster, eventually, stage::Stage};
+use league::{Board, Credit, Player, Rank, Score, Top};
+use serde_json::{Value, json};
+
+use crate::{
+    backups::url,
+    calls::league,
+    command::{Exits, decant, has},
+    heroes::{self, await_diary, peek, wish},
+};
+
+fn line_of(number: usize) -> String {
+    let state = json!({ "name": format!("né {number}"), "gems": u64::MAX - number as u64, "energy": 0, "days": 0 });
+    json!({ "actor": format!("player/{number}"), "version": 1, "state": state }).to_string() + "\n"
+}
+
+pub(crate) fn import(cluster: &Cluster, options: &str, bytes: impl AsRef<[u8]>) -> Result<Command> {
+    let path = cluster.credentials_dir().with_file_name("import.jsonl");
+    fs::write(&path, bytes)?;
+    let mut command = decant(cluster, format!("import {options}").trim());
+    command.arg(path);
+    Ok(command)
+}
+
+/// What an export has printed, by actor. None may come twice.
+pub(crate) fn parse(output: &str) -> Result<BTreeMap<String, Value>> {
+    let mut all = BTreeMap::new();
+    for line in output.split('\0').next().unwrap_or_default().lines() {
+        let dump: Value = serde_json::from_str(line)?;
+        let twin = all.insert(dump["actor"].as_str().context("no actor")?.to_owned(), dump);
+        ensure!(twin.is_none(), "{line} came twice");
+    }
+    Ok(all)
+}
+
+fn players(cluster: &Cluster) -> Result<BTreeMap<String, Value>> {
+    parse(&decant(cluster, "export --kind player").exits_with(0)?)
+}
+
+fn days(cluster: &Cluster) -> Result<Vec<u64>> {
+    Ok(players(cluster)?.values().filter_map(|it| it["state"]["days"].as_u64()).collect())
+}
+
+/// Kills one node and drains another while the command runs, and brings them back.
+fn amid_faults(cluster: &Cluster, command: &mut Command) -> Result<String> {
+    let running = command.spawn()?;
+    // The command can't end before its output is read.
+    cluster.drain("n2")?;
+    cluster.kill("n3")?;
+    let output = running.exits_with(0)?;
+    cluster.restart("n3")?;
+    decant(cluster, "uncordon n2").exits_with(0)?;
+    cluster.wait_settled().map(|()| output)
+}
+
+#[test]
+fn an_import_a_job_and_an_export_each_reach_every_actor_once_through_a_drain_and_a_kill()
+-> Result<()> {
+    const PLAYERS: usize = 20_000;
+    let cluster = &Stage::start(league(5).with(&crate::HASTE[..2]))?;
+    let text = String::from_iter((0..PLAYERS).map(line_of));
+    has(
+        &amid_faults(cluster, &mut import(cluster, "--replace", &text)?)?,
+        "Imported 20,000 actors",
+    )?;
+    let expected = parse(&text)?;
+    let exported = amid_faults(cluster, &mut decant(cluster, "export"))?;
+    ensure!(parse(&exported)? == expected, "the export differs from the import");
+
+    let backup = url(cluster, "backup");
+    decant(cluster, &format!("backup {backup}")).exits_with(0)?;
+    let job = &mut decant(cluster, "job start reset player new_day");
+    has(&amid_faults(cluster, job)?, "20,000 done")?;
+    has(&job.exits_with(0)?, "run 1 began")?;
+    ensure!(days(cluster)? == [1; PLAYERS], "not every player had one new day");
+    let old =
+        decant(cluster, &format!("export --from {backup} --admin 127.0.0.1:1")).exits_with(0)?;
+    check!(parse(&old)? == expected, "the backup's export differs from the import")
+}
+
+#[test]
+fn an_import_names_each_bad_line_and_takes_the_others_however_the_file_was_saved() -> Result<()> {
+    let cluster = &Stage::start(league(3))?;
+    import(cluster, "", line_of(0) + &line_of(1))?.exits_with(0)?;
+    decant(cluster, "actor delete --for-good player/1").exits_with(0)?;
+    let spoil = |number, from, to| line_of(number).replace(from, to);
+    let lines = [
+        (spoil(0, "né", "another"), "player/0 exists; --replace"),
+        (line_of(1), "player/1: it is deleted for good"),
+        (
+            spoil(2, "\"days\"", "\"dais\""),
+            "player/2: it is no player: this build's `Player` has no field `dais`",
+        ),
+        (spoil(3, "\"energy\":0", "\"energy\":-1"), "player/3: it is no player"),
+        (
+            spoil(4, "\"version\":1", "\"version\":2"),
+            "player/4: the state of a player at version 2",
+        ),
+        (spoil(5, "player/", "dragon/"), "dragon/5: the game has no actors of kind"),
+        (spoil(6, "\"state\"", "\"estate\""), "unknown field `estate`"),
+        (line_of(0), "an earlier line has player/0 too"),
+        ("player,gems\n".into(), "expected value"),
+    ];
+    let text = String::from_iter(lines.iter().map(|it| &*it.0)) + "\n" + &line_of(7);
+    let said = import(cluster, "", text)?.exits_with(5)?;
+    for (number, (_, words)) in lines.iter().enumerate() {
+        has(&said, &format!("Line {}: {words}", number + 1))?;
+    }
+    ensure!(
+        players(cluster)? == parse(&(line_of(0) + &line_of(7)))?,
+        "a bad line changed something"
+    );
+
+    let windows = format!("\u{feff}{}{}", line_of(8), line_of(9).trim()).replace('\n', "\r\n");
+    let wide = Vec::from_iter(windows.encode_utf16().flat_map(u16::to_le_bytes));
+    for bytes in [windows.into_bytes(), wide] {
+        has(&import(cluster, "--replace", bytes)?.exits_with(0)?, "Imported 2 actors")?;
+        ensure!(players(cluster)? == parse(&[0, 7, 8, 9].map(line_of).concat())?, "it was misread");
+    }
+    Ok(())
+}
+
+#[test]
+fn one_actor_is_restored_from_a_backup_with_its_timers() -> Result<()> {
+    let (cluster, ann, bob) = (&Stage::start(heroes::plan(2))?, Hero::at("ann"), Hero::at("bob"));
+    let give = || wish(cluster, &ann, Wish::Give { to: "bob".into(), is_cursed: false });
+    give()?;
+    wish(cluster, &ann, Wish::Ring { in_ms: 100, repeats: true, ring: Ring::default() })?;
+    let backup = url(cluster, "backup");
+    decant(cluster, &format!("backup {backup}")).exits_with(0)?;
+    give()?;
+    await_diary(cluster, &bob, |diary| diary.coins == 2)?;
+
+    let restore = |actor| decant(cluster, &format!("actor restore {actor} --from {backup}"));
+    has(&restore("hero/eve").exits_with(2)?, "has no hero/eve")?;
+    restore("hero/ann").exits_with(0)?;
+    cluster.crash_owner(&ann)?;
+    let rings = eventually(|| peek(cluster, &ann))?.rings;
+    await_diary(cluster, &ann, |diary| diary.given == 1 && diary.rings > rings)?;
+    check!(peek(cluster, &bob)?.coins == 2, "another actor went back too")
+}
+
+#[test]
+fn a_job_runs_on_its_schedule_until_it_is_cancelled_and_bad_orders_say_why() -> Result<()> {
+    let cluster = &Stage::start(league(3))?;
+    import(cluster, "", [0, 1, 2].map(line_of).concat())?.exits_with(0)?;
+    let job = |line: &str| decant(cluster, &format!("job {line}"));
+    for (order, words) in [
+        ("a playr new_day", "no actors of kind"),
+        ("a player new_dai", "no message named"),
+        ("a player credit", "`gems`"),
+        ("a player credit {\"gems\":1,\"gem\":1}", "no field `gem`"),
+        ("a player credit {gems", "key must be a string"),
+        ("a player new_day --every 0s", "at least a second"),
+    ] {
+        has(&job(&format!("start {order}")).exits_with(2)?, words)?;
+    }
+    // The first player has no room for a gem, and that stops no other.
+    let said = job("start gift player credit {\"gems\":1}").exits_with(1)?;
+    has(&said, "2 done, 1 failed, such as player/0")?;
+    has(&job("start gift player new_day").exits_with(2)?, "cancel it first")?;
+
+    has(&job("start often player new_day --every 1s").exits_with(0)?, "the next run is at")?;
+    eventually(|| check!(days(cluster)?.iter().all(|days| *days >= 2), "it hasn't run twice"))?;
+    let runs = job("cancel often --json").json(0)?["runs"].as_u64().context("no runs")?;
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    ensure!(days(cluster)?.iter().all(|days| (runs - 1..=runs).contains(days)), "it ran on");
+    check!(job("list --json").json(0)?.as_array().map(Vec::len) == Some(1), "it is still listed")
+}
+
+#[test]
+#[ignore = "a benchmark: run it in a release build, with --nocapture"]
+fn times_of_bulk_work() -> Result<()> {
+    let cluster = &Stage::start(league(4).with(&["protocol.sleep_after_ms=5000"]))?;
+    let time = |what: &str, work: &mut dyn FnMut() -> Result<String>| {
+        let began = Instant::now();
+        work().map(|_| println!("{what}: {:.3?}", began.elapsed()))
+    };
+    for count in [100, 200_000] {
+        let (text, backup) =
+            (String::from_iter((0..count).map(line_of)), url(cluster, &format!("b{count}")));
+        time(&format!("import {count}"), &mut || {
+            import(cluster, "--replace", &text)?.exits_with(0)
+        })?;
+        std::thread::sleep(std::time::Duration::from_secs(20));
+        for line in [
+            "export --kind player".into(),
+            format!("backup {backup}"),
+            format!("export --kind player --from {backup}"),
+            format!("actor restore player/7 --from {backup}"),
+            format!("job start reset-{count} player new_day"),
+            "actor call player/7 credit {\"gems\":0}".into(),
+        ] {
+            time(line.split(" file").next().unwrap_or_default(), &mut || {
+                decant(cluster, &line).exits_with(0)
+            })?;
+        }
+    }
+    let best = BTreeMap::from_iter((0..1_000_000).map(|it| (it.to_string(), fastrand::u32(..))));
+    let in_order =
+        Vec::from_iter(best.iter().map(|(key, points)| json!({ "player": key, "points": points })));
+    let board = json!({ "actor": "board/all", "version": 1, "state": { "best": best, "in_order": in_order } });
+    time("import a million scores", &mut || import(cluster, "", board.to_string())?.exits_with(0))?;
+    time("export them", &mut || decant(cluster, "export --actor board/all").exits_with(0))?;
+    let (board, player) = (cluster.backend(&Board::at("all"))?, cluster.backend(&Player::at(7))?);
+    let mut round = |number: u32| {
+        board.ask(Score { player: number.to_string(), points: u32::MAX - number })?;
+        board.ask(Rank { player: (number * 999).to_string() })?;
+        board.ask(Top {}).map(|_| String::new())
+    };
+    time("1,000 scores, ranks and top tens", &mut || (0..1000).map(&mut round).collect())?;
+    let mut ask = |_| player.ask(Credit { gems: 0 }).map(|_| String::new());
+    time("1,000 asks by WebSocket", &mut || (0..1000).map(&mut ask).collect())?;
+    let token = cluster.token("shop", &["*"], true);
+    let mut call = |number| {
+        let key = format!("Idempotency-Key: {number}\r\n");
+        crate::calls::post(cluster, &token, "player/7/credit", &key, "{\"gems\":0}")
+            .map(|_| String::new())
+    };
+    time("1,000 calls by HTTP", &mut || (0..1000).map(&mut call).collect())
+}
