@@ -11,6 +11,12 @@ pub enum Error {
     /// The token is too short, or can't go in a header.
     #[error("the admin token must be at least 16 visible ASCII characters")]
     WeakToken,
+    /// A server was given one token twice.
+    #[error("it is the same as the token {0:?}")]
+    SharedToken(String),
+    /// The text names no [`Scope`](crate::Scope).
+    #[error("a token's scope is read, support, deploy or all")]
+    UnknownScope,
     /// A certificate or a key is not valid.
     #[error("the admin API's certificates can't be used: {0}")]
     Tls(String),
@@ -28,7 +34,9 @@ pub enum ClientError {
     Refused(#[from] Refusal),
     #[error("the admin token is missing or wrong; use the cluster's admin.token")]
     Unauthorized,
-    #[error("this token only reads the cluster's status; use the cluster's admin.token")]
+    #[error(
+        "this token's scope doesn't allow that; use a wider one, such as the cluster's admin.token"
+    )]
     ReadOnly,
     #[error("the cluster has no node named {0}")]
     UnknownNode(String),

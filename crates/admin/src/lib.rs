@@ -24,7 +24,7 @@ pub use metrics::Metrics;
 pub use problem::Problem;
 pub use server::{NodeHandle, Options, Reloader, Server, serve_forwarder};
 pub use tls::Tls;
-pub use token::AdminToken;
+pub use token::{AdminToken, Scope};
 pub use turns::{
     Cursor, HandlerName, HandlerUse, RunningEffect, Tail, Tails, Tally, Top, TopActor, TurnLine,
     Turns, Wait,

@@ -1,24 +1,51 @@
-//! The secret that opens the admin API.
+//! The secrets that open the admin API, and what each allows.
 
-use std::fmt;
+use std::{fmt, str::FromStr, sync::Arc};
 
 use hyper::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 
 use crate::Error;
 
-/// The cluster's admin token, and the digest of the one that only reads. It has no `Display`, and its `Debug` hides it.
+/// A token that requests carry. A server's is the cluster's own, with the digests of all others that it
+/// accepts. It has no `Display`, and its `Debug` hides it.
 #[derive(Clone)]
 pub struct AdminToken {
     header: HeaderValue,
-    digest: blake3::Hash,
-    reader: Option<blake3::Hash>,
+    accepted: Vec<(blake3::Hash, Holder)>,
 }
 
-/// What a request's token allows.
+/// Whose a token is.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Holder {
+    pub(crate) name: Arc<str>,
+    pub(crate) scope: Scope,
+}
+
+/// What a token allows. Each scope includes [`Read`](Self::Read).
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Rights {
+pub enum Scope {
+    /// Status and metrics, which show no actor's state.
     Read,
+    /// Looking at actors and connections, and banning subjects.
+    Support,
+    /// Draining and uncordoning nodes.
+    Deploy,
+    /// Everything.
     All,
+}
+
+impl FromStr for Scope {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        Ok(match text {
+            "read" => Self::Read,
+            "support" => Self::Support,
+            "deploy" => Self::Deploy,
+            "all" => Self::All,
+            _ => return Err(Error::UnknownScope),
+        })
+    }
 }
 
 impl AdminToken {
@@ -33,27 +60,33 @@ impl AdminToken {
         let mut header =
             HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| Error::WeakToken)?;
         header.set_sensitive(true);
-        Ok(Self { digest: blake3::hash(header.as_bytes()), header, reader: None })
+        let admin = Holder { name: "admin".into(), scope: Scope::All };
+        Ok(Self { accepted: vec![(blake3::hash(header.as_bytes()), admin)], header })
     }
 
-    /// Has a server also accept `reader`, for what monitoring needs.
-    pub fn with_reader(self, reader: &Self) -> Self {
-        Self { reader: Some(reader.digest), ..self }
+    /// Has a server also accept `token`, which its log calls by this name.
+    pub fn accept(&mut self, name: &str, scope: Scope, token: &str) -> Result<(), Error> {
+        let digest = blake3::hash(Self::new(token)?.header.as_bytes());
+        if let Some((_, other)) = self.accepted.iter().find(|it| it.0 == digest) {
+            return Err(Error::SharedToken(other.name.to_string()));
+        }
+        self.accepted.push((digest, Holder { name: name.into(), scope }));
+        Ok(())
     }
 
     pub(crate) fn header(&self) -> HeaderValue {
         self.header.clone()
     }
 
-    pub(crate) fn is_same(&self, other: &Self) -> bool {
-        (self.digest, self.reader) == (other.digest, other.reader)
+    /// Whether it accepts all that `other` does, as the same holders.
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        other.accepted.iter().all(|it| self.accepted.contains(it))
     }
 
     /// Digests are compared, in constant time, so the time taken shows nothing of the token.
-    pub(crate) fn rights(&self, headers: &HeaderMap) -> Option<Rights> {
+    pub(crate) fn holder(&self, headers: &HeaderMap) -> Option<&Holder> {
         let given = blake3::hash(headers.get(AUTHORIZATION)?.as_bytes());
-        let reads = (Some(given) == self.reader).then_some(Rights::Read);
-        (given == self.digest).then_some(Rights::All).or(reads)
+        self.accepted.iter().find(|it| it.0 == given).map(|it| &it.1)
     }
 }
 

@@ -28,6 +28,9 @@ pub(crate) struct Access {
     #[arg(long, global = true, env = "DECANT_CREDENTIALS", value_name = "DIR")]
     #[arg(default_value = "/etc/decant/credentials")]
     credentials: PathBuf,
+    /// The file with the token for the admin API, if that is not the folder's admin.token
+    #[arg(long, global = true, env = "DECANT_ADMIN_TOKEN_FILE", value_name = "FILE")]
+    admin_token_file: Option<PathBuf>,
     /// For a cluster that runs with tls = false
     #[arg(long, global = true, env = "DECANT_NO_TLS")]
     #[arg(value_parser = clap::builder::FalseyValueParser::new())]
@@ -44,7 +47,8 @@ impl Access {
     }
 
     pub(crate) fn client(&self) -> Result<Client, Failure> {
-        let token = self.read(file::ADMIN_TOKEN)?;
+        let given = self.admin_token_file.as_ref().and_then(|it| std::path::absolute(it).ok());
+        let token = self.read(given.unwrap_or(file::ADMIN_TOKEN.into()))?;
         let ca = if self.no_tls { None } else { Some(self.read(file::CA)?) };
         AdminToken::new(token)
             .and_then(|token| Client::new(&self.admin[0], token, ca.as_deref().map(str::as_bytes)))

@@ -152,7 +152,7 @@ async fn greet(stream: TcpStream, site: Site, trust: Trust, line: Arc<Line>) {
 async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, site: Site, trust: Trust) {
     let (router, token) = (TowerToHyperService::new(site.router), site.token);
     let service = service_fn(move |request: Request<Incoming>| {
-        if token.as_ref().is_some_and(|it| it.rights(request.headers()).is_some()) {
+        if token.as_ref().is_some_and(|it| it.holder(request.headers()).is_some()) {
             trust.store(true, Relaxed);
         }
         let (is_stranger, response) = (!trust.load(Relaxed), router.call(request));

@@ -162,7 +162,7 @@ impl Reloader {
         node.ok_or(Refusal::NotReady)?.list_actors(request).await
     }
 
-    /// New connections get these. If the token is another, the open ones are closed.
+    /// New connections get these. If a token is no longer accepted, the open ones are closed.
     pub fn reload(&self, token: AdminToken, tls: Option<Tls>) -> Result<(), Error> {
         self.site.send_replace(self.parts.site(token, tls)?);
         Ok(())
@@ -231,7 +231,7 @@ async fn serve(listener: TcpListener, mut connections: Connections, sender: watc
             () = connections.forget_next_ended() => {}
             Ok(()) = sites.changed() => {
                 let old = std::mem::replace(&mut site, sites.borrow_and_update().clone());
-                if old.token.zip(site.token.as_ref()).is_some_and(|(old, new)| !old.is_same(new)) {
+                if old.token.zip(site.token.as_ref()).is_some_and(|(old, new)| !new.includes(&old)) {
                     connections.close_all();
                 }
             }

@@ -13,12 +13,14 @@ use axum::{
 use decant_core::api::{
     access::{Ban, ConnectionFilter, ConnectionList},
     actors::{ActorDetails, ActorName, ActorPage, ListRequest, ParkedOrder, Remedy},
+    backup::BackupOrder,
     directory::QUARANTINE,
     operator::{ClusterStatus, Command, Location, NodeStatus, Refusal, Reply},
     work::{Caller, Quarantine},
 };
 use decant_directory::Memory;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tracing::Instrument;
 
 use super::{
     dashboard,
@@ -32,7 +34,7 @@ use crate::{
         MAX_IMPORT_BYTES, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, ParkedRequest,
         PlainRequest, SubjectRequest, WhereRequest,
     },
-    token::Rights,
+    token::{Holder, Scope},
     turns::TailRequest,
 };
 
@@ -41,6 +43,22 @@ type Here = State<Arc<Node>>;
 /// What the token that only reads may get. No actor's state is among it.
 const MONITORING: [&str; 6] =
     ["/metrics", "/v1/cluster", "/v1/fleet", "/v1/shapes", "/v1/status", "/v1/nodes/{name}/status"];
+
+/// What else the scope `support` opens.
+const SUPPORT: [&str; 10] = [
+    "/v1/actors/tail",
+    "/v1/actors/turns",
+    "/v1/where",
+    "/v1/actors/list",
+    "/v1/actors/show",
+    "/v1/nodes/{name}/connections",
+    "/v1/quarantine",
+    "/v1/bans",
+    "/v1/bans/lift",
+    "/v1/bans/show",
+];
+/// The same for `deploy`.
+const DEPLOY: [&str; 2] = ["/v1/nodes/{name}/drain", "/v1/nodes/{name}/uncordon"];
 
 pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
     let guarded = Router::new()
@@ -90,11 +108,21 @@ async fn guard(State(token): State<AdminToken>, mut request: Request, next: Next
     let path = request.extensions().get::<MatchedPath>().map(MatchedPath::as_str);
     let only_reads =
         request.method() == Method::GET && path.is_some_and(|it| MONITORING.contains(&it));
-    match token.rights(request.headers()) {
-        Some(Rights::Read) if !only_reads => ClientError::ReadOnly.into_response(),
-        Some(rights) => {
-            request.extensions_mut().insert(rights);
-            next.run(request).await
+    let allows = |scope| match scope {
+        Scope::All => true,
+        Scope::Support => only_reads || path.is_some_and(|it| SUPPORT.contains(&it)),
+        Scope::Deploy => only_reads || path.is_some_and(|it| DEPLOY.contains(&it)),
+        Scope::Read => only_reads,
+    };
+    match token.holder(request.headers()) {
+        Some(Holder { name, scope }) if !allows(*scope) => {
+            tracing::info!(token = &**name, path, "refused an operator's request");
+            ClientError::ReadOnly.into_response()
+        }
+        Some(Holder { name, scope }) => {
+            request.extensions_mut().insert(*scope);
+            // So each line that the request logs says who acted.
+            next.run(request).instrument(tracing::info_span!("operator", token = &**name)).await
         }
         None => {
             let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
@@ -146,16 +174,16 @@ async fn fleet(State(node): Here, Query(history): Query<History>) -> Answer<Json
 
 async fn status(
     State(node): Here,
-    Extension(rights): Extension<Rights>,
+    Extension(rights): Extension<Scope>,
 ) -> Answer<Json<NodeStatus>> {
     node.status().await.map(|status| shown(status, rights))
 }
 
 /// Whoever knows the address key can aim actors at one node.
-fn shown(status: NodeStatus, rights: Rights) -> Json<NodeStatus> {
+fn shown(status: NodeStatus, rights: Scope) -> Json<NodeStatus> {
     Json(match rights {
-        Rights::All => status,
-        Rights::Read => NodeStatus { address_key: Default::default(), ..status },
+        Scope::All => status,
+        _ => NodeStatus { address_key: Default::default(), ..status },
     })
 }
 
@@ -186,6 +214,17 @@ async fn move_actor(State(node): Here, Body(body): Body<MoveRequest>) -> Answer<
 }
 
 async fn command(State(node): Here, Body(body): Body<CommandRequest>) -> Answer<Json<Reply>> {
+    let is_polled = matches!(
+        body.command,
+        Command::Status
+            | Command::Cluster
+            | Command::Backup(BackupOrder::Write { .. } | BackupOrder::Export { .. })
+    );
+    // One that names its node is passed on by another, which has logged it.
+    if body.node.is_none() && !is_polled {
+        let command = format!("{:.200}", format!("{:?}", body.command));
+        tracing::info!(command, "an operator gave a command");
+    }
     match body.node {
         Some(meant) if meant != node.name().await? => Err(ClientError::UnknownNode(meant)),
         _ => node.ask(body.command).await.map(Json),
@@ -194,7 +233,7 @@ async fn command(State(node): Here, Body(body): Body<CommandRequest>) -> Answer<
 
 async fn node_status(
     State(node): Here,
-    Extension(rights): Extension<Rights>,
+    Extension(rights): Extension<Scope>,
     Path(name): Path<String>,
 ) -> Answer<Json<NodeStatus>> {
     as_status(node.ask_node(&name, Command::Status).await?).map(|status| shown(status, rights))

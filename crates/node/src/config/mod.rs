@@ -7,6 +7,7 @@ mod forwarder;
 mod front;
 mod limits;
 mod memory;
+mod named_tokens;
 mod oidc;
 mod protocol;
 mod relations;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use decant_admin::AdminToken;
+use decant_admin::{AdminToken, Scope};
 use decant_core::api::trust::{KeyName, PassKey, Trust};
 use decant_credentials::{
     BadKey, BadLine, END_MARK, Keys, Revoked, SECRET_PREFIX, file, read_file,
@@ -11,7 +11,7 @@ use decant_edge::TlsIdentity;
 use pem::{EncodeConfig, LineEnding};
 use serde::Deserialize;
 
-use super::{Config, ConfigError};
+use super::{Config, ConfigError, named_tokens::NamedToken};
 
 /// How the labels of PEM blocks end.
 const CERTIFICATE: &str = "CERTIFICATE";
@@ -49,6 +49,7 @@ pub(crate) struct Secrets {
     revoked_keys: Vec<KeyName>,
     admin_token: String,
     read_token: Option<String>,
+    named_tokens: Vec<NamedToken>,
 }
 
 /// All in PEM.
@@ -66,12 +67,14 @@ pub(crate) enum Part {
     RevokedKeys(Vec<KeyName>, Option<BadLine>),
     TokenKey(Option<Vec<u8>>),
     AdminTokens(String, Option<String>),
+    /// With what is wrong with a file that is left out.
+    NamedTokens(Vec<NamedToken>, Option<String>),
     Certificates(Option<Certificates>),
     Door(Option<TlsIdentity>),
 }
 
 impl Part {
-    pub(crate) fn read_all(config: &Config) -> [Result<Self, ConfigError>; 5] {
+    pub(crate) fn read_all(config: &Config) -> [Result<Self, ConfigError>; 6] {
         let files = &config.credentials;
         let token_key = match config.oidc.is_empty() {
             true => files.read("token_key", &files.token_key, file::TOKEN_KEY).map(Some),
@@ -79,6 +82,7 @@ impl Part {
         };
         [
             files.admin_tokens(),
+            files.named_tokens(),
             files.revoked_keys(config),
             config.tls.then(|| files.certificates()).transpose().map(Self::Certificates),
             config.clients_use_tls().then(|| files.door()).transpose().map(Self::Door),
@@ -90,6 +94,7 @@ impl Part {
     pub(crate) fn check_lines(&self) -> Result<(), ConfigError> {
         match self {
             Self::RevokedKeys(_, Some(line)) => Err(bad("revoked_keys", line)),
+            Self::NamedTokens(_, Some(fault)) => Err(bad("dir", fault)),
             _ => Ok(()),
         }
     }
@@ -137,6 +142,7 @@ impl Secrets {
                 }
                 (self.admin_token, self.read_token) = (admin, reader);
             }
+            Part::NamedTokens(tokens, _) => self.named_tokens = tokens,
             Part::Certificates(certificates) => self.certificates = certificates,
             Part::Door(door) => self.door = door,
         }
@@ -167,16 +173,14 @@ impl Secrets {
     }
 
     pub(crate) fn admin_token(&self) -> Result<AdminToken, ConfigError> {
-        let token = AdminToken::new(&self.admin_token).map_err(|why| bad("admin_token", why))?;
-        match &self.read_token {
-            None => Ok(token),
-            Some(text) if text.trim() == self.admin_token => {
-                Err(bad("read_token", "it is the admin token, and so would allow everything"))
-            }
-            Some(text) => {
-                Ok(token.with_reader(&AdminToken::new(text).map_err(|why| bad("read_token", why))?))
-            }
+        let mut token =
+            AdminToken::new(&self.admin_token).map_err(|why| bad("admin_token", why))?;
+        if let Some(text) = &self.read_token {
+            token.accept("read", Scope::Read, text).map_err(|why| bad("read_token", why))?;
         }
+        // One that doesn't fit was named when it was read, and must not hold up the others.
+        self.named_tokens.iter().for_each(|it| _ = it.add_to(&mut token));
+        Ok(token)
     }
 
     pub(crate) fn admin_tls(&self) -> Option<decant_admin::Tls> {
@@ -203,6 +207,21 @@ impl Files {
         let admin = self.read("admin_token", &self.admin_token, file::ADMIN_TOKEN)?;
         let reader = self.read_if_any("read_token", &self.read_token, file::READ_TOKEN)?;
         Ok(Part::AdminTokens(text(admin), reader.map(text)))
+    }
+
+    fn named_tokens(&self) -> Result<Part, ConfigError> {
+        let Some(folder) = &self.dir else { return Ok(Part::NamedTokens(Vec::new(), None)) };
+        let own = self.admin_tokens().ok().and_then(|part| match part {
+            Part::AdminTokens(admin_token, read_token) => {
+                Secrets { admin_token, read_token, ..Secrets::default() }.admin_token().ok()
+            }
+            _ => None,
+        });
+        let others = [&self.admin_token, &self.read_token].map(Option::as_deref);
+        let found = NamedToken::all_in(folder, &others, own);
+        let (tokens, fault) =
+            found.map_err(|why| bad("dir", format!("can't list that folder: {why}")))?;
+        Ok(Part::NamedTokens(tokens, fault))
     }
 
     fn revoked_keys(&self, config: &Config) -> Result<Part, ConfigError> {

@@ -80,6 +80,7 @@ impl Reload {
         }
         match part {
             Part::RevokedKeys(..) | Part::TokenKey(_) => self.trust(&new)?,
+            Part::NamedTokens(..) => self.reload_admin(&new)?,
             Part::AdminTokens(..) => {
                 self.reload_admin(&new)?;
                 self.trust(&new)?;

@@ -41,6 +41,57 @@ fn the_token_that_only_reads_sees_the_fleet_and_neither_changes_it_nor_sees_a_st
     siege.end()
 }
 
+#[test]
+fn a_named_token_opens_only_its_scope_is_logged_and_ends_with_its_file() -> Result<()> {
+    let cluster = start(&[])?;
+    let siege = Siege::begin(&cluster)?;
+    let path = |name: &str| cluster.credentials_dir().join(name);
+    let add = |name: &str| {
+        let text = format!("{name}-{}", "x".repeat(16));
+        fs::write(path(name), format!("\u{feff}{text}\r\n"))?;
+        let (address, ca) = (cluster.admin_address(TARGET).to_string(), &cluster.credentials().ca);
+        anyhow::Ok(Client::new(&address, AdminToken::new(text)?, Some(ca.as_bytes()))?)
+    };
+    let [maria, ci, typo] =
+        ["maria.lopez.support.token", "ci.deploy.token", "bob.suport.token"].map(add);
+    // What comes of looking at an actor, uncordoning a node, deleting an actor and reading the status.
+    let tries = |client: &Client| {
+        let client = client.clone();
+        cluster.wait(async move {
+            let nobody = &"ledger/nobody".parse().expect("an address");
+            let outcomes = [
+                client.show_actor(nobody).await.err(),
+                client.uncordon("n1").await.err(),
+                client.delete_actor(nobody).await.err(),
+                client.status().await.err(),
+            ];
+            outcomes.map(|it| match it {
+                Some(ClientError::Unauthorized) => 401,
+                Some(ClientError::ReadOnly) => 403,
+                _ => 200,
+            })
+        })
+    };
+    let (maria, ci, typo) = (&maria?, &ci?, &typo?);
+    let expected = [[200, 403, 403, 200], [403, 200, 403, 200], [401; 4]];
+    let comes_to = |expected| {
+        eventually(|| {
+            let found = [maria, ci, typo].map(tries);
+            check!(found == expected, "they got {found:?}")
+        })
+    };
+    comes_to(expected)?;
+    eventually(|| {
+        let (log, warnings) = (cluster.log(TARGET), cluster.status(TARGET)?.warnings);
+        let says = |name, deed| log.lines().any(|it| it.contains(name) && it.contains(deed));
+        ensure!(says("maria.lopez", "looked at an actor") && says("\"ci\"", "Uncordon"), "{log}");
+        check!(warnings.iter().any(|it| it.contains("bob.suport.token")), "{warnings:?}")
+    })?;
+    fs::remove_file(path("maria.lopez.support.token"))?;
+    comes_to([[401; 4], expected[1], expected[2]])?;
+    siege.end()
+}
+
 /// Fails if other users may use anything in the folder, and returns how many files it has.
 fn count_private_files(folder: &Path) -> Result<usize> {
     let mut files = 0;
