@@ -9,6 +9,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Delivery](delivery.md): exactly once and in order, with nothing left on a drained node. *Partly superseded.*
 - [Parked inputs](parked.md): what becomes of an input whose turn can't run, and a sleeper's timers.
 - [Deletion](deletion.md): which messages create an actor, and a mark that keeps one deleted.
+- [Calls, jobs and exports](calls-jobs-exports.md): building them from ordinary actors, remedies and a backup's cut.
 - [The handoff](handoff.md): what lies inside the pause, and stop-and-copy against copying ahead. *Partly superseded.*
 - [Two stops](two-stops.md): keeping a slow actor from holding up its shard, and sending states in place of replays. *Partly superseded.*
 - [One remedy for slow actors](slow-actors.md): five were switched off in turn, and three were deleted.

@@ -9,7 +9,7 @@ use decant_schema::Schema;
 use crate::builtin::{desk::Desk, part::Part};
 use crate::effect::{Effects, Runner};
 use crate::instance::Kind;
-use crate::state::{self, version_of};
+use crate::state::version_of;
 use crate::{Actor, Address, Code, Failure, Inbox, Job, Jobs, Message, NodeError, Sender};
 
 /// Everything that a node runs. Build it in `main`, or hand it to a `World` of `decant-testing`.
@@ -171,7 +171,7 @@ impl protocol::Game for Kinds {
     }
 
     fn fold(&self, state: &[u8], patches: &[&[u8]]) -> Result<Vec<u8>, String> {
-        state::fold(state, patches).map_err(|why| why.to_string())
+        decant_data::header::fold(state, patches).map_err(|why| why.to_string())
     }
 
     fn foreign_version(&self, address: &Address, state: &[u8]) -> Option<u32> {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use decant_data::header::{header, split};
+use decant_data::header::{fold, header, split};
 use decant_wire::{Message, json::exact};
 use serde_json::value::RawValue;
 
+use super::restore::MISFIT;
 use super::run::Run;
-use super::runtime_state::RuntimeState;
 use super::state::State;
 use super::turn::{Entry, Input, StateHash, TurnRecord, TurnResult};
 use super::{Actor, address_in};
@@ -19,12 +19,12 @@ use crate::api::game::{Output, Repeat, check_size};
 use crate::api::operator::Refusal;
 use crate::api::work::LOAD;
 use crate::encoding::{Rope, encode_into, take_stored};
-use crate::ids::ActorId;
+use crate::ids::{ActorId, AddressKey};
 use crate::stored::Snapshot;
 use crate::time::WallTime;
 
 impl Lines {
-    /// Adds an actor if it is wanted, and exists. Its turns must have been folded into its snapshot.
+    /// Adds an actor if it is wanted, and exists.
     pub(crate) fn add(
         &mut self,
         wanted: &Wanted,
@@ -52,16 +52,21 @@ impl Lines {
 }
 
 fn dump((snapshot, entries): &(Snapshot, Rope)) -> Result<Option<Dump>, DataError> {
-    let entries = entries.joined();
-    let mut rest = &entries[..];
-    while !rest.is_empty() {
-        if !matches!(take_stored(&mut rest)?, Entry::Interrupted | Entry::Salvaged | Entry::Aged(_))
-        {
-            return Err(DataError::Inconsistent("its last turns don't fit its state"));
-        }
-    }
-    let runtime: RuntimeState = take_stored(&mut &snapshot.runtime[..])?;
-    let Ok((version, true, fields)) = split(&snapshot.state) else { return Ok(None) };
+    let mut actor = Actor::assemble(
+        take_stored(&mut &snapshot.runtime[..])?,
+        State::from_whole(snapshot.state.clone()),
+    );
+    // The key only routes letters, and none is sent.
+    let patches = actor.follow_all_but_patches(AddressKey::default(), entries)?;
+    let (Some(saved), None) = (actor.state.saved(), actor.halt()) else { return Err(MISFIT) };
+    let state = match &patches[..] {
+        [] => saved.whole.clone(),
+        _ => fold(&saved.whole, &Vec::from_iter(patches.iter().map(|it| &it[..])))
+            .map_err(|_| MISFIT)?
+            .into(),
+    };
+    let Ok((version, true, fields)) = split(&state) else { return Ok(None) };
+    let runtime = actor.runtime;
     let mut timers = Vec::from_iter(&runtime.timers);
     timers.sort_by_key(|(_, timer)| timer.due);
     let timers = timers.into_iter().map(|(&id, timer)| {

@@ -1,13 +1,9 @@
 //! Turning a node's actors into the pages of an export, which `decant export` takes one at a time.
 
-use std::sync::Arc;
-
 use super::batches::{Batch, Batches};
-use crate::actor::{Setup, address_in, fold_image};
 use crate::api::dumps::{Lines, Page, Wanted};
-use crate::api::work::{JobId, Lane, Worker};
+use crate::api::work::{JobId, Lane};
 use crate::context::{Budget, Context};
-use crate::encoding::Rope;
 use crate::jobs::JobResult;
 use crate::stored::{Image, Parcel};
 
@@ -30,16 +26,15 @@ impl Exporter {
         Self { batches, wanted, pages: 0, newest: Newest::Taken }
     }
 
-    pub(super) fn advance(&mut self, cx: &mut Context, setup: &Arc<Setup>, budget: Budget) {
+    pub(super) fn advance(&mut self, cx: &mut Context, budget: Budget) {
         self.batches.advance(cx, budget);
         if let Newest::Taken = self.newest
             && let Some((batch, left)) = self.batches.take()
         {
             self.pages += 1;
-            let (number, left, setup, wanted) =
-                (self.pages, left.to_vec(), setup.clone(), self.wanted.clone());
-            self.newest = Newest::Writing(cx.spawn(Lane::Bulk, move |worker| {
-                let lines = lines_of(batch, &wanted, &setup, worker);
+            let (number, left, wanted) = (self.pages, left.to_vec(), self.wanted.clone());
+            self.newest = Newest::Writing(cx.spawn(Lane::Bulk, move |_| {
+                let lines = lines_of(batch, &wanted);
                 JobResult::Page(Box::new(Page { number, lines, left }))
             }));
             cx.wake_now();
@@ -64,18 +59,13 @@ impl Exporter {
     }
 }
 
-fn lines_of(batch: Batch, wanted: &Wanted, setup: &Setup, worker: &mut dyn Worker) -> Lines {
+fn lines_of(batch: Batch, wanted: &Wanted) -> Lines {
     let mut lines = Lines::default();
     for Parcel { actor, image, entries, .. } in batch.into_values() {
         let mut bytes = image.unwrap_or_default();
         bytes.append(entries);
-        let image = Image::decode(bytes.joined()).map(|mut image| {
-            let image = image.contents().expect("it is in memory");
-            let is_due = !image.1.is_empty()
-                && address_in(&image.0.runtime).is_ok_and(|it| wanted.includes(&it));
-            let folded = is_due.then(|| fold_image(setup, worker, &image).ok()).flatten();
-            folded.map_or(image, |snapshot| (snapshot, Rope::default()))
-        });
+        let image =
+            Image::decode(bytes.joined()).map(|mut it| it.contents().expect("it is in memory"));
         lines.add(wanted, actor, image);
     }
     lines
