@@ -79,6 +79,8 @@ pub enum Action {
     Send { to: NodeId, message: PeerMessage },
     /// Keep a link to this node, whose peers' port is at `address`, from now on.
     Link { node: NodeId, address: String },
+    /// The same, but only from the first message for that node on, which waits for the link.
+    LinkWhenNeeded { node: NodeId, address: String },
     /// This node is dead: drop its link, and accept no other from it.
     Unlink(NodeId),
     /// From now on these nodes are sick, this one perhaps among them. Their links may lose packets

@@ -99,7 +99,9 @@ impl Cluster {
                 self.post(to, Event::Peer { from: id, message });
                 return None;
             }
-            Action::Link { node, .. } if self.links.insert((id.min(node), id.max(node))) => {
+            Action::Link { node, .. } | Action::LinkWhenNeeded { node, .. }
+                if self.links.insert((id.min(node), id.max(node))) =>
+            {
                 self.post(node, Event::LinkUp(id));
                 Event::LinkUp(node)
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use decant_core::api::config::Config;
 use decant_core::api::door::{DoorId, DoorPool};
-use decant_core::api::tuning::{Tuning, credit::Credit};
+use decant_core::api::tuning::{Tuning, credit::Credit, fleet::Fleet};
 use decant_core::ids::AddressKey;
 use fastrand::Rng;
 
@@ -101,6 +101,9 @@ impl Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x7265_6c61);
         if rng.u8(..3) == 0 {
             plan.use_relays(pick(rng, &[1, 1, 2]), pick(rng, &[1, 2, 16]));
+        }
+        if rng.u8(..4) == 0 {
+            plan.config.tuning.fleet = Fleet { all_link_up_to: 0, deputies: pick(rng, &[1, 2]) };
         }
         plan.add_front(&mut Rng::with_seed(seed ^ 0x6672_6f6e));
         if plan.is_prompt(true) {

@@ -8,11 +8,16 @@
 //! - The *cluster's time* is the wall time, unless some node or actor has seen a later one. It then runs
 //!   on from that, a little slowly, until the wall time has caught up. So it never goes back.
 //!
-//! A step ahead thus reaches every node for good. So a large one takes most clocks of the whole cluster,
-//! and a node whose neighbours alone call for it asks all members.
+//! A step ahead thus reaches every node for good. So a large one takes most clocks of a *panel*, which is
+//! the whole cluster unless that is large. A member of the panel whose neighbours alone call for the step
+//! asks the other members. Any other node asks one of them, and goes on from that one's time. All nodes
+//! use one panel, since among a thousand samples of their own one would be wrong.
 
 use std::collections::BTreeMap;
 
+use super::view::View;
+use crate::api::operator::Standing;
+use crate::api::tuning::fleet::CLOCK_PANEL;
 use crate::api::tuning::liveness::{
     CLOCK_TOLERANCE, CLOCKS_COMPARED, LARGE_STEP, PING_INTERVAL, READING_COUNTS_FOR, SLEW, TICK,
     WAIT_AFTER_A_JUMP,
@@ -40,11 +45,13 @@ pub(crate) struct Clock {
     others: Option<usize>,
     /// Bounds on the median of its own clock and the readings, if those are of most neighbours.
     median: Option<Median>,
-    /// The same if they are of most members.
-    median_of_all: Option<Median>,
+    /// The same of the panel's clocks, if it is on the panel and has read most of them.
+    median_of_panel: Option<Median>,
+    /// The other members of a large cluster's panel, if this node was on it at its last poll.
+    panel: Vec<NodeId>,
     /// Whether its neighbours call for a large step that most members have yet to confirm.
     doubts_a_step: bool,
-    /// When it may next ask all members.
+    /// When it may next ask the panel.
     next_poll: Instant,
     /// How many microseconds the wall time is ahead of the monotonic clock.
     wall_lead: i128,
@@ -73,7 +80,8 @@ impl Clock {
             readings: BTreeMap::new(),
             others: None,
             median: None,
-            median_of_all: None,
+            median_of_panel: None,
+            panel: Vec::new(),
             doubts_a_step: false,
             next_poll: now.instant,
             wall_lead: lead(now.wall, now.instant),
@@ -112,13 +120,29 @@ impl Clock {
         std::mem::take(&mut self.needs_pongs)
     }
 
-    /// Whether all members must be pinged at once.
-    pub(crate) fn take_need_for_a_poll(&mut self) -> bool {
-        let is_due = self.doubts_a_step && self.next_poll <= self.own.instant;
-        if is_due {
-            self.next_poll = self.own.instant + PING_INTERVAL;
+    /// The nodes that must be pinged at once, since it doubts a step.
+    pub(crate) fn poll(
+        &mut self,
+        view: &View,
+        me: NodeId,
+        random: &mut fastrand::Rng,
+    ) -> Vec<NodeId> {
+        if !self.doubts_a_step || self.own.instant < self.next_poll {
+            return Vec::new();
         }
-        is_due
+        self.next_poll = self.own.instant + PING_INTERVAL;
+        let mut panel = panel(view);
+        let is_on_it = panel.extract_if(.., |it| *it == me).count() > 0;
+        self.panel = if is_on_it { panel.clone() } else { Vec::new() };
+        self.find_median();
+        match is_on_it || self.is_small() {
+            true => panel,
+            false => Vec::from_iter(random.choice(panel)),
+        }
+    }
+
+    fn is_small(&self) -> bool {
+        self.others.is_none_or(|others| others < CLOCK_PANEL)
     }
 
     /// What a pong says: this machine's wall clock, and the cluster's time.
@@ -152,7 +176,7 @@ impl Clock {
             self.wall_lead = overruled_by(median.least, median.most);
             // A step ahead can't be taken back, so a tie goes to the earlier clocks.
             let time_by = |it: Median| at(instant, overruled_by(it.least, it.half));
-            let (proposed, confirmed) = (time_by(median), self.median_of_all.map(time_by));
+            let (proposed, confirmed) = (time_by(median), self.median_of_panel.map(time_by));
             self.doubts_a_step =
                 expected.max(confirmed).is_none_or(|it| proposed > it + LARGE_STEP);
             self.time = self.time.max(if self.doubts_a_step { confirmed } else { Some(proposed) });
@@ -214,25 +238,42 @@ impl Clock {
     }
 
     fn find_median(&mut self) {
+        let Some(others) = self.others else { return };
+        self.median = self.median_among(others.min(CLOCKS_COMPARED), |_| true);
+        self.median_of_panel = match self.panel.len() {
+            _ if self.is_small() => self.median_among(others, |_| true),
+            0 => None,
+            others => self.median_among(others, |peer| self.panel.contains(peer)),
+        };
+    }
+
+    /// The median of the readings that count, if those are of most of so many peers.
+    fn median_among(&self, peers: usize, counts: impl Fn(&NodeId) -> bool) -> Option<Median> {
         let sorted = |bound: fn(&Reading) -> i128| {
-            let mut all = Vec::from_iter(self.readings.values().map(bound));
+            let readings = self.readings.iter().filter(|(peer, _)| counts(peer));
+            let mut all = Vec::from_iter(readings.map(|(_, reading)| bound(reading)));
             all.sort_unstable();
             all
         };
         let (least, most) = (sorted(|it| it.least), sorted(|it| it.most));
         let count = least.len();
-        let among = |peers: usize| {
-            let majority = peers.max(count).div_ceil(2) + 1;
-            // So many clocks, this node's among them, may be behind a time that the majority has reached.
-            let spare = (count + 1).checked_sub(majority)?;
-            let heard = self.own.instant;
-            let nth = |n: usize| Some(Reading { least: *least.get(n)?, most: most[n], heard });
-            let least = spare.checked_sub(1).map_or(i128::MIN, |n| least[n]);
-            Some(Median { least, half: nth(spare), most: nth(count.div_ceil(2)) })
-        };
-        self.median = self.others.and_then(|others| among(others.min(CLOCKS_COMPARED)));
-        self.median_of_all = self.others.and_then(among);
+
+        let majority = peers.max(count).div_ceil(2) + 1;
+        // So many clocks, this node's among them, may be behind a time that the majority has reached.
+        let spare = (count + 1).checked_sub(majority)?;
+        let heard = self.own.instant;
+        let nth = |n: usize| Some(Reading { least: *least.get(n)?, most: most[n], heard });
+        let least = spare.checked_sub(1).map_or(i128::MIN, |n| least[n]);
+        Some(Median { least, half: nth(spare), most: nth(count.div_ceil(2)) })
     }
+}
+
+/// The living members, or so many of them that each zone has its share.
+fn panel(view: &View) -> Vec<NodeId> {
+    let mut living = Vec::from_iter(view.members().filter(|it| it.standing != Standing::Dead));
+    living.sort_by_key(|it| &it.identity().zone);
+    let seats = living.len().min(CLOCK_PANEL);
+    (0..seats).map(|seat| living[seat * living.len() / seats].id()).collect()
 }
 
 fn lead(wall: WallTime, instant: Instant) -> i128 {

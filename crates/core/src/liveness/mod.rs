@@ -299,13 +299,6 @@ impl Liveness {
         }
     }
 
-    /// Asks every member for its clock.
-    pub(crate) fn ping_all(cx: &mut Context) {
-        for node in Vec::from_iter(cx.view.living().filter(|it| *it != cx.me.id)) {
-            cx.send(node, LivenessMessage::ping(cx));
-        }
-    }
-
     /// Pings the nodes that it watches, and one of those that watch it, whose clock breaks a tie. Without
     /// a majority of clocks it pings more of those, since its turns may wait.
     pub(crate) fn ping_neighbours(&self, cx: &mut Context) {

@@ -17,6 +17,7 @@ use super::replication::Leader;
 use super::{Log, Source};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
+use crate::api::tuning::fleet::REPLICAS_SOUGHT_AT_ONCE;
 use crate::api::tuning::log::{
     RETAINED_BYTES, ROUND_TRIPS_PER_BATCH, SLOW_REPLICA, WAIT_FOR_NEW_REPLICAS,
 };
@@ -348,10 +349,7 @@ impl Chain {
             }
             return;
         }
-        if self.is_closed() && self.awaits_links(cx) {
-            return;
-        }
-        let choice = choice::best(cx, &cx.me, |it| self.linked.contains(&it.id()));
+        let Some(choice) = self.choose_among_the_linked(cx) else { return };
         let best = &choice.replicas;
         let oversized = log.segment.as_ref().is_some_and(|segment| {
             let is_old = cx.is_past(self.opened_at + cx.config.segment_life());
@@ -382,14 +380,19 @@ impl Chain {
         }
     }
 
-    /// Returns whether a new log should wait for links to its best replicas. The links that happen
-    /// to exist often lead to draining nodes, whose drains would then have to wait to be replaced.
-    fn awaits_links(&self, cx: &mut Context) -> bool {
-        let mut unlinked = choice::best(cx, &cx.me, |_| true).replicas;
-        unlinked.retain(|it| it.id != cx.me.id && !self.linked.contains(&it.id));
-        unlinked.iter().for_each(|it| cx.send(it.id, LivenessMessage::ping(cx)));
-        !unlinked.is_empty()
-            && !self.opening.has_lasted(cx.config.tuning.log.wait_for_links, cx.now.instant)
+    /// Opens the links to the best replicas, and chooses among those that work. A new log waits for that.
+    /// The links that happen to exist often lead to draining nodes, whose drains would then have to wait to be replaced.
+    fn choose_among_the_linked(&self, cx: &mut Context) -> Option<Choice> {
+        let best = choice::best(cx, &cx.me, |_| true);
+        let others = best.replicas[1..].iter().map(|it| it.id);
+        let unlinked = Vec::from_iter(others.filter(|it| !self.linked.contains(it)));
+        if unlinked.is_empty() {
+            return Some(best);
+        }
+        unlinked.into_iter().for_each(|node| cx.send(node, LivenessMessage::ping(cx)));
+        let waits = self.is_closed()
+            && !self.opening.has_lasted(cx.config.tuning.log.wait_for_links, cx.now.instant);
+        (!waits).then(|| choice::best(cx, &cx.me, |it| self.linked.contains(&it.id())))
     }
 
     /// The replicas of the newest segment.
@@ -469,7 +472,7 @@ impl Chain {
         }
     }
 
-    /// Asks all other nodes at once whether they can be reached, if the log has wanted another replica
+    /// Asks many other nodes at once whether they can be reached, if the log has wanted another replica
     /// for a whole round. Trying them one by one would take a round for each.
     fn search_for_replicas(&mut self, cx: &mut Context) {
         let mut silent = std::mem::take(&mut self.asked);
@@ -479,8 +482,9 @@ impl Chain {
         let sound = others.filter(|it| self.urgency_of(cx, it.id) == Urgency::Routine).count();
         self.searching.note(cx.now.instant, sound + 1 < cx.config.replicas);
         if self.searching.has_lasted(SLOW_REPLICA, cx.now.instant) {
-            let active = cx.view.active().map(Member::id);
-            self.asked = active.filter(|it| *it != cx.me.id).collect();
+            let others =
+                Vec::from_iter(cx.view.active().map(Member::id).filter(|it| *it != cx.me.id));
+            self.asked.extend(cx.random.choose_multiple(others, REPLICAS_SOUGHT_AT_ONCE));
             self.asked.iter().for_each(|it| cx.send(*it, LivenessMessage::ping(cx)));
         }
     }

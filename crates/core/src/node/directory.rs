@@ -88,10 +88,14 @@ impl Node {
     fn update_links(&mut self, joined: Vec<NodeId>, died: Vec<NodeId>) {
         let cx = &mut self.cx;
         let me = cx.me.id;
+        let is_small = cx.view.member_count() <= cx.config.tuning.fleet.all_link_up_to;
         for node in joined.into_iter().filter(|node| *node != me) {
             let address = cx.view.member(node).map(|member| member.identity().peer_address.clone());
             if let Some(address) = address {
-                cx.act(Action::Link { node, address });
+                cx.act(match is_small {
+                    true => Action::Link { node, address },
+                    false => Action::LinkWhenNeeded { node, address },
+                });
             }
         }
         for node in died {

@@ -10,8 +10,9 @@ use crate::log::Proxy;
 use crate::peer::handoff::ToTarget;
 use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::ProxyMessage;
-use crate::peer::store::GarbageMessage;
+use crate::peer::store::{GarbageMessage, GarbageQuestion};
 use crate::peer::{Announcement, Traffic};
+use crate::snapshots::deputies;
 
 impl Node {
     /// Handles what the node sent to itself, and resends along the routes that have changed.
@@ -94,15 +95,7 @@ impl Node {
                 self.chain.take_page(from, page)
             }
             Traffic::Page(page) => self.recovery.take_page(from, page),
-            Traffic::Garbage(answer @ (GarbageMessage::Pinned(_) | GarbageMessage::InUse(..))) => {
-                self.collector.handle(from, answer);
-            }
-            Traffic::Garbage(question) => {
-                if let GarbageMessage::Collect(_) = question {
-                    self.collector.note_round(cx, from);
-                }
-                host.answer_collector(cx, log, from, question)
-            }
+            Traffic::Garbage(message) => self.handle_garbage(message),
             Traffic::ToSource(id, message) => {
                 self.recovery.handle_at_source(cx, id, &message);
                 self.handoffs.handle_at_source(&mut Parts { cx, log, host }, from, id, &message);
@@ -158,6 +151,27 @@ impl Node {
             }
             Traffic::Proxy(ProxyMessage::Outcome(id, outcome)) => {
                 self.handle_directory(DirectoryEvent::Outcome(id, outcome));
+            }
+        }
+    }
+
+    fn handle_garbage(&mut self, message: GarbageMessage) {
+        let (me, Self { cx, log, host, collector, .. }) = (self.cx.me.id, self);
+        match message {
+            GarbageMessage::Answer { way, member, answer } if way.is_empty() => {
+                collector.handle(member, answer)
+            }
+            GarbageMessage::Answer { way, member, answer } => {
+                deputies::answer(cx, way, member, answer)
+            }
+            GarbageMessage::Ask { way, onward, question } => {
+                deputies::ask(cx, &[&way[..], &[me]].concat(), &onward, &question);
+                if let (GarbageQuestion::Collect(_), Some(first)) = (&question, way.first()) {
+                    collector.note_round(cx, *first);
+                }
+                if let Some(answer) = host.answer_collector(cx, log, question) {
+                    deputies::answer(cx, way, me, answer);
+                }
             }
         }
     }

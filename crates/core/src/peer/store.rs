@@ -3,18 +3,31 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::ids::NodeId;
 use crate::stored::{Extent, ObjectId};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum GarbageMessage {
+    /// The receiver answers, and asks those `onward` too. The `way` has all nodes that the question has passed.
+    Ask { way: Vec<NodeId>, onward: Vec<NodeId>, question: GarbageQuestion },
+    /// The `way` has the nodes that it has yet to pass after the receiver, last first.
+    Answer { way: Vec<NodeId>, member: NodeId, answer: GarbageAnswer },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum GarbageQuestion {
     Pin(u64),
-    Pinned(u64),
     Collect(u64),
+    /// These objects are mostly garbage. Please upload again what you have in them.
+    Compact(Vec<ObjectId>),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum GarbageAnswer {
+    Pinned(u64),
     /// All that the sender has referred to since the pin, with the bytes that it uses now. An object is
     /// named with 0 as well if its log may need other bytes of it. Last come the extents of the actors that it can't load.
     InUse(u64, Vec<(ObjectId, u64)>, Vec<Extent>),
-    /// These objects are mostly garbage. Please upload again what you have in them.
-    Compact(Vec<ObjectId>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

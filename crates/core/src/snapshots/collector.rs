@@ -19,6 +19,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::blanking::Blanking;
+use super::deputies;
 use crate::api::directory::Txn;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::operator::Standing;
@@ -28,8 +29,7 @@ use crate::cluster::view::Member;
 use crate::cluster::writes::Write;
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::peer::Traffic;
-use crate::peer::store::GarbageMessage;
+use crate::peer::store::{GarbageAnswer, GarbageQuestion};
 use crate::stored::{Extent, ObjectId, PREFIX};
 use crate::time::{Instant, WallTime};
 
@@ -70,6 +70,7 @@ struct Round {
     /// The members that were known to be dead before the listing, and the others.
     dead: BTreeSet<NodeId>,
     members: BTreeSet<NodeId>,
+    asked_directly: BTreeSet<NodeId>,
     /// The members that have answered in this step.
     answered: BTreeSet<NodeId>,
     in_use: BTreeMap<ObjectId, u64>,
@@ -85,6 +86,8 @@ pub(crate) struct Collector {
     /// When the last round ended, or the node started.
     rests_since: Option<Instant>,
     was_dropped: bool,
+    /// The members that were silent when a round last timed out. It may have been their deputies' fault.
+    silent: BTreeSet<NodeId>,
     /// Since when it has had the directory, and no round of a node before it.
     unserved_since: Option<Instant>,
     /// The dead members that the last round spared objects for.
@@ -122,6 +125,9 @@ impl Collector {
             if self.was_dropped {
                 self.obstacle = round.obstacle(cx);
                 round.doubt_the_silent(cx);
+                if cx.is_past(round.deadline) {
+                    self.silent = &round.members - &round.answered;
+                }
             } else if self.deleting.is_none() {
                 (self.owes_since, self.obstacle) = (None, None);
             }
@@ -131,7 +137,7 @@ impl Collector {
             self.spared_for = std::mem::take(&mut round.dead);
             (self.round, self.rests_since) = (None, None);
         } else if is_first && cx.is_past(due) && cx.view.reachable && self.deleting.is_none() {
-            self.round = Some(Round::new(cx));
+            self.round = Some(Round::new(cx, self.silent.clone()));
         }
     }
 
@@ -216,13 +222,13 @@ impl Collector {
         }
     }
 
-    pub(crate) fn handle(&mut self, from: NodeId, message: GarbageMessage) {
+    pub(crate) fn handle(&mut self, from: NodeId, answer: GarbageAnswer) {
         let Some(round) = self.round.as_mut().filter(|it| it.members.contains(&from)) else {
             return;
         };
-        match (message, &round.step) {
-            (GarbageMessage::Pinned(number), Step::Pinning) if number == round.record.number => {}
-            (GarbageMessage::InUse(number, objects, unloadable), Step::Collecting)
+        match (answer, &round.step) {
+            (GarbageAnswer::Pinned(number), Step::Pinning) if number == round.record.number => {}
+            (GarbageAnswer::InUse(number, objects, unloadable), Step::Collecting)
                 if number == round.record.number =>
             {
                 for (object, bytes) in objects {
@@ -258,7 +264,7 @@ fn allowed_time(cx: &Context) -> Duration {
 }
 
 impl Round {
-    fn new(cx: &mut Context) -> Self {
+    fn new(cx: &mut Context, asked_directly: BTreeSet<NodeId>) -> Self {
         let dead = cx.view.members().filter(|it| it.standing == Standing::Dead);
         let dead = dead.map(|member| member.id()).collect();
         let step = Step::Listing(cx.request(ObjectRequest::List { prefix: PREFIX.into() }));
@@ -275,6 +281,7 @@ impl Round {
             listed,
             dead,
             members,
+            asked_directly,
             answered,
             in_use,
             retired,
@@ -293,7 +300,7 @@ impl Round {
                     return Outcome::Finished;
                 }
                 (self.step, self.deadline) = (Step::Pinning, cx.after(ANSWERS_WITHIN));
-                self.ask_all(cx, &GarbageMessage::Pin(number));
+                self.ask_all(cx, &GarbageQuestion::Pin(number));
             }
             Step::Pinning if all_answered => {
                 let last = cx.view.entry(ROUND);
@@ -306,7 +313,7 @@ impl Round {
                     return Outcome::Dropped;
                 }
                 self.step = Step::Collecting;
-                self.ask_all(cx, &GarbageMessage::Collect(number));
+                self.ask_all(cx, &GarbageQuestion::Collect(number));
             }
             Step::Collecting if all_answered => {
                 *deleting = self.finish(cx);
@@ -365,9 +372,13 @@ impl Round {
         dead.any(|(node, until)| object.writer == *node || object.written <= *until)
     }
 
-    fn ask_all(&mut self, cx: &mut Context, message: &GarbageMessage) {
+    fn ask_all(&mut self, cx: &mut Context, question: &GarbageQuestion) {
         self.answered.clear();
-        self.members.iter().for_each(|&member| cx.send(member, Traffic::Garbage(message.clone())));
+        let way = [cx.me.id];
+        let is_direct = |it: &NodeId| *it == way[0] || self.asked_directly.contains(it);
+        let (direct, others): (Vec<_>, Vec<_>) = self.members.iter().copied().partition(is_direct);
+        direct.into_iter().for_each(|member| deputies::ask(cx, &way, &[member], question));
+        deputies::ask(cx, &way, &others, question);
     }
 
     fn finish(&mut self, cx: &mut Context) -> Option<RequestId> {
@@ -375,7 +386,7 @@ impl Round {
         self.listed = listed.filter(|(object, _)| !self.is_spared(*object)).collect();
         let sparse = self.worth_compacting(cx);
         if !sparse.is_empty() {
-            self.ask_all(cx, &GarbageMessage::Compact(sparse));
+            self.ask_all(cx, &GarbageQuestion::Compact(sparse));
         }
         let garbage = self.listed.keys().filter(|object| !self.in_use.contains_key(object));
         let keys: Vec<_> = garbage.flat_map(|object| object.keys()).collect();

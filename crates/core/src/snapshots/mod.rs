@@ -9,6 +9,7 @@ mod blanking;
 mod borrowing;
 mod catalog;
 mod collector;
+pub(crate) mod deputies;
 mod fetch;
 mod proof;
 mod references;

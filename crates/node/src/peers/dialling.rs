@@ -15,7 +15,6 @@ use super::{
     connection::{Connection, Stage},
     frames::{Frames, invalid},
     hello::Hello,
-    link::Link,
 };
 use crate::tuning::peers::{
     ACCEPT_RETRY, CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, HEAD_START, IDLE_DIAL_GAP, MUTE_TIMEOUT,
@@ -24,18 +23,25 @@ use crate::tuning::peers::{
 impl<M: Cargo> Peers<M> {
     /// Keeps a link to this node from now on.
     pub(crate) fn link(&mut self, node: NodeId, address: SocketAddr, now: Instant) {
+        self.introduce(node, address, now);
+        if let Some(link) = self.links.get_mut(&node).filter(|it| it.dial_at.is_none()) {
+            self.next_idle_dial = self.next_idle_dial.max(now) + IDLE_DIAL_GAP;
+            let wait = if self.greeter.me > node { HEAD_START } else { Duration::ZERO };
+            link.dial_at = Some(self.next_idle_dial + wait);
+            self.schedule(self.next_idle_dial + wait);
+        }
+    }
+
+    /// Keeps a link to this node once there is a message for it, or it has dialled.
+    pub(crate) fn introduce(&mut self, node: NodeId, address: SocketAddr, now: Instant) {
         if node == self.greeter.me {
             return;
         }
         self.dead.remove(&node);
-        let link = self.links.entry(node).or_insert_with(|| {
-            self.next_idle_dial = self.next_idle_dial.max(now) + IDLE_DIAL_GAP;
-            let wait = if self.greeter.me > node { HEAD_START } else { Duration::ZERO };
-            Link::new(self.next_idle_dial + wait)
-        });
+        let link = self.links.entry(node).or_default();
         link.address = Some(address);
         if let Some(due) = link.due() {
-            self.schedule(due);
+            self.schedule(due.max(now));
         }
     }
 
@@ -127,12 +133,7 @@ impl<M: Cargo> Peers<M> {
     }
 
     /// Makes this connection the link to the sender of `hello`, or says why not.
-    pub(super) fn establish(
-        &mut self,
-        token: Token,
-        hello: &Hello,
-        now: Instant,
-    ) -> io::Result<()> {
+    pub(super) fn establish(&mut self, token: Token, hello: &Hello) -> io::Result<()> {
         self.greeter.check(hello)?;
         let node = hello.from;
         match self.connections[&token].stage {
@@ -146,7 +147,7 @@ impl<M: Cargo> Peers<M> {
         if connection.stage == Stage::Accepted {
             connection.output.push(&self.greeter.greet(node))?;
         }
-        let link = self.links.entry(node).or_insert_with(|| Link::new(now));
+        let link = self.links.entry(node).or_default();
         connection.output.extend(mem::take(&mut link.waiting).bytes());
         connection.come_up(node);
         (link.connection, link.serial, link.failures) = (Some(token), hello.serial, 0);

@@ -7,6 +7,7 @@ use mio::Token;
 use super::frames::Frames;
 use crate::tuning::peers::{FIRST_BACKOFF, MAX_BACKOFF};
 
+#[derive(Default)]
 pub(super) struct Link {
     /// Absent while we only know the node because it dialled us.
     pub(super) address: Option<SocketAddr>,
@@ -16,24 +17,20 @@ pub(super) struct Link {
     pub(super) waiting: Frames,
     /// The serial of the hello that it was last made with.
     pub(super) serial: u64,
-    pub(super) dial_at: Instant,
+    /// Absent until the link is first needed.
+    pub(super) dial_at: Option<Instant>,
     pub(super) failures: u32,
 }
 
 impl Link {
-    pub(super) fn new(dial_at: Instant) -> Self {
-        let waiting = Frames::default();
-        Self { address: None, connection: None, waiting, serial: 0, dial_at, failures: 0 }
-    }
-
     /// When to dial, if that is what it needs.
     pub(super) fn due(&self) -> Option<Instant> {
-        (self.address.is_some() && self.connection.is_none()).then_some(self.dial_at)
+        self.dial_at.filter(|_| self.address.is_some() && self.connection.is_none())
     }
 
     pub(super) fn back_off(&mut self, now: Instant) {
         let pause = (FIRST_BACKOFF * (1 << self.failures.min(8))).min(MAX_BACKOFF);
         self.failures = self.failures.saturating_add(1);
-        self.dial_at = now + pause.mul_f32(0.5 + fastrand::f32());
+        self.dial_at = Some(now + pause.mul_f32(0.5 + fastrand::f32()));
     }
 }

@@ -89,6 +89,17 @@ fn run(a: &mut End, b: &mut End, mut done: impl FnMut(&End, &End) -> bool) {
 }
 
 #[test]
+fn a_link_that_is_not_needed_opens_with_its_first_message() {
+    let [mut a, mut b] = pair(true);
+    a.peers.introduce(b.id, b.peers.local_address().unwrap(), Instant::now());
+    a.pass_at(Instant::now() + Duration::from_secs(3600));
+    assert!(a.peers.connections.is_empty());
+    a.send(b.id, "first");
+    run(&mut a, &mut b, |_, b| b.heard.len() == 2);
+    assert_eq!(b.heard, [Up(a.id), Message(a.id, "first".into())]);
+}
+
+#[test]
 fn dials_that_cross_make_one_link() {
     for seed in 0..200 {
         fastrand::seed(seed);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use decant_core::api::operator::Command;
 
 use super::inputs::is_timer;
+use super::large_clusters::tell_of;
 use super::stage::{A_ROUND, KEEPER, SAVED, tell, tell_with};
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Input, Verdict, ensure};
@@ -675,6 +676,21 @@ fn a_timer_follows_a_jump_of_neighbouring_clocks_only_if_those_are_most_of_the_c
                 })
             },
         );
+    }
+}
+
+#[test]
+fn in_a_large_cluster_a_timer_follows_a_jump_of_two_zones_clocks_and_not_of_one() {
+    for (zones, ms) in [(1, 20_000), (2, 20_000 + JUMP * 1000)] {
+        tell_of(48, |world| {
+            expect_timer_after_20_s(world, ms, |world| {
+                world.run_for(SECOND)?;
+                for host in (0..48).filter(|host| host % 3 < zones) {
+                    world.machines[host].wall_offset = i64::from(JUMP) * SECOND as i64;
+                }
+                Ok(())
+            })
+        });
     }
 }
 

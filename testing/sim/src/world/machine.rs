@@ -332,6 +332,7 @@ impl World {
             Action::Front(action) => self.steer_node(id, action),
             Action::Send { to, message } => self.send(id, to, message),
             Action::Link { node, .. } => self.link(id, node),
+            Action::LinkWhenNeeded { node, .. } => self.introduce(id, node),
             Action::Unlink(node) => self.unlink(id, node),
             Action::Directory(txn_id, txn) => self.submit(id, txn_id, txn)?,
             Action::RefreshDirectory(request) => self.refresh_view(host, request),

@@ -22,6 +22,9 @@ struct Pipe {
 #[derive(Default)]
 pub(crate) struct Network {
     pipes: BTreeMap<(NodeId, NodeId), Pipe>,
+    /// Who would link to whom at its first message, and the messages that wait for that link.
+    introduced: BTreeSet<(NodeId, NodeId)>,
+    waiting: BTreeMap<(NodeId, NodeId), Vec<PeerMessage>>,
     /// Who asked for a link to whom, and who refuses whom.
     wanted: BTreeSet<(NodeId, NodeId)>,
     refused: BTreeSet<(NodeId, NodeId)>,
@@ -65,6 +68,15 @@ impl World {
         }
     }
 
+    pub(super) fn introduce(&mut self, from: NodeId, to: NodeId) {
+        self.network.introduced.insert((from, to));
+    }
+
+    #[cfg(test)]
+    pub(crate) fn link_count(&self) -> usize {
+        self.network.pipes.len() / 2
+    }
+
     pub(super) fn unlink(&mut self, from: NodeId, to: NodeId) {
         self.network.refused.insert((from, to));
         self.break_link(from, to);
@@ -84,6 +96,10 @@ impl World {
         }
         let cut = self.network.cut_until(here, there).max(self.network.cut_until(there, here));
         if cut > self.now() || self.is_paused(here) || self.is_paused(there) {
+            // A paused machine's kernel answers the dial, and the messages go on waiting.
+            if cut > self.now() {
+                self.network.waiting.remove(&(from, to));
+            }
             return self.agenda.after(100 * MILLISECOND, Happening::Dial(from, to));
         }
         for (from, to) in [(from, to), (to, from)] {
@@ -106,8 +122,18 @@ impl World {
     }
 
     pub(super) fn send(&mut self, from: NodeId, to: NodeId, mut message: PeerMessage) {
-        if !self.network.pipes.get(&(from, to)).is_some_and(|pipe| pipe.open) {
-            return;
+        let is_open = self.network.pipes.get(&(from, to)).is_some_and(|pipe| pipe.open);
+        if self.network.introduced.remove(&(from, to)) {
+            self.network.waiting.extend((!is_open).then(|| ((from, to), Vec::new())));
+            self.link(from, to);
+        }
+        if !is_open {
+            return self
+                .network
+                .waiting
+                .get_mut(&(from, to))
+                .into_iter()
+                .for_each(|it| it.push(message.clone()));
         }
         self.totals.peer_messages += 1;
         if self.plan.encode {
@@ -159,6 +185,9 @@ impl World {
                 (&event, self.network.pipes.get_mut(&(to, from)))
             {
                 back.open = true;
+                for message in self.network.waiting.remove(&(to, from)).unwrap_or_default() {
+                    self.send(to, from, message);
+                }
             }
             self.post(there, event);
         }

@@ -20,6 +20,7 @@ pub mod directory;
 pub mod doors;
 pub mod drains;
 pub mod effects;
+pub mod fleet;
 pub mod gateway;
 pub mod handoff;
 pub mod health;
@@ -57,6 +58,7 @@ areas! {
     snapshots: Snapshots,
     turns: Turns,
     directory: Directory,
+    fleet: Fleet,
 }
 
 const _: () = Tuning::DEFAULT.check();

@@ -3,38 +3,37 @@
 use super::Storage;
 use crate::host::actors::{Actors, Obstacle};
 use crate::host::parts::Parts;
-use crate::ids::{Index, NodeId};
+use crate::ids::Index;
 use crate::log::Log;
-use crate::peer::Traffic;
-use crate::peer::store::GarbageMessage;
+use crate::peer::store::{GarbageAnswer, GarbageQuestion};
 use crate::stored::Extent;
 
 impl Storage {
     pub(in crate::host) fn answer_collector(
         &mut self,
         parts: &mut Parts,
-        from: NodeId,
-        message: GarbageMessage,
-    ) {
+        question: GarbageQuestion,
+    ) -> Option<GarbageAnswer> {
         self.retire_released(parts.log);
-        let answer = match message {
-            GarbageMessage::Pin(round) => {
+        match question {
+            GarbageQuestion::Pin(round) => {
                 // The pin of a round that was dropped would otherwise keep garbage from this one.
                 self.references.end_other_pin(round);
                 self.forget_retired(parts);
                 self.references.pin(round, parts.cx.now.instant);
-                GarbageMessage::Pinned(round)
+                Some(GarbageAnswer::Pinned(round))
             }
-            GarbageMessage::Collect(round) => {
-                let Some(retired) = self.references.unpin(round) else { return };
+            GarbageQuestion::Collect(round) => {
+                let retired = self.references.unpin(round)?;
                 let unused = retired.chain(self.checkpoints.objects()).map(|object| (object, 0));
                 let objects = unused.chain(self.catalog.objects()).collect();
-                GarbageMessage::InUse(round, objects, self.unloadable_extents(parts.actors))
+                Some(GarbageAnswer::InUse(round, objects, self.unloadable_extents(parts.actors)))
             }
-            GarbageMessage::Compact(objects) => return self.compact(objects),
-            GarbageMessage::Pinned(_) | GarbageMessage::InUse(..) => return,
-        };
-        parts.cx.send(from, Traffic::Garbage(answer));
+            GarbageQuestion::Compact(objects) => {
+                self.compact(objects);
+                None
+            }
+        }
     }
 
     pub(in crate::host) fn tick(&mut self, parts: &mut Parts) {
