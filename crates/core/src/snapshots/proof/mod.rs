@@ -192,7 +192,11 @@ impl Proof {
         let is_due = cx.is_past(self.due) || cx.store.was_replaced;
         if !is_busy && is_due && cx.view.member(cx.me.id).is_some() {
             cx.store.was_replaced = false;
+            // A proven witness must not be outvoted for answering last this time.
+            let proven = Vec::from_iter(self.heard.extract_if(.., |_, it| it.is_proven));
             self.forget_answers(cx);
+            let unsure = |(node, it)| (node, Testimony { shares: None, ..it });
+            self.heard.extend(proven.into_iter().map(unsure));
             (self.number, self.since) = (self.number + 1, self.since.min(cx.now.instant));
             self.began = cx.now.instant;
             self.step = Step::Writing(put(cx, challenge_key(cx.me.id, self.number)));
