@@ -10,6 +10,8 @@ import { drawTop, wireTop } from "./top.js";
 import { byId, element, pill } from "./view.js";
 
 const INTERVAL_MS = 1000;
+/** Every node reports for each poll, so a fleet of over 200 is asked less often. */
+const INTERVAL_PER_NODE_MS = 5;
 const TIMEOUT_MS = 8000;
 const ACTOR_TIMEOUT_MS = 30000;
 const main = document.querySelector("main");
@@ -98,5 +100,5 @@ if (!sessionStorage.token) signOut("");
 for (;;) {
   const asking = sessionStorage.token && !document.hidden;
   if (asking) await poll();
-  await new Promise((resume) => setTimeout(resume, asking ? INTERVAL_MS : 100));
+  await new Promise((resume) => setTimeout(resume, asking ? Math.max(INTERVAL_MS, nodes.length * INTERVAL_PER_NODE_MS) : 100));
 }

@@ -26,7 +26,8 @@ use crate::{
     Quarantined, Tail, TurnLine,
     messages::{
         ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, ImportRequest, LiftRequest,
-        MOST_ACTORS, MoveRequest, OwnReport, ParkedRequest, SubjectRequest, WhereRequest,
+        MOST_ACTORS, MoveRequest, OwnReport, ParkedRequest, Reports, ReportsRequest,
+        SubjectRequest, WhereRequest,
     },
     server::{ACTOR_TIME, IDLE_TIMEOUT, extra_time, move_time},
     tls,
@@ -279,6 +280,10 @@ impl Client {
 
     pub(crate) async fn own_report(&self, seconds: u64) -> Answer<OwnReport> {
         self.get(&format!("/v1/report?seconds={seconds}")).await
+    }
+
+    pub(crate) async fn reports(&self, request: ReportsRequest) -> Answer<Reports> {
+        self.post("/v1/reports", &request).await
     }
 
     fn allowing(&self, extra: Duration) -> Self {

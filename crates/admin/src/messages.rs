@@ -9,7 +9,7 @@ use decant_core::api::{
     access::Ban,
     operator::{ClusterStatus, Command, NodeStatus, Phase},
 };
-use decant_core::ids::ParkedId;
+use decant_core::ids::{NodeId, ParkedId};
 use decant_wire::Address;
 use serde::{Deserialize, Serialize};
 
@@ -169,6 +169,17 @@ pub(crate) struct OwnReport {
     #[serde(default)]
     pub(crate) lacks_keys: bool,
 }
+
+/// Asks a node to gather the reports of these members.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ReportsRequest {
+    pub(crate) members: Vec<NodeId>,
+    pub(crate) seconds: u64,
+}
+
+/// For each of them that it knows, the report or why there is none.
+pub(crate) type Reports = Vec<(NodeId, Result<OwnReport, String>)>;
 
 /// A command that is never passed on, which is why requests can't go round in circles.
 #[derive(Serialize, Deserialize)]

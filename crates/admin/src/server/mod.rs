@@ -4,6 +4,7 @@ mod actors;
 mod bans;
 mod connections;
 mod dashboard;
+mod fleet;
 mod forwarder;
 mod node;
 mod readiness;

@@ -1,7 +1,6 @@
 //! Carries commands to this node's event loop, or to the node that they concern.
 
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -11,7 +10,7 @@ use std::{
 
 use decant_core::api::directory::{Entry, Outcome, Txn};
 use decant_core::api::operator::{
-    ClusterStatus, Command, Location, MemberStatus, NodeStatus, Refusal, Reply, Standing,
+    ClusterStatus, Command, Location, NodeStatus, Refusal, Reply, Standing,
 };
 use decant_core::api::{
     backup::Manifest,
@@ -19,7 +18,6 @@ use decant_core::api::{
 };
 use decant_directory::Directory;
 use decant_wire::Address;
-use futures_util::future::join_all;
 use tokio::{
     sync::OnceCell,
     time::{Instant, timeout},
@@ -27,17 +25,12 @@ use tokio::{
 
 use super::{NodeHandle, extra_time, readiness::Readiness, tail::Followed};
 use crate::{
-    Checkup, Client, ClientError, Delay, Fleet, Metrics, Problem, Report, Top, TopActor,
+    Checkup, Client, ClientError, Metrics, Top, TopActor,
     messages::{CloseBackupRequest, CommandRequest, MoveRequest, OwnReport},
-    warnings::warnings,
 };
 
 const COMMAND_TIME: Duration = Duration::from_secs(3);
 const STUCK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// How long the fleet's status waits for a node that doesn't answer.
-const REPORT_TIME: Duration = Duration::from_secs(2);
-/// The same for a drained node, which is silent whenever it is switched off.
-const DRAINED_REPORT_TIME: Duration = Duration::from_millis(500);
 /// How many owners a move request is sent to, if the actor keeps moving before it arrives.
 const MOST_OWNERS: usize = 3;
 
@@ -231,64 +224,6 @@ impl Node {
             delays: self.metrics.recent(seconds),
             lacks_keys: self.handle.lacks_keys(),
         })
-    }
-
-    pub(super) async fn fleet(&self, seconds: u64) -> Answer<Fleet> {
-        let (cluster, me) = (self.cluster().await?, self.name().await?);
-        let reports = cluster.members.iter().map(|member| self.report_of(member, me, seconds));
-        let (mut reports, mut top) = (join_all(reports).await, Top::default());
-        reports.iter_mut().flatten().for_each(|it| top.absorb(std::mem::take(&mut it.top)));
-
-        let mut delays = BTreeMap::<u64, Delay>::new();
-        for delay in reports.iter().flatten().flat_map(|report| &report.delays) {
-            let empty = || Delay { second: delay.second, ..Delay::default() };
-            delays.entry(delay.second).or_insert_with(empty).absorb(delay);
-        }
-        let nodes = cluster.members.iter().zip(reports).map(|(member, report)| Report {
-            name: member.identity.name.clone(),
-            error: report.as_ref().err().cloned(),
-            status: report.ok().map(|report| report.status),
-        });
-        let nodes: Vec<_> = nodes.collect();
-        let mut problems = Problem::gather(&cluster, &nodes);
-        // A node that has yet to join is in nobody's list, and may know why.
-        if cluster.members.iter().all(|member| member.identity.name != me) {
-            let own = self.status().await?.problems.into_iter();
-            problems.extend(own.map(|text| Problem { nodes: vec![me.into()], text }));
-        }
-        let mut warnings = warnings(&cluster);
-        warnings.extend(Problem::gather_warnings(&nodes).iter().map(Problem::to_string));
-        Ok(Fleet {
-            cluster,
-            nodes,
-            problems,
-            warnings,
-            delays: delays.into_values().collect(),
-            top,
-        })
-    }
-
-    async fn report_of(
-        &self,
-        MemberStatus { identity, standing, .. }: &MemberStatus,
-        me: &str,
-        seconds: u64,
-    ) -> Result<OwnReport, String> {
-        if *standing == Standing::Dead {
-            return Err("it was given up, and its actors wait to be recovered".into());
-        }
-        let report = if identity.name == me {
-            self.own_report(seconds).await
-        } else {
-            let limit =
-                if *standing == Standing::Drained { DRAINED_REPORT_TIME } else { REPORT_TIME };
-            self.peers.at(&identity.admin_address).with_timeout(limit).own_report(seconds).await
-        };
-        let report = report.map_err(|error| error.to_string())?;
-        if report.status.name != identity.name {
-            return Err(format!("{} answers at its address", report.status.name));
-        }
-        Ok(report)
     }
 }
 

@@ -32,7 +32,7 @@ use crate::{
     messages::{
         ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, ImportRequest, LiftRequest,
         MAX_IMPORT_BYTES, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, ParkedRequest,
-        PlainRequest, SubjectRequest, WhereRequest,
+        PlainRequest, Reports, ReportsRequest, SubjectRequest, WhereRequest,
     },
     token::{Holder, Scope},
     turns::TailRequest,
@@ -67,6 +67,7 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/fleet", get(fleet))
         .route("/v1/status", get(status))
         .route("/v1/report", get(report))
+        .route("/v1/reports", post(reports))
         .route("/v1/checkup", get(checkup))
         .route("/v1/clock", get(clock))
         .route("/v1/where", post(locate))
@@ -166,6 +167,10 @@ struct History {
 
 async fn cluster(State(node): Here) -> Answer<Json<ClusterStatus>> {
     node.cluster().await.map(Json)
+}
+
+async fn reports(State(node): Here, Body(request): Body<ReportsRequest>) -> Answer<Json<Reports>> {
+    node.gather_reports(request).await.map(Json)
 }
 
 async fn fleet(State(node): Here, Query(history): Query<History>) -> Answer<Json<Fleet>> {

@@ -262,6 +262,20 @@ async fn a_quarantine_is_listed_and_lifted() {
     tokio::time::timeout(patience, listed(0)).await.unwrap();
 }
 
+/// The 33rd node would ask for the second group, and the third group's deputy meets a silent member.
+#[tokio::test]
+async fn a_large_fleet_has_every_report_though_a_deputy_is_down() {
+    let fleet = Scripted::start(70, false).await;
+    [32, 66].into_iter().for_each(|index| fleet.servers[index].abort());
+    let found = fleet.client.fleet().await.unwrap();
+    let own =
+        |it: &&decant_admin::Report| it.status.as_ref().is_some_and(|own| own.name == it.name);
+    assert_eq!(found.nodes.iter().filter(own).count(), 68);
+    let mut silent = Vec::from_iter(found.problems.iter().flat_map(|it| &it.nodes));
+    silent.sort();
+    assert_eq!(silent, ["node-33", "node-67"]);
+}
+
 #[tokio::test]
 async fn a_large_cluster_with_too_few_zones_is_warned_of_and_so_are_unequal_settings() {
     let fleet = Scripted::start(20, false).await;
