@@ -11,7 +11,7 @@ use super::{Deadline, Pressure};
 use crate::api::config::Config;
 use crate::api::tuning::pace::{
     BURST_BYTES, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LEAST_SHARE, LONGEST_COPY, MOST_HALVINGS,
-    QUICKEST_DRAIN, ROUTINE_HALVINGS, SPEED_UP_TOGETHER,
+    QUICKEST_CLIENTS, QUICKEST_DRAIN, ROUTINE_HALVINGS, SPEED_UP_TOGETHER,
 };
 use crate::time::Instant;
 
@@ -181,7 +181,10 @@ impl Pace {
             bucket.burst = bucket.floor * pressure.peak().as_secs_f64();
         }
         self.is_timed = is_timed;
-        let [bytes, shards, _] = &mut self.buckets;
+        let [bytes, shards, clients] = &mut self.buckets;
+        let usual = f64::from(config.tuning.drains.clients_per_second);
+        let for_all = left.clients as f64 / QUICKEST_CLIENTS.as_secs_f64();
+        clients.top = if drain.is_some() { clients.top.max(for_all) } else { usual };
         (bytes.floor, bytes.burst) = (bytes.floor.max(LEAST_BYTES_PER_SECOND), BURST_BYTES);
         if drain.is_none() {
             *shards = Bucket::default();
@@ -249,6 +252,21 @@ mod tests {
         assert_eq!(sharers_after(10, 1, true), 10.0);
         assert_eq!(sharers_after(20, 1, true), 2.0);
         assert_eq!(sharers_after(5, 20, true), 50.0);
+    }
+
+    #[test]
+    fn a_node_with_very_many_clients_has_a_higher_top_pace() {
+        let (config, pressure, now) = (Config::default(), Pressure::default(), Instant(0));
+        let rate = |clients| {
+            let mut pace = Pace::new(&config);
+            for _ in 0..FIRST_HALVINGS {
+                let left = Holdings { bytes: 0, share: 0.1, clients };
+                let drain = one_of(1, Deadline::by_default(&config.tuning, now));
+                pace.plan((&config, &pressure), left, drain, now);
+            }
+            pace.rate(Work::Clients, Urgency::Awaited) as u32
+        };
+        assert_eq!([5400, 12_000].map(rate), [1600, 3000]);
     }
 
     #[test]
