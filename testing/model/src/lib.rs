@@ -4,6 +4,7 @@
 //! rule that it rests on, and the tests show that dropping the rule breaks a promise.
 
 mod check;
+pub mod founding;
 pub mod front;
 pub mod garbage;
 pub mod handoff;

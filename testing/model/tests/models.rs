@@ -2,6 +2,7 @@
 //!
 //! `cargo test -p decant-model -- --nocapture` prints the counts and the counterexamples.
 
+use decant_model::founding::{self, Founding};
 use decant_model::front::{self, Front};
 use decant_model::garbage::{self, Garbage};
 use decant_model::handoff::{self, Handoff};
@@ -192,4 +193,22 @@ fn a_front_needs_each_of_its_rules() {
         breaks(flaw, "only a death drops a packet", check(Front { deaths: 0, flaw: Some(flaw) }));
     }
     breaks(AnnounceOnce, PROGRESS, check(Front { deaths: 1, flaw: Some(AnnounceOnce) }));
+}
+
+#[test]
+fn a_cluster_is_founded_once_though_founders_double_die_and_are_cut_off() {
+    holds("founding", check(Founding { flaw: None }));
+}
+
+#[test]
+fn a_founding_needs_each_of_its_rules() {
+    use founding::Flaw::*;
+    for (flaw, promise) in [
+        (NoStandIn, PROGRESS),
+        (WriteBlindly, "one owner"),
+        (WriteUncommitted, PROGRESS),
+        (NoProxy, PROGRESS),
+    ] {
+        breaks(flaw, promise, check(Founding { flaw: Some(flaw) }));
+    }
 }
