@@ -27,16 +27,19 @@ pub(super) struct Score {
 pub(super) fn best(cx: &Context, writer: &Identity, fits: impl Fn(&Member) -> bool) -> Choice {
     let usable =
         |it: &&Member| matches!(it.standing, Standing::Active | Standing::Draining) && fits(it);
-    let mut candidates: Vec<_> = cx.view.ring_after(writer.id).filter(usable).collect();
     let mut chosen = vec![writer];
     while chosen.len() < cx.config.replicas {
-        let drawbacks = |(_, member): &(usize, &&Member)| {
+        let is_new = |it: &&Member| chosen.iter().all(|other| other.id != it.id());
+        let candidates = || cx.view.ring_after(writer.id).filter(usable).filter(is_new);
+        let drawbacks = |member: &&Member| {
             let same_zone = chosen.iter().any(|other| other.zone == member.identity().zone);
             let is_draining = member.standing != Standing::Active;
             (was_slow(cx, member.id()), !stays(member), is_draining, !member.is_well(), same_zone)
         };
-        let Some((at, _)) = candidates.iter().enumerate().min_by_key(drawbacks) else { break };
-        chosen.push(candidates.remove(at).identity());
+        // One without drawbacks is seldom far, so a large cluster needn't be searched.
+        let flawless = candidates().find(|it| drawbacks(it) == Default::default());
+        let Some(best) = flawless.or_else(|| candidates().min_by_key(drawbacks)) else { break };
+        chosen.push(best.identity());
     }
     let as_seen = |it: &&Identity| {
         [records::live(&it.name, it.id), records::standing(it.id, cx.view.standing_record(it.id))]

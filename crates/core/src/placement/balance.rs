@@ -26,6 +26,8 @@ use crate::time::Instant;
 pub(super) struct Balancer {
     active: usize,
     calm_from: Instant,
+    /// When to look again, if there was nothing to do. A look passes every member several times.
+    next_look: Instant,
     /// How many offers in a row have failed, and when the next may be made.
     refusals: u32,
     next_offer: Instant,
@@ -40,6 +42,9 @@ pub(crate) fn is_balanced(view: &View) -> bool {
 
 fn is_within(view: &View, units: f64) -> bool {
     let (shares, slack) = (Shares::of(view), units * shares::move_unit(view));
+    if shares::regular(view).all(|node| shares.surplus(node).abs() <= slack) {
+        return true;
+    }
     // For each release of the game, the node with the largest surplus.
     let mut fullest: Vec<&Identity> = Vec::new();
     for node in shares::regular(view) {
@@ -65,12 +70,16 @@ impl Balancer {
         handoffs: &Handoffs,
     ) -> Option<Choice> {
         let active = cx.view.active().count();
+        if active == self.active && !cx.is_past(self.next_look) {
+            return None;
+        }
         // Drains and recoveries fill the emptiest nodes by themselves.
         let leaving =
             cx.view.members().any(|it| it.standing != Standing::Active && cx.view.names(it.id()));
         if std::mem::replace(&mut self.active, active) != active || leaving {
             (self.calm_from, self.heavy) =
                 (cx.after(cx.config.tuning.placement.calm), HeavyActors::default());
+            self.next_look = cx.now.instant;
         }
         if !cx.config.rebalance
             || !cx.is_past(self.calm_from)
@@ -89,7 +98,12 @@ impl Balancer {
         }
         self.refusals = 0;
         let heavy = self.heavy.next(cx, host, handoffs);
-        heavy.or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host, may_offer))
+        let choice =
+            heavy.or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host, may_offer));
+        if choice.is_none() && canary::are_settled(&cx.view) {
+            self.next_look = cx.after(cx.config.tuning.placement.survey_every);
+        }
+        choice
     }
 
     pub(super) fn note(&mut self, cx: &mut Context, ended: &Ended) {
@@ -112,6 +126,9 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
     let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
     let idle = host.shards().filter(|shard| shard.is_idle());
     let mine = idle.map(|it| it.record().range.share()).sum::<f64>() - shares.due(&cx.me);
+    if mine <= 0.0 {
+        return None;
+    }
     // One new node needs a few units, not one from each of a thousand nodes: the fullest give.
     let takers = shares::regular(&cx.view).filter(|it| it.can_relieve(&cx.me));
     let lacks = takers.map(|it| -shares.surplus(it) / unit);
@@ -120,7 +137,6 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
     let givers = shares::regular(&cx.view).filter(|it| cx.me.can_relieve(it));
     let fuller = givers.filter(|it| shares.surplus(it) > mine + unit / 1000.0).count();
     if !shares::regular(&cx.view).any(|it| it.id == cx.me.id)
-        || mine <= 0.0
         || (mine <= SHARE_TOLERANCE * unit && fuller as f64 >= units_lacking)
     {
         return None;

@@ -19,8 +19,10 @@ use crate::placer;
 
 /// Whether no canary needs to receive or give away a shard.
 pub(super) fn are_settled(view: &View) -> bool {
-    let shares = Shares::of(view);
-    canaries(view).all(|it| giver(view, &shares, it).is_none() && !must_give(view, &shares, it))
+    canaries(view).all(|it| {
+        let shares = Shares::of(view);
+        giver(view, &shares, it).is_none() && !must_give(view, &shares, it)
+    })
 }
 
 fn canaries(view: &View) -> impl Iterator<Item = &Identity> {
