@@ -126,7 +126,7 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
     let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
     let idle = host.shards().filter(|shard| shard.is_idle());
     let mine = idle.map(|it| it.record().range.share()).sum::<f64>() - shares.due(&cx.me);
-    if mine <= 0.0 {
+    if mine < NOTHING / LENIENCE {
         return None;
     }
     // One new node needs a few units, not one from each of a thousand nodes: the fullest give.
