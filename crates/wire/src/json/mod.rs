@@ -13,6 +13,7 @@ mod client;
 mod door;
 pub mod exact;
 mod pack;
+mod pushes;
 mod size;
 mod tagged;
 mod unpack;
@@ -20,6 +21,7 @@ mod unpack;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub use self::pushes::DoorWriter;
 pub use self::size::size_of_body;
 use crate::typed::RESERVED_KEY;
 use crate::{ClientFrame, DecodeError, DoorFrame};
