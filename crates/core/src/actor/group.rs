@@ -19,7 +19,7 @@ use super::turn::{Input, TurnRecord};
 use crate::api::game::Output;
 use crate::api::tuning::credit::{BOOKKEEPING_BYTES, DELIVERIES_PER_VISIT};
 use crate::api::tuning::mail::OVERHEAD_BYTES;
-use crate::api::tuning::turns::WORTH_A_GROUP;
+use crate::api::tuning::turns::{SHORT_GROUP, WORTH_A_GROUP};
 use crate::api::work::{Admission, Caller, DROP};
 use crate::encoding::encoded_len;
 use crate::ids::SessionId;
@@ -107,8 +107,7 @@ impl Actor {
     /// Runs an input, and until then those that may follow it in its group.
     pub(super) fn run_group(&mut self, run: &mut Run, first: Input, until: Instant) {
         let (mut group, mut next) = (Group::default(), Some(first));
-        // A short group finds its changes while they are still in the cache.
-        let until = until.min(run.lap_began + WORTH_A_GROUP.max(2 * self.grouping.save_time));
+        let until = until.min(run.lap_began + SHORT_GROUP.max(2 * self.grouping.save_time));
         while let Some(input) = next.take() {
             self.run_turn(run, input).into_iter().for_each(|ran| group.add(ran));
             if self.may_go_on(run, &group) && run.lap() < until {
@@ -137,8 +136,9 @@ impl Actor {
         let Some(last) = group.turns.last().filter(|_| mailbox.len() > 0) else { return false };
         let closes = |it: &Output| matches!(it, Output::Close { .. } | Output::End);
         let room_to_keep = || {
-            let for_letters = run.room_for_letters.saturating_sub(runtime.letters.backlog_bytes());
-            for_letters.min(run.room_to_linger.saturating_sub(runtime.lingering_bytes()))
+            let for_letters =
+                run.terms.room_for_letters.saturating_sub(runtime.letters.backlog_bytes());
+            for_letters.min(run.terms.room_to_linger.saturating_sub(runtime.lingering_bytes()))
         };
         runtime.started
             && is_message(&last.input)

@@ -3,11 +3,9 @@
 //! The log gets each turn's outputs, and a patch with what its [`group`](super::group) changed in the state.
 //! A turn that fails is undone. An actor that runs ahead is logged later, by `real_time`.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use decant_wire::{Code, Failure};
-use rustc_hash::FxHashSet;
 
 use super::fan_out::{deliveries_of, payer_of};
 use super::group::Group;
@@ -16,12 +14,13 @@ use super::runtime_state::Sink;
 use super::sessions::Sessions;
 use super::state::{Culprit, GameRunner, State};
 use super::turn::{Entry, Input, TurnRecord, TurnResult};
-use super::{Actor, Report, Used};
+use super::{Actor, Report, Terms, Used};
 use crate::api::access::SubjectId;
 use crate::api::actors::{ParkedAction, ParkedOrder};
 use crate::api::errors::Halt;
 use crate::api::game::{Call, Client, Output, Turn, check_size};
 use crate::api::tuning::credit::{DELIVERIES_PER_VISIT, PRICE_OF_OPENING};
+use crate::api::tuning::turns::USUAL_ENTRY_BYTES;
 use crate::encoding::encode_into;
 use crate::ids::{Generation, ParkedId};
 use crate::mail::Outgoing;
@@ -38,14 +37,7 @@ pub(super) struct Run<'a, 'b> {
     pub(super) random: fastrand::Rng,
     /// No turn starts from then on, because the node may no longer own the actor.
     pub(super) deadline: Instant,
-    pub(super) was_taken_back: bool,
-    pub(super) room_for_letters: usize,
-    pub(super) room_to_linger: usize,
-    pub(super) is_outflow_short: bool,
-    pub(super) may_answer_upto: usize,
-    pub(super) slowed: Arc<Vec<SubjectId>>,
-    pub(super) crowding: Arc<FxHashSet<SubjectId>>,
-    pub(super) overspent: Arc<FxHashSet<SubjectId>>,
+    pub(super) terms: &'a Terms,
 }
 
 /// A turn that has run, and is yet to be saved and logged.
@@ -70,7 +62,7 @@ impl Run<'_, '_> {
             return None;
         };
         let most = self.runner.setup.sessions_per_player;
-        if !self.crowding.contains(&SubjectId::of(subject))
+        if !self.terms.players.crowding.contains(&SubjectId::of(subject))
             && !sessions.are_crowded_by(subject, most)
         {
             return None;
@@ -114,9 +106,10 @@ impl Actor {
             && !self.state.is_only_in_image()
             && !self.has_lost_unsaved_turns()
             && !self.must_become_careful(run)
-            && run.runner.setup.retention.answered() <= run.may_answer_upto
+            && run.runner.setup.retention.answered() <= run.terms.may_answer_upto
             && let Some(input) = self.next_input(run, &Group::default())
         {
+            run.report.entries.reserve(USUAL_ENTRY_BYTES);
             self.run_group(run, input, slice_end);
             if self.runtime.sessions.is_due_a_look() {
                 self.shed_slow_clients(run, None);
@@ -130,7 +123,7 @@ impl Actor {
     /// What a visit finds of its clients may come again only with a later sweep. So an actor that a turn has
     /// rewound leaves it to its next visit, which saves each turn.
     fn must_become_careful(&self, run: &Run) -> bool {
-        run.was_taken_back && self.unsaved.is_some() && self.mailbox.has_news_or_leaves()
+        run.terms.was_taken_back && self.unsaved.is_some() && self.mailbox.has_news_or_leaves()
     }
 
     /// Runs the handler of an input, if it has one. Returns nothing if the actor halts, or if the input has
@@ -164,10 +157,10 @@ impl Actor {
             let result = call.map(|_| TurnResult::default());
             return without_handler(input, result);
         };
-        let payer = payer_of(&input, &runtime.sessions, run.is_outflow_short);
+        let payer = payer_of(&input, &runtime.sessions, run.terms.is_outflow_short);
         let price = price_of(&input, payer);
         if payer.is_some_and(|it| fan_out.is_in_debt(&setup.tuning, it, run.now))
-            || price.is_some_and(|(player, _)| run.slowed.contains(&player))
+            || price.is_some_and(|(player, _)| run.terms.players.slowed.contains(&player))
         {
             mailbox.postpone(input);
             return None;
@@ -199,8 +192,10 @@ impl Actor {
             time,
             node: &setup.node,
             generation: run.generation,
-            backlogged: &runtime
-                .backlogged(caller.player(), (run.room_for_letters, run.room_to_linger)),
+            backlogged: &runtime.backlogged(
+                caller.player(),
+                (run.terms.room_for_letters, run.terms.room_to_linger),
+            ),
             early_clients: &runtime.early_clients(),
             missed_firings: runtime.missed_firings(&input, time),
             random: fastrand::Rng::with_seed(seed),
@@ -212,7 +207,7 @@ impl Actor {
         let is_untouched = matches!(ran, Ok(Err(_)));
         let result = ran.flatten().and_then(|mut turn| {
             check_size(turn.answer.as_ref(), &turn.outputs)?;
-            let limits = (run.room_to_linger, &*run.overspent);
+            let limits = (run.terms.room_to_linger, &run.terms.players.overspent);
             runtime.check_tabs(limits, (&input, call), &turn.outputs)?;
             runtime.check_clocks(setup, (&input, call), &turn.outputs)?;
             room.take(runtime, &input, &turn)?;

@@ -7,9 +7,9 @@
 
 use std::sync::Arc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
-use crate::actor::{Actor, Report, Used};
+use crate::actor::{Actor, Report, Restrained, Used};
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
 use crate::api::operator::Notice;
 use crate::api::tuning::credit::{GATEWAYS_PER_PLAYER, TABS_PER_NODE_BYTES, TABS_TO_OVERSPEND};
@@ -19,15 +19,11 @@ use crate::context::Context;
 pub(super) struct Rates {
     messages: Buckets,
     bytes: Buckets,
-    /// The players that are in debt. Visits share it.
-    pub(super) slowed: Arc<Vec<SubjectId>>,
-    /// The open sessions that this sweep has found so far.
+    /// The open sessions that this sweep has found so far, and the weight of the tabs.
     sessions: FxHashMap<SubjectId, usize>,
-    /// The players for whom the last sweep found as many as they may have.
-    pub(super) crowding: Arc<FxHashSet<SubjectId>>,
-    /// The same two for the weight of their tabs.
     tabs: FxHashMap<SubjectId, usize>,
-    pub(super) overspent: Arc<FxHashSet<SubjectId>>,
+    /// Visits share it.
+    pub(super) restrained: Arc<Restrained>,
 }
 
 impl Rates {
@@ -36,8 +32,8 @@ impl Rates {
         for &(player, Used { messages, bytes }) in &report.players {
             let ran_too_many = !self.messages.take(player, messages, message_rate, now).is_zero();
             let sent_too_much = !self.bytes.take(player, bytes, byte_rate, now).is_zero();
-            if (ran_too_many || sent_too_much) && !self.slowed.contains(&player) {
-                Arc::make_mut(&mut self.slowed).push(player);
+            if (ran_too_many || sent_too_much) && !self.restrained.slowed.contains(&player) {
+                Arc::make_mut(&mut self.restrained).slowed.push(player);
                 let what = if ran_too_many { Refused::Messages } else { Refused::Bytes };
                 cx.notice(Notice::Refused(what));
             }
@@ -60,20 +56,21 @@ impl Rates {
     pub(super) fn begin_sweep(&mut self, most_sessions: usize) {
         let those_with = |sums: &mut FxHashMap<SubjectId, usize>, least| {
             let sums = std::mem::take(sums).into_iter();
-            Arc::new(sums.filter(|(_, sum)| *sum >= least).map(|(player, _)| player).collect())
+            sums.filter(|(_, sum)| *sum >= least).map(|(player, _)| player).collect()
         };
-        self.crowding = those_with(&mut self.sessions, most_sessions);
-        self.overspent = those_with(&mut self.tabs, TABS_PER_NODE_BYTES);
+        let restrained = Arc::make_mut(&mut self.restrained);
+        restrained.crowding = those_with(&mut self.sessions, most_sessions);
+        restrained.overspent = those_with(&mut self.tabs, TABS_PER_NODE_BYTES);
     }
 
     pub(super) fn tick(&mut self, cx: &Context) {
-        if !self.slowed.is_empty() {
+        if !self.restrained.slowed.is_empty() {
             let ((message_rate, byte_rate), now) = (rates(cx), cx.now.instant);
             let is_in_debt = |it: &SubjectId| {
                 self.messages.is_overdrawn(*it, message_rate, now)
                     || self.bytes.is_overdrawn(*it, byte_rate, now)
             };
-            Arc::make_mut(&mut self.slowed).retain(is_in_debt);
+            Arc::make_mut(&mut self.restrained).slowed.retain(is_in_debt);
         }
     }
 }

@@ -8,7 +8,7 @@ use super::moves::Moves;
 use super::scheduler::{Class, Running};
 use super::shard::Gate;
 use super::writes::Then;
-use crate::actor::{Chores, Report, Visit};
+use crate::actor::{Chores, Report, Terms, Visit};
 use crate::api::access::Refused;
 use crate::api::errors::Halt;
 use crate::api::operator::Notice;
@@ -90,20 +90,20 @@ impl Host {
             unsaved: slot.unsaved.as_ref().filter(|_| slot.actor.is_none()).cloned(),
             may_run_ahead: shard.is_some_and(|shard| matches!(shard.gate(), Gate::Open))
                 && !self.saves_all,
-            was_taken_back: slot.was_taken_back,
             actor: slot.actor.take(),
             image: None,
             image_bytes: slot.image.bytes(),
             followed: std::mem::take(&mut slot.followed),
             may_draft: slot.snapshot_job != SnapshotJob::Failed,
             mail: Vec::new(),
-            room_for_letters,
-            room_to_linger,
-            slowed: self.rates.slowed.clone(),
-            crowding: self.rates.crowding.clone(),
-            overspent: self.rates.overspent.clone(),
-            may_answer_upto,
-            is_outflow_short: self.outflow.is_short(cx),
+            terms: Terms {
+                was_taken_back: slot.was_taken_back,
+                room_for_letters,
+                room_to_linger,
+                may_answer_upto,
+                is_outflow_short: self.outflow.is_short(cx),
+                players: self.rates.restrained.clone(),
+            },
             lease: shard.map(|shard| (shard.record().generation, deadline)),
             slice: if lane == Lane::Quick { SLICE } else { slot.usage.long_slice() },
             awaits_holders: false,

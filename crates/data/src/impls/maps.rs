@@ -9,24 +9,29 @@ use crate::patch::{Edit, Patch, Writer};
 use crate::shape::{Builder, Format};
 use crate::{Data, Empty, Error, Key, Result};
 
-/// Shows each key of two sorted maps once, with its value in each.
+/// Shows each key at which two sorted maps differ, with its value in each.
 #[inline]
-pub(crate) fn pair_by_key<'a, K: Key, V: 'a>(
-    new: impl Iterator<Item = (&'a K, &'a V)>,
-    old: impl Iterator<Item = (&'a K, &'a V)>,
+pub(crate) fn pair_by_key<'a, K: Key, V: Data>(
+    mut news: impl Iterator<Item = (&'a K, &'a V)>,
+    mut olds: impl Iterator<Item = (&'a K, &'a V)>,
     mut see: impl FnMut(&K, Option<&V>, Option<&V>) -> Result,
 ) -> Result {
-    let mut olds = old.peekable();
-    for (key, new) in new {
-        let old = loop {
-            match olds.next_if(|old| old.0 <= key) {
-                Some((gone, old)) if gone != key => see(gone, None, Some(old))?,
-                old => break old.map(|it| it.1),
+    let mut fronts = (news.next(), olds.next());
+    loop {
+        fronts = match fronts {
+            (Some((key, new)), Some((same, old))) if key == same => {
+                if !new.same(old) {
+                    see(key, Some(new), Some(old))?;
+                }
+                (news.next(), olds.next())
             }
+            (Some((key, new)), old) if old.is_none_or(|old| key < old.0) => {
+                see(key, Some(new), None).map(|()| (news.next(), old))?
+            }
+            (new, Some((key, old))) => see(key, None, Some(old)).map(|()| (new, olds.next()))?,
+            (_, None) => return Ok(()),
         };
-        see(key, Some(new), old)?;
     }
-    olds.try_for_each(|(gone, old)| see(gone, None, Some(old)))
 }
 
 /// [`Data::edit`] for any set of `K`.
