@@ -49,6 +49,9 @@ pub(super) struct Input {
     wanting: VecDeque<Channel>,
     #[serde(skip)]
     pub(super) waits_since: Instant,
+    /// Whether one of them waits for the pool, and not for its own earlier messages.
+    #[serde(skip)]
+    waits_for_the_pool: bool,
     /// Until when the client has used its credit at the least rate.
     #[serde(skip)]
     pub(super) sent_until: Instant,
@@ -95,7 +98,7 @@ impl Input {
     }
 
     pub(super) fn needs_ticks(&self) -> bool {
-        self.is_paused || self.granted > 0 || !self.wanting.is_empty() || !self.to_pay.is_empty()
+        self.is_paused || self.granted > 0 || self.waits_for_the_pool || !self.to_pay.is_empty()
     }
 
     /// Whether its client is far behind the least rate in using its credit.
@@ -193,10 +196,12 @@ impl Connection {
         self.input.pieces.skip_if_over(self.input.window + self.input.granted);
         self.draw_input(cx, &mut shared.credit);
         // A backend may have thousands, so each call looks at a few.
+        self.input.waits_for_the_pool = self.input.wanting.len() > WANTS_PER_LOOK;
         for _ in 0..self.input.wanting.len().min(WANTS_PER_LOOK) {
             let channel = self.input.wanting.pop_front().expect("they were just counted");
             if !self.settle_want(cx, id, &mut shared.credit, channel) {
                 self.input.wanting.push_back(channel);
+                self.input.waits_for_the_pool |= self.channels[&channel].unpaid == 0;
             }
         }
         self.pause_if_need_be(cx, id, &mut shared.credit);
@@ -272,11 +277,14 @@ impl Connection {
             && !self.was_sent_too_much(cx, &shared.credit)
             && let Some(channel) = self.input.to_pay.pop_front()
         {
-            let Some(state) = self.channels.get_mut(&channel).filter(|it| it.may_send_next())
-            else {
+            let Some(state) = self.channels.get_mut(&channel) else { continue };
+            // A plain client's messages are lost if it closes before they have gone on.
+            if !self.plain {
+                shared.congested.narrow(cx, state);
+            }
+            if !state.may_send_next() {
                 continue;
-            };
-            if state.next_waits_for_a_debt(cx) {
+            } else if state.next_waits_for_a_debt(cx) {
                 return self.input.to_pay.push_front(channel);
             }
             let price = if state.is_opened { 1 } else { PRICE_OF_OPENING };
@@ -308,6 +316,10 @@ impl Gateway {
 
     /// How many connections can be exported together without making one message of them too large.
     pub(crate) fn most_to_export(&self, cx: &Context) -> usize {
-        if self.shared.credit.has_plenty_of_input(cx) { usize::MAX } else { SUBJECTS_TO_FILL_POOL }
+        if self.shared.credit.has_plenty_of_input(cx) {
+            return usize::MAX;
+        }
+        let largest = self.connections.values().map(|it| it.input.drawn).max().unwrap_or(0);
+        (pool_bytes(cx) / largest.max(1)).max(SUBJECTS_TO_FILL_POOL)
     }
 }

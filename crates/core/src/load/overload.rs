@@ -4,7 +4,10 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
+
 use crate::api::tuning::pace::{OVERLOAD_SPAN, OVERLOAD_WAIT};
+use crate::ids::NodeId;
 use crate::time::Instant;
 
 #[derive(Debug, Default)]
@@ -12,6 +15,8 @@ pub(crate) struct Overload {
     all: StandingQueue,
     /// Without the actors whose visits are long, so that those can't keep logins out.
     modest: StandingQueue,
+    /// The gateways that have been told in this tick that the node is behind.
+    pub(crate) told: FxHashSet<NodeId>,
 }
 
 /// A run of long waits, of which each began before the last had ended.
@@ -45,6 +50,11 @@ impl Overload {
                 self.modest.note(wait, now);
             }
         }
+    }
+
+    /// Whether any work has lately waited long, even if that is no standing queue yet.
+    pub(crate) fn is_behind(&self, now: Instant) -> bool {
+        !self.all.longest.is_zero() && now.since(self.all.last) < OVERLOAD_SPAN
     }
 
     /// If the node refuses new logins, when they may try again.

@@ -67,6 +67,8 @@ pub(crate) enum LoadMessage {
     Report(Report),
     /// The sender has too few clients, and would take this many of the receiver's.
     Invite(u64),
+    /// The sender is behind with its actors' mail, some of which the receiver has just sent.
+    Behind,
 }
 
 /// A node's load, as that node reports it. It includes the shards that are moving there.

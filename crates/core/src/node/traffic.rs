@@ -7,6 +7,7 @@ use crate::handoff::Parts;
 use crate::ids::{NodeId, Range};
 use crate::load::{Load, LoadMessage, Report};
 use crate::log::Proxy;
+use crate::mail::{Mail, SessionMail};
 use crate::peer::handoff::ToTarget;
 use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::ProxyMessage;
@@ -39,6 +40,13 @@ impl Node {
         cx.meter.mail += u64::from(matches!(traffic, Traffic::ToGateway(_)));
         match traffic {
             Traffic::ToActor(envelope) => {
+                let is_behind = cx.overload.is_behind(cx.now.instant) || !log.has_lease(cx);
+                if is_behind
+                    && matches!(envelope.mail, Mail::Session(.., SessionMail::Send { .. }))
+                    && cx.overload.told.insert(envelope.via)
+                {
+                    cx.send(envelope.via, Traffic::Load(LoadMessage::Behind));
+                }
                 let stray =
                     host.receive(cx, log, envelope).and_then(|it| self.handoffs.receive(it));
                 let Some(stray) = stray else { return };
@@ -136,6 +144,7 @@ impl Node {
             Traffic::Load(LoadMessage::Invite(count)) => {
                 self.gateway.accept_invitation(cx, from, count)
             }
+            Traffic::Load(LoadMessage::Behind) => self.gateway.note_congestion(cx, from),
             Traffic::Load(LoadMessage::Ask) => self.report_load(from),
             Traffic::Load(LoadMessage::Report(report)) => {
                 cx.peers.note_report(from, report, cx.now.instant)

@@ -63,6 +63,30 @@ fn messages_to_many_slow_actors_wait_at_their_gateway() {
     });
 }
 
+/// Their windows let them have 28 messages each on their way, which are 11 s of their owner's work.
+#[test]
+fn the_backlog_of_an_owner_that_is_behind_stays_at_the_gateways_and_its_channels_widen_again() {
+    let adjust = |plan: &mut Plan| (plan.actors, plan.config.workers) = (40, 1);
+    tell_with(adjust, |world| {
+        let seats = (0..40).map(|actor| world.place(actor, 1).and_then(|()| world.sit(actor)));
+        let seats = seats.collect::<Result<Vec<_>, _>>()?;
+        world.plan.turn_time = Some(10 * MILLISECOND);
+        for _ in 0..100 {
+            seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
+            world.run_for(SECOND / 10)?;
+        }
+        let waiting = world.status(1)?.backlog;
+        ensure!(waiting <= 5 * 40, Progress, "{waiting} messages wait at their owner");
+
+        // At three messages for each round trip, these would take over two seconds.
+        world.plan.turn_time = Some(1);
+        (0..2000).try_for_each(|_| world.send_from(seats[0], Deed::Nothing))?;
+        world.run_for(3 * SECOND / 2)?;
+        ensure!(seats.iter().all(|it| world.is_answered(*it)), Progress, "a channel stays narrow");
+        Ok(())
+    });
+}
+
 #[test]
 fn letters_between_two_full_nodes_wait_at_their_writers_and_all_run() {
     tell_with(small_pool, |world| {

@@ -1,0 +1,39 @@
+# Messages in flight
+
+## The problem
+
+With [windows that are never taken back](flow-control.md), `starved.toml` took 772 MB a node in place of 447. `overload-300.toml` was worse than had been measured before them: for a time it
+answered nothing, and its drain took 75 s.
+
+A channel's window holds 27 small messages, and credit adds more. For 8,000 players that is 14 s of the whole cluster's work, and a gateway sent all of it on at once. It then lay in
+the links, the intake and the mailboxes, in several copies. Passes took so long that commits took up to 2.4 s, which is twice the lease, so no turn ran. Each move carried its mailboxes, and had the gateways send the same again.
+
+Two smaller causes showed in the profile and the log.
+
+- Each tick looked at every connection that wanted credit, though most waited for their own acknowledgements. That was about a twentieth of the CPU time.
+- While the pool of input was low, a door moved only eight sockets at a time, in case each held 2 MB. One door of 485 sockets took 45 s.
+
+## What was chosen
+
+An owner whose work has waited for 250 ms, or that has no lease, says so once a tick to each gateway that sends it a message. A library's channel to that owner narrows to three messages
+once its oldest has been under way for 500 ms. Each prompt acknowledgement widens it by one, so it doubles with each round trip.
+
+So an owner holds half a second of work, or three messages for each channel. Neither grows with the number of nodes, and a node that keeps up sends nothing for this.
+
+These are single runs of `overload-300.toml --quota 0.25`, on a machine whose load was 55 to 90. The two smaller mends are in all but the first row, and were not timed apart.
+
+| messages in flight | answers a second | drain, s | longest fence, s | longest commit, s | largest node, MB |
+| --- | --- | --- | --- | --- | --- |
+| a whole window | 0 | 75 | 5.7 | 2.4 | 455 |
+| 1 | 13,300 | 21 | 0.85 | 0.62 | 273 |
+| 3 | 18,800 | 25 | 0.92 | 0.66 | 291 |
+
+## Options that lost
+
+These were reasoned about, and not built.
+
+- **Bytes that the receiver grants for each link,** returned when it takes the mail in. That empties the intake, but not the mailboxes, which are what a move carries.
+- **The same, returned by acknowledgements,** as in 0.1.0. One slow actor then uses up its node's grant. Each gateway needed 1 MB at least, so the bound grew with the nodes, and real-time actors, which acknowledge late, drew on it while all was well.
+- **Narrowing by delay alone.** It needs no message between nodes. But a slow disk is a delay and no queue, and a player who sends 20 messages a second would fall behind for good.
+
+Letters have no such brake. Each stream has its window, a receiver drops what its pool has no room for, and a link takes none beyond 64 MiB.
