@@ -20,6 +20,7 @@ and would have rolled 400 nodes in four hours or more. Scaling from five to two 
 
 - The autoscaler removed two nodes at once, under a policy of one. It counts from the period's start, and had added a node since. The calm time is now at least that period.
 - A batch that can't start leaves the StatefulSet no room to replace anything, by its own rule. The documented way back deletes those pods.
+- With etcd 3.7.5, 27 of the directory's 28 tests passed. The other restores a snapshot with `etcdctl` 3.4, and then gets no answer. With 3.7.5's own `etcdutl` it passes too.
 
 ## Measured
 
