@@ -138,6 +138,8 @@ pub enum Action {
     Notice(operator::Notice),
     /// The cluster has given this node up. Start again under a new id, with the same disk.
     Restart { reason: RestartReason },
+    /// The whole cluster stops, and the object store has all of this node's actors. End the process.
+    Exit,
 }
 
 /// Why a node starts again.
@@ -148,4 +150,6 @@ pub enum RestartReason {
     DeclaredDead,
     #[error("another node took its name while it joined")]
     NameTaken,
+    #[error("all nodes stop, and its time is up; the next start needs the disks of its log")]
+    StopIsLate,
 }

@@ -323,6 +323,7 @@ impl Driver {
             Action::Notice(Notice::Warning(warning)) if !self.allows_warnings => {
                 panic!("the node warns: {warning}\nIf that is expected, call `allow_warnings`.");
             }
+            Action::Exit => unreachable!("the test kit tells no node to stop"),
             Action::Restart { reason } => panic!("the node gave up, because {reason}"),
             _ => {}
         }

@@ -128,6 +128,8 @@ pub enum Fault {
     ReplaceForwarder,
     /// A forwarder dies, is frozen, loses its links or the directory, or has a slow kernel.
     HarmForwarder,
+    /// All nodes are told to stop, and each starts again once it has.
+    StopAll,
 }
 
 impl Fault {
@@ -297,6 +299,10 @@ impl World {
                     self.agenda.after(span, Happening::Start(host));
                     self.stop(host, death)?;
                 }
+            }
+            Fault::StopAll => {
+                let stop = Command::Stop { within_ms: 10_000 };
+                self.running().into_iter().for_each(|host| self.order(host, stop.clone()));
             }
             Fault::ZonePause => {
                 self.zone_of(host).into_iter().for_each(|it| self.machines[it].paused_until = until)

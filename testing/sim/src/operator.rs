@@ -210,7 +210,10 @@ impl World {
             }
             (_, Ok(Reply::Loss(loss))) => self.operator.loss = Some(loss),
             (_, Ok(Reply::Backup(status))) => self.hear_backup(status),
-            (Command::Where(_) | Command::Backup(_) | Command::SaveAll, _) => {}
+            (
+                Command::Where(_) | Command::Backup(_) | Command::SaveAll | Command::Stop { .. },
+                _,
+            ) => {}
             (Command::Move { .. }, Ok(_)) => self.totals.named_moves += 1,
             (order, reply) => self.note(|| format!("n{host} to operator: {order:?}: {reply:?}")),
         }

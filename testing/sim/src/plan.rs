@@ -106,6 +106,10 @@ impl Plan {
             plan.config.tuning.fleet = Fleet { all_link_up_to: 0, deputies: pick(rng, &[1, 2]) };
         }
         plan.add_front(&mut Rng::with_seed(seed ^ 0x6672_6f6e));
+        let is_plain = plan.faults.contains(&Fault::Blackout) && plan.lasting().is_empty();
+        if is_plain && Rng::with_seed(seed ^ 0x7374_6f70).bool() {
+            plan.faults.push(Fault::StopAll);
+        }
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds
             // two messages passes fewer than the players send, and no wait could be bounded.

@@ -42,6 +42,9 @@ pub enum Command {
     /// node can stop without a drain. See [`NodeStatus::all_saved`]. So do the nodes whose logs can't
     /// commit without it.
     SaveAll,
+    /// Says that the node is to stop within this time. Once all nodes have been told so, each leaves its
+    /// actors in the object store, and [`Action::Exit`](crate::driver::Action::Exit) follows.
+    Stop { within_ms: u64 },
     /// Replies with an [`ActorPage`] of one shard. If that is another node's, the page names it.
     ListActors(ListRequest),
     /// Replies with [`ActorDetails`]. It neither creates nor wakes the actor.

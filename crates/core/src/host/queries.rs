@@ -104,6 +104,12 @@ impl Host {
             && slots.all(|(id, slot)| is_saved(slot) || self.actors.stopped(id).is_some())
     }
 
+    /// Whether no actor that can run has shown turns which it hasn't logged.
+    pub(crate) fn have_all_caught_up(&self) -> bool {
+        let mut slots = self.actors.within(Range::ALL);
+        slots.all(|(id, slot)| slot.has_caught_up() || self.actors.stopped(id).is_some())
+    }
+
     /// How many messages wait for a turn, not counting those that a worker has.
     pub(crate) fn backlog(&self) -> u64 {
         let slots = self.scheduler.waiting().chain(self.actors.blocked_by(Obstacle::Log));

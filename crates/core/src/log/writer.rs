@@ -16,7 +16,7 @@ use crate::api::disk::{DiskRequest, Room};
 use crate::api::operator::Notice;
 use crate::api::tuning::log::{BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, UNCOMMITTED_BYTES};
 use crate::context::Context;
-use crate::encoding::encode_into;
+use crate::encoding::{encode_into, take_stored};
 use crate::ids::{Generation, Index, NodeId, SegmentId};
 use crate::mail::{Mail, Outgoing};
 use crate::peer::Traffic;
@@ -80,6 +80,8 @@ pub(crate) struct Log {
     pub(super) older_bytes: u64,
     /// Whether its replicas free what each checkpoint covers, since no segment can be dropped.
     frees_in_place: bool,
+    /// Whether its last batch was sent, so that nothing which is added now is ever committed.
+    has_ended: bool,
     /// The nodes whose disks were short of room when they last said.
     short_of_room: BTreeSet<NodeId>,
 }
@@ -217,7 +219,19 @@ impl Log {
 
     /// Whether a checkpoint could begin the next batch.
     pub(crate) fn can_cut(&self) -> bool {
-        self.is_open() && self.open.is_empty()
+        self.is_open() && self.open.is_empty() && !self.has_ended
+    }
+
+    /// The record that the next batch begins with.
+    pub(crate) fn first_open_record(&self) -> Option<Record<'_>> {
+        take_stored(&mut &self.open[..]).ok()
+    }
+
+    /// Sends the next batch now, and none after it. Returns its index.
+    pub(crate) fn end(&mut self, cx: &mut Context) -> Index {
+        self.propose(cx);
+        self.has_ended = true;
+        self.proposed
     }
 
     /// Begins the next batch with a checkpoint, whose `index` is yet to be uploaded. Returns that
@@ -307,8 +321,13 @@ impl Log {
 
     /// Sends the next batch if it is time. `more_coming` says that turns are waiting to run.
     pub(crate) fn flush(&mut self, cx: &mut Context, more_coming: bool) {
-        let due = self.is_open() && self.is_due(cx, more_coming);
-        let Some(segment) = self.segment.as_mut().filter(|_| due) else { return };
+        if self.is_open() && !self.has_ended && self.is_due(cx, more_coming) {
+            self.propose(cx);
+        }
+    }
+
+    fn propose(&mut self, cx: &mut Context) {
+        let Some(segment) = &mut self.segment else { return };
         (self.proposed, self.proposed_at) = (self.proposed.next(), cx.now.instant);
         (self.wanted, self.due) = (false, None);
         let batch = Bytes::copy_from_slice(&self.open);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Node, status};
+use super::{Node, Stop, status};
 use crate::api::backup::BackupOrder;
 use crate::api::operator::{Command, Phase, Refusal, Reply, Ticket};
 use crate::api::tuning::limits::LONGEST_DEADLINE;
@@ -60,6 +60,10 @@ impl Node {
             Command::SaveAll => {
                 self.is_stopping = true;
                 self.host.save_all();
+            }
+            Command::Stop { within_ms } => {
+                let deadline = cx.after(Duration::from_millis(within_ms).min(LONGEST_DEADLINE));
+                self.stop.get_or_insert_with(|| Stop::new(cx, deadline));
             }
             Command::Backup(order) => {
                 if let BackupOrder::Cut(number) = order {

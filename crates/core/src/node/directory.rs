@@ -72,7 +72,9 @@ impl Node {
         }
         if !changes.died.is_empty() {
             self.host.doubt_holders(cx);
-            self.recovery.review(cx, &self.liveness);
+            if !self.stop.as_ref().is_some_and(super::Stop::is_general) {
+                self.recovery.review(cx, &self.liveness);
+            }
         }
         self.quarantines.follow(cx, &mut self.host, &changes);
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));

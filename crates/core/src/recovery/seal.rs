@@ -30,9 +30,13 @@ impl Sealing {
         Self { begins: cx.after(SEAL_PAUSE), wants_all: true, heard: BTreeMap::new() }
     }
 
+    pub(super) fn has_begun(&self, cx: &Context) -> bool {
+        cx.is_past(self.begins)
+    }
+
     /// Asks whoever now runs under each replica's name.
     pub(super) fn ask(&mut self, cx: &mut Context, dead: &MemberRecord) {
-        if !cx.is_past(self.begins) {
+        if !self.has_begun(cx) {
             return;
         }
         self.heard.retain(|_, (node, _)| !cx.view.is_dead(*node));

@@ -192,7 +192,7 @@ impl World {
             }
             Action::CloseEntrance => self.post(id, Event::EntranceClosed),
             Action::Notice(Notice::Pause(_)) => self.moves += 1,
-            Action::Restart { .. } => drop(self.machines.remove(&id)),
+            Action::Restart { .. } | Action::Exit => drop(self.machines.remove(&id)),
             _ => {}
         }
     }

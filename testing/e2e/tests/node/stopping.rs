@@ -34,13 +34,38 @@ fn sigterm_drains_and_then_exits() {
 
 #[test]
 fn a_node_that_cannot_drain_says_why_and_serves_on_until_a_second_signal() {
-    let cluster = start(1, &[]);
+    let cluster = start(3, &[]);
     let mut player = RawClient::joined(&cluster, "n1", "counter/1");
     let pid = Pid::from_raw(cluster.pid("n1").unwrap() as i32).unwrap();
     kill_process(pid, Signal::TERM).unwrap();
     eventually("it says why", || cluster.log("n1").contains("the drain waits").then_some(()));
     assert_eq!(player.ask("add"), Ok(1));
     assert_eq!(cluster.terminate("n1").unwrap().code(), Some(1));
+}
+
+#[test]
+fn sigterm_to_all_nodes_stops_them_and_fewer_nodes_go_on_with_other_names_and_disks() {
+    let cluster = start(5, &[]);
+    let add_to_counters = |node: &str, expected| {
+        for number in 0..20 {
+            let mut player = RawClient::joined(&cluster, node, &format!("counter/{number}"));
+            assert_eq!(player.ask("add"), Ok(expected));
+        }
+    };
+    add_to_counters("n1", 1);
+    let (cluster, nodes) = (&cluster, cluster.running());
+    thread::scope(|scope| {
+        for node in &nodes {
+            scope.spawn(move || {
+                assert!(cluster.terminate(node).unwrap().success(), "{}", cluster.log(node));
+            });
+        }
+    });
+    nodes.iter().for_each(|node| cluster.switch_off(node, Disk::Empty).unwrap());
+
+    let heirs = cluster.add(3).unwrap();
+    cluster.wait_settled().unwrap();
+    add_to_counters(&heirs[0], 2);
 }
 
 #[test]

@@ -20,6 +20,7 @@ use super::watch::Watch;
 use super::{Disk, Happening, Host, Slowness, Trace, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Record, Verdict, ensure};
+use crate::faults::Fault;
 use crate::game::{CHANGED_KIND, Note, Witness};
 use crate::lasting::Handicap;
 use crate::plan::pick;
@@ -401,6 +402,15 @@ impl World {
                     self.effects_restart_by = restart;
                 }
                 self.ambush(host, Some(peer))?;
+            }
+            Action::Exit => {
+                self.operator.saved.insert(id);
+                self.stop(host, Death::Killed)?;
+                self.totals.count("stops with all nodes", 1);
+                if self.plan.faults.contains(&Fault::StopAll) {
+                    let pause = self.rng.u64(..2 * SECOND);
+                    self.agenda.after(pause, Happening::Start(host));
+                }
             }
             Action::Restart { reason } => {
                 self.note(|| format!("n{host} restarts itself: {reason}"));
