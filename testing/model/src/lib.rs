@@ -8,6 +8,7 @@ pub mod founding;
 pub mod front;
 pub mod garbage;
 pub mod handoff;
+pub mod leases;
 pub mod relays;
 pub mod rewinds;
 pub mod sealing;

@@ -6,6 +6,7 @@ use decant_model::founding::{self, Founding};
 use decant_model::front::{self, Front};
 use decant_model::garbage::{self, Garbage};
 use decant_model::handoff::{self, Handoff};
+use decant_model::leases::{self, Leases};
 use decant_model::relays::{self, Relays};
 use decant_model::rewinds::{self, Rewinds};
 use decant_model::sealing::{self, Sealing};
@@ -90,6 +91,22 @@ fn sealing_needs_each_of_its_rules() {
     for (flaw, promise) in [(FreeWithoutRecord, PROGRESS), (FreeBeforeUpload, LOST)] {
         breaks(flaw, promise, check(Sealing { batches: 1, trims: true, flaw: Some(flaw) }));
     }
+}
+
+#[test]
+fn a_writer_is_replaced_only_after_its_lease_whichever_zone_dies_stalls_or_is_cut_off() {
+    holds("leases", check(Leases { flaw: None }));
+}
+
+#[test]
+fn the_lease_needs_each_of_its_rules() {
+    use leases::Flaw::*;
+    for flaw in
+        [TrustTheRefusal, HeedTheLastAnswer, RestartForgets, TakeMoreThanAsked, CountFromTheCommit]
+    {
+        breaks(flaw, "one owner", check(Leases { flaw: Some(flaw) }));
+    }
+    breaks(ShareAZone, PROGRESS, check(Leases { flaw: Some(ShareAZone) }));
 }
 
 #[test]

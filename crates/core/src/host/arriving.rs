@@ -146,7 +146,7 @@ impl Host {
         self.shards.insert(Shard::new(record, hold, cx.now.instant));
         // This node's build may run what the last one couldn't.
         self.retry_parked(record.range);
-        self.newcomers.add(cx, record);
+        self.newcomers.add(cx, super::newcomers::Subject::Shard(record.into()));
         self.start(cx, log, record, queue);
     }
 

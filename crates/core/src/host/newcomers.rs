@@ -1,134 +1,197 @@
-//! The shards that have just arrived, whose actors take nobody for away yet.
+//! The doubts that keep actors from taking a client for away just yet.
 //!
-//! An image names each session's holder as of the last attach that its actor took in. The client may
-//! have gone to another node since, and the old one may be off. Its new node attaches again when it
-//! learns the shard's route, which can take long if its view lags. So where that could matter, the new
-//! owner *announces* the route to every member, whose answer follows its attaches on the link.
+//! An actor knows each session's holder as of the last attach that it took in. If that holder is gone, the
+//! client may be on another node, whose attach is late. That can be so whenever a shard arrives, a node
+//! dies, or a holder loses a client in a handover.
 //!
-//! An attach can also wait in mail that is late while the old node is switched off, or tells of the
-//! connection's end. So then all actors here count as newcomers, and the announcement names no route.
+//! A node whose mail goes unanswered says so, ahead of all mail (`mail::waits`). Once they have had time
+//! for that, those *callers* get an *announcement*, and their answers follow their attaches on the link.
+//! No other member is asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::api::tuning::actors::{TIME_FOR_LATE_MAIL, TIME_TO_NAME_HOLDERS};
 use crate::api::tuning::mail::LONGEST_RESEND;
-use crate::cluster::records::ShardRecord;
 use crate::cluster::routes::Route;
-use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::ids::{ActorId, NodeId, Range};
 use crate::mail::resend;
 use crate::peer::{Announcement, Round, Traffic};
 use crate::time::Instant;
 
+/// What a doubt is about.
+pub(super) enum Subject {
+    /// A shard that has just arrived.
+    Shard(Route),
+    /// Nodes that have just died. Until the doubt ends, actors take them for members.
+    Deaths(Vec<NodeId>),
+    /// Actors with a session that its holder has lost in a handover.
+    Actors(BTreeSet<ActorId>),
+}
+
 #[derive(Default)]
 pub(super) struct Newcomers {
-    all: Vec<Newcomer>,
+    doubts: Vec<Doubt>,
+    /// The nodes that have lately said that they wait for this one, and until when that counts.
+    callers: BTreeMap<NodeId, Instant>,
     rounds: u64,
 }
 
-struct Newcomer {
-    round: Round,
-    route: Option<Route>,
-    /// The earliest time for its roll call.
-    due: Instant,
-    /// Once it is announced: until when each member that has yet to answer is waited for, and the ticks so far.
-    unanswered: Option<(BTreeMap<NodeId, Instant>, u32)>,
+struct Doubt {
+    subject: Subject,
+    began: Instant,
+    step: Step,
+}
+
+enum Step {
+    /// Until this time, the holders of a shard that has arrived attach by themselves. If all do, that is it.
+    Settling(Instant),
+    Waiting(Instant),
+    /// With the time until which each caller that has yet to answer is waited for, and the ticks so far.
+    Announced(Round, BTreeMap<NodeId, Instant>, u32),
 }
 
 impl Newcomers {
-    pub(super) fn add(&mut self, cx: &mut Context, record: ShardRecord) {
-        self.all.retain(|it| it.route.is_none_or(|route| route.range != record.range));
-        let due = cx.after(cx.pressure.stretch(TIME_TO_NAME_HOLDERS, Duration::ZERO));
-        let newcomer = self.push(Some(record.into()), due);
-        // A dead owner has sent no attach on, and tells nobody where its actors have gone.
-        if record.source.is_none() {
-            newcomer.announce(cx);
-        }
+    pub(super) fn add(&mut self, cx: &Context, subject: Subject) {
+        let step = match &subject {
+            Subject::Shard(route) => {
+                self.doubts.retain(|it| it.route().is_none_or(|it| it.range != route.range));
+                Step::Settling(after_a_stretch(cx, TIME_TO_NAME_HOLDERS))
+            }
+            // A node isn't switched off until its clients have left it, seconds after their attaches.
+            Subject::Deaths(_) => Step::Waiting(cx.now.instant),
+            Subject::Actors(_) => Step::Waiting(cx.after(LONGEST_RESEND)),
+        };
+        self.doubts.push(Doubt { subject, began: cx.now.instant, step });
     }
 
-    pub(super) fn doubt_holders(&mut self, cx: &Context) {
-        if !self.all.iter().any(|it| it.route.is_none() && it.unanswered.is_none()) {
-            self.push(None, cx.now.instant);
+    /// Actors that come soon after each other share a doubt, so that there are few.
+    pub(super) fn add_actor(&mut self, cx: &Context, id: ActorId) {
+        let mut recent = self.doubts.iter_mut().rev();
+        match recent.find(|it| matches!(it.subject, Subject::Actors(_))) {
+            Some(Doubt { subject: Subject::Actors(ids), began, step })
+                if !cx.is_past(*began + TIME_TO_NAME_HOLDERS) =>
+            {
+                ids.insert(id);
+                *step = Step::Waiting(cx.after(LONGEST_RESEND));
+            }
+            _ => self.add(cx, Subject::Actors([id].into())),
         }
-    }
-
-    fn push(&mut self, route: Option<Route>, due: Instant) -> &mut Newcomer {
-        self.rounds += 1;
-        self.all.push(Newcomer { round: Round(self.rounds), route, due, unanswered: None });
-        self.all.last_mut().expect("it was just added")
     }
 
     pub(super) fn contains(&self, id: ActorId) -> bool {
-        self.all.iter().any(|it| it.range().contains(id))
+        self.doubts.iter().any(|it| match &it.subject {
+            Subject::Shard(route) => route.range.contains(id),
+            Subject::Deaths(_) => false,
+            Subject::Actors(ids) => ids.contains(&id),
+        })
     }
 
-    /// Takes a member's answer, or else its word that the answer is on its way.
+    /// The dead nodes that actors are yet to hear of.
+    pub(super) fn recently_dead(&self) -> impl Iterator<Item = NodeId> {
+        let deaths = self.doubts.iter().filter_map(|it| match &it.subject {
+            Subject::Deaths(nodes) => Some(nodes),
+            Subject::Shard(_) | Subject::Actors(_) => None,
+        });
+        deaths.flatten().copied()
+    }
+
+    pub(super) fn note_caller(&mut self, cx: &Context, node: NodeId) {
+        self.callers.insert(node, cx.after(TIME_FOR_LATE_MAIL));
+    }
+
+    /// Takes a caller's answer, or else its word that the answer is on its way.
     pub(super) fn take_answer(&mut self, cx: &Context, from: NodeId, round: Round, is_final: bool) {
-        let announced = self.all.iter_mut().filter(|it| it.round == round);
-        for (nodes, _) in announced.flat_map(|it| &mut it.unanswered) {
-            if is_final {
-                nodes.remove(&from);
-            } else {
-                nodes.entry(from).and_modify(|until| *until = cx.after(TIME_FOR_LATE_MAIL));
+        for doubt in &mut self.doubts {
+            match &mut doubt.step {
+                Step::Announced(its, nodes, _) if *its == round && is_final => {
+                    nodes.remove(&from);
+                }
+                Step::Announced(its, nodes, _) if *its == round => {
+                    nodes.entry(from).and_modify(|until| *until = cx.after(TIME_FOR_LATE_MAIL));
+                }
+                _ => {}
             }
         }
     }
 
-    /// Returns the ranges whose roll is to be called now. One that `may_lack_holders` is announced first.
+    /// Returns the doubts that have ended.
     pub(super) fn tick(
         &mut self,
         cx: &mut Context,
         may_lack_holders: impl Fn(Range) -> bool,
-    ) -> Vec<Range> {
-        for newcomer in &mut self.all {
-            let is_due = newcomer.unanswered.is_none() && cx.is_past(newcomer.due);
-            if is_due && may_lack_holders(newcomer.range()) {
-                newcomer.announce(cx);
-            } else {
-                newcomer.repeat_if_due(cx);
-            }
-        }
-        self.all.extract_if(.., |it| it.has_waited_enough(cx)).map(|it| it.range()).collect()
+    ) -> Vec<Subject> {
+        self.callers.retain(|node, until| !cx.is_past(*until) && !cx.view.is_dead(*node));
+        let has_ended = |doubt: &mut Doubt| {
+            doubt.advance(cx, (&self.callers, &mut self.rounds), &may_lack_holders)
+        };
+        self.doubts.extract_if(.., has_ended).map(|it| it.subject).collect()
     }
 }
 
-impl Newcomer {
-    fn range(&self) -> Range {
-        self.route.map_or(Range::ALL, |it| it.range)
-    }
-
-    fn announce(&mut self, cx: &mut Context) {
-        let others = cx.view.members().map(Member::id);
-        let others = others.filter(|node| *node != cx.me.id && !cx.view.is_dead(*node));
-        let until = cx.after(cx.pressure.stretch(LONGEST_RESEND, Duration::ZERO));
-        let until = until.max(self.due + LONGEST_RESEND);
-        self.unanswered = Some((others.map(|node| (node, until)).collect(), 0));
-        self.send(cx);
-    }
-
-    fn repeat_if_due(&mut self, cx: &mut Context) {
-        let Some((nodes, ticks)) = &mut self.unanswered else { return };
-        nodes.retain(|node, _| !cx.view.is_dead(*node));
-        *ticks += 1;
-        if resend::is_due(*ticks) {
-            self.send(cx);
+impl Doubt {
+    fn route(&self) -> Option<Route> {
+        match self.subject {
+            Subject::Shard(route) => Some(route),
+            Subject::Deaths(_) | Subject::Actors(_) => None,
         }
     }
 
-    fn send(&self, cx: &mut Context) {
-        for &node in self.unanswered.iter().flat_map(|(nodes, _)| nodes.keys()) {
-            cx.send(node, Traffic::Announcement(Announcement::Of(self.round, self.route)));
+    /// Returns whether it has ended.
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        (callers, rounds): (&BTreeMap<NodeId, Instant>, &mut u64),
+        may_lack_holders: impl Fn(Range) -> bool,
+    ) -> bool {
+        let route = self.route();
+        // One that is only behind with its mail gets as long as a session's holder does.
+        let latest = self.began + (LONGEST_RESEND * 2).max(cx.config.session_timeout / 2);
+        // Other nodes' views are seldom ahead of this one's, and without the route nobody attaches.
+        let is_unseen = |it: Route| {
+            cx.view.shard(it.range.first).is_none_or(|seen| seen.generation < it.generation)
+        };
+        let is_unseen = route.is_some_and(is_unseen);
+        match &mut self.step {
+            Step::Settling(until) if cx.is_past(*until) => {
+                if !route.is_some_and(|it| may_lack_holders(it.range)) {
+                    return true;
+                }
+                self.step = Step::Waiting(cx.now.instant);
+            }
+            Step::Waiting(until) if is_unseen && !cx.is_past(latest) => {
+                *until = cx.after(TIME_TO_NAME_HOLDERS).max(*until);
+            }
+            Step::Waiting(until) if cx.is_past(*until) => {
+                *rounds += 1;
+                let until = after_a_stretch(cx, LONGEST_RESEND);
+                let nodes = BTreeMap::from_iter(callers.keys().map(|node| (*node, until)));
+                announce(cx, Round(*rounds), route, &nodes);
+                self.step = Step::Announced(Round(*rounds), nodes, 0);
+                return callers.is_empty();
+            }
+            Step::Settling(_) | Step::Waiting(_) => {}
+            Step::Announced(round, nodes, ticks) => {
+                // A caller that falls silent must not keep the news of all others' absences back.
+                nodes.retain(|node, until| !cx.view.is_dead(*node) && !cx.is_past(*until));
+                *ticks += 1;
+                if resend::is_due(*ticks) {
+                    announce(cx, *round, route, nodes);
+                }
+                return nodes.is_empty() || cx.is_past(latest);
+            }
         }
+        false
     }
+}
 
-    /// A member that stays silent must not keep the news of all others' deaths back. To these actors its
-    /// clients have by then been silent too. One that is only behind with its mail gets as long as a
-    /// session's holder does.
-    fn has_waited_enough(&self, cx: &Context) -> bool {
-        let last = self.unanswered.iter().flat_map(|(nodes, _)| nodes.values()).max();
-        let longest = self.due + LONGEST_RESEND.max(cx.config.session_timeout / 2);
-        cx.is_past(last.map_or(self.due, |until| longest.min(*until)))
+fn after_a_stretch(cx: &Context, time: Duration) -> Instant {
+    cx.after(cx.pressure.stretch(time, Duration::ZERO))
+}
+
+fn announce(cx: &mut Context, round: Round, route: Option<Route>, to: &BTreeMap<NodeId, Instant>) {
+    for &node in to.keys() {
+        cx.send(node, Traffic::Announcement(Announcement::Of(round, route)));
     }
 }

@@ -149,7 +149,7 @@ impl Host {
         }
         cx.counters.rewinds += u64::from(report.was_rewound);
         if report.doubts_a_holder {
-            self.doubt_holders(cx);
+            self.newcomers.add_actor(cx, id);
         }
         cx.meter.mail += u64::from(report.turns);
         self.rates.charge(cx, &report);

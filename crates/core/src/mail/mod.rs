@@ -4,6 +4,7 @@ mod instigator;
 pub(crate) mod resend;
 mod stamp;
 pub(crate) mod standstills;
+pub(crate) mod waits;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;

@@ -1,8 +1,8 @@
 //! Applies the directory's changes to the view, and tells the parts that they concern.
 
-use super::Node;
+use super::{Node, Stop};
 use crate::api::directory::DirectoryEvent;
-use crate::cluster::view::{Changes, Member};
+use crate::cluster::view::Changes;
 use crate::context::Facts;
 use crate::driver::{Action, RestartReason};
 use crate::ids::NodeId;
@@ -61,20 +61,13 @@ impl Node {
         }
         changes.bans.iter().for_each(|subject| self.gateway.enforce_ban(cx, subject));
         if !changes.joined.is_empty() || !changes.died.is_empty() {
-            let members = cx.view.members().map(Member::id).collect();
-            self.host.change_setup(|setup| setup.members = members);
+            self.host.follow_members(cx, &changes.died);
         }
-        if !changes.died.is_empty() || cx.view.address_key() != key {
-            self.host.change_setup(|setup| {
-                setup.dead = cx.view.dead().clone();
-                setup.key = if cx.view.is_founded() { cx.view.address_key() } else { setup.key };
-            });
+        if cx.view.address_key() != key && cx.view.is_founded() {
+            self.host.change_setup(|setup| setup.key = cx.view.address_key());
         }
-        if !changes.died.is_empty() {
-            self.host.doubt_holders(cx);
-            if !self.stop.as_ref().is_some_and(super::Stop::is_general) {
-                self.recovery.review(cx, &self.liveness);
-            }
+        if !changes.died.is_empty() && !self.stop.as_ref().is_some_and(Stop::is_general) {
+            self.recovery.review(cx, &self.liveness);
         }
         self.quarantines.follow(cx, &mut self.host, &changes);
         changes.shards.into_iter().for_each(|shard| cx.routes.learn(shard.into()));

@@ -82,6 +82,17 @@ impl Node {
             Traffic::Announcement(Announcement::Heard(round)) => {
                 host.take_answer_to_announcement(cx, from, round, true)
             }
+            Traffic::Announcement(Announcement::Waiting(shards)) => {
+                for (actor, used) in shards {
+                    let Some(route) = cx.routes.get(actor) else { continue };
+                    if route.owner == cx.me.id {
+                        host.note_caller(cx, from);
+                    }
+                    if route.generation > used {
+                        cx.send(from, Traffic::Redirect(route, None));
+                    }
+                }
+            }
             Traffic::WhereIs(actor) => {
                 cx.routes
                     .get(actor)

@@ -30,7 +30,8 @@ impl World {
             let host = self.add_machine();
             self.start(host);
         }
-        Ok(())
+        // Clients' dials to the machines that are gone take a while to fail.
+        self.run_for(60 * SECOND)
     }
 }
 

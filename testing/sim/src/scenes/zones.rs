@@ -1,13 +1,15 @@
 //! Whole zones that die, stall or are cut off, and how soon a death is noticed.
 
-use decant_core::ids::NodeId;
+use std::collections::BTreeMap;
+
+use decant_core::ids::{NodeId, Range};
 
 use super::stage::{SAVED, Seat, tell_balanced, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::Deed;
-use crate::world::{Death, Host, World};
+use crate::world::{Death, Host, World, name};
 
 const MINUTE: Micros = 60 * SECOND;
 
@@ -75,6 +77,50 @@ fn a_zone_that_is_cut_off_and_keeps_the_directory_gives_up_no_node_of_the_others
     tell_balanced(three_zones, |world| lose_a_zone(world, 2 * SECOND, cut_from_other_zones));
 }
 
+/// The share of all actors that each running machine has.
+fn shares(world: &mut World) -> Result<BTreeMap<String, f64>, Violation> {
+    world.ask_for_statuses()?;
+    let records = world.directory.keys.iter().filter(|(key, _)| key.starts_with("shard/"));
+    let mut shares = BTreeMap::new();
+    for (_, value) in records {
+        let record: Shard = serde_json::from_str(value).expect("it is a shard's record");
+        let host = world.host_of(record.owner).map_or("nobody".into(), name);
+        *shares.entry(host).or_default() += record.range.share();
+    }
+    Ok(shares)
+}
+
+#[derive(serde::Deserialize)]
+struct Shard {
+    range: Range,
+    owner: NodeId,
+}
+
+#[test]
+fn the_shards_of_a_lost_zone_are_spread_over_all_other_nodes() {
+    tell_balanced(three_zones, |world| {
+        world.zone_of(0).into_iter().try_for_each(|host| world.stop(host, Death::Killed))?;
+        world.run_for(1400 * MILLISECOND)?;
+        let shares = shares(world)?;
+        let is_even = shares.len() == 10 && shares.values().all(|it| (0.06..0.14).contains(it));
+        ensure!(is_even, Progress, "the shares are {shares:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn after_a_restart_of_all_nodes_each_has_its_own_shards() {
+    tell_balanced(three_zones, |world| {
+        let before = shares(world)?;
+        (0..15).try_for_each(|host| world.stop(host, Death::Killed))?;
+        (0..15).for_each(|host| world.start(host));
+        world.run_for(1600 * MILLISECOND)?;
+        let after = shares(world)?;
+        ensure!(after == before, Progress, "{before:?} has become {after:?}");
+        Ok(())
+    });
+}
+
 /// A player at the first node, who has kept an actor on the second busy.
 fn busy_seat(world: &mut World) -> Result<Seat, Violation> {
     world.place(SAVED, 1)?;
@@ -115,7 +161,7 @@ fn a_node_that_refuses_only_one_peer_is_not_given_up() {
 /// A firewall makes a running node seem gone, so that it is declared dead long before its lease ends. The
 /// judge finds any turn that it starts once another node runs the actor.
 #[test]
-fn a_node_behind_a_firewall_runs_its_last_turn_before_its_heir_runs_the_first() {
+fn a_node_behind_a_firewall_runs_its_last_turn_before_the_new_owner_runs_the_first() {
     tell_with(
         |_| {},
         |world| {

@@ -26,10 +26,10 @@ pub(crate) const LEAST_SWEEPS_TO_EXPIRE: u32 = 8;
 pub(crate) const REWIND_NUMBERS: u64 = 1 << 32;
 /// A player answers for the letters, timers and effects that follow from its message, for this many steps.
 pub(crate) const INSTIGATED_STEPS: u8 = 8;
-/// An actor that has just arrived may know only a client's old node. The new one gets this long to
-/// attach, before the death of the old one counts as the client's absence.
+/// If all holders of a shard's sessions attach within this time of its arrival, nobody is waited for.
 pub(crate) const TIME_TO_NAME_HOLDERS: Duration = secs(1);
-/// A member that says that its answer to an announcement is in the mail is waited for this much longer. It is
+/// A member that says that its mail waits, or that its answer to an announcement is in the mail, is waited for
+/// this much longer. It is
 /// asked again within half of that.
 pub(crate) const TIME_FOR_LATE_MAIL: Duration = super::mail::LONGEST_RESEND.saturating_mul(2);
 /// While all asks of a node wait, a client that is this far behind the least rate in reading its answers is closed.

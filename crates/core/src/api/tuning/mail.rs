@@ -15,6 +15,10 @@ pub(crate) const MOST_TICKS_TO_RESEND: u32 = 40;
 pub(crate) const LONGEST_RESEND: Duration = TICK.saturating_mul(MOST_TICKS_TO_RESEND);
 /// How many of a node's senders may resend in a tick, on average.
 pub(crate) const RESENDS_PER_TICK: u32 = 16;
+/// A node whose mail has waited for this long says so, and again as often.
+pub(crate) const TICKS_BETWEEN_CALLS: u32 = 3;
+/// How many of the shards that it waits for it names to its watchers each time.
+pub(crate) const SHARDS_PER_CALL: usize = 256;
 /// Lookups only stand in for a view that is behind, so they may be slow but must be few.
 pub(crate) const LOOKUPS_PER_TICK: u32 = 4;
 /// Without the directory they are the only way to find an actor that has moved.

@@ -164,6 +164,7 @@ impl Proof {
             let newest = self.newest.map(|(node, number)| challenge_key(node, number));
             let object = self.last_objects.last().copied().map(ObjectId::key);
             let keys = [cx.store.last_write.clone(), newest, object];
+
             let keys = keys.into_iter().flatten().collect();
             cx.send(asker, Traffic::Proof(ProofMessage::LastWrites(number, keys)));
         }
@@ -172,6 +173,7 @@ impl Proof {
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.witness.forget_the_dead(cx);
         self.last_objects.retain(|it| !is_recovered(cx, it.writer));
+        self.newest.take_if(|(node, _)| is_recovered(cx, *node));
         match self.step {
             Step::Asking => self.ask(cx),
             Step::Decided(until) if cx.is_past(until) => {

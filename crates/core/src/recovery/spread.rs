@@ -1,0 +1,71 @@
+//! Spreads the work of recoveries: who coordinates each, and who gets its shards.
+//!
+//! When many nodes die together, their coordinators don't know of each other's choices, and would all pick the
+//! same few nodes. So each dead node then has targets of its own, who get its shards in large parts.
+//! Balancing evens the rest out later.
+
+use crate::api::config::Identity;
+use crate::api::operator::Standing;
+use crate::api::tuning::liveness::WATCHERS;
+use crate::cluster::view::{Member, View};
+use crate::ids::NodeId;
+
+/// The dead members, if they are too many to recover each as if it were the only one.
+pub(super) fn many_dead(view: &View) -> Option<Vec<NodeId>> {
+    let dead = view.members().filter(|it| it.standing == Standing::Dead).map(Member::id);
+    Some(Vec::from_iter(dead)).filter(|dead| dead.len() > WATCHERS)
+}
+
+/// The active node that has started under the name of `dead`.
+fn next_run<'a>(view: &'a View, dead: &Identity) -> Option<&'a Member> {
+    view.member(view.live_id(&dead.name)?).filter(|it| it.standing == Standing::Active)
+}
+
+/// The node that coordinates the recovery of `dead`: as a rule, the next on the ring. Each node pings those
+/// just before it, so it knows when one of them can't do it and must be passed over.
+///
+/// Many deaths leave long gaps in the ring. So then the dead node's next run does it, or else its watchers
+/// take turns.
+pub(super) fn coordinator(
+    view: &View,
+    dead: &Identity,
+    are_many_dead: bool,
+    is_passed_over: impl Fn(NodeId) -> bool,
+) -> Option<NodeId> {
+    let (after, turn) = match next_run(view, dead).filter(|_| are_many_dead) {
+        Some(run) if run.is_well() && !is_passed_over(run.id()) => return Some(run.id()),
+        Some(run) => (run.id(), 0),
+        None => (dead.id, if are_many_dead { dead.id.0 as usize % WATCHERS } else { 0 }),
+    };
+    let working = || view.ring_after(after).filter(|it| it.is_working());
+    let next = |able: fn(&Member) -> bool| {
+        let mut candidates = working().skip(turn).chain(working().take(turn));
+        candidates.find(|member| able(member) && !is_passed_over(member.id()))
+    };
+    next(|it| it.takes_actors() && it.is_well())
+        .or_else(|| next(Member::takes_actors))
+        .or_else(|| next(Member::is_working))
+        .map(Member::id)
+}
+
+/// The nodes that should get a dead node's shards.
+#[derive(Debug)]
+pub(super) struct Targets {
+    pub(super) nodes: Vec<NodeId>,
+    /// The share of all ids that each should get.
+    pub(super) part: f64,
+}
+
+impl Targets {
+    /// A node that has restarted takes its own shards back. Many others deal the active nodes out among them.
+    pub(super) fn of(view: &View, dead: &Identity) -> Option<Self> {
+        if let Some(run) = next_run(view, dead) {
+            return Some(Self { nodes: vec![run.id()], part: 1.0 });
+        }
+        let (all_dead, active) = (many_dead(view)?, Vec::from_iter(view.active().map(Member::id)));
+        let place = all_dead.binary_search(&dead.id).ok()?.checked_rem(active.len())?;
+        let nodes = Vec::from_iter(active.iter().copied().skip(place).step_by(all_dead.len()));
+        let part = 1.0 / (active.len() + all_dead.len()) as f64 / nodes.len() as f64;
+        Some(Self { nodes, part })
+    }
+}
