@@ -14,7 +14,7 @@
 mod verdict;
 mod witness;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use self::verdict::Verdict;
 use self::witness::Witness;
@@ -65,6 +65,8 @@ pub(crate) struct Proof {
     /// When the first began, and the last.
     since: Instant,
     began: Instant,
+    /// The nodes that were dead by then, so that their last challenges are older than this node's.
+    dead_before: BTreeSet<NodeId>,
     heard: BTreeMap<NodeId, Testimony>,
     receipts: BTreeMap<NodeId, RequestId>,
     /// For each witness that has named its last writes, the looks that haven't found theirs.
@@ -86,6 +88,7 @@ impl Proof {
             due: Instant::default(),
             since: Instant::NEVER,
             began: Instant::default(),
+            dead_before: BTreeSet::new(),
             heard: BTreeMap::new(),
             receipts: BTreeMap::new(),
             looks: BTreeMap::new(),
@@ -173,7 +176,7 @@ impl Proof {
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.witness.forget_the_dead(cx);
         self.last_objects.retain(|it| !is_recovered(cx, it.writer));
-        self.newest.take_if(|(node, _)| is_recovered(cx, *node));
+
         match self.step {
             Step::Asking => self.ask(cx),
             Step::Decided(until) if cx.is_past(until) => {
@@ -200,7 +203,7 @@ impl Proof {
             let unsure = |(node, it)| (node, Testimony { shares: None, ..it });
             self.heard.extend(proven.into_iter().map(unsure));
             (self.number, self.since) = (self.number + 1, self.since.min(cx.now.instant));
-            self.began = cx.now.instant;
+            (self.began, self.dead_before) = (cx.now.instant, cx.view.dead().clone());
             self.step = Step::Writing(put(cx, challenge_key(cx.me.id, self.number)));
         }
         if cx.store.has_replies() {
@@ -230,7 +233,7 @@ impl Proof {
             }
             Step::Listing(list) => {
                 let Some(listing) = cx.store.reply(list) else { return };
-                let keys = leftovers(cx, listing, self.number);
+                let keys = leftovers(cx, listing, self.number, &self.dead_before);
                 self.step = Step::Deleting(cx.request_for_proof(ObjectRequest::Delete { keys }));
             }
             Step::Deleting(delete) if cx.store.reply(delete).is_some() => self.step = Step::Resting,
@@ -280,13 +283,21 @@ fn is_recovered(cx: &Context, node: NodeId) -> bool {
     cx.view.is_dead(node) && cx.view.member(node).is_none()
 }
 
-/// What is left of this node's proofs but its `last` challenge, and of those of recovered nodes. A node that
+/// What is left of this node's proofs but its `last` challenge, and of those of recovered nodes that
+/// were `dead_before` it. A witness may name the challenge of one that died later as the newest. A node that
 /// the view doesn't know may be new, and in the middle of its proof.
-fn leftovers(cx: &Context, listing: Option<ObjectReply>, last: u32) -> Vec<String> {
+fn leftovers(
+    cx: &Context,
+    listing: Option<ObjectReply>,
+    last: u32,
+    dead_before: &BTreeSet<NodeId>,
+) -> Vec<String> {
     let Some(ObjectReply::Listed(objects)) = listing else { return Vec::new() };
     let asker = |key: &str| key.strip_prefix(PREFIX)?.split('-').next()?.parse().ok();
-    let is_over =
-        |key: &String| asker(key).is_some_and(|it| it == cx.me.id || is_recovered(cx, it));
+    let is_over = |key: &String| {
+        asker(key)
+            .is_some_and(|it| it == cx.me.id || (dead_before.contains(&it) && is_recovered(cx, it)))
+    };
     let kept = challenge_key(cx.me.id, last);
     objects.into_iter().map(|(key, _)| key).filter(|key| is_over(key) && *key != kept).collect()
 }
