@@ -38,13 +38,15 @@ pub(crate) use self::{
 use crate::{
     cluster::{Process, Usage},
     game::Key,
-    workload::{Pace, Population, Share},
+    workload::{Action, Event, Pace, Population, Share},
 };
 
 pub(crate) const GENERATOR_FLAG: &str = "--generator";
 
 /// What one generator sends and receives in a second with time to spare.
 const EVENTS_PER_GENERATOR: f64 = 12_000.0;
+/// How many handshakes one generator makes in about a second, when all its clients come back at once.
+const RETURNING_PER_GENERATOR: f64 = 2_500.0;
 
 /// For each retired actor, how many generators still have members in it, and who waits for that.
 type Vacancies = Mutex<HashMap<Key, (usize, oneshot::Sender<()>)>>;
@@ -182,6 +184,9 @@ pub(crate) fn generators_needed(population: &Population, share: Share) -> Result
     let cores = std::thread::available_parallelism()?.get();
     let for_traffic =
         (events.sum::<f64>() / share.of as f64 / EVENTS_PER_GENERATOR).ceil() as usize;
+    let is_storm = |it: &Event| matches!(it.action, Action::Drop { .. } | Action::RestartAll { .. });
+    let returning = if workload.events.iter().any(is_storm) { seats.len() / share.of } else { 0 };
+    let for_traffic = for_traffic.max((returning as f64 / RETURNING_PER_GENERATOR).ceil() as usize);
     // Clients that resume or hand over have several sockets for a moment.
     let files = getrlimit(Resource::RLIMIT_NOFILE)?.0.min(20_000) as usize * 3 / 4;
     // A machine that runs all clients is taken to run the nodes too.

@@ -151,6 +151,7 @@ pub struct Quiet {
 pub struct DirectoryReport {
     pub writes: u64,
     pub watch_events: Option<u64>,
+    pub relays_shunned: u64,
     pub read_p99_ms_quiet: f64,
     pub read_p99_ms_drain: f64,
     pub claims_in_doubt: u64,

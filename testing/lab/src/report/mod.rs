@@ -239,6 +239,7 @@ fn directory(outcome: &Outcome, quiet_until: Time) -> DirectoryReport {
     DirectoryReport {
         writes,
         watch_events: watch.watch_events,
+        relays_shunned: watch.counters.values().map(|counters| counters.relays_shunned).sum(),
         read_p99_ms_quiet: p99(&|read| timed.0 <= read.due && read.due + read.took < quiet_until),
         read_p99_ms_drain: p99(&is_in_drain),
         claims_in_doubt: watch.counters.values().map(|counters| counters.claims_in_doubt).sum(),

@@ -23,6 +23,8 @@ use crate::{
 /// How long a node that was started as the run ended may take to become a member.
 const TIME_TO_JOIN: Duration = Duration::from_secs(10);
 const READS_PER_SECOND: u32 = 200;
+/// The nodes of a larger cluster are asked at fewer readings.
+const STATUSES_PER_SECOND: usize = 250;
 /// A listing costs the store CPU that counts against the messages, so few readings make one.
 pub(crate) const LIST_OBJECTS_EVERY: usize = 20;
 
@@ -107,7 +109,10 @@ pub(super) fn look(
         let events = cluster.directory().watch_events();
         watch.lock().watch_events = events.into_iter().reduce(|a, b| Some(a? + b?)).flatten();
     }
-    ask_the_nodes(watch, cluster);
+    let every = cluster.plan().nodes.div_ceil(STATUSES_PER_SECOND);
+    if is_last || watch.lock().readings.len().is_multiple_of(every) {
+        ask_the_nodes(watch, cluster);
+    }
     let (doors, mut watch) = (cluster.doors(), watch.lock());
     if !doors.is_empty() && doors != watch.doors {
         watch.doors.clone_from(&doors);
