@@ -5,7 +5,7 @@
 //! followers. An update names the transactions that it covers, so a node sees any gap. A view is thus
 //! always a state that the directory really had, and a bad relay can only make it old.
 //!
-//! Every node still asks the directory how far it has come. One that stays behind that, or meets a gap,
+//! Each node hears from its neighbours how far the directory has come, and now and then asks it. One that stays behind that, or meets a gap,
 //! shuns its relay and takes another. If that fails too, it watches the directory itself for a while.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -177,7 +177,7 @@ impl Relays {
 
     /// Keeps the relay that it has for as long as that is a right one.
     fn review(&mut self, cx: &mut Context) {
-        let living = cx.view.living().count();
+        let living = cx.view.totals.living;
         let is_large = living > cx.config.tuning.directory.all_watch_up_to;
         let mut options = match is_large && self.shunned.len() < RELAYS_TRIED {
             true => possible_relays(cx),

@@ -113,7 +113,7 @@ pub enum DirectoryEvent {
     /// The next transactions, from the watch or from a relay.
     Changed(Update),
     /// The directory has applied this many transactions, which is more than were reported. A node that
-    /// doesn't watch is told so a few times a second.
+    /// doesn't watch is told so about once a second.
     Reached(u64),
     /// All that the directory had applied at the time of this request, and of earlier ones, has been reported.
     Refreshed(Refresh),

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use decant_wire::Address;
+use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 
 use super::door_record::DoorRecord;
@@ -61,6 +62,15 @@ pub(crate) struct Holding {
     pub(crate) share: f64,
 }
 
+/// What the member records say about all nodes, summed up.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Totals {
+    pub(crate) living: usize,
+    /// The sum of the living members' ids. They are random, so it tells two sets apart.
+    pub(crate) checksum: u64,
+    pub(crate) longest_session_timeout_ms: u64,
+}
+
 /// What an update changed.
 #[derive(Debug, Default)]
 pub(crate) struct Changes {
@@ -88,10 +98,14 @@ pub(crate) struct View {
     pub(crate) snapshots: u64,
     pub(crate) updates: u64,
     /// Every key but those of shards and doors, as it is stored.
-    values: BTreeMap<String, String>,
+    values: FxHashMap<String, String>,
+    standings: FxHashMap<NodeId, StandingRecord>,
     members: BTreeMap<NodeId, Member>,
+    pub(crate) totals: Totals,
+    /// For each node's name, the writers that have a replica there.
+    writers: FxHashMap<String, BTreeSet<NodeId>>,
     shards: BTreeMap<ActorId, ShardRecord>,
-    holdings: BTreeMap<NodeId, Holding>,
+    holdings: FxHashMap<NodeId, Holding>,
     doors: BTreeMap<DoorId, DoorRecord>,
     address_key: AddressKey,
     /// Every node that was ever seen dead. Messages from these nodes are ignored.
@@ -105,7 +119,8 @@ impl View {
         self.shards.clear();
         self.holdings.clear();
         self.doors.clear();
-        let old = std::mem::take(&mut self.values).into_keys().map(|key| (key, None));
+        let old = BTreeSet::from_iter(std::mem::take(&mut self.values).into_keys());
+        let old = old.into_iter().map(|key| (key, None));
         let new = snapshot.into_iter().map(|(key, value)| (key, Some(value)));
         Changes { is_snapshot: true, ..self.apply(old.chain(new)) }
     }
@@ -146,12 +161,41 @@ impl View {
         }
         changes.members = !touched.is_empty();
         touched.into_iter().for_each(|id| self.refresh_member(id, &mut changes));
+        if changes.members {
+            self.totals = self.sum_up_members();
+        }
         changes
     }
 
+    fn sum_up_members(&self) -> Totals {
+        let mut totals = Totals::default();
+        for member in self.members() {
+            let timeout_ms = member.identity().terms.session_timeout_ms;
+            totals.longest_session_timeout_ms = totals.longest_session_timeout_ms.max(timeout_ms);
+            if member.standing != Standing::Dead {
+                totals.living += 1;
+                totals.checksum = totals.checksum.wrapping_add(member.id().0);
+            }
+        }
+        totals
+    }
+
     fn refresh_member(&mut self, id: NodeId, changes: &mut Changes) {
-        let known = self.members.remove(&id).is_some();
+        let old = self.members.remove(&id);
+        let known = old.is_some();
         let record = self.value::<MemberRecord>(&records::member_key(id));
+        for name in old.iter().flat_map(|it| keepers(&it.record)) {
+            if self.writers.get_mut(name).is_some_and(|it| it.remove(&id) && it.is_empty()) {
+                self.writers.remove(name);
+            }
+        }
+        for name in record.iter().flat_map(keepers) {
+            self.writers.entry(name.into()).or_default().insert(id);
+        }
+        match self.value(&format!("{}{id}", records::STANDING)) {
+            Some(standing) => self.standings.insert(id, standing),
+            None => self.standings.remove(&id),
+        };
         let alive = record.as_ref().is_some_and(|it| self.live_id(&it.identity.name) == Some(id));
         if !alive && self.dead.insert(id) {
             changes.died.push(id);
@@ -225,7 +269,7 @@ impl View {
     }
 
     pub(crate) fn standing_record(&self, node: NodeId) -> Option<StandingRecord> {
-        self.value(&format!("{}{node}", records::STANDING))
+        self.standings.get(&node).copied()
     }
 
     /// What [`records::interrupted`] has for this source.
@@ -283,8 +327,8 @@ impl View {
     /// has restarted since.
     pub(crate) fn writers_kept_by(&self, name: &str) -> impl Iterator<Item = &Member> {
         let is_kept = move |it: &&SegmentRecord| it.replicas.iter().any(|it| it.name == name);
-        self.members()
-            .flat_map(move |it| it.record.segments.iter().filter(is_kept).map(move |_| it))
+        let writers = self.writers.get(name).into_iter().flatten().map(|it| &self.members[it]);
+        writers.flat_map(move |it| it.record.segments.iter().filter(is_kept).map(move |_| it))
     }
 
     /// A node's name, or its id if it is no longer listed.
@@ -325,6 +369,11 @@ impl View {
     pub(crate) fn quarantine(&self, actor: &Address) -> Option<Quarantine> {
         self.value(&format!("{QUARANTINE}{actor}"))
     }
+}
+
+/// The names of the nodes that keep a replica of this log.
+fn keepers(record: &MemberRecord) -> impl Iterator<Item = &str> {
+    record.segments.iter().flat_map(|segment| &segment.replicas).map(|it| it.name.as_str())
 }
 
 fn parse<T: DeserializeOwned>(value: Option<&str>) -> Option<T> {

@@ -96,7 +96,8 @@ impl Liveness {
             LivenessMessage::Ping(sent) => {
                 cx.note_ping(from);
                 let bulletin = Bulletin {
-                    living: checksum_of_the_living(cx),
+                    living: cx.view.totals.checksum,
+                    position: cx.view.position,
                     times: cx.clock.for_a_peer(),
                     last_object: cx.store.last_object.as_deref().and_then(ObjectId::of),
                     vitals: cx.meter.last,
@@ -108,7 +109,7 @@ impl Liveness {
             }
             LivenessMessage::Pong(sent, bulletin) => {
                 cx.clock.hear(from, bulletin.times, Instant(sent.0));
-                if bulletin.living != checksum_of_the_living(cx) {
+                if bulletin.living != cx.view.totals.checksum {
                     let living = LivenessMessage::Living(cx.view.living().collect());
                     cx.send(from, Traffic::Liveness(living));
                 }
@@ -371,11 +372,6 @@ impl Watch {
     fn stop(self, cx: &mut Context) {
         self.condemning.into_iter().for_each(|write| cx.writes.abandon(write));
     }
-}
-
-/// Ids are random, so their sum will do.
-fn checksum_of_the_living(cx: &Context) -> u64 {
-    cx.view.living().fold(0, |sum, node| sum.wrapping_add(node.0))
 }
 
 /// Whether the node has yet to open its first log, so that its links may not be up.

@@ -118,7 +118,7 @@ impl Chain {
             return;
         };
         let log_start = self.record.log_start.max(LogStart::checkpoint(log.checkpoint()));
-        let mut segments = vec![newest.clone()];
+        let mut segments = Vec::new();
         if old.is_empty() {
             let gap = (cx.config.tuning.log.trim_gap_per_node * cx.view.member_count() as u32)
                 .max(cx.config.garbage_interval / 2);
@@ -144,9 +144,10 @@ impl Chain {
             if backfill.advance(cx, self.urgency) != Ok(true) {
                 return;
             }
-            segments.insert(0, backfill.record.clone());
+            segments.push(backfill.record.clone());
             cx.counters.backfills += 1;
         }
+        segments.push(newest.clone());
         self.backfill = None;
         self.submit(cx, MemberRecord { log_start, segments, ..self.record.clone() }, Vec::new());
     }

@@ -46,9 +46,10 @@ impl Node {
         if changes.members {
             let Facts { drains, me, view, config, now, .. } = cx.facts_mut();
             drains.follow(me.id, view, config, now.instant);
-            let others = cx.view.ring_after(cx.me.id).filter(|it| !cx.view.is_dead(it.id()));
+            let is_listed = cx.view.member(cx.me.id).is_some() && !cx.view.is_dead(cx.me.id);
+            let others = cx.view.totals.living - usize::from(is_listed);
             // The first node to start again is alone, but can't commit until others have come.
-            let others = others.count().max(cx.config.replicas / 2);
+            let others = others.max(cx.config.replicas / 2);
             cx.clock.follow_members(others, &changes.died);
             self.relays.follow_members(&changes.died);
         }

@@ -149,6 +149,9 @@ impl Node {
                 if let LivenessMessage::Pong(_, bulletin) = &message {
                     self.proof.hear_of(bulletin.last_object, self.liveness.last_object(from));
                     self.replan |= self.chain.link_up(from);
+                    if bulletin.position.era == cx.view.position.era {
+                        self.relays.note_reached(cx, bulletin.position.count);
+                    }
                 }
                 self.liveness.handle(cx, from, message)
             }

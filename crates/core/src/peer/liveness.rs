@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::api::directory::Position;
 use crate::ids::{ConnectionId, NodeId, SessionId};
 use crate::load::Vitals;
 use crate::stored::ObjectId;
@@ -34,6 +35,8 @@ pub(crate) struct Bulletin {
     pub(crate) reaches_directory: bool,
     /// A checksum of the nodes that it takes for alive.
     pub(crate) living: u64,
+    /// How far its view of the directory has come. A node that stays behind that has a bad relay.
+    pub(crate) position: Position,
     /// Its machine's wall clock, and the cluster's time if it knows that.
     pub(crate) times: (WallTime, Option<WallTime>),
     /// What it has last stored. A copy of the store that lacks it is stale.

@@ -15,8 +15,9 @@ use crate::{
     store::{Head, LINEAGE_KEY, Store, Write, within},
 };
 
-/// With 1,000 nodes this is 2,500 small reads a second, which etcd serves in batches.
 const INTERVAL: Duration = Duration::from_millis(400);
+/// Most nodes of a large cluster don't watch. With 1,000 this is 830 small reads a second, which etcd serves in batches.
+const INTERVAL_WITHOUT_A_WATCH: Duration = Duration::from_millis(1200);
 const LEAST_INTERVAL: Duration = Duration::from_millis(20);
 const ALARM_INTERVAL: Duration = Duration::from_secs(2);
 const WRITE_DEADLINE: Duration = Duration::from_secs(1);
@@ -47,8 +48,10 @@ pub(super) async fn run<S: Store>(
             }
         }
         sleep(LEAST_INTERVAL).await;
+        let watches = shared.gathering.borrow().is_some();
+        let interval = if watches { INTERVAL } else { INTERVAL_WITHOUT_A_WATCH };
         tokio::select! {
-            () = sleep(INTERVAL - LEAST_INTERVAL) => {}
+            () = sleep(interval - LEAST_INTERVAL) => {}
             () = shared.probe_now.notified() => {}
         }
     }

@@ -184,7 +184,8 @@ pub(crate) fn generators_needed(population: &Population, share: Share) -> Result
     let cores = std::thread::available_parallelism()?.get();
     let for_traffic =
         (events.sum::<f64>() / share.of as f64 / EVENTS_PER_GENERATOR).ceil() as usize;
-    let is_storm = |it: &Event| matches!(it.action, Action::Drop { .. } | Action::RestartAll { .. });
+    let is_storm =
+        |it: &Event| matches!(it.action, Action::Drop { .. } | Action::RestartAll { .. });
     let returning = if workload.events.iter().any(is_storm) { seats.len() / share.of } else { 0 };
     let for_traffic = for_traffic.max((returning as f64 / RETURNING_PER_GENERATOR).ceil() as usize);
     // Clients that resume or hand over have several sockets for a moment.

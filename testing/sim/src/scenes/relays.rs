@@ -9,8 +9,10 @@ use crate::check::{Verdict, Violation, ensure};
 use crate::game::Deed;
 use crate::world::{Host, World};
 
-/// A probe, and the patience with two relays.
+/// A neighbour's pong, and the patience with two relays.
 const TIME_TO_GO_ELSEWHERE: Micros = 1200 * MILLISECOND;
+/// The same if no neighbour knows better, so that it takes a probe of the directory.
+const TIME_TO_GO_ELSEWHERE_ALONE: Micros = 2 * SECOND;
 
 /// Two roots, four relays below them, and three nodes below those.
 fn tree(plan: &mut Plan) {
@@ -52,7 +54,7 @@ fn nodes_watch_for_themselves_while_every_root_is_stalled_and_no_longer() {
         let roots = world.come_to_rest()?;
         let until = world.now() + 5 * SECOND;
         roots.iter().for_each(|root| world.machines[*root].watch_lags_until = until);
-        world.expect_news_within(TIME_TO_GO_ELSEWHERE, &roots)?;
+        world.expect_news_within(TIME_TO_GO_ELSEWHERE_ALONE, &roots)?;
         ensure!(world.watchers().len() > 2, Progress, "the news came from nowhere");
         let later = world.come_to_rest()?;
         ensure!(later == roots, Progress, "{later:?} still watch");
@@ -75,13 +77,17 @@ fn a_root_that_is_cut_off_from_the_directory_for_good_delays_its_followers_once(
 
 #[test]
 fn a_node_that_hears_no_relay_watches_for_itself() {
-    tell_with(tree, |world| {
+    let patient = |plan: &mut Plan| {
+        tree(plan);
+        plan.config.failure_timeout *= 2;
+    };
+    tell_with(patient, |world| {
         let roots = world.come_to_rest()?;
         let leaf = *world.ring_after(roots[0]).last().expect("there are others");
         for other in world.ring_after(leaf) {
-            world.delay_packets(other, leaf, TIME_TO_GO_ELSEWHERE);
+            world.delay_packets(other, leaf, TIME_TO_GO_ELSEWHERE_ALONE);
         }
-        world.expect_news_within(TIME_TO_GO_ELSEWHERE, &[])?;
+        world.expect_news_within(TIME_TO_GO_ELSEWHERE_ALONE, &[])?;
         ensure!(world.watches(leaf), Progress, "the news came from nowhere");
         Ok(())
     });

@@ -11,7 +11,7 @@ use crate::agenda::{MILLISECOND, Micros};
 use crate::check::{Verdict, ensure};
 
 /// How often a node without a watch learns how far the directory has come.
-const PROBE_INTERVAL: Micros = 400 * MILLISECOND;
+const PROBE_INTERVAL: Micros = 1200 * MILLISECOND;
 
 /// One process's watch.
 #[derive(Default)]
