@@ -2,6 +2,7 @@ using System;
 using System.Collections.Generic;
 using System.Linq;
 using Decant.Protocol;
+using System.Text.RegularExpressions;
 using Decant.Wire;
 
 namespace Decant
@@ -33,6 +34,7 @@ namespace Decant
         readonly Queue<int> costs = new Queue<int>();
         long held, ack, lastTell;
         bool isJoined;
+        string nextTrace;
         /// <summary>Whether a call has said that the channel ended too early.</summary>
         bool toldOfLoss;
         /// <summary>Why it takes no more messages, though it hasn't ended yet.</summary>
@@ -112,6 +114,18 @@ namespace Decant
         /// <summary>The same, with {} as the body.</summary>
         public Pending<T> Ask<T>(string name) => Ask<T>(name, NoFields);
 
+        /// <summary>Puts the channel's next message into this trace, and returns the channel.</summary>
+        /// <param name="traceparent">The value of a W3C traceparent header, such as <c>Activity.Current.Id</c>.</param>
+        /// <exception cref="ArgumentException">It is no traceparent. A door would end the connection for that.</exception>
+        public Channel TraceNext(string traceparent)
+        {
+            driver.CheckThread();
+            if (!Regex.IsMatch(traceparent, @"^00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}\z"))
+                throw new ArgumentException("a traceparent is 00-TRACE-SPAN-FLAGS, with 32, 16 and 2 digits of lower-case hex");
+            nextTrace = traceparent;
+            return this;
+        }
+
         /// <summary>Waits until the turns of all messages sent so far are committed, and their failures heard.</summary>
         public Pending Flush()
         {
@@ -166,6 +180,8 @@ namespace Decant
         long Send(ClientFrame.Message message, string name, object body)
         {
             driver.CheckThread();
+            message.Traceparent = nextTrace;
+            nextTrace = null;
             if (Ended != null) throw Ended;
             if (held >= MostHeld)
                 throw new DecantException(Scope.Message, Code.TooLarge, "too much is unacknowledged; heed IsBacklogged");

@@ -12,6 +12,7 @@ namespace Decant.Tests
         static readonly byte[] Push = { 0x86, 1, 1, 0, 1, 0x6d, 1, 0 }, Answer = { 0x84, 1, 1, 1, 1, 1, 0 };
 
         readonly Queue<byte[]> messages = new Queue<byte[]>();
+        readonly List<byte> sent = new List<byte>();
         readonly Client client;
         readonly Channel room, hall;
 
@@ -25,7 +26,7 @@ namespace Decant.Tests
 
         public bool HasOpened => true;
         public string Problem => null;
-        public void Send(byte[] message) { }
+        public void Send(byte[] message) => sent.AddRange(message);
         public byte[] Receive() => messages.Count > 0 ? messages.Dequeue() : null;
         public void Dispose() { }
 
@@ -39,6 +40,18 @@ namespace Decant.Tests
         {
             var error = Check.Throws<DecantException>(() => channel.Tell("m"));
             return $"{error.Scope} {error.Code}";
+        }
+
+        public static void ATraceparentGoesJustBeforeItsMessageAndABadOneIsRefused()
+        {
+            const string traceparent = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
+            var door = new PlayedDoor();
+            door.sent.Clear();
+            Check.Throws<ArgumentException>(() => door.room.TraceNext(traceparent + "\n"));
+            door.room.TraceNext(traceparent).Tell("m", 1);
+            door.room.Tell("m", 2);
+            var trace = "20 01 37" + BitConverter.ToString(System.Text.Encoding.ASCII.GetBytes(traceparent)).Replace("-", "");
+            Check.Same(door.sent.ToArray(), Cases.FromHex(trace + "04 01 01 00 01 6d 01 01 04 01 02 00 01 6d 01 02"));
         }
 
         public static void ASendJustBeforeTheGameHearsOfACloseGetsTheReasonOfThat()

@@ -37,16 +37,21 @@ export interface Listeners<P extends Protocol> {
   onRewound?(ran: number): void;
 }
 
+export interface SendOptions {
+  /** Puts the message into this trace. It is the value of a W3C `traceparent` header. */
+  traceparent?: string;
+}
+
 /** A channel to one actor. */
 export interface Actor<P extends Protocol = Protocol> {
   /** Sends a message that needs no answer, and returns its number. Throws if it can't be sent. */
-  tell<N extends Name<P>>(name: N, body: Body<P, N>): number;
+  tell<N extends Name<P>>(name: N, body: Body<P, N>, options?: SendOptions): number;
   /**
    * Sends a message and waits for its answer, however long a move or a recovery takes. An answer of
    * Rust's `Err` rejects, with an `AnswerError`. If a real-time actor answers and is then rewound,
    * the ask runs again, and its second answer is dropped.
    */
-  ask<N extends Name<P>>(name: N, body: Body<P, N>): Promise<Answer<P, N>>;
+  ask<N extends Name<P>>(name: N, body: Body<P, N>, options?: SendOptions): Promise<Answer<P, N>>;
   /** Waits while 1 MiB or 1,024 messages are unacknowledged. A fast sender awaits it before each. */
   ready(): Promise<void>;
   /** Waits until the turns of all messages sent so far are committed, and their failures heard. */
@@ -63,6 +68,9 @@ const ROOM = 1 << 20;
 const MOST_HELD = 64 * ROOM;
 /** The least room that a message takes, which bounds their number. */
 const LEAST_COST = 1 << 10;
+
+/** A door ends a connection that sends any other. */
+const TRACEPARENT = /^00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}$/;
 
 interface Waiter<T> {
   resolve(value: T): void;
@@ -96,13 +104,13 @@ export class Channel<P extends Protocol> implements Actor<P> {
     this.closed = new Promise((resolve) => (this.#resolveClosed = resolve));
   }
 
-  tell<N extends Name<P>>(name: N, body: Body<P, N>): number {
-    return (this.#lastTell = this.#send("tell", name, body));
+  tell<N extends Name<P>>(name: N, body: Body<P, N>, options?: SendOptions): number {
+    return (this.#lastTell = this.#send("tell", name, body, options));
   }
 
-  ask<N extends Name<P>>(name: N, body: Body<P, N>): Promise<Answer<P, N>> {
+  ask<N extends Name<P>>(name: N, body: Body<P, N>, options?: SendOptions): Promise<Answer<P, N>> {
     return new Promise((resolve, reject) => {
-      this.#asks.set(this.#send("ask", name, body), { resolve, reject });
+      this.#asks.set(this.#send("ask", name, body, options), { resolve, reject });
     });
   }
 
@@ -163,11 +171,19 @@ export class Channel<P extends Protocol> implements Actor<P> {
     this.#resolveClosed(error);
   }
 
-  #send(type: "tell" | "ask", name: string, value: unknown): number {
+  #send(type: "tell" | "ask", name: string, value: unknown, options?: SendOptions): number {
+    const trace = options?.traceparent;
+    if (trace !== undefined && !TRACEPARENT.test(trace)) {
+      throw new TypeError(
+        "a traceparent is 00-TRACE-SPAN-FLAGS, with 32, 16 and 2 digits of lower-case hex",
+      );
+    }
     if (this.#error) throw this.#error;
     if (this.#held >= MOST_HELD) throw tooLarge("too much is unacknowledged; await ready() first");
     const body = encodeBody(value);
-    const seq = this.driver.drive((session) => session.send(this.channel, type, { name, body }));
+    const seq = this.driver.drive((session) =>
+      session.send(this.channel, type, { name, body }, trace),
+    );
     if (seq === "too_large") throw tooLarge(`a message may have ${MAX_SEND_BYTES} bytes`);
     if (seq === "closed") throw (this.#closing ??= this.driver.comingEndOf(this.channel) ?? left());
     const cost = Math.max(body.length, LEAST_COST);

@@ -44,6 +44,8 @@ function fieldsOf(frame: ClientFrame): Field[] {
       return [0x06, frame.channel, frame.received];
     case "leave":
       return [0x07, frame.channel];
+    case "trace":
+      return [0x20, frame.channel, frame.parent];
     case "ping":
       return [0x08];
     case "renew":

@@ -66,6 +66,7 @@ export type ClientFrame =
   | { type: "want"; channel: number; upto: number; bytes: number }
   | { type: "piece"; last: boolean; bytes: Uint8Array }
   | { type: "queued"; channel: number; upto: number }
+  | { type: "trace"; channel: number; parent: string }
   | { type: "ping" }
   | { type: "probe"; node: string }
   | { type: "renew"; token: string };

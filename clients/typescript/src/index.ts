@@ -1,4 +1,4 @@
-export type { Actor, Listeners, Protocol, Push } from "./actor.js";
+export type { Actor, Listeners, Protocol, Push, SendOptions } from "./actor.js";
 export { Some } from "./body.js";
 export { Client, type Config, type Status } from "./client.js";
 export type { Socket } from "./driver.js";

@@ -62,6 +62,20 @@ test("an answer reaches its caller before the pushes and the rewinds that follow
   assert.deepEqual(heard, [1, 2, 3, 4, "rewound"]);
 });
 
+test("a traceparent goes just before its message, and a bad one sends nothing", async () => {
+  using door = await start({});
+  const traceparent = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
+  await nextTask();
+  door.sent.length = 0;
+  assert.throws(() => door.room.tell("m", 1, { traceparent: traceparent + "0" }), TypeError);
+  door.room.tell("m", 1);
+  door.room.tell("m", 2, { traceparent });
+  await nextTask();
+  const tell = (seq: number) => [0x04, 1, seq, 0, 1, 0x6d, 1, seq];
+  const trace = [0x20, 1, ...sized(Buffer.from(traceparent))];
+  assert.deepEqual([...Buffer.concat(door.sent)], [...tell(1), ...trace, ...tell(2)]);
+});
+
 test("a map may have any key", async () => {
   const heard: unknown[] = [];
   using door = await start({ onPush: ({ body }) => heard.push(body) });

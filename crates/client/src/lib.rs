@@ -37,4 +37,4 @@ pub use decant_data;
 pub use decant_data::{Data, Opaque};
 /// Makes a struct or an enum [`Data`], as a message and its reply must be. See `decant::data`.
 pub use decant_data_macros::client_data as data;
-pub use decant_wire::{Address, Code, Failure, message, typed::Message};
+pub use decant_wire::{Address, Code, Failure, TraceContext, message, typed::Message};

@@ -153,6 +153,12 @@ namespace Decant.Protocol
                 leaving = Leaving.Sent;
                 return new ClientFrame.Leave { Channel = Channel };
             }
+            if (message.Traceparent != null)
+            {
+                var trace = new ClientFrame.Trace { Channel = Channel, Parent = message.Traceparent };
+                message.Traceparent = null;
+                return trace;
+            }
             sent.Enqueue(room);
             InWindow += room;
             message.Received = Report();

@@ -50,6 +50,8 @@ namespace Decant.Wire
             public long Channel, Seq, Received;
             public string Name;
             public Body Body;
+            /// <summary>Its traceparent, until that has been named to a door.</summary>
+            internal string Traceparent;
 
             public int Bytes => Encoding.UTF8.GetByteCount(Name) + Body.Bytes.Length;
 
@@ -104,6 +106,14 @@ namespace Decant.Wire
             public long Channel, Upto;
 
             public override void WriteTo(FrameWriter output) => output.Byte(0x10).Number(Channel).Number(Upto);
+        }
+
+        public sealed class Trace : ClientFrame
+        {
+            public long Channel;
+            public string Parent;
+
+            public override void WriteTo(FrameWriter output) => output.Byte(0x20).Number(Channel).Text(Parent);
         }
 
         public sealed class Ping : ClientFrame

@@ -111,13 +111,18 @@ export class Session {
   }
 
   /** Queues a message and returns its number, unless it is too large or its channel is closed. */
-  send(channel: number, type: "tell" | "ask", message: Message): number | "too_large" | "closed" {
+  send(
+    channel: number,
+    type: "tell" | "ask",
+    message: Message,
+    trace?: string,
+  ): number | "too_large" | "closed" {
     const { name, body } = message;
     const bytes = byteLength(name) + body.length;
     if (bytes > MAX_SEND_BYTES) return "too_large";
     const state = this.#channels.get(channel);
     if (!state || this.#failed) return "closed";
-    const outgoing = { type, name, body, cost: MESSAGE_COST + bytes, room: 0 };
+    const outgoing = { type, name, body, cost: MESSAGE_COST + bytes, room: 0, trace };
     return this.#channels.update(state, () => state.push(outgoing)) ?? "closed";
   }
 

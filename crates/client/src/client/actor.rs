@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use decant_wire::{Address, Channel, typed, typed::Message};
+use decant_wire::{Address, Channel, TraceContext, typed, typed::Message};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 
 use super::{
@@ -25,7 +25,7 @@ const LEAST_COST: usize = 1 << 10;
 
 /// A channel to one actor. Clones share it, and dropping the last one leaves it.
 #[derive(Clone)]
-pub struct Actor(Arc<Handle>);
+pub struct Actor(Arc<Handle>, Option<TraceContext>);
 
 struct Handle {
     client: Client,
@@ -52,9 +52,15 @@ impl Actor {
         let channel = client.driver().join(actor, subscribe, waiters)?;
         let room = Arc::new(Semaphore::new(CHANNEL_ROOM));
         let unread = unread.into();
-        let actor = Self(Arc::new(Handle { client, channel, room, progress, unread }));
+        let actor = Self(Arc::new(Handle { client, channel, room, progress, unread }), None);
         actor.wait_until(|progress| progress.joined).await?;
         Ok(actor)
+    }
+
+    /// A clone whose messages belong to this trace, as in `room.traced(header.parse()?).ask(&Buy)`.
+    #[must_use]
+    pub fn traced(&self, parent: TraceContext) -> Self {
+        Self(self.0.clone(), Some(parent))
     }
 
     /// Sends a message that needs no answer, and returns its number.
@@ -163,6 +169,7 @@ impl Actor {
         let sent = client.driver().drive(|state| {
             let waiters = state.waiters.get_mut(channel).ok_or(SendError::Closed)?;
             let seq = state.session.send(*channel, message, !matches!(outcome, Outcome::None))?;
+            self.1.into_iter().for_each(|parent| state.session.trace_last(*channel, parent));
             waiters.sent(seq, room, outcome);
             Ok(seq)
         });

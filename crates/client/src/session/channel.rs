@@ -5,7 +5,7 @@ use std::{
     time::Instant,
 };
 
-use decant_wire::{Address, Binding, Channel, ClientFrame, Delivery, Message};
+use decant_wire::{Address, Binding, Channel, ClientFrame, Delivery, Message, TraceContext};
 
 /// Deliveries are acknowledged at once after this many, or this many bytes. That keeps a channel
 /// far within its window.
@@ -15,6 +15,8 @@ const ACK_BYTES: usize = 8 << 10;
 struct Unacknowledged {
     message: Message,
     ask: bool,
+    /// Its trace, until that has been named to a door.
+    trace: Option<Box<TraceContext>>,
     /// Whether it takes room in the present connection's window. One that went on credit doesn't.
     is_in_window: bool,
 }
@@ -190,11 +192,20 @@ impl ChannelState {
         if self.leave != Leave::No {
             return None;
         }
-        self.unacknowledged.push_back(Unacknowledged { message, ask, is_in_window: false });
+        self.unacknowledged.push_back(Unacknowledged {
+            message,
+            ask,
+            trace: None,
+            is_in_window: false,
+        });
         if ask {
             self.unanswered.insert(self.last_seq());
         }
         Some(self.last_seq())
+    }
+
+    pub(super) fn trace_last(&mut self, parent: TraceContext) {
+        self.unacknowledged.back_mut().into_iter().for_each(|it| it.trace = Some(parent.into()));
     }
 
     pub(super) fn leave(&mut self) {
@@ -231,6 +242,9 @@ impl ChannelState {
             self.leave = Leave::Sent;
             return ClientFrame::Leave { channel };
         };
+        if let Some(parent) = next.trace.take() {
+            return ClientFrame::Trace { channel, parent: *parent };
+        }
         next.is_in_window = room > 0;
         let (message, ask) = (next.message.clone(), next.ask);
         self.outflow.sent += 1;

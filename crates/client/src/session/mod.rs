@@ -146,6 +146,11 @@ impl Session {
         seq.flatten().filter(|_| !self.failed).ok_or(SendError::Closed)
     }
 
+    /// Puts the message that was just [sent](Self::send) on this channel into a trace.
+    pub fn trace_last(&mut self, channel: Channel, parent: decant_wire::TraceContext) {
+        self.channels.update(channel, |state| state.trace_last(parent));
+    }
+
     /// Closes a channel once all that was sent on it has run. [`Event::Closed`] confirms it.
     pub fn leave(&mut self, channel: Channel) {
         self.channels.update(channel, ChannelState::leave);

@@ -10,6 +10,7 @@ use decant_admin::HandlerName;
 use decant_core::api::game::HOOKS;
 use decant_core::api::work::{LOAD, SAVE};
 use decant_schema::{Part, Schema};
+use decant_wire::Address;
 use rustc_hash::FxHashMap;
 
 use crate::tuning::observing::WARNING_GAP;
@@ -17,8 +18,11 @@ use crate::tuning::observing::WARNING_GAP;
 /// Stands for every kind, message and effect that this build lacks.
 const UNKNOWN: &str = "(unknown)";
 
+/// Stands for all of Decant's own kinds, and their messages.
+const OWN: &str = "(decant)";
+
 pub(super) struct Handlers {
-    /// The first is that of unknown kinds.
+    /// The first is that of unknown kinds, and the second that of Decant's own.
     all: Vec<Handler>,
     by_kind: FxHashMap<&'static str, FxHashMap<&'static str, usize>>,
     effects: FxHashMap<&'static str, Throttle>,
@@ -40,6 +44,7 @@ impl Handlers {
         let effects = FxHashMap::from_iter([(UNKNOWN, Throttle::default())]);
         let mut handlers = Self { all: Vec::new(), by_kind: FxHashMap::default(), effects };
         handlers.add((UNKNOWN, UNKNOWN));
+        handlers.add((OWN, OWN));
         let leak = |name: &String| &*name.clone().leak();
         for (part, _) in schema.parts() {
             match part {
@@ -74,7 +79,8 @@ impl Handlers {
     /// Its place in [`all`](Self::all).
     pub(super) fn index_of(&self, kind: &str, message: &str) -> usize {
         let names = self.by_kind.get(kind);
-        names.and_then(|it| it.get(message).or_else(|| it.get(UNKNOWN))).copied().unwrap_or(0)
+        let found = names.and_then(|it| it.get(message).or_else(|| it.get(UNKNOWN)));
+        found.copied().unwrap_or_else(|| usize::from(kind.starts_with(Address::RESERVED)))
     }
 
     pub(super) fn effect(&self, name: &str) -> (&'static str, &Throttle) {

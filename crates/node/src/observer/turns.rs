@@ -210,3 +210,69 @@ fn sender_of(call: Call) -> String {
         _ => "an operator".into(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use decant_core::{api::work::Caller, ids::Generation};
+    use decant_schema::{Part, Schema, Shape};
+    use decant_wire::Message;
+
+    use super::*;
+    use crate::config::Config;
+
+    const CONFIG: &str = "name = 'n1'\ndata_dir = 'n1'\ncredentials.dir = '.'\n\
+        peers.listen = '127.0.0.1:1'\nclients.listen = '127.0.0.1:2'\n\
+        admin.listen = '127.0.0.1:3'\ndirectory.embedded = '127.0.0.1:4'\n";
+
+    #[test]
+    fn a_bad_table_of_traces_is_named() {
+        for (table, key) in [
+            ("collector = 'localhost:4318'", "traces.collector: give the URL"),
+            ("sample = 0.5", "traces.collector: this key is required"),
+            ("collector = 'http://localhost:4318'\nsample = 5", "traces.sample: use a number"),
+            ("collector = 'http://localhost:4318'\nsample = nan", "traces.sample: use a number"),
+        ] {
+            let why = Config::parse(&format!("{CONFIG}[traces]\n{table}"), Path::new(""));
+            assert!(why.as_ref().is_err_and(|why| why.to_string().contains(key)), "{why:?}");
+        }
+    }
+
+    #[test]
+    #[ignore = "it only prints times"]
+    fn what_a_turn_and_its_save_cost_to_observe() {
+        let config = Config::parse(CONFIG, Path::new("")).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        for handlers in [1, 1000] {
+            let (mut schema, kind) = (Schema::default(), "room".to_owned());
+            let names = Vec::from_iter((0..handlers).map(|it| format!("message-{it}")));
+            let parts =
+                names.iter().map(|it| Part::Message { kind: kind.clone(), name: it.clone() });
+            let parts = parts.chain([Part::State { kind: kind.clone(), version: 1 }]);
+            parts.for_each(|part| schema.insert(part, Shape::of::<u8>()));
+            let observer =
+                Observer::new(&config, (&schema, 1), &Default::default(), runtime.handle());
+            let (clock, actor) = (Clock::new(), &"room/7".parse().unwrap());
+            let mut observer = TurnObserver::new(&observer.unwrap(), clock);
+            let messages = names.into_iter().map(|name| Message { name, body: Default::default() });
+            let messages = Vec::from_iter(messages);
+            let mut batches = [(); 1001].map(|()| {
+                let (began, now) = (Instant::now(), clock.read().instant);
+                for message in messages.iter().cycle().take(1000) {
+                    let call = Call::Message { from: Sender::Actor(actor), message, ask: false };
+                    let (generation, waited) = (Generation(1), Some((Duration::ZERO, now)));
+                    let caller = Caller::Other;
+                    let turn = TurnStart { actor, generation, call, caller, waited, trace: None };
+                    observer.begin(&turn);
+                    observer.end(&turn, Ok(100));
+                    observer.enter(actor, SAVE);
+                    observer.leave(now);
+                }
+                began.elapsed() / 1000
+            });
+            batches.sort();
+            println!("{handlers} handlers: {:?} a turn in the median batch", batches[500]);
+        }
+    }
+}

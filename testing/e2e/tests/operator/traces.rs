@@ -20,7 +20,7 @@ use decant_wire::{ClientFrame, TraceContext};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::command::has;
+use crate::command::{Exits, has};
 use crate::turns::{metrics, plan, sum};
 
 /// `scripts/install-tools test` builds it from `testing/collector`.
@@ -174,6 +174,31 @@ fn a_clients_trace_goes_through_a_letter_and_an_effect_also_after_a_drain_and_a_
     let counts = collector.spans()?.into_iter().filter(|it| it["name"] == "booth count");
     assert_eq!(Vec::from_iter(counts.map(|it| it["traceId"].clone())), [format!("{:032x}", 10)]);
     Ok(())
+}
+
+#[test]
+fn a_library_and_a_call_by_http_pass_their_contexts_on() -> Result<()> {
+    let collector = Collector::start()?;
+    let stage = Stage::start(collector.plan(0.0))?;
+    let parent =
+        |id: u128| TraceContext { trace: id.to_be_bytes(), span: [7; 8], is_sampled: true };
+    let client = stage.connect("ann", false)?;
+    stage.tasks().block_on(async {
+        let shop = client.join("booth/shop".parse()?).await?;
+        anyhow::Ok(shop.traced(parent(1)).ask(&order()).await?)
+    })?;
+
+    let (body, token) = (r#"{"from": "depot", "text": "tea"}"#, stage.token("shop", &["*"], true));
+    let url = stage.client_url("n1").replace("wss://", "https://");
+    let mut curl = tethered("curl");
+    curl.args(["--silent", "--show-error", "--fail-with-body", "--noproxy", "*", "--json", body]);
+    curl.arg("--cacert").arg(stage.credentials_dir().join("ca.pem"));
+    curl.args(["--oauth2-bearer", &token, "--header", &format!("traceparent: {}", parent(2))]);
+    curl.args(["--header", "Idempotency-Key: 1", &format!("{url}v1/call/booth/shop/order")]);
+    curl.stdout(Stdio::piped()).exits_with(0)?;
+
+    collector.chain(|it| it["traceId"] == format!("{:032x}", 1), &ORDER)?;
+    collector.chain(|it| it["traceId"] == format!("{:032x}", 2), &ORDER).map(drop)
 }
 
 #[test]
