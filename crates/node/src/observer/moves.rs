@@ -48,7 +48,7 @@ impl MoveSpans {
         }
         self.open.entry((id, side)).and_modify(|(_, span)| span.add_event(step));
         let has_failed = matches!(step, "aborted" | "renouncing");
-        if (has_failed || matches!(step, "handed" | "recovered" | "declined" | "opened"))
+        if (has_failed || matches!(step, "handed" | "ended" | "declined" | "opened"))
             && let Some((began, span)) = self.open.remove(&(id, side))
         {
             tracer.close(span.failed_if(has_failed.then(|| step.into())), began.elapsed());

@@ -160,7 +160,7 @@ fn a_clients_trace_goes_through_a_letter_and_an_effect_also_after_a_drain_and_a_
     trace_an_order(&stage, &collector, 1)?;
 
     stage.crash_owner(&depot)?;
-    collector.chain(|it| has_event(it, "recovered"), &["move", "arrive"])?;
+    collector.chain(|it| has_event(it, "ended"), &["move", "arrive"])?;
     stage.wait_settled()?;
     trace_an_order(&stage, &collector, 2)?;
 
