@@ -50,6 +50,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 
 **Around it**
 
+- [Seeing inside a game](seeing-inside.md): counting turns without a lock, following an actor through moves, and traces that are never stored.
 - [Layers](layers.md): how core's modules came to have no cycle, and what the context still holds.
 - [The store](store.md): what a sync costs, and how the disk is laid out. *Partly superseded.*
 - [The object store](objects.md): one try for each request, and a marker that tells a missing object from a missing store. *Partly superseded.*

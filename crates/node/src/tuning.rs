@@ -409,7 +409,7 @@ pub(crate) mod observing {
     /// The most spans in one request. Encoding them holds up the services' thread for under a millisecond.
     pub(crate) const BATCH_SPANS: usize = 1024;
     /// The pause after a request that wasn't full.
-    pub(crate) const BATCH_GAP: Duration = ms(200);
+    pub(crate) const BATCH_GAP: Duration = ms(100);
     /// How long the collector may take over a request.
     pub(crate) const POST_TIME: Duration = secs(5);
     /// How long a node that ends waits for its last spans to be taken.

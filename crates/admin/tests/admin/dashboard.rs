@@ -207,3 +207,28 @@ async fn an_operator_looks_at_an_actor_of_another_node() {
     page.photograph("dashboard-actor", "light").await;
     page.close().await;
 }
+
+#[tokio::test(flavor = "current_thread")]
+#[ignore = "it only prints times"]
+async fn how_long_top_and_tail_take() {
+    for nodes in [5, 1000] {
+        let (fleet, actor) = (Scripted::start(nodes, false).await, "room/7".parse().unwrap());
+        for (index, metrics) in fleet.metrics.iter().enumerate() {
+            fleet.world().nodes[index].top_actors =
+                Vec::from_iter((0..30).map(|it| used(&format!("room/{index}-{it}"), it, 30 - it)));
+            for message in (0..30).map(|it| &*format!("message-{it}").leak()) {
+                let tally = metrics.turns.tally(("room", message));
+                tally.count(Duration::from_micros(5), Wait::Unknown, 1, None);
+            }
+        }
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+        let began = std::time::Instant::now();
+        let handlers = fleet.client.fleet_with_history(1).await.unwrap().top.handlers.len();
+        let top = began.elapsed();
+        let next = fleet.client.tail(&actor, None).await.unwrap().next;
+        let first = began.elapsed() - top;
+        fleet.client.tail(&actor, Some(next)).await.unwrap();
+        let later = began.elapsed() - top - first;
+        println!("{nodes} nodes, {handlers} handlers: top {top:?}, tail {first:?}, then {later:?}");
+    }
+}

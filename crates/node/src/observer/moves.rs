@@ -47,7 +47,7 @@ impl MoveSpans {
             self.open.insert((id, side), (Instant::now(), span));
         }
         self.open.entry((id, side)).and_modify(|(_, span)| span.add_event(step));
-        let has_failed = matches!(step, "aborted" | "renouncing");
+        let has_failed = matches!(step, "aborted" | "failed" | "renouncing");
         if (has_failed || matches!(step, "handed" | "ended" | "declined" | "opened"))
             && let Some((began, span)) = self.open.remove(&(id, side))
         {

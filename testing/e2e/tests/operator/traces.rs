@@ -216,3 +216,32 @@ fn messages_are_traced_by_chance_and_go_on_without_the_collector() -> Result<()>
         has(&stage.log(&stage.location(&Booth::at("shop"))?.node), "spans are dropped until")
     })
 }
+
+#[test]
+#[ignore = "it only prints times"]
+fn what_it_costs_to_trace_every_turn() -> Result<()> {
+    let collector = Collector::start()?;
+    for (sample, tells) in [(0.0, 100_000), (1.0, 1_000), (1.0, 100_000)] {
+        let stage = Stage::start(collector.plan(sample))?;
+        let client = stage.connect("backend", true)?;
+        let began = std::time::Instant::now();
+        stage.tasks().block_on(async {
+            let shop = client.join("booth/shop".parse()?).await?;
+            for number in 0..tells {
+                shop.tell(&Count(number)).await?;
+            }
+            anyhow::Ok(shop.flush().await?)
+        })?;
+        let ran = began.elapsed();
+        let dropped = eventually(|| {
+            let metrics = metrics(&stage)?;
+            let (sent, dropped) = (sum(&metrics, "spans_sent"), sum(&metrics, "spans_dropped"));
+            check!(sent + dropped >= sample * tells as f64, "some spans wait").map(|()| dropped)
+        })?;
+        let sent = began.elapsed();
+        println!(
+            "sample {sample}, {tells} tells: ran in {ran:?}, sent in {sent:?}, {dropped} dropped"
+        );
+    }
+    Ok(())
+}
