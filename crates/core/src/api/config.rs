@@ -136,8 +136,10 @@ impl Identity {
 pub struct Config {
     /// How many nodes keep a replica of each log: 3, or 1 for development.
     pub replicas: usize,
-    /// How often a batch of the log is committed. Longer saves CPU and adds delay.
+    /// How often a busy node commits a batch of its log. Longer saves CPU and adds delay.
     pub commit_interval: Duration,
+    /// How many times a node that has CPU to spare may halve that.
+    pub commit_halvings: u32,
     /// How long a node may start turns after its last commit.
     pub lease: Duration,
     /// How long a node may be silent before its peers declare it dead. It must be longer than
@@ -280,6 +282,7 @@ impl Default for Config {
         Self {
             replicas: 3,
             commit_interval: Duration::from_millis(2),
+            commit_halvings: 2,
             lease: Duration::from_millis(1200),
             failure_timeout: Duration::from_millis(1500),
             session_timeout: Duration::from_secs(120),

@@ -5,6 +5,7 @@ pub mod aborts;
 pub mod access;
 pub mod actors;
 pub mod backup;
+pub mod beat;
 pub mod calls;
 pub mod client;
 pub mod config;

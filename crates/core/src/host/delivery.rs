@@ -123,10 +123,12 @@ impl Host {
             self.ring(id);
         }
         let due = self.next_alarm(cx);
-        if due != Instant::NEVER {
+        if cx.beat().has_real_time {
+            cx.wake_at(due);
+        } else if due != Instant::NEVER {
             // What the turn does can't leave before the log's next batch anyway.
             let by_the_wall = cx.now.wall + due.since(cx.now.instant);
-            cx.wake_at(due + by_the_wall.until_multiple_of(cx.config.commit_interval));
+            cx.wake_at(due + by_the_wall.until_multiple_of(cx.beat().interval));
         }
     }
 

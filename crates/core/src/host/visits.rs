@@ -162,6 +162,9 @@ impl Host {
         cx.counters.turns += u64::from(report.turns);
         let slot = self.actors.get_mut(id).expect("it is visited");
         slot.usage.note_visit(&report, lane, self.shards.is_closing(id));
+        if slot.unsaved.is_some() {
+            cx.note_real_time();
+        }
         self.scheduler.charge(&mut slot.usage, lane);
         self.storage.note_use(cx, slot, &report);
         let entries = std::mem::take(&mut report.entries);

@@ -6,6 +6,7 @@
 //!
 //! `usage` measures the CPU time and memory that actors use. `peers` has what the others use.
 //! `vitals` measures how quick the machine is. `overload` says when players' work queues for too long.
+//! `tempo` says how often the log commits.
 
 mod deadline;
 mod overload;
@@ -13,6 +14,7 @@ mod pace;
 mod peers;
 mod pressure;
 mod profile;
+mod tempo;
 mod usage;
 mod vitals;
 
@@ -22,5 +24,6 @@ pub(crate) use pace::{Holdings, Pace, PacedDrain, Urgency, Work};
 pub(crate) use peers::{Cargo, Peers};
 pub(crate) use pressure::Pressure;
 pub(crate) use profile::Profile;
+pub(crate) use tempo::Tempo;
 pub(crate) use usage::{Load, LoadMessage, Report};
 pub(crate) use vitals::{Mean, Meter, Vitals};

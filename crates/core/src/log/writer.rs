@@ -294,9 +294,10 @@ impl Log {
     }
 
     /// Whether it is time for a batch. Nodes cut theirs on the same multiples of the wall clock, so
-    /// that one sync serves all three logs on a disk.
+    /// that one sync serves all three logs on a disk. A log that has cut none for a whole interval has
+    /// nothing to gain by waiting.
     fn is_due(&mut self, cx: &mut Context, more_coming: bool) -> bool {
-        let (interval, renewal) = (cx.config.commit_interval, self.lease.renew_at());
+        let (interval, renewal) = (cx.beat().interval, self.lease.renew_at());
         if !self.wanted && self.in_flight.is_empty() {
             self.wanted = cx.is_past(renewal);
             cx.wake_at(renewal);
@@ -307,10 +308,10 @@ impl Log {
         let to_commit = cx.now.wall.until_multiple_of(interval);
         let grace = cx.config.tuning.log.longest_grace.min(interval / 3);
         let since_commit = interval.saturating_sub(to_commit);
-        let is_aligned =
-            since_commit < grace && cx.now.instant.since(self.proposed_at) > since_commit;
+        let since_cut = cx.now.instant.since(self.proposed_at);
+        let is_time = since_cut > interval || (since_commit < grace && since_cut > since_commit);
         let due =
-            *self.due.get_or_insert(if is_aligned { cx.now.instant } else { cx.after(to_commit) });
+            *self.due.get_or_insert(if is_time { cx.now.instant } else { cx.after(to_commit) });
         // Turns that are ready now would otherwise wait for a whole interval.
         let due = if more_coming { due + grace } else { due };
         if !cx.is_past(due) {

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use decant_wire::ClientFrame;
+
 use super::Node;
 use crate::api::client::ClientEvent;
 use crate::api::tuning::drains::TICKS_OF_THE_LAST_CALL;
@@ -17,6 +19,11 @@ impl Node {
     pub(super) fn handle_client(&mut self, id: ConnectionId, event: ClientEvent) {
         if matches!(event, ClientEvent::Opened { .. }) && !self.takes_clients() {
             return gateway::refuse(&mut self.cx, id, gateway::unavailable());
+        }
+        if let ClientEvent::Frame(ClientFrame::Send { channel, .. }) = event
+            && self.gateway.is_real_time(id, channel, &*self.host.setup().game)
+        {
+            self.cx.note_real_time();
         }
         self.gateway.handle(&mut self.cx, id, event);
     }

@@ -26,6 +26,7 @@ use std::{
 
 use decant_core::{
     api::{
+        beat::Beat,
         client::ClientAction,
         door::{DoorAction, Ownership},
         trust::Trust,
@@ -60,6 +61,7 @@ pub(crate) enum EdgeCommand {
     CloseEntrance,
     OpenEntrance,
     HoldLargeMessages(bool),
+    Beat(Beat),
     /// The door's certificate was replaced.
     Certificate(Certificate),
     /// The cluster's own keys for tokens were read again, with the rest of its credentials.
@@ -79,6 +81,8 @@ pub(crate) struct Clients {
     pending: Vec<EdgeCommand>,
     commands: Commands,
     pulse: Pulse,
+    /// What the thread was last told.
+    beat: Beat,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -97,6 +101,12 @@ impl Clients {
     fn bundle(&mut self) {
         if !self.pending.is_empty() {
             self.bundles.push(self.pending.drain(..).collect());
+        }
+    }
+
+    pub(crate) fn follow(&mut self, beat: Beat) {
+        if std::mem::replace(&mut self.beat, beat) != beat {
+            self.command(EdgeCommand::Beat(beat));
         }
     }
 
@@ -147,7 +157,7 @@ impl ClientLoop {
     }
 
     pub(crate) fn spawn(mut self, translator: Translator, inbox: Inbox) -> io::Result<Clients> {
-        let (commands, pulse) = (self.commands(), self.pulse.clone());
+        let (commands, pulse, beat) = (self.commands(), self.pulse.clone(), self.reading.beat);
         let thread = thread::Builder::new().name("clients".into()).spawn(move || {
             let run = AssertUnwindSafe(|| self.run(translator, &inbox));
             let panicked = |_| Err(io::Error::other("the thread of the clients panicked"));
@@ -160,6 +170,7 @@ impl ClientLoop {
             pending: Vec::new(),
             commands,
             pulse,
+            beat,
             thread: Some(thread),
         })
     }
@@ -181,6 +192,7 @@ impl ClientLoop {
                         }
                         translator.act_on_door(ownership, action);
                     }
+                    EdgeCommand::Beat(beat) => self.reading.beat = beat,
                     EdgeCommand::CloseEntrance => translator.close_entrance(),
                     EdgeCommand::OpenEntrance => translator.open_entrance()?,
                     EdgeCommand::RefuseClients => translator.refuse_clients(),

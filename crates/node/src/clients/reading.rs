@@ -4,17 +4,17 @@
 //! batches on the same multiples of the wall clock. So a busy node leaves its clients' sockets
 //! alone until just before that, and then reads them all at once. That adds little delay, and it
 //! turns dozens of wake-ups and writes to peers into one of each. If clocks disagree, a message
-//! waits one more interval at most.
+//! waits one more interval at most. A node that has input for real-time actors reads at once.
 
 use std::time::{Duration, Instant};
 
-use decant_core::time::WallTime;
+use decant_core::{api::beat::Beat, time::WallTime};
 
 use crate::tuning::clients::{BUSY_SOCKETS, COUNTED_FOR};
 
 pub(super) struct Reading {
-    interval: Duration,
-    /// How long before the cut the sockets are read.
+    pub(super) beat: Beat,
+    /// How long before the cut the sockets are read, unless that is over half of the interval.
     lead: Duration,
     /// When they are next read, while reading is aligned with commits.
     next: Option<Instant>,
@@ -26,8 +26,8 @@ pub(super) struct Reading {
 
 impl Reading {
     pub(super) fn new(interval: Duration, lead: Duration) -> Self {
-        let (now, lead) = (Instant::now(), lead.min(interval / 2));
-        Self { interval, lead, next: None, cut: None, counted: (now, 0), off_until: now }
+        let (now, beat) = (Instant::now(), Beat { interval, has_real_time: false });
+        Self { beat, lead, next: None, cut: None, counted: (now, 0), off_until: now }
     }
 
     /// Reads clients as soon as they send for a while, because sockets are moving and their packets
@@ -48,11 +48,15 @@ impl Reading {
 
     /// Notes a look that found this many sockets ready.
     pub(super) fn note(&mut self, sockets: usize, now: Instant, wall: WallTime) {
-        let is_aligned =
-            self.is_busy(sockets, now) && now >= self.off_until && !self.lead.is_zero();
-        let to_cut = wall.until_multiple_of(self.interval);
-        self.cut = (is_aligned && to_cut <= self.lead).then(|| now + to_cut);
-        self.next = is_aligned.then(|| now + (wall + self.lead).until_multiple_of(self.interval));
+        let Beat { interval, has_real_time } = self.beat;
+        let lead = self.lead.min(interval / 2);
+        let is_aligned = self.is_busy(sockets, now)
+            && now >= self.off_until
+            && !lead.is_zero()
+            && !has_real_time;
+        let to_cut = wall.until_multiple_of(interval);
+        self.cut = (is_aligned && to_cut <= lead).then(|| now + to_cut);
+        self.next = is_aligned.then(|| now + (wall + lead).until_multiple_of(interval));
     }
 
     fn is_busy(&mut self, sockets: usize, now: Instant) -> bool {
@@ -62,6 +66,6 @@ impl Reading {
             return self.next.is_some();
         }
         self.counted = (now, 0);
-        sockets as f64 * self.interval.div_duration_f64(now - since) >= BUSY_SOCKETS
+        sockets as f64 * self.beat.interval.div_duration_f64(now - since) >= BUSY_SOCKETS
     }
 }

@@ -36,6 +36,12 @@ fn commit_interval_us(nodes: usize) -> i64 {
     (default as i64).max(250 * (nodes as i64 - 4))
 }
 
+/// For the same reason, only a few nodes may commit more often than that.
+fn commit_halvings(nodes: usize) -> u32 {
+    let is_crowded = commit_interval_us(nodes) > commit_interval_us(1);
+    if is_crowded { 0 } else { decant_core::api::config::Config::default().commit_halvings }
+}
+
 impl Cluster {
     /// Adds settings, as [`Plan::with`](super::Plan::with) does, for the nodes that start from now on.
     pub fn change_settings(&mut self, settings: &[&str]) {
@@ -65,6 +71,7 @@ impl Cluster {
             admin.listen = (format!("{host}:{ADMIN_PORT}"))
             protocol.replicas = (if self.plan.nodes < 3 { 1 } else { 3 })
             protocol.commit_interval_us = (commit_interval_us(self.plan.nodes))
+            protocol.commit_halvings = (commit_halvings(self.plan.nodes))
         };
         merge(&mut settings, self.directory_settings());
         merge(&mut settings, self.store.settings(&self.credentials_dir()));

@@ -40,6 +40,11 @@ variable! {
     ticks_to_ask_again: u32 = 5, drawn from 2 => 10;
 }
 
+/// A node commits less often while its event loop takes more than this share of a core, and more often
+/// below half of that.
+pub(crate) const BUSY_LOOP: f64 = 0.6;
+/// For this long after a real-time input, a node leaves no socket unread until its next commit.
+pub(crate) const REAL_TIME_LINGERS: Duration = secs(5);
 /// A log takes only half of its lease if this many slow commits fit in that.
 pub(crate) const COMMITS_PER_HALF_LEASE: u32 = 8;
 /// Large payloads are cut up, so that other actors' turns can go between the pieces.

@@ -1,0 +1,75 @@
+//! How often a node commits: as often as its spare CPU and its replicas allow.
+//!
+//! A batch costs the same wake-ups and syncs whatever is in it, and a message waits for the next one. So a node
+//! halves its interval while that is cheap, and doubles it again when it gets busy. All intervals divide the
+//! configured one, so nodes at different tempos still cut batches together, and share syncs.
+
+use std::time::Duration;
+
+use super::Mean;
+use crate::api::beat::Beat;
+use crate::api::config::Config;
+use crate::api::tuning::log::{BUSY_LOOP, REAL_TIME_LINGERS};
+use crate::time::Instant;
+
+#[derive(Debug, Default)]
+pub(crate) struct Tempo {
+    halvings: u32,
+    /// What was measured in this tick, and when that began.
+    pub(crate) loop_cpu: Duration,
+    pub(crate) commit: Mean,
+    since: Instant,
+    real_time_until: Instant,
+}
+
+impl Tempo {
+    fn interval(&self, config: &Config) -> Duration {
+        config.commit_interval / (1 << self.halvings)
+    }
+
+    pub(crate) fn beat(&self, config: &Config, now: Instant) -> Beat {
+        Beat { interval: self.interval(config), has_real_time: now < self.real_time_until }
+    }
+
+    /// The node has passed input on to a real-time actor, or has run one.
+    pub(crate) fn note_real_time(&mut self, now: Instant) {
+        self.real_time_until = now + REAL_TIME_LINGERS;
+    }
+
+    /// Half the interval takes twice the CPU at most, so one step doesn't call for the step back. An interval
+    /// much shorter than a commit gains little, and slow commits show that a disk or a machine is crowded.
+    pub(crate) fn tick(&mut self, config: &Config, now: Instant) {
+        let span = now.since(std::mem::replace(&mut self.since, now));
+        let busy = std::mem::take(&mut self.loop_cpu).div_duration_f64(span);
+        let (interval, commit) = (self.interval(config), self.commit.take().unwrap_or_default());
+        if busy > BUSY_LOOP || commit > interval * 2 {
+            self.halvings = self.halvings.saturating_sub(1);
+        } else if busy < BUSY_LOOP / 2.0
+            && commit < interval * 3 / 4
+            && self.halvings < config.commit_halvings
+        {
+            self.halvings += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_interval_shrinks_while_there_is_room_and_grows_with_a_busy_loop_or_slow_commits() {
+        let (config, mut tempo, mut now) = (Config::default(), Tempo::default(), Instant(0));
+        let mut after = |loop_ms, commit_us| {
+            now = now + Duration::from_millis(100);
+            tempo.loop_cpu = Duration::from_millis(loop_ms);
+            tempo.commit.note(Duration::from_micros(commit_us));
+            tempo.tick(&config, now);
+            tempo.interval(&config).as_micros()
+        };
+        assert_eq!([after(10, 100), after(20, 100), after(20, 100)], [1000, 500, 500]);
+        assert_eq!([after(50, 100), after(70, 100), after(40, 100)], [500, 1000, 1000]);
+        assert_eq!([after(99, 100), after(99, 100), after(10, 1600)], [2000, 2000, 2000]);
+        assert_eq!([after(10, 900), after(10, 900), after(10, 2500)], [1000, 1000, 2000]);
+    }
+}
