@@ -16,7 +16,7 @@ use crate::game::{Deed, Stamp};
 /// No delivery of the game weighs more than this beyond its body, with its name and its bookkeeping.
 const OVERHEAD_BYTES: usize = 128;
 /// The same for one that a newer one may replace.
-const KEYED_OVERHEAD_BYTES: usize = 512;
+const KEYED_OVERHEAD_BYTES: usize = OVERHEAD_BYTES + 512;
 /// No failure weighs more. Turns that fail are not in the history.
 const FAILURE_BYTES: usize = 256;
 
