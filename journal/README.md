@@ -30,6 +30,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Replication](replication.md): why plain quorum appends replaced raft-rs. *Partly superseded.*
 - [The envoy](envoy.md): a drain that ends though a writer has lost the directory.
 - [Balancing](balancing.md): placing by CPU time, memory and connections, without a rush or a bounce. *Partly superseded.*
+- [Planning](planning.md): foundings and large drains without a leader, and the elected planner that gained nothing.
 - [Sick nodes](sick-nodes.md): naming, sparing and emptying a slow node, and the one placer that it took.
 - [Releases](releases.md): who may take whose actors, refusing a rollback, and canaries. *Partly superseded.*
 - [Schemas](schemas.md): knowing the shapes of a game without another derive, and refusing a build that would lose a field. *Partly superseded.*
@@ -96,7 +97,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 
 **How we know**
 
-- [The model](model.md): five arguments, checked in every reachable state.
+- [The model](model.md): the main arguments, checked in every reachable state.
 - [The simulator](simulator.md): the real protocol under seeded faults.
 - [Two hundred nodes](two-hundred-nodes.md): what gave out on one machine. *Partly superseded.*
 - [A thousand nodes](thousand-nodes.md): what grows with the cluster, simulated.
