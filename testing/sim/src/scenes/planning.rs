@@ -187,8 +187,11 @@ fn the_only_node_of_a_newer_release_gets_no_more_than_its_share_though_every_vie
     tell_balanced(
         |plan| plan.keeps_version = false,
         |world| {
-            let newer = world.add_machine();
+            let [newer, older] = [(); 2].map(|()| world.add_machine());
             world.start_version(newer, true);
+            world.start_version(older, false);
+            // What it was given before the other had joined would stay with it too.
+            world.run_for(300 * MILLISECOND)?;
             for _ in 0..100 {
                 if world.rng.u8(..10) == 0 {
                     let until = world.now() + 400 * MILLISECOND;
@@ -198,7 +201,7 @@ fn the_only_node_of_a_newer_release_gets_no_more_than_its_share_though_every_vie
             }
             come_to_rest(world)?;
             let share: f64 = world.status(newer)?.ranges.iter().map(|range| range.share()).sum();
-            let units = share * 6.0 * 16.0;
+            let units = share * 7.0 * 16.0;
             ensure!((14.0..17.2).contains(&units), Progress, "it has {units} move units of 16");
             world.operator.upgraded = true;
             Ok(())
