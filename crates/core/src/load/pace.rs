@@ -11,7 +11,7 @@ use super::{Deadline, Pressure};
 use crate::api::config::Config;
 use crate::api::tuning::pace::{
     BURST_BYTES, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LEAST_SHARE, LONGEST_COPY, MOST_HALVINGS,
-    QUICKEST_CLIENTS, QUICKEST_DRAIN, ROUTINE_HALVINGS, SPEED_UP_TOGETHER,
+    OVERLOADED_DRAIN, QUICKEST_CLIENTS, QUICKEST_DRAIN, ROUTINE_HALVINGS, SPEED_UP_TOGETHER,
 };
 use crate::time::Instant;
 
@@ -52,6 +52,8 @@ pub(crate) struct PacedDrain {
     pub(crate) deadline: Deadline,
     /// Whether it has begun to move things.
     pub(crate) is_emptying: bool,
+    /// Whether its players wait long whatever the pace, so that a gentle one would only draw that out.
+    pub(crate) is_overloaded: bool,
     /// How many nodes drain, and how many take what they give.
     pub(crate) drains: usize,
     pub(crate) targets: usize,
@@ -167,8 +169,12 @@ impl Pace {
         let deadline = drain.map(|it| it.deadline);
         let is_timed =
             deadline.and_then(|it| it.time_left(now)).is_some_and(|left| !left.is_zero());
+        let hurried = drain.filter(|it| it.is_overloaded);
+        let longest =
+            hurried.map_or(Duration::MAX, |it| OVERLOADED_DRAIN * it.drains.max(1) as u32);
         for (work, left) in all {
             let time = deadline.and_then(|it| it.time_for(&config.tuning, work, now));
+            let time = time.map(|time| time.min(longest));
             let bucket = &mut self.buckets[work as usize];
             // Nothing drives the clients of a node that stays.
             let is_driven = work == Work::Bytes || drain.is_some();
@@ -226,7 +232,7 @@ mod tests {
     use super::*;
 
     fn one_of(drains: usize, deadline: Deadline) -> Option<PacedDrain> {
-        Some(PacedDrain { deadline, is_emptying: false, drains, targets: 25 })
+        Some(PacedDrain { deadline, is_emptying: false, is_overloaded: false, drains, targets: 25 })
     }
 
     #[test]
@@ -267,6 +273,20 @@ mod tests {
             pace.rate(Work::Clients, Urgency::Awaited) as u32
         };
         assert_eq!([5400, 12_000].map(rate), [1600, 3000]);
+    }
+
+    #[test]
+    fn an_overloaded_node_hurries_unless_many_drain() {
+        let (config, pressure, now) = (Config::default(), Pressure::default(), Instant(0));
+        let floor = |(drains, is_overloaded)| {
+            let drain = one_of(drains, Deadline::by_default(&config.tuning, now));
+            let drain = drain.map(|it| PacedDrain { is_overloaded, ..it });
+            let (mut pace, left) =
+                (Pace::new(&config), Holdings { bytes: 0, share: 0.1, clients: 5400 });
+            pace.plan((&config, &pressure), left, drain, now);
+            pace.rate(Work::Clients, Urgency::Floor) as u32
+        };
+        assert_eq!([(1, false), (1, true), (50, true)].map(floor), [100, 900, 100]);
     }
 
     #[test]
