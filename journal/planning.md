@@ -31,6 +31,18 @@ reason: one node saw a surplus of 10⁻¹⁶ at an older node, which saw none it
 **Clients.** Six new nodes invited at the same moment, and a giver heard only the first of them, at an eighth of the pace, once in ten seconds. Now a node invites 400 a second until it has the mean, a giver keeps a list for
 each, and the inviter says so in its standing. `decant roll` ignores that, since its next drain fills the node anyway, and each client would otherwise change nodes twice.
 
+**Overload.** An overloaded node's gentle pace falls to its least, so its drain went at the floor, which plans for 45 s. Now such a node plans for 6 s, times the number of drains, so that a fleet which its own drains
+overload doesn't speed up further. In a shortened `overload-300` on a busy machine, one run each:
+
+| | drain, s | a batch of sockets is held for, s |
+| --- | --- | --- |
+| as it was | 35, when the overload ended | 0.08 |
+| planned for 12 s | 33 | 1.1 |
+| the backlog [kept at the gateways](flow-control.md), without the hurry | 21 to 25 | |
+| **that, and planned for 6 s** | **14.8** | 0.4 to 0.8 |
+
+We dropped the hurry after the second row, wrongly: the moves' messages then waited behind seconds of mail, which hid its gain. It did nothing for a shortened `starved`, whose drain ended with its squeeze, after 52 s and without a reconnect.
+
 ## The elected planner
 
 [The attempt](attempts/elected-planner.patch) has the lowest id ask all nodes for their loads, line up what leaves beside what is lacking, and send each drain its pieces.
@@ -56,5 +68,3 @@ cluster is founded by its first three nodes, so most of a large one would come t
 - **Cutting a light shard for whichever target was picked.** If the nodes with room were refusing just then, it was cut into units for the full ones. A split also forgets how late the shard's targets were, so a drain
   among very slow nodes no longer ended in time. Now the size follows the largest lack, whoever has it.
 - **Waiting for a target that has room** made a drain ask two busy nodes for ever. After a second of refusals any node will do.
-- **Hurrying an overloaded node.** In a shortened `overload-300` a drain took 35 s, at its floor. Planning it for 12 s gave 33 s, and held sockets for 1.1 s in place of 0.08 s. Both ended only with the overload, and both ran on a busy machine.
-  The pace is not the limit there: most moves took 7 to 12 s to reach their fence, and up to 5 s from there.
