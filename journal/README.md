@@ -60,6 +60,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [SlateDB](slatedb.md): why state rests in a thin format of our own.
 - [Refusals](refusals.md): times that break a promise, two machines with one name, and "problems none".
 - [The directory](directory.md): trusting etcd as little as possible.
+- [Relays](relays.md): shared transactions, a tree for the directory's changes, and nothing that asks every member.
 - [Doors](doors.md): moving TCP, TLS and WebSocket without dropping a packet. *Partly superseded.*
 - [Doors on real networks](doors-on-real-networks.md): handshakes, strangers, path MTUs, and knowing that an address has moved.
 - [The Helm chart](helm-chart.md): StatefulSets, rolls in batches, and a test on the real control plane.

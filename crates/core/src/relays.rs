@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::api::directory::{Position, Update};
+use crate::api::operator::Standing;
 use crate::api::tuning::directory::{
     GATHER_PER_MEMBER, LONGEST_GATHERING, RELAYS_TRIED, TIME_TO_ANSWER,
 };
@@ -91,9 +92,13 @@ impl Relays {
         self.spread(cx, Update::empty(cx.view.position));
     }
 
-    pub(crate) fn follow_members(&mut self, died: &[NodeId]) {
-        died.iter().for_each(|node| _ = self.followers.remove(node));
-        self.is_review_due = true;
+    /// A node that watches looks for a relay at once, since a cluster writes most while it starts.
+    pub(crate) fn follow_members(&mut self, cx: &mut Context) {
+        self.followers.retain(|node| !cx.view.is_dead(*node));
+        match self.relay.is_none() && self.candidate.is_none() {
+            true => self.review(cx),
+            false => self.is_review_due = true,
+        }
     }
 
     /// Notes that the directory has applied this many transactions.
@@ -211,10 +216,11 @@ impl Relays {
     }
 }
 
-/// The level above this node's in its zone's tree. A node that is no part of a tree, since it is new,
+/// The level above this node's in its zone's tree. A node that is no part of a tree, since it has yet to join, or is
 /// sick or leaving, may follow any that is. Nodes with the same view thus never follow each other in a circle.
 fn possible_relays(cx: &Context) -> Vec<NodeId> {
-    let fit = || cx.view.active().filter(|it| it.is_well());
+    // One without a log counts too, or all would watch while a cluster starts.
+    let fit = || cx.view.members().filter(|it| it.standing == Standing::Active && it.is_well());
     let mut tree =
         Vec::from_iter(fit().filter(|it| it.identity().zone == cx.me.zone).map(Member::id));
     let Ok(rank) = tree.binary_search(&cx.me.id) else {

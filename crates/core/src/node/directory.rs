@@ -51,7 +51,6 @@ impl Node {
             // The first node to start again is alone, but can't commit until others have come.
             let others = others.max(cx.config.replicas / 2);
             cx.clock.follow_members(others, &changes.died);
-            self.relays.follow_members(&changes.died);
         }
         if changes.is_snapshot {
             cx.clock.witness(Collector::time_of_last_round(cx));
@@ -76,6 +75,7 @@ impl Node {
         if changes.members {
             self.host.follow_releases(&self.cx);
             self.review_sick_nodes();
+            self.relays.follow_members(&mut self.cx);
         }
         self.answer_drain_orders();
     }
