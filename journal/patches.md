@@ -68,7 +68,7 @@ room needs 86% of a core before the runtime does anything, and logs 55 MB a seco
 All of them together, with slices of 12 ms, took the main number from 66 to 46 s, in one run each on quiet cores. The goal of 40 ms is missed. Only the two
 rooms' players waited, and they were 15 s behind before the drain began. The run wrote 21.5 GB, with commits of up to 96 ms. A turn is just over its 200 µs.
 
-These have not been tried:
+These had not been tried then. [Groups](groups.md) says what became of them.
 
 - **One patch for several turns.** It spares little here, since each turn changes other records, and an undo still needs each turn's clone.
 - **Comparing and dropping on another thread,** from each turn's frozen clone. That would take 33 of the 63 µs off the actor's core, and is the most promising.
@@ -78,7 +78,7 @@ These have not been tried:
 ## What it costs
 
 - A kind that changes most of a large state in each turn logs far more than its inputs were. Such a kind must be real-time.
-- Each turn has its own patch, so a standard collection of 4 MB allows only about 190 turns a second. Groups used to hide that.
+- Each turn has its own patch, so a standard collection of 4 MB allows only about 190 turns a second. Groups used to hide that, and [do so again](groups.md).
 - A hand-written `migrate` still pauses by the state's size.
 
 ## What went wrong on the way

@@ -178,6 +178,7 @@ impl<R: Root> Kept<R> {
 
     /// A turn within a group gets no patch of its own. This takes each way that one would have given.
     fn check_within_group(&mut self) -> Result<(), String> {
+        self.witness.history().grouped += 1;
         let (mut whole, mut patch) = (vec![self.version as u8], vec![self.version as u8]);
         self.root.write_whole(&mut whole, MAX_STATE_BYTES).map_err(text)?;
         check_whole(&self.witness, "a snapshot within a group", &whole);

@@ -231,6 +231,7 @@ impl World {
         let covered = [
             ("loads", history.loads),
             ("undos", history.undos),
+            ("turns that another followed in a group", history.grouped),
             ("patches followed", history.patches_followed),
             ("letters held back", history.backlogged),
             ("inputs left parked", history.parked.len() as u64),

@@ -73,8 +73,11 @@ impl Group {
 
     fn add(&mut self, Ran { turn, needs_undo }: Ran) {
         let answer = turn.result.as_ref().ok().and_then(|it| it.answer.as_ref());
-        let is_for_an_actor = matches!(turn.input, Input::Letter(_));
-        let answer = answer.map(|it| (it.len() + turn.input.weight(), is_for_an_actor));
+        // The answer to a letter takes its `then` along.
+        let answer = answer.map(|body| match &turn.input {
+            Input::Letter(letter) => (body.len() + letter.content.weight(), true),
+            _ => (body.len(), false),
+        });
         let outputs = turn.outputs().iter().map(|it| (encoded_len(it), it.starts_work()));
         for (bytes, is_kept) in outputs.chain(answer) {
             self.bytes += bytes;
@@ -120,13 +123,23 @@ impl Actor {
         began.into_iter().for_each(|it| self.grouping.note_save(run.runner.worker.now().since(it)));
         self.grouping.most_turns = saved.err().unwrap_or(self.grouping.most_turns.max(2 * count));
         if saved.is_err() && count > 1 {
-            // What was postponed meanwhile came after them.
-            self.mailbox.resume_postponed();
-            return group.turns.into_iter().rev().for_each(|it| self.mailbox.put_back(it.input));
+            return self.put_back(group);
         }
         for turn in group.turns {
             self.book(run, turn);
             run.lap();
+        }
+    }
+
+    /// Queues the inputs of a group that was undone, ahead of all that was postponed or dropped meanwhile.
+    fn put_back(&mut self, group: Group) {
+        self.mailbox.resume_postponed();
+        for TurnRecord { input, .. } in group.turns.into_iter().rev() {
+            // New claims must find them there, or they would run under those.
+            if let Input::Send { session, seq, .. } = input {
+                self.runtime.sessions.with(session, |it, _| it.queued = it.queued.max(seq));
+            }
+            self.mailbox.put_back(input);
         }
     }
 

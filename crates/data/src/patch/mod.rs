@@ -52,12 +52,6 @@ pub fn diff<T: Data>(out: &mut Vec<u8>, new: &T, old: &T, most_bytes: usize) -> 
     Ok(())
 }
 
-/// Appends the patch that turns any value into `new`, with the limits of [`diff`].
-pub fn set<T: Data>(out: &mut Vec<u8>, new: &T, most_bytes: usize) -> Result {
-    out.push(SET);
-    codec::save(out, new, most_bytes)
-}
-
 /// Applies a patch. After an error the value may be partly changed.
 pub fn apply<T: Data>(value: &mut T, patch: &[u8]) -> Result {
     read(patch, |patch| patch.apply(value))

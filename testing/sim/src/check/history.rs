@@ -159,6 +159,8 @@ pub(crate) struct History {
     pub(crate) undos: u64,
     pub(crate) commits: u64,
     pub(crate) patches_followed: u64,
+    /// How many turns were not saved before the next ran.
+    pub(crate) grouped: u64,
     /// How many letters were not sent, because their receiver was backlogged.
     pub(crate) backlogged: u64,
 }
