@@ -16,7 +16,7 @@ from .client.matches import MatchPlan
 from .cluster import network
 from .cluster.launcher import Cluster, wait_for
 from .faults import attacks, changes, crowds, damage, disks, episodes, forgeries, mishaps, mobs, parking, phases, pressure, probes
-from .faults import releases, rewinds, stores, values, writers
+from .faults import releases, rewinds, services, stops, stores, values, writers
 from .faults.stage import Missed, Stage, Stuck
 
 FAMILIES = (episodes, phases, crowds, probes, writers, stores, attacks, releases, damage, pressure, parking, rewinds)
@@ -25,6 +25,7 @@ CATALOGUE = {name: episode for family in FAMILIES for name, episode in family.CA
 # Starving several nodes comes last, since its backlog would count against the next episode's bound.
 AIMED = {**values.CATALOGUE, **forgeries.CATALOGUE, **mishaps.CATALOGUE, **releases.TOGETHER}
 AIMED.update({**changes.CATALOGUE, **disks.CATALOGUE, **mobs.CATALOGUE, **pressure.TOGETHER})
+AIMED.update({**stops.CATALOGUE, **services.CATALOGUE})
 CATALOGUE.update(AIMED)
 # A standard run draws one episode from the catalogue for each of these patterns.
 STANDARD = [

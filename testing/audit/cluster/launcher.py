@@ -56,7 +56,8 @@ class Cluster:
         self.processes, self.paused = {}, set()
         for part in ("logs", "disks"):
             (folder / part).mkdir(parents=True)
-        subprocess.run([programs / "decant", "credentials", self.credentials], check=True, capture_output=True)
+        hosts = [word for host in self.doors or self.addresses.values() for word in ("--door", host)]
+        subprocess.run([programs / "decant", "credentials", self.credentials, *hosts], check=True, capture_output=True)
         self.admin = Admin(self.credentials)
         (folder / "store.key").write_text(os.urandom(16).hex())
         self.store = Store(s3_server, f"{network.prefix}.3.1", folder / "store.key")

@@ -1,6 +1,7 @@
 //! The game that the audit plays. Its actors tell clients everything that they ran, so that it can
 //! be judged from outside.
 
+mod account;
 mod chest;
 mod courier;
 mod heirlooms;
@@ -47,6 +48,7 @@ fn main() -> std::process::ExitCode {
         .actor::<ledger::Spark>()
         .actor::<courier::Courier>()
         .actor::<chest::Chest>()
+        .actor::<account::Account>()
         .actor::<shelf::Shelf>()
         .actor::<shelf::Jar>()
         .effect(ledger::work)
