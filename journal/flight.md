@@ -37,3 +37,21 @@ These were reasoned about, and not built.
 - **Narrowing by delay alone.** It needs no message between nodes. But a slow disk is a delay and no queue, and a player who sends 20 messages a second would fall behind for good.
 
 Letters have no such brake. Each stream has its window, a receiver drops what its pool has no room for, and a link takes none beyond 64 MiB.
+
+## Fairness, which this didn't mend
+
+`starved-rooms.toml` should have a worst wait of at most three times its median. Single runs on a loaded machine had 3.1 to 3.5 times with `--quota 0.25`, which hardly overloads the nodes any more, 3.7 with 0.2, and 4.5 to 4.9 with 0.17.
+With 0.17 and no narrowing it was 4.8, so that isn't the cause.
+
+The slowest were a few rooms, and status named waits of 4.7 s in the lanes. The guess was the slow lane. A turn that loses its core counts as slow, and that lane hands out only four visits in a pass, however long the pass is.
+So [a trial](attempts/portions-by-lateness.patch) handed out more while the loop was late. It gained nothing, and the guess is unproven.
+
+| quota | median and worst wait, s | with the trial, at the same time |
+| --- | --- | --- |
+| 0.25 | 0.23, 0.69 | 0.22, 0.87 |
+| 0.2 | 1.1, 4.0 | 1.2, 4.2 |
+| 0.17 | 2.0, 8.9 | 2.3, 14.2 |
+
+Doing the same in the quick lane moved the queue to the workers. Status then named no overload, and `overload-300` drained in 43 s.
+
+What is left of that drain's 25 s is round trips of about half a second, one after the other. Doors leave one at a time, with one batch under way, which took 17 s. With six messages in flight it answered 21,400 a second, and drained in 30 s.
