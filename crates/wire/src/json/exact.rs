@@ -1,6 +1,6 @@
 //! Any MessagePack as JSON that gives the same value back, for exports.
 //!
-//! It is what a JSON client gets, with three more [tags](super::tagged): `{"$bytes": BASE64}`, `{"$ext": BASE64}`,
+//! It is what a JSON client gets, with three more tags: `{"$bytes": BASE64}`, `{"$ext": BASE64}`,
 //! and `{"$map": [[KEY, VALUE], …]}` for a map whose keys are not all texts.
 
 use bytes::Bytes;
@@ -111,7 +111,7 @@ fn write_scalar(out: &mut Vec<u8>, scalar: Item) -> Option<()> {
     Some(())
 }
 
-/// Reads what [`write`] wrote. It takes a thread with [`STACK_BYTES`](crate::typed::STACK_BYTES).
+/// Reads what [`write()`] wrote. It takes a thread with [`STACK_BYTES`](crate::typed::STACK_BYTES).
 pub fn read(text: &str) -> Result<Bytes, DecodeError> {
     let mut reader = serde_json::Deserializer::from_str(text);
     reader.disable_recursion_limit();
