@@ -43,6 +43,18 @@ overload doesn't speed up further. In a shortened `overload-300` on a busy machi
 
 We dropped the hurry after the second row, wrongly: the moves' messages then waited behind seconds of mail, which hid its gain. It did nothing for a shortened `starved`, whose drain ended with its squeeze, after 52 s and without a reconnect.
 
+## On real nodes
+
+These are single runs on 32 quiet cores, with a folder as the store. They include that day's other work on the directory and on links, so they don't show the mends' own gain.
+
+| workload | before, on ten busy cores | at 0a01534e | what the logs showed |
+| --- | --- | --- | --- |
+| `cold-start-400` | didn't settle | 15.0 s, with 3 false deaths | 953 moves, where 399 would do. The founder began with a tenth of the logs still to open, and we take that for the cause. Shards and doors now wait four times as long while a member has no log. |
+| `quarter-200` | 3.2 s; drains of 13 s | 220 ms; drains of 2.7 s | 150 moves. Reads of etcd took 136 ms at p99. We had halved the stagger of the drains' starts, and put it back, since the drains have time to spare. |
+| `fleet-1000` | never run | starts in 43 s | |
+
+On a busy machine, `double-without-doors` had given its emptiest node 95% of the mean number of clients after 15 s.
+
 ## The elected planner
 
 [The attempt](attempts/elected-planner.patch) has the lowest id ask all nodes for their loads, line up what leaves beside what is lacking, and send each drain its pieces.

@@ -150,8 +150,10 @@ impl Planner {
                 are_served(cx, &cx.config.doors.doors).then(|| cx.view.dead().len());
         }
         if !eligible_nodes(cx).eq(self.eligible.iter().copied()) {
-            (self.eligible, self.stable_at) =
-                (eligible_nodes(cx).collect(), cx.after(cx.config.tuning.doors.stable_for));
+            (self.eligible, self.stable_at) = (
+                eligible_nodes(cx).collect(),
+                placer::complete_at(cx, cx.config.tuning.doors.stable_for),
+            );
         }
         let is_stable = cx.is_past(self.stable_at);
         let is_final = is_stable && !drains.may_go_on;

@@ -78,7 +78,7 @@ impl Balancer {
             cx.view.members().any(|it| it.standing != Standing::Active && cx.view.names(it.id()));
         if std::mem::replace(&mut self.active, active) != active || leaving {
             (self.calm_from, self.heavy) =
-                (cx.after(cx.config.tuning.placement.calm), HeavyActors::default());
+                (placer::complete_at(cx, cx.config.tuning.placement.calm), HeavyActors::default());
             self.next_look = cx.now.instant;
         }
         if !cx.config.rebalance

@@ -10,7 +10,7 @@ use decant_core::api::operator::Command;
 use super::stage::{self, SAVED, tell_balanced, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
-use crate::world::{Host, World};
+use crate::world::{Host, World, name};
 use crate::{Plan, Trace};
 
 const NODES: usize = 36;
@@ -70,6 +70,23 @@ fn a_founding_moves_one_shard_to_each_node_and_is_quick_though_the_directory_is_
     let moves = world.count_steps("handed") as usize;
     ensure!(moves == NODES - 1 && took < 5 * SECOND, Progress, "{moves} moves in {took} µs");
     assert_eq!(count_keys(world, "shard/"), NODES);
+    Ok(())
+}
+
+#[test]
+fn a_founding_waits_for_nodes_that_have_joined_and_are_late_with_their_logs() -> Verdict {
+    let world = &mut fleet(0)?;
+    world.until("the last start", |world| world.running().len() == NODES)?;
+    for _ in 0..4 {
+        let host = world.add_machine();
+        world.start(host);
+        let key = format!("live/{}", name(host));
+        world.until("its join", |world| world.directory.keys.contains_key(&key))?;
+        world.machines[host].paused_until = world.now() + SECOND;
+    }
+    come_to_rest(world)?;
+    let moves = world.count_steps("handed") as usize;
+    ensure!(moves < NODES + 4, Progress, "it took {moves} moves");
     Ok(())
 }
 

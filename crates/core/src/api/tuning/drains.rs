@@ -25,7 +25,7 @@ variable! {
     longest_burst: Duration = secs(2), drawn from ms(200) => secs(2);
     /// After a burst every node writes to the directory, so they start at different times. Each
     /// further drain spreads the starts over this much more, up to the longest burst.
-    stagger_per_drain: Duration = ms(20), drawn from ms(0) => ms(100);
+    stagger_per_drain: Duration = ms(40), drawn from ms(0) => ms(100);
     /// Balancing pauses while nodes are drained one after another. It resumes when a drain is
     /// stuck, or shortly after the last one ends.
     between_drains: Duration = secs(2), drawn from ms(200) => secs(3);

@@ -33,6 +33,8 @@ variable! {
     survey_every: Duration = secs(1), drawn from ms(200) => secs(1);
 }
 
+/// Shards and doors wait this many times as long for the last node, if one has joined and has no log yet.
+pub(crate) const PATIENCE_WHILE_JOINING: u32 = 4;
 /// An average node's share is given away in about this many parts.
 pub(crate) const PARTS: f64 = 16.0;
 /// A node with more shards of single actors than this sends the light ones back, since each makes its drain and its
