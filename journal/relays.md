@@ -40,7 +40,9 @@ each. They now read the count, and wait until the view has reached it.
 What failed:
 
 - A relay's merged answer named the first count of its oldest update. After a snapshot a later update can begin earlier, and the simulator's check of each update found that.
-- At first only nodes with a log could be relays. So in a cold start all nodes watched until the first logs were open: 58 nodes cost 50,000 events.
+- The first run of `quarter-200` with relays still had 1.09 million watch events, and `cold-start-400` 5.9 million. Dropping a watch had never ended it at etcd: its stream of requests
+  never ended, so the call was not reset, and the node threw the events away unseen. The simulator could not show that, and etcd's own count did.
+- At first only nodes with a log could be relays, and a node chose one at its next tick. A simulated founding of 200 nodes then cost 88,000 events, and now costs 30,000.
 
 ## Asking everybody
 

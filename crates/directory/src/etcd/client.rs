@@ -2,6 +2,7 @@
 
 use futures_util::{StreamExt, stream};
 use prost::Message;
+use tokio::sync::oneshot;
 use tonic::{
     Request, Streaming, client::Grpc, codegen::http::uri::PathAndQuery, metadata::MetadataValue,
     transport::Channel,
@@ -35,14 +36,17 @@ impl Client {
         self.call("/etcdserverpb.Maintenance/Status", ()).await
     }
 
-    /// The watch lasts until the stream is dropped.
+    /// The watch lasts until the stream and the sender of `ended` are both dropped.
     pub(super) async fn watch(
         mut self,
         create: CreateWatch,
+        ended: oneshot::Receiver<()>,
     ) -> Result<Streaming<WatchResponse>, Error> {
         self.0.ready().await.map_err(Error::unreachable)?;
-        // The requests never end, as with etcd's own client, so no proxy takes the call for done.
-        let requests = stream::iter([WatchRequest { create }]).chain(stream::pending());
+        // The requests last as long as the watch, so no proxy takes the call for done. If they lasted
+        // longer, the call would never be reset, and etcd would go on sending to it.
+        let requests =
+            stream::iter([WatchRequest { create }]).chain(stream::pending().take_until(ended));
         let requests = needing_a_leader(requests);
         let path = PathAndQuery::from_static("/etcdserverpb.Watch/Watch");
         let answer = self.0.streaming(requests, path, ProstCodec::default()).await;

@@ -1,6 +1,7 @@
 //! etcd's watch, cut into whole transactions.
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tonic::Streaming;
 
 use super::{
@@ -36,13 +37,16 @@ impl Manifest {
 pub(crate) struct EtcdWatch {
     stream: Streaming<WatchResponse>,
     prefix: Prefix,
+    _ends_requests: oneshot::Sender<()>,
 }
 
 impl EtcdWatch {
     pub(super) async fn open(client: Client, prefix: Prefix, after: u64) -> Result<Self, Error> {
         let Range { key, end } = prefix.all();
-        let stream = client.watch(CreateWatch { key, end, start_revision: after + 1 }).await?;
-        Ok(Self { stream, prefix })
+        let (_ends_requests, ended) = oneshot::channel();
+        let stream =
+            client.watch(CreateWatch { key, end, start_revision: after + 1 }, ended).await?;
+        Ok(Self { stream, prefix, _ends_requests })
     }
 
     /// `None` for a revision that is incomplete, or that someone wrote by hand.

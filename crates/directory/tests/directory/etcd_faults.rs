@@ -184,3 +184,23 @@ async fn with_tls_neither_end_talks_to_a_stranger() {
         assert_eq!(stranger.snapshots, 0);
     }
 }
+
+/// Otherwise etcd would go on sending every change to every node that has ever watched.
+#[tokio::test]
+async fn a_watch_that_is_given_up_ends_at_etcd_too() {
+    use std::io::Write;
+    let etcd = Etcd::start().await;
+    let watchers_at = |member: &crate::etcd::Member| {
+        let mut stream = std::net::TcpStream::connect(member.client).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        let metrics = std::io::read_to_string(stream).unwrap();
+        let mut lines = metrics.lines();
+        let count = lines.find_map(|it| it.strip_prefix("etcd_debugging_mvcc_watcher_total "));
+        count.unwrap().parse::<u32>().unwrap()
+    };
+    let watchers = || etcd.members.iter().map(watchers_at).sum::<u32>();
+    let mut node = Node::join(etcd.backend(), None).await;
+    node.until("it watches", |_| watchers() == 1).await;
+    node.directory.watch(None);
+    node.until("etcd has no watcher", |_| watchers() == 0).await;
+}

@@ -43,6 +43,7 @@ on_both_stores![
     a_restarted_node_notices_a_lost_directory,
     a_memory_whose_save_failed_is_saved_later_in_the_outage,
     recovery_brings_back_the_newest_of_every_key,
+    a_node_without_a_watch_reads_a_recovered_directory_afresh,
     a_directory_that_the_nodes_have_outlived_is_not_recovered,
     recovery_brings_back_megabytes_of_large_values,
 ];

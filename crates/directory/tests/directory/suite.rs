@@ -209,6 +209,21 @@ pub(crate) async fn recovery_brings_back_the_newest_of_every_key<F: Fixture>() {
     assert!(!nodes[1].keys.contains_key("gone"));
 }
 
+pub(crate) async fn a_node_without_a_watch_reads_a_recovered_directory_afresh<F: Fixture>() {
+    let mut store = F::start().await;
+    let mut node = Node::join(store.backend(), None).await;
+    store.back_up().await;
+    node.swap(absent("shard"), is("shard", 1)).await;
+    node.sees(is("shard", 1)).await;
+    node.directory.watch(None);
+
+    store.restore().await;
+    node.complains("went back").await;
+    recover(&store.backend(), &[node.directory.memory()], |_| Ok(())).await.unwrap();
+    node.until("it has the new era", |node| node.snapshots == 2 && node.reachable).await;
+    assert_eq!(node.keys, Node::join(store.backend(), None).await.keys);
+}
+
 /// The node saves all keys in one outage, goes on, and later dies together with the store.
 pub(crate) async fn a_directory_that_the_nodes_have_outlived_is_not_recovered<F: Fixture>() {
     let (mut store, folder) = (F::start().await, tempfile::tempdir().unwrap());
