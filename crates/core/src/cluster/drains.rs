@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::view::View;
 use crate::api::config::Config;
-use crate::api::operator::{Health, Standing};
+
 use crate::api::tuning::drains::LULL_COMMITS;
 use crate::ids::NodeId;
 use crate::time::Instant;
@@ -26,10 +26,7 @@ pub(crate) struct ConcurrentDrains {
 impl ConcurrentDrains {
     /// Takes in a change of members.
     pub(crate) fn follow(&mut self, me: NodeId, view: &View, config: &Config, now: Instant) {
-        let draining = view.members().filter(|it| it.standing == Standing::Draining);
-        // A node that has emptied itself stays listed as draining.
-        let draining = draining.filter(|it| it.health != Health::Emptying);
-        self.count(draining.count(), config, now);
+        self.count(view.totals.draining, config, now);
         if now < self.burst.1 {
             let span =
                 config.tuning.drains.stagger_per_drain * self.draining.saturating_sub(1) as u32;

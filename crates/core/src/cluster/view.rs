@@ -69,6 +69,11 @@ pub(crate) struct Totals {
     /// The sum of the living members' ids. They are random, so it tells two sets apart.
     pub(crate) checksum: u64,
     pub(crate) longest_session_timeout_ms: u64,
+    /// How many drain by order. A node that has emptied itself stays listed as draining, and doesn't count.
+    pub(crate) draining: usize,
+    pub(crate) has_sick: bool,
+    /// The newest version of the game on a node that takes actors.
+    pub(crate) newest_version: u32,
 }
 
 /// What an update changed.
@@ -172,6 +177,12 @@ impl View {
         for member in self.members() {
             let timeout_ms = member.identity().terms.session_timeout_ms;
             totals.longest_session_timeout_ms = totals.longest_session_timeout_ms.max(timeout_ms);
+            let is_draining = member.standing == Standing::Draining;
+            totals.draining += usize::from(is_draining && member.health != Health::Emptying);
+            totals.has_sick |= !member.is_well();
+            if member.takes_actors() {
+                totals.newest_version = totals.newest_version.max(member.identity().game_version);
+            }
             if member.standing != Standing::Dead {
                 totals.living += 1;
                 totals.checksum = totals.checksum.wrapping_add(member.id().0);
