@@ -55,3 +55,11 @@ So [a trial](attempts/portions-by-lateness.patch) handed out more while the loop
 Doing the same in the quick lane moved the queue to the workers. Status then named no overload, and `overload-300` drained in 43 s.
 
 What is left of that drain's 25 s is round trips of about half a second, one after the other. Doors leave one at a time, with one batch under way, which took 17 s. With six messages in flight it answered 21,400 a second, and drained in 30 s.
+
+## What still starves
+
+`starved-uploads.toml` and `slow-owner.toml` passed every check, the second with 587 MB in its largest node. `starved.toml` failed twice, on a machine with a load of about 100 and of about 50. Both times a node had 0.21 cores,
+the drain was not done after 90 s, and nothing was lost. The largest node had 649 and 557 MB, and the nodes answered 2,750 and 700 messages a second.
+
+Commits took 1.4 s in the mean of the worst ones, and a lease has 1.2 s, so hardly a turn ran. In a profile the threads of the clients' sockets had over half of the CPU time, the loop 38%, and the workers next to none.
+Narrowing doesn't slow a client, which goes on until its window is full. The windows of 0.1.0 did. Two things are untried: a frame that narrows a library's window, and reading the clients less often while commits are late.
