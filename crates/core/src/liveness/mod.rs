@@ -324,13 +324,17 @@ impl Watch {
         self.silent_ticks.max(self.ticks_without_pong / TIMEOUTS_BUSY)
     }
 
-    /// How long the node may be silent.
+    /// How long the node may be silent. What makes this node's own work wait, such as a busy machine or a
+    /// surge, may well slow that one too.
     fn timeout(&self, cx: &Context, member: &Member) -> Duration {
         let (least, slowest) = (cx.config.failure_timeout, self.round_trip.timeout());
         let extra = slowest.unwrap_or_default().saturating_mul(ROUND_TRIPS_PER_TIMEOUT);
         match is_starting(member) {
             true => least * TIMEOUTS_STARTING,
-            false => least.saturating_add(extra).min(least * MOST_TIMEOUT_STRETCH),
+            false => {
+                let stretched = cx.pressure.stretch(least, Duration::ZERO);
+                stretched.saturating_add(extra).min(least * MOST_TIMEOUT_STRETCH)
+            }
         }
     }
 

@@ -2,7 +2,8 @@
 
 use decant_core::api::operator::Command;
 
-use super::stage::{KEEPER, SAVED, tell, tell_balanced};
+use super::stage::{KEEPER, SAVED, tell, tell_balanced, tell_with};
+use crate::Plan;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::{Deed, RealTime};
@@ -52,7 +53,7 @@ fn a_cluster_that_is_stopped_under_load_returns_on_fewer_machines_with_other_nam
 #[test]
 fn so_does_one_that_stops_in_the_middle_of_a_move() {
     for step in ["accepted", "fenced", "claiming", "opened"] {
-        super::stage::tell_with(
+        tell_with(
             |plan| plan.directory_latency = 100 * MILLISECOND,
             |world| {
                 world.place(KEEPER, 0)?;
@@ -82,7 +83,9 @@ fn no_node_stops_without_a_drain_while_one_is_to_stay() {
 
 #[test]
 fn no_node_says_that_it_is_saved_while_the_store_is_down() {
-    tell(|world| {
+    let only_the_last = |plan: &mut Plan| plan.config.checkpoint_interval *= 1000;
+    tell_with(only_the_last, |world| {
+        world.run_for(SECOND)?;
         let seat = world.sit(SAVED)?;
         world.objects.down_until = world.now() + 8 * SECOND;
         world.ask(seat, Deed::Nothing)?;
