@@ -87,11 +87,12 @@ fn no_node_says_that_it_is_saved_while_the_store_is_down() {
     tell_with(only_the_last, |world| {
         world.run_for(SECOND)?;
         let seat = world.sit(SAVED)?;
+        let owner = world.owner(SAVED)?;
         world.objects.down_until = world.now() + 8 * SECOND;
         world.ask(seat, Deed::Nothing)?;
         (0..5).for_each(|host| world.order(host, STOP));
         world.run_for(7 * SECOND)?;
-        let owner = world.owner(SAVED)?;
+
         ensure!(world.running().contains(&owner), Undisturbed, "n{owner} has stopped");
         world.replace_all_machines()?;
         world.ask(seat, Deed::Nothing)
