@@ -32,6 +32,8 @@ pub enum Event {
     Receiving(NodeId),
     /// This node's machine has refused a dial, as it does when the process is gone. A driver needn't say.
     Refused(NodeId),
+    /// Answers [`Action::CheckLink`]: whether this node's machine acknowledges what it is sent.
+    LinkChecked { node: NodeId, is_acknowledged: bool },
     /// From now on the links to these nodes have much mail waiting, and are working it off. A driver
     /// needn't say.
     SlowLinks(Vec<NodeId>),
@@ -86,6 +88,8 @@ pub enum Action {
     /// From now on these nodes are sick, this one perhaps among them. Their links may lose packets
     /// without being congested.
     ExpectLoss(Vec<NodeId>),
+    /// This node is silent. Say with [`Event::LinkChecked`] whether its machine is too. A driver needn't.
+    CheckLink(NodeId),
     /// Run a transaction on the directory.
     Directory(directory::TxnId, directory::Txn),
     /// Report when the view has caught up with the directory as it is now.

@@ -29,3 +29,10 @@ pub use edge::{Certificate, Edge, EdgeEvent};
 pub use front::Front;
 pub use origin::{Forwarding, Proxies};
 pub use websocket::{Kind, call};
+
+/// Whether the machine at the other end of a TCP socket acknowledges what it is sent, as it does even
+/// while the process there stands still.
+#[cfg(linux)]
+pub fn is_acknowledging(socket: &impl std::os::fd::AsRawFd) -> bool {
+    kernel::sending(socket).is_ok_and(|(_, retransmits, _)| retransmits == 0)
+}

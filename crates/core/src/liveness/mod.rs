@@ -18,7 +18,7 @@ use crate::api::directory::Txn;
 use crate::api::tuning::liveness::{
     CLOCKS_COMPARED, DEATH_SHOWS_WITHIN, MOST_TIMEOUT_STRETCH, PING_COUNTS_FOR, PING_INTERVAL,
     ROUND_TRIPS_PER_TIMEOUT, TICK, TICKS_BETWEEN_PINGS, TIMEOUTS_ALONE, TIMEOUTS_BUSY,
-    TIMEOUTS_CUT_OFF, TIMEOUTS_STARTING, WITNESSES_OF_A_REFUSAL,
+    TIMEOUTS_CUT_OFF, TIMEOUTS_STALLED, TIMEOUTS_STARTING, WITNESSES_OF_A_REFUSAL,
 };
 use crate::api::tuning::recovery::WAIT_FOR_SEALS;
 use crate::api::warning::Warning;
@@ -26,7 +26,7 @@ use crate::cluster::records;
 use crate::cluster::view::Member;
 use crate::cluster::writes::Write;
 use crate::context::Context;
-use crate::driver::RestartReason;
+use crate::driver::{Action, RestartReason};
 use crate::ids::NodeId;
 use crate::load::{Mean, Vitals};
 use crate::peer::Traffic;
@@ -59,6 +59,8 @@ struct Watch {
     /// suspects nobody when it wakes.
     silent_ticks: u32,
     ticks_without_pong: u32,
+    /// Whether its machine has acknowledged the pings that it has left unanswered.
+    is_stalled: bool,
     seconded_until: Instant,
     /// Ticks of the silence before another watcher last vouched for the node.
     vouched_ticks: u32,
@@ -174,6 +176,10 @@ impl Liveness {
         }
     }
 
+    pub(crate) fn note_link(&mut self, node: NodeId, is_acknowledged: bool) {
+        self.watches.get_mut(&node).into_iter().for_each(|it| it.is_stalled = is_acknowledged);
+    }
+
     /// Notes that the machine of `node` has refused a dial.
     pub(crate) fn note_refusal(&mut self, cx: &mut Context, node: NodeId) {
         if self.refusals.insert(node, cx.now.instant).is_none()
@@ -287,6 +293,9 @@ impl Liveness {
         for (&node, watch) in &mut self.watches {
             watch.silent_ticks += 1;
             watch.ticks_without_pong += 1;
+            if !watch.is_answering() {
+                cx.act(Action::CheckLink(node));
+            }
             let evidence = watch.evidence(cx, node, &self.refusals);
             let is_overdue = evidence.is_some() && cx.view.reachable;
             watch.overdue_ticks = if is_overdue { watch.overdue_ticks + 1 } else { 0 };
@@ -329,13 +338,12 @@ impl Watch {
     fn timeout(&self, cx: &Context, member: &Member) -> Duration {
         let (least, slowest) = (cx.config.failure_timeout, self.round_trip.timeout());
         let extra = slowest.unwrap_or_default().saturating_mul(ROUND_TRIPS_PER_TIMEOUT);
-        match is_starting(member) {
+        let timeout = match is_starting(member) {
             true => least * TIMEOUTS_STARTING,
-            false => {
-                let stretched = cx.pressure.stretch(least, Duration::ZERO);
-                stretched.saturating_add(extra).min(least * MOST_TIMEOUT_STRETCH)
-            }
-        }
+            false => cx.pressure.stretch(least, Duration::ZERO).saturating_add(extra),
+        };
+        let times = if self.is_stalled { TIMEOUTS_STALLED } else { 1 };
+        timeout.saturating_mul(times).min(least * MOST_TIMEOUT_STRETCH)
     }
 
     fn evidence(&self, cx: &Context, node: NodeId, refusals: &Refusals) -> Option<Evidence> {

@@ -152,6 +152,14 @@ impl Connection {
         self.connected
     }
 
+    /// Only Linux tells.
+    pub(super) fn is_acknowledged(&self) -> bool {
+        #[cfg(linux)]
+        return self.connected && decant_edge::is_acknowledging(&self.socket);
+        #[cfg(not(linux))]
+        false
+    }
+
     pub(super) fn is_secured(&self) -> bool {
         self.connected && self.tls.as_ref().is_none_or(|tls| !tls.is_handshaking())
     }

@@ -63,10 +63,10 @@ fn those_of_a_zone_that_loses_power_answer_within_two_seconds() {
 }
 
 #[test]
-fn so_do_those_of_a_zone_that_stalls() {
+fn those_of_a_zone_whose_processes_stall_wait_for_one_more_timeout() {
     tell_balanced(three_zones, |world| {
-        lose_a_zone(world, 2 * SECOND, |world, host| {
-            world.machines[host].paused_until = world.now() + 12 * SECOND;
+        lose_a_zone(world, 3500 * MILLISECOND, |world, host| {
+            world.machines[host].paused_until = world.now() + 14 * SECOND;
             Ok(())
         })
     });
@@ -137,6 +137,20 @@ fn the_actors_of_a_busy_node_that_is_killed_answer_within_half_a_lease_and_a_lit
             world.stop(1, Death::Killed)?;
             let [wait] = world.longest_waits([seat], SECOND)?;
             ensure!(wait < 700 * MILLISECOND, Progress, "a wait of {wait} µs");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_quick_node_that_gets_no_cpu_time_for_over_two_seconds_is_not_given_up() {
+    tell_with(
+        |_| {},
+        |world| {
+            let (seat, node) = (busy_seat(world)?, world.node_on(1).expect("it runs"));
+            world.machines[1].paused_until = world.now() + 2500 * MILLISECOND;
+            world.ask(seat, Deed::Nothing)?;
+            ensure!(!world.directory.has_given_up(node), Undisturbed, "n1 is given up");
             Ok(())
         },
     );

@@ -360,6 +360,11 @@ impl World {
             Action::RefuseClients => _ = self.refusing.insert(id),
             Action::OpenEntrance => _ = self.refusing.remove(&id),
             Action::ExpectLoss(_) => {}
+            Action::CheckLink(node) => {
+                let is_acknowledged =
+                    self.host_of(node).is_some_and(|it| !self.are_parted(host, it));
+                self.post(host, Event::LinkChecked { node, is_acknowledged });
+            }
             Action::Door(ownership, action) => {
                 let moves_sockets = matches!(action, Freeze | Restore(_) | Release | Wake | Yield);
                 self.work_door(id, ownership, action)?;

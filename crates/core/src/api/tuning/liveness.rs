@@ -32,6 +32,9 @@ pub(crate) const TIMEOUTS_ALONE: u32 = 5;
 /// overloaded, with its pongs in a queue, and declaring it dead would only overload the other
 /// nodes.
 pub(crate) const TIMEOUTS_BUSY: u32 = 6;
+/// How many timeouts are allowed to a silent node whose machine still acknowledges its pings. Its process is
+/// there, and is starved or frozen. A frozen one must still be replaced within 5 s.
+pub(crate) const TIMEOUTS_STALLED: u32 = 2;
 /// A view that doesn't show a death this long after its timeout may be stale.
 pub(crate) const DEATH_SHOWS_WITHIN: Duration = ms(700);
 /// How many timeouts a node gets to make its first links.
