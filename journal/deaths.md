@@ -18,6 +18,12 @@ A firewall can refuse dials for a node that runs. So a refusal proves nothing, a
 Watchers in other zones brought a new danger: a zone that is cut off, and still has the directory, can give up nodes of the other two. A watcher whose own log doesn't commit
 now waits twice as long. With replicas in three zones, that is exactly the smaller side.
 
+## Slow nodes
+
+A node that fell to 3% of a core on a busy machine was still given up. A quota freezes all its threads at once, so no thread for heartbeats would help. But its kernel still acknowledges
+the pings, and a watcher's own kernel knows that. Such a node now gets two timeouts. More would break the 5 s that are promised for a frozen node, which looks the same.
+A watcher also waits longer while its own work does. Neither gain was measured alone.
+
 ## The lease
 
 With deaths declared in milliseconds, the lease of 1.2 s was all that was left.
@@ -46,3 +52,16 @@ This ended a known issue: a node that is behind with other mail no longer delays
 
 Coordinators that all pick the least loaded node pick the same one. So when over three nodes are dead, they deal the live ones out among them, and a restarted node coordinates and takes its own shards.
 Having the watchers take turns at every death was rejected: it gains nothing for one death.
+
+## What it came to
+
+One run each at 0a01534e, on 32 quiet cores, with a folder as store and a commit interval of 2 ms. The earlier figures are from ten busy cores, so they flatter the change.
+
+| worst wait, s | before | after | goal | where the time goes now |
+| --- | --- | --- | --- | --- |
+| `failover`, a crash | 2.4 | 1.49 | 1 | Shards were open 0.47 s after the death was declared. The rest is probably 5,000 clients' handshakes. |
+| `failover`, silence | 4.7 | 3.32 | 2.5 | Shards were open 0.12 s after the death was declared. A client that only listens pings after 3 s. |
+| `zone-lost`, 99 nodes | 3.6 to 5.9 | 1.17 | 2 | All 33 were declared dead within 0.08 s. The lease of an idle node is the rest. |
+| `restart-99` | 10.2 | 5.04 | 6 | The nodes are down for 2 s. The last shard opened 2.2 s after the first start. |
+
+The libraries are unchanged. An idle ping after 2 s should meet the goal for silence, at the price of half as many pings again from every idle client.
