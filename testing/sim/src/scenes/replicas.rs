@@ -1008,7 +1008,7 @@ fn a_roll_from_one_replica_to_three_settles_after_each_node() {
 fn one_lost_machine_and_a_stall_of_another_need_no_operator() {
     tell(|world| {
         let Writer { id, seat, replicas: [lost, _] } = world.writer()?;
-        world.machines[1].paused_until = world.now() + 3 * SECOND;
+        world.machines[1].paused_until = world.now() + 4500 * MILLISECOND;
         world.retire(lost)?;
         world.until("the restart", |world| world.node_on(1).is_some_and(|run| run != id))?;
         world.ask(seat, Deed::Nothing)
