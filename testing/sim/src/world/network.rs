@@ -167,7 +167,11 @@ impl World {
         if self.network.cut_until(self.hosts[&from], there) > now {
             // TCP sends again until it gives up.
             let is_reset = self.network.firewall_until > now;
-            if is_reset || (!self.network.keeps_links && self.rng.u8(..40) == 0) {
+            // A real link gives up after three eighths of this, which the promises assume.
+            let longest = self.plan.config.session_timeout.as_micros() as Micros;
+            let front = self.network.pipes.get(&(from, to)).and_then(|pipe| pipe.queue.front());
+            let is_overdue = front.is_some_and(|(at, _)| at + longest <= now + SECOND / 10);
+            if is_reset || (!self.network.keeps_links && (self.rng.u8(..40) == 0 || is_overdue)) {
                 return self.break_link(from, to);
             }
             return self.agenda.after(SECOND / 10, Happening::Arrive(from, to));
