@@ -3,7 +3,7 @@
 use decant_data::data;
 use decant_wire::{Address, message};
 
-use super::actors::{ActorPage, Condition, ListRequest};
+use super::actors::{ActorPage, ListRequest};
 use crate::ids::ActorId;
 
 /// Asks for the next actors of one kind, whose ids are from `from` to `last`.
@@ -45,7 +45,7 @@ impl ListKind {
                 Some(actor) => {
                     listed.actors.extend(Some(actor).filter(|it| it.kind() == self.kind))
                 }
-                None if it.condition == Condition::Halted => listed.unreadable += 1,
+                None if it.why.is_some() => listed.unreadable += 1,
                 None => return None,
             }
         }

@@ -10,9 +10,11 @@ use league::{Board, Credit, Player, Rank, Score, Top};
 use serde_json::{Value, json};
 
 use crate::{
+    actors::await_sleep,
     backups::url,
     calls::league,
     command::{Exits, decant, has},
+    erasure::files_with,
     heroes::{self, await_diary, peek, wish},
 };
 
@@ -83,6 +85,23 @@ fn an_import_a_job_and_an_export_each_reach_every_actor_once_through_a_drain_and
     let old =
         decant(cluster, &format!("export --from {backup} --admin 127.0.0.1:1")).exits_with(0)?;
     check!(parse(&old)? == expected, "the backup's export differs from the import")
+}
+
+#[test]
+fn a_job_passes_over_a_sleeper_whose_object_is_missing_and_reaches_all_others() -> Result<()> {
+    let cluster = &Stage::start(league(3).with(&crate::HASTE))?;
+    import(cluster, "", line_of(0))?.exits_with(0)?;
+    await_sleep(cluster, &Player::at("0"))?;
+    for object in files_with(&cluster.snapshots_dir(), "player/0") {
+        // The collector may be faster.
+        let _ = fs::remove_file(object);
+    }
+    import(cluster, "", String::from_iter((1..=200).map(line_of)))?.exits_with(0)?;
+
+    let job = decant(cluster, "job start reset player new_day").spawn()?;
+    let said = || decant(cluster, "job list").exits_with(0);
+    eventually(|| has(&said()?, "200 done, 1 of any kind unreadable"))?;
+    job.exits_with(1).map(drop)
 }
 
 #[test]

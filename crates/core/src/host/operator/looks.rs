@@ -1,6 +1,6 @@
 //! Listing and showing actors. Both read images, and so create and wake no actor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
@@ -21,7 +21,7 @@ use crate::ids::{self, ActorId, Range};
 use crate::jobs::{Errand, Fetched, JobResult};
 use crate::log::Log;
 use crate::snapshots::Fetcher;
-use crate::stored::{Image, Place, Snapshot};
+use crate::stored::{Extent, Image, Place, Snapshot};
 use crate::time::Instant;
 
 pub(super) struct Look {
@@ -215,10 +215,13 @@ impl Host {
         fetched: Fetched,
     ) {
         let Some(mut look) = self.take_look(ticket) else { return cx.discard(fetched) };
+        let stale = fetched.iter().filter(|(extent, id, _)| !self.begins_at(*id, *extent));
+        let stale = BTreeSet::from_iter(stale.map(|(_, id, _)| *id));
         for (id, extents) in look.fetcher.gather(fetched) {
             match &mut look.step {
                 Step::Listing(actors, _) => {
-                    actors.entry(id).and_modify(|summary| note_address(summary, extents));
+                    let is_stale = stale.contains(&id);
+                    actors.entry(id).and_modify(|it| note_address(it, extents, is_stale));
                 }
                 Step::Fetching(summary, image) => {
                     let (summary, filled) =
@@ -240,6 +243,12 @@ impl Host {
             }
         }
         self.commands.looks.push(look);
+    }
+
+    /// Whether the actor's stored image still begins where this extent does.
+    fn begins_at(&self, id: ActorId, Extent { object, offset, .. }: Extent) -> bool {
+        let place = self.storage.catalog().get(id);
+        place.is_some_and(|it| (it.first.object, it.first.offset) == (object, offset))
     }
 
     pub(crate) fn take_inspected(
@@ -269,11 +278,17 @@ impl Host {
     }
 }
 
-fn note_address(summary: &mut ActorSummary, beginning: Result<Vec<Bytes>, DataError>) {
+/// A failure says nothing of the actor if its place `is_stale`, since the store may have freed that.
+fn note_address(
+    summary: &mut ActorSummary,
+    beginning: Result<Vec<Bytes>, DataError>,
+    is_stale: bool,
+) {
     let read =
         |it: Vec<Bytes>| address_in(it.concat().get(Snapshot::LEDGER_OFFSET..).unwrap_or_default());
     match beginning.and_then(read) {
         Ok(address) => summary.actor = Some(address),
+        Err(_) if is_stale => {}
         Err(why) => summary.why = Some(why.to_string()),
     }
 }
