@@ -17,6 +17,8 @@ pub struct Shadowed<T> {
     good: Frozen<T>,
     /// Absent while it is the good one.
     logged: Option<Arc<T>>,
+    /// The one that was logged before the last commit. To bring it up to date costs less than a clone.
+    spare: Option<Arc<T>>,
     /// Whether `T` has a type that contains itself, once that has been needed.
     is_recursive: Option<bool>,
 }
@@ -39,7 +41,7 @@ impl<T: Data> Shadowed<T> {
     /// Starts with all three equal.
     pub fn new(live: T) -> Self {
         let good = Frozen { value: Arc::new(live.clone()), carried: Carried::default() };
-        Self { live, good, logged: None, is_recursive: None }
+        Self { live, good, logged: None, spare: None, is_recursive: None }
     }
 
     /// Loads a whole state. Fields of its root that `T` lacks are carried along, and deeper ones are an error.
@@ -82,7 +84,7 @@ impl<T: Data> Shadowed<T> {
 
     /// Takes the live state, which was just written, as the good and the logged one.
     pub fn commit(&mut self) {
-        self.logged = None;
+        self.spare = self.logged.take();
         self.advance();
     }
 
@@ -108,6 +110,11 @@ impl<T: Data> Shadowed<T> {
 
     /// It is needed after an empty patch too, or parts that were copied in vain would be compared for ever.
     fn advance(&mut self) {
+        if Arc::strong_count(&self.good.value) > 1
+            && let Some(spare) = self.spare.take()
+        {
+            self.good.value = spare;
+        }
         match Arc::get_mut(&mut self.good.value) {
             Some(good) => good.follow(&self.live),
             None => self.good.value = Arc::new(self.live.clone()),

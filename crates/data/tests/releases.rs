@@ -157,6 +157,34 @@ fn a_kept_state_is_undone_to_and_is_logged_by_the_next_patch() {
 }
 
 #[test]
+fn a_state_that_is_kept_and_logged_by_turns_loses_nothing_and_changes_no_snapshot() {
+    let mut state = Shadowed::new(BTreeSet::<u32>::new());
+    let (mut log, mut snapshots) = (Shadowed::new(BTreeSet::<u32>::new()), Vec::new());
+    for step in 0..60 {
+        state.live.insert(step);
+        state.live.remove(&(step / 2));
+        if step % 4 < 3 {
+            state.keep(usize::MAX).unwrap();
+        } else {
+            let mut patch = Vec::new();
+            state.write_patch(&mut patch, usize::MAX).unwrap();
+            state.commit();
+            log.apply([&patch[..]]).unwrap();
+            assert_eq!(log.live, state.live);
+        }
+        let good = std::mem::take(&mut state.live);
+        state.undo();
+        assert_eq!(state.live, good);
+        snapshots.extend((step % 7 == 0).then(|| (state.freeze(), whole(&state))));
+    }
+    for (frozen, then) in snapshots {
+        let mut now = Vec::new();
+        frozen.write_whole(&mut now).unwrap();
+        assert_eq!(now, then);
+    }
+}
+
+#[test]
 fn a_conversion_never_merges_elements() {
     let convert = |list: [u8; 2]| codec::convert::<BTreeSet<u8>>(&whole(&Shadowed::new(list)));
     assert_eq!(convert([2, 1]), Ok([1, 2].into()));
