@@ -1,6 +1,6 @@
 # Making a drain invisible, step by step
 
-*Partly superseded. The pace is now [planned from a deadline](deadlines.md), and turns [run on workers](workers.md). The beat is now called the commit interval.*
+*Partly superseded. The pace is now [planned from a deadline](deadlines.md), and turns [run on workers](workers.md). The beat is now called the commit interval, and [follows the load](tempo.md).*
 
 All runs are of `drain-one.toml` on 32 virtual cores, one run for each row, on a fresh seed. Most are cut to 4 s of warm-up and the
 drain at 7 s. The host's other tenants sometimes took the cores away; *stolen* is the seconds that all cores together waited for the
