@@ -49,7 +49,7 @@ These are single runs on 32 quiet cores, with a folder as the store. They includ
 
 | workload | before, on ten busy cores | at 0a01534e | what the logs showed |
 | --- | --- | --- | --- |
-| `cold-start-400` | didn't settle | 15.0 s, with 3 false deaths | 953 moves, where 399 would do. The founder began with a tenth of the logs still to open, and we take that for the cause. Shards and doors now wait four times as long while a member has no log. |
+| `cold-start-400` | didn't settle | 15.0 s, with 3 false deaths | 953 moves, where 399 would do. The founder began with a tenth of the logs still to open, and we take that for the cause. Shards and doors now wait four times as long while a member has no log, which takes a story of 40 nodes from 71 moves to 39. |
 | `quarter-200` | 3.2 s; drains of 13 s | 220 ms; drains of 2.7 s | 150 moves. Reads of etcd took 136 ms at p99. We had halved the stagger of the drains' starts, and put it back, since the drains have time to spare. |
 | `fleet-1000` | never run | starts in 43 s | |
 
@@ -80,3 +80,4 @@ cluster is founded by its first three nodes, so most of a large one would come t
 - **Cutting a light shard for whichever target was picked.** If the nodes with room were refusing just then, it was cut into units for the full ones. A split also forgets how late the shard's targets were, so a drain
   among very slow nodes no longer ended in time. Now the size follows the largest lack, whoever has it.
 - **Waiting for a target that has room** made a drain ask two busy nodes for ever. After a second of refusals any node will do.
+- **A letter that ran twice in seed 420** was the simulator's. Its cut link broke only by chance, and had held the letter for twice the session timeout. It now breaks at that timeout; a real one does so far sooner.

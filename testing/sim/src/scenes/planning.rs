@@ -82,7 +82,7 @@ fn a_founding_waits_for_nodes_that_have_joined_and_are_late_with_their_logs() ->
         world.start(host);
         let key = format!("live/{}", name(host));
         world.until("its join", |world| world.directory.keys.contains_key(&key))?;
-        world.machines[host].paused_until = world.now() + SECOND;
+        world.machines[host].paused_until = world.now() + 1800 * MILLISECOND;
     }
     come_to_rest(world)?;
     let moves = world.count_steps("handed") as usize;
