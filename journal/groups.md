@@ -30,8 +30,9 @@ With [patches](patches.md), each turn compared the state's standard collections 
   deliveries see a group's 64 KB late.
 - **After an undo the groups shrink, and then double.** After a panic the turns before it run as one group. An unwritable state names no turn, so its group is halved.
   Running all of them one by one, as b810d9e1 did, takes 2.5 s for 500 turns of 5 ms. A player's turns that run twice count twice against its rate.
-- **A group lasts twice as long as its save, and at least 250 µs.** At first it lasted the whole slice. In `busy-rooms` 40 turns then
-  copy 1.7 MB, which is more than a core's cache, and share only a tenth of their patches' bytes. The change was made from a profile, and not timed alone.
+- **A group lasts twice as long as its save, and at least 100 µs.** At first it lasted the whole slice. In `busy-rooms` 40 turns then
+  copy 1.7 MB, which is more than a core's cache, and share only a tenth of their patches' bytes. That change was made from a profile, and not timed alone.
+  Going from 250 to 100 µs, and reserving a visit's entries by its last patch, took such a turn's cost beside its handler from 96 and 89 µs to 73 and 84, in turn on a busy machine.
 
 The simulator writes a patch after each turn within a group too, and checks its fold and a follower of it, though the runtime logs none of that.
 

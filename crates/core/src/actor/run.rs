@@ -20,7 +20,7 @@ use crate::api::actors::{ParkedAction, ParkedOrder};
 use crate::api::errors::Halt;
 use crate::api::game::{Call, Client, Output, Turn, check_size};
 use crate::api::tuning::credit::{DELIVERIES_PER_VISIT, PRICE_OF_OPENING};
-use crate::api::tuning::turns::USUAL_ENTRY_BYTES;
+use crate::api::tuning::turns::{LARGE_BYTES, USUAL_ENTRY_BYTES};
 use crate::encoding::encode_into;
 use crate::ids::{Generation, ParkedId};
 use crate::mail::Outgoing;
@@ -109,7 +109,10 @@ impl Actor {
             && run.runner.setup.retention.answered() <= run.terms.may_answer_upto
             && let Some(input) = self.next_input(run, &Group::default())
         {
-            run.report.entries.reserve(USUAL_ENTRY_BYTES);
+            if run.report.entries.capacity() == 0 {
+                let each = USUAL_ENTRY_BYTES + self.state.patch_bytes;
+                run.report.entries.reserve((each * (1 + self.mailbox.len())).min(LARGE_BYTES / 2));
+            }
             self.run_group(run, input, slice_end);
             if self.runtime.sessions.is_due_a_look() {
                 self.shed_slow_clients(run, None);

@@ -136,7 +136,7 @@ pub(super) struct State {
     /// The state has no more bytes than this as a whole.
     pub(super) most_bytes: usize,
     /// The length of its last patch, as a guess at the next one's.
-    patch_bytes: usize,
+    pub(super) patch_bytes: usize,
     unloaded: Unloaded,
     halt: Option<Box<Halt>>,
 }

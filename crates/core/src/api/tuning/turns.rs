@@ -30,7 +30,7 @@ pub(crate) const LONG_SLICE: (Duration, Duration) =
 pub(crate) const WORTH_A_GROUP: Duration = us(20);
 /// A group goes on for twice as long as a save takes, and at least this long. A short one finds its changes
 /// while they are still in the cache.
-pub(crate) const SHORT_GROUP: Duration = us(250);
+pub(crate) const SHORT_GROUP: Duration = us(100);
 /// A turn that takes longer than this counts as slow.
 pub(crate) const SLOW_TURN: Duration = SLICE.saturating_mul(2);
 /// One slow turn may only mean that its thread had to wait for a core, so a move stops an actor
@@ -40,7 +40,7 @@ pub(crate) const SLOW_VISITS_TO_STOP: u32 = 2;
 pub(crate) const LARGE_BYTES: usize = 1 << 20;
 /// A state of up to this size is loaded or saved within a slice.
 pub(crate) const SMALL_BYTES: usize = 64 << 10;
-/// Most turns log less than this.
+/// Most turns log less than this, beside their patch.
 pub(crate) const USUAL_ENTRY_BYTES: usize = 512;
 /// Applying more than this many bytes of entries may be slow.
 pub(crate) const FEW_ENTRY_BYTES: usize = 4 << 10;
