@@ -38,6 +38,8 @@ pub(crate) enum JobResult {
     Snapshot(Box<Written>),
     Fetch(Errand, Fetched),
     Inspection(Ticket, Box<Result<Inspection, DataError>>),
+    /// Whether an import's dump can be read.
+    Trial(Ticket, Result<(), String>),
     Checkpoint(Packed),
     /// The long tails of a dead node's log.
     Tails(Packed),

@@ -9,15 +9,15 @@ use serde_json::value::RawValue;
 
 use super::restore::MISFIT;
 use super::run::Run;
-use super::state::State;
+use super::state::{GameRunner, State};
 use super::turn::{Entry, Input, StateHash, TurnRecord, TurnResult};
-use super::{Actor, address_in};
+use super::{Actor, Setup, address_in};
 use crate::api::actors::ActorName;
 use crate::api::dumps::{Dump, DumpedTimer, Import, Json, Lines, Wanted};
 use crate::api::errors::DataError;
 use crate::api::game::{Output, Repeat, check_size};
 use crate::api::operator::Refusal;
-use crate::api::work::LOAD;
+use crate::api::work::{LOAD, Worker};
 use crate::encoding::{Rope, encode_into, take_stored};
 use crate::ids::{ActorId, AddressKey};
 use crate::stored::Snapshot;
@@ -101,10 +101,7 @@ impl Actor {
             return Err(Refusal::ActorExists);
         }
         let time = run.time.max(self.runtime.time);
-        let state = whole_state(run, dump).map_err(Refusal::BadImport)?;
-        let outputs = dump.timers.iter().map(|timer| set_timer(timer, time));
-        let outputs = outputs.collect::<Result<Vec<_>, _>>().map_err(Refusal::BadImport)?;
-        check_size(None, &outputs).map_err(|why| Refusal::BadImport(why.reason))?;
+        let (state, outputs) = read(run.runner, dump, time).map_err(Refusal::BadImport)?;
         if self.runtime.started || self.halt().is_some() || self.runtime.sessions.any_open() {
             self.end(run, Input::Reset);
         }
@@ -118,17 +115,38 @@ impl Actor {
     }
 }
 
+/// Says why an import of this dump would be refused, without any actor.
+pub(crate) fn try_dump(setup: &Setup, worker: &mut dyn Worker, dump: &Dump) -> Result<(), String> {
+    read(&mut GameRunner { setup, worker }, dump, WallTime::default()).map(drop)
+}
+
+/// The dump's state, and the outputs that set its timers.
+fn read(
+    runner: &mut GameRunner,
+    dump: &Dump,
+    now: WallTime,
+) -> Result<(Bytes, Vec<Output>), String> {
+    let state = whole_state(runner, dump)?;
+    let outputs = dump.timers.iter().map(|timer| set_timer(timer, now));
+    let outputs = outputs.collect::<Result<Vec<_>, _>>()?;
+    check_size(None, &outputs).map_err(|why| why.reason)?;
+    Ok((state, outputs))
+}
+
 /// The state as this build saves it, if this build can read all of it.
-fn whole_state(run: &mut Run, Dump { actor, version, state, .. }: &Dump) -> Result<Bytes, String> {
+fn whole_state(
+    runner: &mut GameRunner,
+    Dump { actor, version, state, .. }: &Dump,
+) -> Result<Bytes, String> {
     let fields = exact::read(state.0.get()).map_err(|why| why.to_string())?;
-    let (game, given) = (&run.runner.setup.game, [&header(*version, true), &fields[..]].concat());
-    run.runner.worker.expect_state(given.len());
+    let (game, given) = (&runner.setup.game, [&header(*version, true), &fields[..]].concat());
+    runner.worker.expect_state(given.len());
     let convert = || {
         let (mut instance, mut whole) =
             (game.import(actor, &given).map_err(|why| why.to_string())?, Vec::new());
         instance.write_whole(&mut whole).map(|()| whole.into())
     };
-    run.runner.run(actor, LOAD, convert).map_err(|why| why.reason).flatten()
+    runner.run(actor, LOAD, convert).map_err(|why| why.reason).flatten()
 }
 
 /// A timer that is overdue fires once, as after a restore.

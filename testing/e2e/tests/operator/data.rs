@@ -87,15 +87,33 @@ fn an_import_a_job_and_an_export_each_reach_every_actor_once_through_a_drain_and
     check!(parse(&old)? == expected, "the backup's export differs from the import")
 }
 
-#[test]
-fn a_job_passes_over_a_sleeper_whose_object_is_missing_and_reaches_all_others() -> Result<()> {
-    let cluster = &Stage::start(league(3).with(&crate::HASTE))?;
+/// Has `player/0` sleep, and takes its objects out of the store.
+fn lose_a_sleeper(cluster: &Cluster) -> Result<()> {
     import(cluster, "", line_of(0))?.exits_with(0)?;
     await_sleep(cluster, &Player::at("0"))?;
     for object in files_with(&cluster.snapshots_dir(), "player/0") {
         // The collector may be faster.
         let _ = fs::remove_file(object);
     }
+    Ok(())
+}
+
+#[test]
+fn a_line_that_is_refused_does_not_give_up_an_actor_whose_object_is_missing() -> Result<()> {
+    let cluster = &Stage::start(league(3).with(&crate::HASTE))?;
+    lose_a_sleeper(cluster)?;
+    let bad = line_of(0).replace("\"days\"", "\"dais\"");
+    has(&import(cluster, "--replace", bad)?.exits_with(5)?, "has no field `dais`")?;
+    has(&decant(cluster, "actor show player/0").exits_with(0)?, "is missing from the store")?;
+
+    import(cluster, "--replace", line_of(0))?.exits_with(0)?;
+    check!(players(cluster)? == parse(&line_of(0))?, "it has another state")
+}
+
+#[test]
+fn a_job_passes_over_a_sleeper_whose_object_is_missing_and_reaches_all_others() -> Result<()> {
+    let cluster = &Stage::start(league(3).with(&crate::HASTE))?;
+    lose_a_sleeper(cluster)?;
     import(cluster, "", String::from_iter((1..=200).map(line_of)))?.exits_with(0)?;
 
     let job = decant(cluster, "job start reset player new_day").spawn()?;

@@ -5,13 +5,16 @@
 
 use decant_wire::Address;
 
+use crate::actor::try_dump;
 use crate::api::actors::{ActorName, ParkedAction, Remedy};
 use crate::api::errors::Halt;
 use crate::api::operator::{Notice, Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
+use crate::api::work::Lane;
 use crate::context::Context;
 use crate::host::Host;
 use crate::ids::ActorId;
+use crate::jobs::JobResult;
 use crate::log::Log;
 use crate::time::Instant;
 
@@ -26,6 +29,14 @@ pub(super) struct Treatment {
     is_under_way: bool,
     /// Why the actor has turned the remedy down.
     refusal: Option<Refusal>,
+    trial: Trial,
+}
+
+/// A lost image is given up before any visit, so a worker first tries the dump that is to replace it.
+enum Trial {
+    NotBegun,
+    Running,
+    Ended(Result<(), String>),
 }
 
 /// The outcome of a remedy, or `None` while it is pending.
@@ -46,10 +57,22 @@ impl Host {
         };
         let actor =
             address.as_ref().map_or_else(|| self.id_of(actor), |it| self.setup.key.id_of(it));
-        let (deadline, refusal) = (cx.after(ACTOR_COMMAND_TIMEOUT), None);
-        let treatment =
-            Treatment { ticket, remedy, deadline, actor, address, is_under_way: false, refusal };
-        self.commands.treatments.push(treatment);
+        self.commands.treatments.push(Treatment {
+            ticket,
+            remedy,
+            deadline: cx.after(ACTOR_COMMAND_TIMEOUT),
+            actor,
+            address,
+            is_under_way: false,
+            refusal: None,
+            trial: Trial::NotBegun,
+        });
+    }
+
+    pub(crate) fn take_trial(&mut self, ticket: Ticket, verdict: Result<(), String>) {
+        if let Some(it) = self.commands.treatments.iter_mut().find(|it| it.ticket == ticket) {
+            it.trial = Trial::Ended(verdict);
+        }
     }
 
     pub(in crate::host) fn note_refusal(&mut self, id: ActorId, why: Refusal) {
@@ -145,10 +168,28 @@ impl Host {
             return Some(still_stopped.filter(|_| !is_done).map_or(Ok(()), Err));
         }
         let is_lost = slot.is_lost() || (remedy.ends_actor() && self.storage.fetches_in_vain(id));
+        let may_give_up = match (&remedy, &treatment.trial) {
+            _ if !is_lost || !remedy.ends_actor() => false,
+            (Remedy::Import(import), Trial::NotBegun) => {
+                let (setup, import, ticket) =
+                    (self.setup.clone(), import.clone(), treatment.ticket);
+                cx.spawn(Lane::Bulk, move |worker| {
+                    JobResult::Trial(ticket, try_dump(&setup, worker, &import.dump))
+                });
+                treatment.trial = Trial::Running;
+                false
+            }
+            (_, Trial::Running) => false,
+            (_, Trial::Ended(Err(why))) => {
+                slot.remedy = None;
+                return Some(Err(Refusal::BadImport(why.clone())));
+            }
+            _ => true,
+        };
         if slot.is_lost() && !remedy.ends_actor() {
             slot.remedy = None;
             still_stopped.map(Err)
-        } else if is_lost && self.shards.is_at_home(id) {
+        } else if may_give_up && self.shards.is_at_home(id) {
             // Its counters are lost too. Senders go on from what was acknowledged to them.
             cx.notice(Notice::Info(format!("an operator gave up the lost image of actor {id}")));
             self.forget(cx, log, id);
