@@ -66,13 +66,21 @@ impl Batches {
         true
     }
 
-    pub(super) fn take_fetched(&mut self, fetched: Fetched) -> Result<(), DataError> {
+    /// Returns the actors that can't be read, which have left the batch.
+    pub(super) fn take_fetched(&mut self, fetched: Fetched) -> Vec<(ActorId, DataError)> {
+        let mut lost = Vec::new();
         for (actor, extents) in self.fetcher.gather(fetched) {
-            let mut image = Rope::default();
-            extents?.into_iter().for_each(|extent| image.push(extent));
-            self.batch.get_mut(&actor).expect("it was fetched for the batch").image = Some(image);
+            let mut parcel = self.batch.remove(&actor).expect("it was fetched for the batch");
+            match extents {
+                Ok(extents) => {
+                    let image = parcel.image.insert(Rope::default());
+                    extents.into_iter().for_each(|extent| image.push(extent));
+                    self.batch.insert(actor, parcel);
+                }
+                Err(why) => lost.push((actor, why)),
+            }
         }
-        Ok(())
+        lost
     }
 
     pub(super) fn is_fetching(&self) -> bool {

@@ -2,13 +2,17 @@
 
 use super::batches::{Batch, Batches};
 use crate::api::dumps::{Lines, Page, Wanted};
+use crate::api::errors::DataError;
 use crate::api::work::{JobId, Lane};
 use crate::context::{Budget, Context};
+use crate::ids::ActorId;
 use crate::jobs::JobResult;
 use crate::stored::{Image, Parcel};
 
 pub(super) struct Exporter {
     pub(super) batches: Batches,
+    /// The actors of the next batch whose objects can't be read. Its page names them.
+    pub(super) lost: Vec<(ActorId, DataError)>,
     wanted: Wanted,
     /// How many pages have been begun.
     pages: u64,
@@ -23,7 +27,7 @@ enum Newest {
 
 impl Exporter {
     pub(super) fn new(batches: Batches, wanted: Wanted) -> Self {
-        Self { batches, wanted, pages: 0, newest: Newest::Taken }
+        Self { batches, lost: Vec::new(), wanted, pages: 0, newest: Newest::Taken }
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context, budget: Budget) {
@@ -33,8 +37,10 @@ impl Exporter {
         {
             self.pages += 1;
             let (number, left, wanted) = (self.pages, left.to_vec(), self.wanted.clone());
+            let lost = std::mem::take(&mut self.lost);
             self.newest = Newest::Writing(cx.spawn(Lane::Bulk, move |_| {
-                let lines = lines_of(batch, &wanted);
+                let mut lines = lines_of(batch, &wanted);
+                lost.into_iter().for_each(|(id, why)| lines.add(&wanted, id, Err(why)));
                 JobResult::Page(Box::new(Page { number, lines, left }))
             }));
             cx.wake_now();

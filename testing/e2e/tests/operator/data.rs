@@ -111,6 +111,18 @@ fn a_line_that_is_refused_does_not_give_up_an_actor_whose_object_is_missing() ->
 }
 
 #[test]
+fn an_export_names_a_sleeper_whose_object_is_missing_and_has_all_others() -> Result<()> {
+    let cluster = &Stage::start(league(3).with(&crate::HASTE))?;
+    lose_a_sleeper(cluster)?;
+    let others = String::from_iter((1..=200).map(line_of));
+    import(cluster, "", &others)?.exits_with(0)?;
+
+    let said = decant(cluster, "export").exits_with(1)?;
+    ensure!(parse(&said)? == parse(&others)?, "it has only {} actors", parse(&said)?.len());
+    has(&said, "is missing from the store")
+}
+
+#[test]
 fn a_job_passes_over_a_sleeper_whose_object_is_missing_and_reaches_all_others() -> Result<()> {
     let cluster = &Stage::start(league(3).with(&crate::HASTE))?;
     lose_a_sleeper(cluster)?;
