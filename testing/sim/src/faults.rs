@@ -448,10 +448,6 @@ impl World {
         use Phase::*;
         let phase =
             pick(&mut self.rng, &[Prepared, Fenced, Transferred, Claiming, Claimed, Sockets]);
-        if phase == Sockets {
-            let until = self.machines[host].parks_sockets_until.max(self.now() + span);
-            self.machines[host].parks_sockets_until = until;
-        }
         self.order(host, Command::Park(phase));
         self.agenda.after(span, Happening::Unpark(host));
     }

@@ -196,10 +196,6 @@ impl World {
         let written = self.flows[flow].written;
         self.socket(id).stage = Stage::Silent(written);
         self.totals.sockets_frozen += 1;
-        let host = self.socket(id).host;
-        if self.machines[host].parks_sockets_until > self.now() {
-            self.excuse_absence(self.flows[flow].player);
-        }
         Some(pack(&(flow, written)))
     }
 

@@ -54,8 +54,6 @@ pub(crate) struct Machine {
     pub(crate) handicap: Handicap,
     /// When it was last down or cut from a peer, so that its clients' actors may have missed them.
     pub(crate) unheard_until: Micros,
-    /// Until then a hold point keeps the sockets that it freezes from going on.
-    pub(crate) parks_sockets_until: Micros,
     /// The share that its node is given, if that is a canary.
     pub(crate) canary_millionths: Option<u32>,
     /// The effects that it has started and not dropped, with their actors.
@@ -115,7 +113,6 @@ impl World {
             slowness: Slowness::default(),
             handicap: Handicap::default(),
             unheard_until: 0,
-            parks_sockets_until: 0,
             canary_millionths: None,
             effects: BTreeMap::new(),
             effect_time: None,
