@@ -54,7 +54,6 @@ do = "drain"
 
 [[events]]
 at_s = 0.5
-for_s = 3
 "#;
 
 /// The clusters that run now.
@@ -80,7 +79,9 @@ impl Drop for Turn {
 
 fn survives(fault: &str, phase: &str) {
     let _turn = Turn::wait();
-    let workload = Workload::parse(&format!("{WORKLOAD}{fault}\nphase = '{phase}'")).unwrap();
+    let span = if fault.contains("for_s") { "" } else { "for_s = 3" };
+    let workload = format!("{WORKLOAD}{fault}\n{span}\nphase = '{phase}'");
+    let workload = Workload::parse(&workload).unwrap();
     let plan = Plan::new(env!("CARGO_BIN_EXE_decant-lab"));
     let options = Options { aftermath: Duration::from_secs(1), ..Options::new(plan) };
     let cluster = run::start_cluster(&workload, &options).unwrap();
@@ -118,6 +119,9 @@ at_each_phase! {
     kill_directory: "do = 'directory'\nfault = 'down'",
     pause_source: "do = 'pause'\npick = 'move_source'",
     pause_target: "do = 'pause'\npick = 'move_target'",
+    // A node whose machine still acknowledges is given up only after twice the failure timeout.
+    pause_source_until_given_up: "do = 'pause'\npick = 'move_source'\nfor_s = 4.5",
+    pause_target_until_given_up: "do = 'pause'\npick = 'move_target'\nfor_s = 4.5",
     pause_directory: "do = 'directory'\nfault = 'pause'",
     cut_source: "do = 'cut'\npick = 'move_source'",
     cut_target: "do = 'cut'\npick = 'move_target'",
