@@ -180,3 +180,49 @@ fn expand(secret: &Prk, label: &[u8], out: &mut [u8]) {
     let expanded = secret.expand(&info, Length(out.len())).and_then(|it| it.fill(out));
     expanded.expect("a key is short enough for any hash");
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Both directions have one secret, so it can open what it seals.
+    fn looped(counter: u64) -> Records {
+        let counter = counter.to_be_bytes();
+        let saved = [&SAVED_1_3[..], &[0x13, 1], &counter, &counter, &[0x40, 0], &[7; 96]];
+        Records::restore(&saved.concat()).unwrap()
+    }
+
+    fn opened(inner: &[u8]) -> Option<BytesMut> {
+        let (mut records, mut record, mut data) = (looped(0), BytesMut::new(), BytesMut::new());
+        let (last, rest) = inner.split_last().unwrap();
+        records.outgoing.seal(*last, rest, &mut record);
+        let is_data = records.open(&record, &mut data);
+        assert_eq!(records.incoming.counter, u64::from(is_data));
+        assert!(is_data || data.is_empty());
+        is_data.then_some(data)
+    }
+
+    #[test]
+    fn padding_is_taken_off_and_counts_against_the_limit() {
+        assert_eq!(opened(&[1, 0, DATA, 0, 0]).unwrap(), [1, 0][..]);
+        assert_eq!(opened(&[DATA, 0]).unwrap(), [][..]);
+        assert_eq!(opened(&[0, 0]), None);
+        assert_eq!(opened(&[DATA, ALERT, 0]), None);
+        let mut longest = vec![DATA; MAX_PLAINTEXT_BYTES + 1];
+        assert_eq!(opened(&longest).unwrap().len(), MAX_PLAINTEXT_BYTES);
+        longest.push(0);
+        assert_eq!(opened(&longest), None);
+    }
+
+    #[test]
+    fn a_worn_key_is_replaced_before_more_data_and_is_not_saved() {
+        let (mut records, mut output) = (looped(RECORDS_PER_KEY - 1), BytesMut::new());
+        let secret = |it: &mut Records| it.save()[SECRETS_AT + 32..][..32].to_vec();
+        records.seal(b"last", &mut output);
+        assert_eq!(secret(&mut records), [7; 32]);
+        records.seal(b"first", &mut output);
+        let mut moved = Records::restore(records.save()).unwrap();
+        assert_ne!(secret(&mut moved), [7; 32]);
+        assert_eq!((moved.outgoing.counter, moved.outgoing.iv), (1, records.outgoing.iv));
+    }
+}

@@ -114,6 +114,39 @@ fn data_goes_on_through_moves_and_new_keys_of_either_side() {
 }
 
 #[test]
+fn a_key_update_may_be_under_way_in_a_move() {
+    for mut pair in each_cipher() {
+        // The client's update is sent before the move, and read after it.
+        pair.client.refresh_traffic_keys().unwrap();
+        let records = pair.client_says(b"new key");
+        pair = pair.moved();
+        assert_eq!(pair.server_hears(&records).unwrap(), b"new key"[..]);
+        // It has asked for one in return, which hasn't been sent.
+        pair = pair.moved();
+        pair.assert_echoes();
+
+        // The server's own is in the output that moves along.
+        let mut output = BytesMut::new();
+        pair.records().unwrap().update_key(&mut output);
+        pair = pair.moved();
+        pair.server.seal(b"new key", &mut output).unwrap();
+        assert_eq!(pair.client_hears(&output), b"new key");
+        pair.assert_echoes();
+    }
+}
+
+#[test]
+fn a_record_in_the_clear_ends_an_established_connection() {
+    let (cancelled, cipher_change) = ([21, 3, 3, 0, 2, 1, 90], [20, 3, 3, 0, 1, 1]);
+    let (key_update, empty) = ([22, 3, 3, 0, 5, 24, 0, 0, 1, 0], [23, 3, 3, 0, 0]);
+    for record in [&cancelled[..], &cipher_change, &key_update, &empty] {
+        for mut pair in each_cipher() {
+            assert!(pair.server_hears(record).is_err(), "{record:?}");
+        }
+    }
+}
+
+#[test]
 fn an_older_version_stays_with_s2n() {
     let mut pair = Pair::connect(aws_lc_rs::cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256);
     pair.assert_echoes();
