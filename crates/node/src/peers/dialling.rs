@@ -2,7 +2,6 @@
 
 use std::{
     io::{self, ErrorKind},
-    mem,
     net::SocketAddr,
     time::{Duration, Instant},
 };
@@ -13,7 +12,7 @@ use mio::{Interest, Token, net::TcpStream};
 use super::{
     Cargo, PeerEvent, Peers,
     connection::{Connection, Stage},
-    frames::{Frames, invalid},
+    frames::invalid,
     hello::Hello,
 };
 use crate::tuning::peers::{
@@ -83,7 +82,7 @@ impl<M: Cargo> Peers<M> {
         link.connection = None;
         // A first failure may only mean that the other's dial won, and is about to arrive.
         if link.failures > 0 {
-            link.waiting = Frames::default();
+            link.waiting = None;
         }
         link.back_off(now);
         match link.due() {
@@ -133,7 +132,12 @@ impl<M: Cargo> Peers<M> {
     }
 
     /// Makes this connection the link to the sender of `hello`, or says why not.
-    pub(super) fn establish(&mut self, token: Token, hello: &Hello) -> io::Result<()> {
+    pub(super) fn establish(
+        &mut self,
+        token: Token,
+        hello: &Hello,
+        now: Instant,
+    ) -> io::Result<()> {
         self.greeter.check(hello)?;
         let node = hello.from;
         match self.connections[&token].stage {
@@ -148,7 +152,7 @@ impl<M: Cargo> Peers<M> {
             connection.output.push(&self.greeter.greet(node))?;
         }
         let link = self.links.entry(node).or_default();
-        connection.output.extend(mem::take(&mut link.waiting).bytes());
+        connection.output.extend(link.take_waiting(self.patience, now).bytes());
         connection.come_up(node);
         (link.connection, link.serial, link.failures) = (Some(token), hello.serial, 0);
         self.shaking_hands.retain(|&other| other != token);

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Instant};
 
 use mio::Token;
 
-use super::frames::Frames;
+use super::{Patience, frames::Frames};
 use crate::tuning::peers::{FIRST_BACKOFF, MAX_BACKOFF};
 
 #[derive(Default)]
@@ -13,8 +13,9 @@ pub(super) struct Link {
     pub(super) address: Option<SocketAddr>,
     /// Our dial, or the connection that is up.
     pub(super) connection: Option<Token>,
-    /// Frames sent while no connection was up. They go first on the next one, or all are dropped.
-    pub(super) waiting: Frames,
+    /// Frames sent while no connection was up, and when the first was. They go first on the next one,
+    /// or all are dropped.
+    pub(super) waiting: Option<(Frames, Instant)>,
     /// The serial of the hello that it was last made with.
     pub(super) serial: u64,
     /// Absent until the link is first needed.
@@ -26,6 +27,12 @@ impl Link {
     /// When to dial, if that is what it needs.
     pub(super) fn due(&self) -> Option<Instant> {
         self.dial_at.filter(|_| self.address.is_some() && self.connection.is_none())
+    }
+
+    /// What goes first on a connection that has come up. A handshake may take longer than mail may wait.
+    pub(super) fn take_waiting(&mut self, patience: Patience, now: Instant) -> Frames {
+        let fresh = self.waiting.take().filter(|(_, since)| now <= *since + patience.unsent());
+        fresh.map(|(frames, _)| frames).unwrap_or_default()
     }
 
     pub(super) fn back_off(&mut self, now: Instant) {

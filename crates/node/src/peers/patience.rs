@@ -29,4 +29,9 @@ impl Patience {
             ((eighth * 3 - unacknowledged - put_off) / 2).min(LONGEST_BETWEEN_LOOKS);
         Self { between_looks, unacknowledged, put_off }
     }
+
+    /// How long mail may wait for a connection, which is as long as it can stay in a slow lane.
+    pub(super) fn unsent(self) -> Duration {
+        self.between_looks * 2
+    }
 }

@@ -395,6 +395,30 @@ fn mail_is_not_held_until_its_receiver_could_have_forgotten_it() {
 }
 
 #[test]
+fn mail_that_has_waited_too_long_for_a_handshake_is_dropped() {
+    let session_timeout = Duration::from_secs(120);
+    for (tls, waiter_dials) in [(false, false), (false, true), (true, false), (true, true)] {
+        let [mut a, mut b] = pair(tls);
+        let began = Instant::now();
+        a.peers.link(b.id, b.peers.local_address().unwrap(), began);
+        a.peers.send(b.id, Lane::Slow, &"old".to_owned(), began);
+        if !waiter_dials {
+            a.peers.links.get_mut(&b.id).unwrap().dial_at = None;
+            b.link(&a);
+        }
+        while a.heard.is_empty() || b.heard.is_empty() {
+            assert!(began.elapsed() < Duration::from_secs(30), "it never came up");
+            a.pass_at(Instant::now() + session_timeout * 3 / 8);
+            b.pass();
+        }
+        a.send(b.id, "new");
+        run(&mut a, &mut b, |_, b| b.heard.last() == Some(&Message(NodeId(1), "new".into())));
+        assert_eq!(a.heard, [Up(b.id)], "this has the protocol send again");
+        assert_eq!(b.heard, [Up(a.id), Message(a.id, "new".into())]);
+    }
+}
+
+#[test]
 fn strangers_get_no_link() {
     let [ours, theirs] = [(); 2].map(|()| Credentials::generate(&[]).unwrap());
     let good = certificates(&ours, &ours);
