@@ -22,6 +22,7 @@ fn exchange(cluster: &Cluster, request: &[u8]) -> Result<(u16, Value)> {
     let address = url.split('/').nth(2).context("no host")?;
     let socket = TcpStream::connect_timeout(&address.parse()?, Duration::from_secs(1))?;
     socket.set_read_timeout(Some(Duration::from_secs(5)))?;
+    socket.set_nodelay(true)?;
     let name = socket.peer_addr()?.ip().into();
     let tls =
         rustls::ClientConnection::new(Arc::new(trusting(cluster).with_no_client_auth()), name)?;
