@@ -53,7 +53,7 @@ impl Director<'_> {
 
     fn harm_nodes(&self, index: usize, event: &Event) -> Result<()> {
         let (count, pick, _) = event.action.picks().context("this event picks nodes")?;
-        let hold_point = event.action.hold_point();
+        let (count, hold_point) = (self.count_left(count, pick), event.action.hold_point());
         let mut victims = Vec::new();
         while hold_point.is_none() && victims.len() < count {
             victims.push(self.pick(index, victims.len(), pick, |node| !victims.contains(node))?);
