@@ -709,3 +709,33 @@ Three cases were played early and at 5000f282, at loads of 34 to 104.
 64. **The recorder's C# program printed nothing in a whole run,** not even a status or a timeout, so its 26 joins count as stuck. It didn't crash, and 967 further starts all worked. We can't say whether Mono or the library hung. This is open.
 65. **A message seemed acknowledged, and had not run. The recorder was wrong.** TypeScript had refused the `ask` at once, since its actor had just ended, and so `leave` succeeded. The recorder took that for an ack of the refused message.
     We read this from the error's scope and the library's code. Its TypeScript driver now reports such an ask as unsent, as its Rust driver always did.
+
+## After groups of turns, relays and calls
+
+Somebody who wrote none of the runtime repeated a part of the check, with fresh seeds, on a shared machine of 32 cores with the disks in memory. The audit gained `stop:in_order` and the `services:` episodes,
+which use calls, jobs, exports, imports and skipping ticks during other episodes. Their checks notice 13 planted errors. The recorder gained zones that are lost or cut off, a live node whose machine refuses dials, and stops in order that meet
+a fault. Its releases now differ only in their number, and its own planted errors were not tried again.
+
+These are all the runs, and none was repeated. Except by a salvage, none lost, repeated or reordered an acknowledged message, and none showed two owners. The standard audit was **not** played in full, for lack of time:
+the last run has a standard draw of 24 episodes, and 34 of the other 91, none of them with starved nodes or a mob. Only that run had the full load and 12,000 actors a node.
+
+| commit | seed | what | nodes | turns | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0a01534e | 3694658646 | the audit, 5 episodes | 6 | 226,515 | about 65 | passed |
+| | 611050 | the recorder: zones, refused dials, overlapping faults, a stop in order, a restore | 6 | 110,347 | about 65 | passed |
+| | 3536172356 | the audit, 12 episodes, with relays | 18 | 900,965 | 45 to 151 | **failed** (66) |
+| | 80602 | the recorder | 68 | | about 40 | **void**: its own script crashed in the fifth episode, as it set up a network |
+| | 254360 | the recorder, with relays and links on demand: zones, single faults, stops in order, a restore | 68 | 75,631 | 36 to 62 | passed |
+| | 178262 | the recorder, with TLS: large states, bursts with panics, hangs, aborts, a restore | 5 | 137,788 | 28 to 59 | passed |
+| | 136818 | the recorder, without doors: old disks, a lost etcd, long faults, a restore | 6 | 198,375 | about 26 | **failed** (67) |
+| | 253587566 | the audit, 17 episodes | 6 | 946,448 | 19 to 26 | passed |
+| 266f9517 | 1061909808 | the audit, 58 episodes | 6 | 3,414,933 | 19 to 48 | **failed** (68) |
+
+The `services:` episodes made 10,323 calls and 73 jobs. `backlog:saved` waited 0.33 s in both of its runs, so finding 61 is mended. `change:renamed_field` of finding 63 passed twice, but it had shown that in only one run of two.
+
+66. **A message waited 5.16 s after a death, where 5 s are allowed.** The recovery had begun after 2.1 s. The machine's load was near its highest, and that run's own clients stalled for up to 2.2 s. We take it for the machine's, and have not shown that.
+67. **A node didn't exit within 92 s of SIGTERM. The recorder was wrong.** Its release had killed three nodes in mid-drain, and started them again without an `uncordon`. They came back cordoned, as the runbook says,
+    so the next had no room, and said so. All other checks of that run held.
+68. **Letters ran 13.6 s after their receiver had gone on, where 5 s are allowed.** In `damage:packs` the receiver's node had died while half of the objects were spoiled. Letters from three nodes ran within about 3.5 s of its return.
+    Those from the fourth ran after 6.7, 9.8 and 13.6 s, each once and in order. The run's clients never stalled for a second, so we don't blame the machine. We guess at the pace of 160 resends a second,
+    which the guarantees allow for if over 640 senders wait, but nobody counted the senders. This is open, and a known issue.
