@@ -37,7 +37,7 @@ use crate::gateway::Gateway;
 use crate::hold_points::HoldPoints;
 use crate::ids::{MoveId, NodeId};
 use crate::load::Cargo;
-use crate::peer::door::DoorMessage;
+use crate::peer::door::{DoorMessage, Request};
 use crate::time::Instant;
 
 /// What the doors need to know about drains, this node's and those of others.
@@ -78,6 +78,8 @@ pub(crate) struct Doors {
     planner: Planner,
     pub(crate) holds: HoldPoints,
     pub(crate) repairs: Repairs,
+    /// Whether the node is so new that its kernel lets in no forwarder yet. It is then ready for no door's move.
+    pub(crate) awaits_front: bool,
 }
 
 /// The id of a move in statuses and hold points.
@@ -238,6 +240,8 @@ impl Doors {
         match role {
             Role::Serving => {}
             Role::Leaving(departure) => departure.handle(cx, gateway, address, event),
+            Role::Arriving(_) if self.awaits_front && matches!(event, DoorEvent::Opened { .. }) => {
+            }
             Role::Arriving(arrival) => arrival.handle(cx, address, event),
         }
     }
@@ -268,6 +272,7 @@ impl Doors {
                 departure.check_hold_point(cx, &mut self.holds);
                 departure.hear(cx, gateway, answer);
             }
+            (_, DoorMessage::ToTarget { request: Request::Ping, .. }) if self.awaits_front => {}
             (Role::Arriving(arrival), DoorMessage::ToTarget { released, request })
                 if from == arrival.source =>
             {

@@ -109,6 +109,10 @@ impl Backend {
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context, doors: &mut Doors, gateway: &mut Gateway) {
+        if self.record.version == 0 {
+            self.read_directory(cx);
+        }
+        doors.awaits_front = !self.kernel.is_current() && self.kernel.applied.senders.is_empty();
         if cx.is_past(self.report_at) || !doors.announced().eq(self.reported_doors.iter().copied())
         {
             (self.report_at, self.reported_doors) =

@@ -225,6 +225,20 @@ fn a_holder_that_was_frozen_does_not_take_the_address_back() {
 }
 
 #[test]
+fn a_new_node_takes_no_door_until_its_kernel_lets_the_forwarders_in() {
+    tell(|world, _| {
+        let host = world.add_machine();
+        world.start(host);
+        world.front.stuck_kernel = world.node_on(host);
+        world.run_for(SECOND)?;
+        world.order_drain(1, Command::Drain);
+        world.run_for(3 * SECOND)?;
+        world.front.stuck_kernel = None;
+        world.until_safe(1, 30 * SECOND).map(drop)
+    });
+}
+
+#[test]
 fn a_forwarder_with_other_doors_is_refused() {
     tell(|world, _| {
         let stranger = world.add_forwarder(Layout { doors: 11, ..layout() });
