@@ -17,8 +17,9 @@ pub struct Shadowed<T> {
     good: Frozen<T>,
     /// Absent while it is the good one.
     logged: Option<Arc<T>>,
-    /// The one that was logged before the last commit. To bring it up to date costs less than a clone.
-    spare: Option<Arc<T>>,
+    /// Earlier good states of a real-time actor, whose good state is frozen after each visit. To bring one up to date
+    /// once it is no longer shared costs far less than a clone.
+    spares: Vec<Arc<T>>,
     /// Whether `T` has a type that contains itself, once that has been needed.
     is_recursive: Option<bool>,
 }
@@ -41,7 +42,7 @@ impl<T: Data> Shadowed<T> {
     /// Starts with all three equal.
     pub fn new(live: T) -> Self {
         let good = Frozen { value: Arc::new(live.clone()), carried: Carried::default() };
-        Self { live, good, logged: None, spare: None, is_recursive: None }
+        Self { live, good, logged: None, spares: Vec::new(), is_recursive: None }
     }
 
     /// Loads a whole state. Fields of its root that `T` lacks are carried along, and deeper ones are an error.
@@ -84,8 +85,11 @@ impl<T: Data> Shadowed<T> {
 
     /// Takes the live state, which was just written, as the good and the logged one.
     pub fn commit(&mut self) {
-        self.spare = self.logged.take();
+        let runs_ahead = self.logged.take().is_some();
         self.advance();
+        if !runs_ahead {
+            self.spares = Vec::new();
+        }
     }
 
     /// Takes the live state as the good one, though it isn't logged. It fails if that nests too deeply.
@@ -110,14 +114,15 @@ impl<T: Data> Shadowed<T> {
 
     /// It is needed after an empty patch too, or parts that were copied in vain would be compared for ever.
     fn advance(&mut self) {
-        if Arc::strong_count(&self.good.value) > 1
-            && let Some(spare) = self.spare.take()
-        {
-            self.good.value = spare;
-        }
-        match Arc::get_mut(&mut self.good.value) {
-            Some(good) => good.follow(&self.live),
-            None => self.good.value = Arc::new(self.live.clone()),
+        let Self { live, good, spares, .. } = self;
+        let follow = |state: &mut Arc<T>| Arc::get_mut(state).map(|it| it.follow(live)).is_some();
+        if !follow(&mut good.value) {
+            // The latest spare is the most likely to be in the cache.
+            let next = match spares.iter_mut().rposition(follow) {
+                Some(index) => spares.remove(index),
+                None => Arc::new(live.clone()),
+            };
+            spares.push(std::mem::replace(&mut good.value, next));
         }
     }
 
