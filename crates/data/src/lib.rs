@@ -17,6 +17,7 @@ mod local;
 mod model;
 mod opaque;
 pub mod patch;
+mod prefetch;
 mod shadowed;
 pub mod shape;
 mod tree;
@@ -29,4 +30,6 @@ pub use fold::fold;
 pub use local::Local;
 pub use model::{Data, Empty, Key};
 pub use opaque::Opaque;
+#[doc(hidden)]
+pub use prefetch::prefetch;
 pub use shadowed::{Frozen, Shadowed};

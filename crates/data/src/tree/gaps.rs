@@ -145,7 +145,7 @@ fn rows_in<K, V>(subtrees: &[Subtree<'_, K, V>]) -> usize {
 }
 
 impl<K, V> Node<K, V> {
-    fn children(&self) -> &[Child<K, V>] {
+    pub(super) fn children(&self) -> &[Child<K, V>] {
         match self {
             Self::Leaf(_) => &[],
             Self::Inner(children) => children,

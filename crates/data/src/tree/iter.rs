@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::{mem, slice, vec};
 
-use super::{Child, Node, Tree};
+use super::{Child, Node, Tree, unshare};
 
 impl<K, V> Tree<K, V> {
     pub(crate) fn iter(&self) -> Rows<'_, K, V> {
@@ -115,6 +115,8 @@ pub(crate) struct Walk<N, R> {
 /// A node that gives up its rows, or its children with their numbers of rows.
 pub(crate) trait Open<R>: Sized {
     fn open(self) -> Opened<R, impl DoubleEndedIterator<Item = (Self, usize)>>;
+
+    fn prefetch(&self);
 }
 
 pub(crate) enum Opened<R, C> {
@@ -123,10 +125,14 @@ pub(crate) enum Opened<R, C> {
 }
 
 impl<'a, K: Clone, V: Clone> Open<slice::IterMut<'a, (K, V)>> for &'a mut Arc<Node<K, V>> {
+    fn prefetch(&self) {
+        Node::prefetch(self);
+    }
+
     fn open(
         self,
     ) -> Opened<slice::IterMut<'a, (K, V)>, impl DoubleEndedIterator<Item = (Self, usize)>> {
-        match Arc::make_mut(self) {
+        match unshare(self) {
             Node::Leaf(rows) => Opened::Rows(rows.iter_mut()),
             Node::Inner(children) => {
                 Opened::Children(children.iter_mut().map(|child| (&mut child.node, child.len)))
@@ -136,6 +142,10 @@ impl<'a, K: Clone, V: Clone> Open<slice::IterMut<'a, (K, V)>> for &'a mut Arc<No
 }
 
 impl<K: Clone, V: Clone> Open<vec::IntoIter<(K, V)>> for Arc<Node<K, V>> {
+    fn prefetch(&self) {
+        Node::prefetch(self);
+    }
+
     fn open(self) -> Opened<vec::IntoIter<(K, V)>, impl DoubleEndedIterator<Item = (Self, usize)>> {
         match Arc::unwrap_or_clone(self) {
             Node::Leaf(rows) => Opened::Rows(rows.into_iter()),
@@ -179,13 +189,18 @@ impl<N: Open<R>, R: DoubleEndedIterator + ExactSizeIterator + Default> Walk<N, R
                 None if far.len() == 0 => return None,
                 None => *near = mem::take(far),
                 Some((_, len)) if skipped >= len => skipped -= len,
-                Some((node, _)) => match node.open() {
-                    Opened::Rows(rows) => *near = rows,
-                    Opened::Children(children) if END == BACK => self.nodes.extend(children),
-                    Opened::Children(children) => {
-                        children.rev().for_each(|child| self.nodes.push_front(child))
+                Some((node, _)) => {
+                    if END == FRONT {
+                        self.nodes.iter().take(2).for_each(|(next, _)| next.prefetch());
                     }
-                },
+                    match node.open() {
+                        Opened::Rows(rows) => *near = rows,
+                        Opened::Children(children) if END == BACK => self.nodes.extend(children),
+                        Opened::Children(children) => {
+                            children.rev().for_each(|child| self.nodes.push_front(child))
+                        }
+                    }
+                }
             }
         }
         if END == FRONT { near.nth(skipped) } else { near.nth_back(skipped) }

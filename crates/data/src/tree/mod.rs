@@ -12,11 +12,14 @@ mod iter;
 mod tests;
 
 use std::borrow::Borrow;
+use std::hint::black_box;
 use std::mem;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 
 pub(crate) use iter::{IntoRows, Rows, RowsMut, iterator};
+
+use crate::prefetch;
 
 /// The most children of a node. A write touches the reference count of each, on each level.
 const FANOUT: usize = 16;
@@ -93,6 +96,7 @@ impl<K, V> Tree<K, V> {
     {
         let (mut node, mut before) = (self.root.as_deref().ok_or(0_usize)?, 0);
         loop {
+            node.prefetch();
             match node {
                 Node::Leaf(rows) => {
                     let at = rows.iter().take_while(|row| row.0.borrow() < key).count();
@@ -149,7 +153,7 @@ impl<K: Clone, V: Clone> Tree<K, V> {
     pub(crate) fn rest_of_leaf_mut(&mut self, mut at: usize) -> &mut [(K, V)] {
         let Some(mut node) = self.root.as_mut().filter(|_| at < self.len) else { return &mut [] };
         loop {
-            match Arc::make_mut(node) {
+            match unshare(node) {
                 Node::Leaf(rows) => return &mut rows[at..],
                 Node::Inner(children) => {
                     let index = descend(children, &mut at);
@@ -163,14 +167,14 @@ impl<K: Clone, V: Clone> Tree<K, V> {
     pub(crate) fn insert(&mut self, at: usize, key: K, value: V) {
         assert!(at <= self.len, "can't insert at {at}: the length is {}", self.len);
         let root = self.root.get_or_insert_with(|| Arc::new(Node::Leaf(Vec::new())));
-        if let Some(right) = Arc::make_mut(root).insert(at, (key, value)) {
+        if let Some(right) = unshare(root).insert(at, (key, value)) {
             *root = Arc::new(Node::Inner(vec![Child::of(Arc::clone(root)), right]));
         }
         self.len += 1;
     }
 
     pub(crate) fn remove(&mut self, at: usize) -> Option<(K, V)> {
-        let root = Arc::make_mut(self.root.as_mut().filter(|_| at < self.len)?);
+        let root = unshare(self.root.as_mut().filter(|_| at < self.len)?);
         let row = root.remove(at);
         self.len -= 1;
         match root {
@@ -290,6 +294,14 @@ impl<K, V> Node<K, V> {
         }
     }
 
+    #[inline]
+    fn prefetch(&self) {
+        match self {
+            Self::Leaf(rows) => prefetch(&rows[..]),
+            Self::Inner(children) => prefetch(&children[..]),
+        }
+    }
+
     fn rows(&self) -> &[(K, V)] {
         match self {
             Self::Leaf(rows) => rows,
@@ -317,7 +329,7 @@ impl<K: Clone, V: Clone> Node<K, V> {
                     child.first = row.0.clone();
                 }
                 child.len += 1;
-                if let Some(right) = Arc::make_mut(&mut child.node).insert(at, row) {
+                if let Some(right) = unshare(&mut child.node).insert(at, row) {
                     child.len -= right.len;
                     insert_tightly(children, index + 1, right);
                 }
@@ -332,7 +344,7 @@ impl<K: Clone, V: Clone> Node<K, V> {
             Self::Inner(children) => {
                 let index = descend(children, &mut at);
                 let child = &mut children[index];
-                let row = Arc::make_mut(&mut child.node).remove(at);
+                let row = unshare(&mut child.node).remove(at);
                 child.len -= 1;
                 if at == 0 {
                     child.first = child.node.first_key().clone();
@@ -359,6 +371,17 @@ impl<K: Clone, V: Clone> Node<K, V> {
     }
 }
 
+/// Lends a node for writing, and first copies it if another tree shares it.
+#[inline]
+fn unshare<K: Clone, V: Clone>(node: &mut Arc<Node<K, V>>) -> &mut Node<K, V> {
+    if Arc::strong_count(node) > 1 {
+        node.prefetch();
+        // The copy raises each child's count. Such atomic writes would wait for memory one after another, unlike reads.
+        black_box(node.children().iter().map(|it| Arc::strong_count(&it.node)).sum::<usize>());
+    }
+    Arc::make_mut(node)
+}
+
 /// Merges the child at `index` with a neighbour if it is under a quarter full, and splits the result evenly if that is too full.
 /// With a quarter, and not a half, a row that comes and goes doesn't split and merge a node each time.
 fn refill<K: Clone, V: Clone>(children: &mut Vec<Child<K, V>>, index: usize) {
@@ -370,7 +393,7 @@ fn refill<K: Clone, V: Clone>(children: &mut Vec<Child<K, V>>, index: usize) {
     let right = children.remove(index + 1);
     let left = &mut children[index];
     left.len += right.len;
-    let merged = Arc::make_mut(&mut left.node);
+    let merged = unshare(&mut left.node);
     match (&mut *merged, Arc::unwrap_or_clone(right.node)) {
         (Node::Leaf(rows), Node::Leaf(more)) => rows.extend(more),
         (Node::Inner(children), Node::Inner(more)) => children.extend(more),
