@@ -12,6 +12,7 @@ pub mod time;
 
 mod actor;
 mod backup;
+mod cache;
 mod cluster;
 mod context;
 mod detours;

@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::api::directory::DirectoryEvent;
+use crate::api::tuning::mail::PREFETCHED_EVENTS;
 use crate::detours;
 use crate::handoff::Parts;
 use crate::ids::{NodeId, Range};
@@ -18,7 +19,10 @@ use crate::snapshots::deputies;
 impl Node {
     /// Handles what the node sent to itself, and resends along the routes that have changed.
     pub(super) fn deliver_locally(&mut self) {
-        loop {
+        for count in 0.. {
+            if count % PREFETCHED_EVENTS == 0 && self.cx.loopback().len() > 1 {
+                self.prefetch_traffic(self.cx.loopback().iter().take(PREFETCHED_EVENTS));
+            }
             if let Some(traffic) = self.cx.poll_loopback() {
                 self.handle_traffic(self.cx.me.id, traffic);
             } else if let Some(range) = self.cx.routes.poll_changed() {

@@ -28,3 +28,5 @@ pub(crate) const OTHERS_ASKED_IF_CUT_OFF: usize = 3;
 /// Redirects are counted for this many messages, which is enough for a drain. Then the count starts
 /// again.
 pub(crate) const REDIRECTS_REMEMBERED: usize = 1 << 14;
+/// For how many events the memory is fetched together. More would push each other out of the nearest cache.
+pub const PREFETCHED_EVENTS: usize = 32;

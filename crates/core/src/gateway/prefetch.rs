@@ -1,0 +1,36 @@
+//! [Fetches](crate::cache) what the next frames and deliveries will need.
+
+use decant_wire::Channel;
+
+use super::channel::ChannelState;
+use super::{Connection, Gateway};
+use crate::cache::{prefetch, prefetch_at, touch};
+use crate::ids::{ConnectionId, SessionId};
+
+impl Gateway {
+    pub(crate) fn prefetch_sessions(&self, sessions: impl Iterator<Item = SessionId>) {
+        let channels = Vec::from_iter(sessions.filter_map(|session| {
+            Some((*self.by_session.get(&session.with_channel(Channel(0)))?, session.channel()))
+        }));
+        self.prefetch_channels(channels.into_iter());
+    }
+
+    pub(crate) fn prefetch_channels(&self, ids: impl Iterator<Item = (ConnectionId, Channel)>) {
+        let connections = ids.filter_map(|(id, it)| Some((&**self.connections.get(&id)?, it)));
+        let connections: Vec<(&Connection, _)> = connections.collect();
+        connections.iter().for_each(|(connection, _)| prefetch(*connection));
+        let channels = connections.iter().filter_map(|(it, channel)| it.channels.get(channel));
+        let channels: Vec<&ChannelState> = channels.map(Box::as_ref).collect();
+        channels.iter().for_each(|state| prefetch(*state));
+        for (connection, _) in connections {
+            prefetch_at(connection.input.to_pay.as_slices().0.as_ptr(), 1);
+        }
+        for state in &channels {
+            prefetch(&state.bearer.mark);
+            prefetch_at(state.unacked.as_slices().0.as_ptr(), 1);
+        }
+        for oldest in channels.iter().filter_map(|state| state.unacked.front()) {
+            touch(oldest.message.body.is_unique());
+        }
+    }
+}
