@@ -142,6 +142,16 @@ impl Client {
         self.player.untie(Support::Stream, shared);
     }
 
+    /// What it waits for, if anything, and at which node.
+    pub(super) fn describe_wait(&self) -> Option<String> {
+        let (key, awaited) = (self.player.key, self.player.awaited()?);
+        let place = self.session.link().and_then(|link| self.place_of(link));
+        Some(match place.and_then(|place| self.connections[place].holders.last()) {
+            Some((_, node)) => format!("{key:?} on n{node} waits for {awaited}"),
+            None => format!("{key:?} has no connection, and waits for {awaited}"),
+        })
+    }
+
     pub(super) fn come_back(&mut self) {
         self.drops = self.drops.saturating_sub(1);
         if self.drops == 0 {

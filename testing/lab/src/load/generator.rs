@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     io::{ErrorKind, stdin, stdout},
+    ops::RangeInclusive,
     process::ExitCode,
     sync::{Arc, mpsc},
     time::Duration,
@@ -28,10 +29,14 @@ use crate::{
 };
 
 const WAKE: Token = Token(usize::MAX);
-/// How many clients log in or out at once, before and after the run.
-const AT_ONCE: usize = 64;
+/// How many clients log in or out at once, before and after the run: this many for each door, within these bounds
+/// for each generator.
+const AT_ONCE: (usize, RangeInclusive<usize>) = (8, 64..=256);
 /// How long the generator waits for what has stopped coming.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// After this long without progress, it says what some of its clients wait for.
+const WORTH_TELLING: Duration = Duration::from_secs(3);
+const CLIENTS_TOLD_OF: usize = 3;
 /// A generator is busy if its next duty is this near. Its looks add up to their gap to a delay.
 const BUSY_BELOW: Duration = Duration::from_millis(1);
 const LOOK_EVERY: Duration = Duration::from_micros(100);
@@ -67,6 +72,9 @@ struct Generator {
     cues: VecDeque<(Time, Cue)>,
     /// How much the stage still waits for, and since when.
     progress: (usize, Time),
+    /// The progress at which it last said what its clients wait for.
+    told_at: (usize, Time),
+    at_once: usize,
 }
 
 /// Runs a generator, which takes its instructions on standard input.
@@ -164,7 +172,9 @@ impl Generator {
             roster: Roster::default(),
         };
         let (stage, cues, progress) = (Stage::Playing, VecDeque::new(), (0, NEVER));
-        let mut generator = Self { brief, pool, stage, cues, progress };
+        let at_once = (AT_ONCE.0 * brief.doors.len() / brief.share.of)
+            .clamp(*AT_ONCE.1.start(), *AT_ONCE.1.end());
+        let mut generator = Self { brief, pool, stage, cues, progress, told_at: progress, at_once };
         let early = generator.clients().filter(|(_, start_s)| *start_s == 0.0);
         generator.stage = Stage::LoggingIn(early.map(|(key, _)| key).collect());
         Ok(generator)
@@ -179,9 +189,11 @@ impl Generator {
 
     fn next_due(&self) -> Time {
         let has_turn = match &self.stage {
-            Stage::LoggingIn(rest) => !rest.is_empty() && self.pool.roster.logging_in < AT_ONCE,
+            Stage::LoggingIn(rest) => {
+                !rest.is_empty() && self.pool.roster.logging_in < self.at_once
+            }
             Stage::LoggingOut(rest) => {
-                !rest.is_empty() && self.pool.roster.len() < rest.len() + AT_ONCE
+                !rest.is_empty() && self.pool.roster.len() < rest.len() + self.at_once
             }
             _ => false,
         };
@@ -237,10 +249,10 @@ impl Generator {
     fn take_cue(&mut self) {
         let pool = &mut self.pool;
         match &mut self.stage {
-            Stage::LoggingIn(rest) if pool.roster.logging_in < AT_ONCE => {
+            Stage::LoggingIn(rest) if pool.roster.logging_in < self.at_once => {
                 rest.pop().into_iter().for_each(|key| pool.log_in(key, clock::now()));
             }
-            Stage::LoggingOut(rest) if pool.roster.len() < rest.len() + AT_ONCE => {
+            Stage::LoggingOut(rest) if pool.roster.len() < rest.len() + self.at_once => {
                 if let Some(index) = rest.pop() {
                     pool.with(index, |client, _, _| {
                         client.player.log_out(true, &mut client.session)
@@ -272,7 +284,13 @@ impl Generator {
         if remaining != self.progress.0 {
             self.progress = (remaining, clock::now());
         }
-        if remaining > 0 && clock::now().since(self.progress.1) < PATIENCE {
+        let standstill = clock::now().since(self.progress.1);
+        if remaining > 0 && standstill >= WORTH_TELLING && self.told_at != self.progress {
+            self.told_at = self.progress;
+            let waits = Vec::from_iter(roster.waits().take(CLIENTS_TOLD_OF)).join("; ");
+            eprintln!("nothing has come for {standstill:.0?}, with {remaining} to go: {waits}");
+        }
+        if remaining > 0 && standstill < PATIENCE {
             return Ok(false);
         }
         match self.stage {

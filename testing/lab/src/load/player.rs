@@ -130,6 +130,20 @@ impl Player {
         self.stays.iter().map(|stay| stay.conversation.unanswered()).sum()
     }
 
+    /// The first thing that an actor owes it.
+    pub(super) fn awaited(&self) -> Option<String> {
+        let stays = self.stays.iter();
+        let stays = stays.map(|it| (it.conversation.actor, it.step, it.conversation.unanswered()));
+        let own = self.own.map(|_| (self.actor, self.own_step, 0));
+        stays.chain(own).find_map(|(actor, step, unanswered)| match step {
+            Step::Opening(_) => Some(format!("{actor:?} to let it in")),
+            Step::Open if unanswered == 0 => None,
+            Step::Open => Some(format!("{unanswered} answers of {actor:?}")),
+            Step::Closing(_) => Some(format!("{actor:?} to answer its goodbye")),
+            Step::Closed => Some(format!("{actor:?} to close its channel")),
+        })
+    }
+
     pub(super) fn has_left(&self) -> bool {
         self.own.is_none() && self.stays.is_empty()
     }

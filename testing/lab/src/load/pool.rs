@@ -87,6 +87,11 @@ impl Roster {
         self.members.iter().map(|(_, member)| member.client.player.unanswered()).sum()
     }
 
+    /// Describes each client that waits for the cluster.
+    pub(super) fn waits(&self) -> impl Iterator<Item = String> {
+        self.members.iter().filter_map(|(_, member)| member.client.describe_wait())
+    }
+
     pub(super) fn next_due(&self) -> Time {
         self.timetable.peek().map_or(NEVER, |Reverse((due, ..))| *due)
     }
