@@ -340,3 +340,4 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [`directory recover` believed a node that had died with etcd, and lost an acknowledged turn](bug-a-node-that-died-with-etcd-was-believed.md)
 - [`directory recover` wrote a directory that the nodes had outlived](bug-an-outlived-directory-was-recovered.md)
 - [`leave()` and `close()` reported success for messages that failed or never ran](bug-false-success-of-leave-and-close.md)
+- [A draining node reset a login that had just connected](bug-a-closing-entrance-reset-a-login.md)

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
+    mem,
     net::{Shutdown, SocketAddr},
     time::{Duration, Instant},
 };
@@ -82,6 +83,17 @@ impl Listener {
         self.due.get_or_insert_with(Instant::now);
     }
 
+    /// Has the kernel refuse new connections, and still complete the handshakes that it has answered.
+    /// It ties the socket to an interface that doesn't exist, for good. Returns whether it could.
+    fn hide(&self) -> bool {
+        #[cfg(linux)]
+        return SockRef::from(&self.socket)
+            .bind_device_by_index_v4(std::num::NonZero::new(i32::MAX as u32))
+            .is_ok();
+        #[cfg(not(linux))]
+        false
+    }
+
     /// Accepts some of the waiting connections, and adds them to the table.
     pub(crate) fn accept(
         &mut self,
@@ -114,6 +126,9 @@ impl Listener {
 /// The listener at the edge's own address.
 pub(crate) enum Entrance {
     Open(Listener),
+    /// New connections are refused, and those that were under way are served. To close the socket would
+    /// reset them, and a load balancer tries no other node once it has connected.
+    Hidden(Listener),
     /// A socket that doesn't listen keeps the port, so that no outgoing connection is given it.
     Closed {
         _bound: Option<Socket>,
@@ -123,14 +138,14 @@ pub(crate) enum Entrance {
 impl Entrance {
     pub(crate) fn listener(&mut self) -> Option<&mut Listener> {
         match self {
-            Self::Open(listener) => Some(listener),
+            Self::Open(listener) | Self::Hidden(listener) => Some(listener),
             Self::Closed { .. } => None,
         }
     }
 
     pub(crate) fn due(&self) -> Option<Instant> {
         match self {
-            Self::Open(listener) => listener.due,
+            Self::Open(listener) | Self::Hidden(listener) => listener.due,
             Self::Closed { .. } => None,
         }
     }
@@ -144,24 +159,35 @@ impl Entrance {
 
     pub(crate) fn open(
         &mut self,
-        table: &Table,
+        table: &mut Table,
         address: SocketAddr,
         token: Token,
     ) -> io::Result<()> {
-        if self.listener().is_none() {
+        if !matches!(self, Self::Open(_)) {
+            self.accept_all(table);
             *self = Self::Closed { _bound: None };
             *self = Self::Open(Listener::new(tcp_socket(address)?, address, table, token)?);
         }
         Ok(())
     }
 
-    pub(crate) fn close(&mut self, table: &mut Table, address: SocketAddr) -> io::Result<()> {
-        let Some(listener) = self.listener() else { return Ok(()) };
-        listener.note();
-        // The kernel has accepted these already, and would reset them.
+    /// Takes the connections that the kernel has accepted already.
+    fn accept_all(&mut self, table: &mut Table) {
+        self.listener().into_iter().for_each(Listener::note);
         let now = Instant::now();
         for _ in 0..BACKLOG {
             self.accept(table, now);
+        }
+    }
+
+    pub(crate) fn close(&mut self, table: &mut Table, address: SocketAddr) -> io::Result<()> {
+        *self = match mem::replace(self, Self::Closed { _bound: None }) {
+            Self::Open(listener) if listener.hide() => Self::Hidden(listener),
+            other => other,
+        };
+        self.accept_all(table);
+        if !matches!(self, Self::Open(_)) {
+            return Ok(());
         }
         *self = Self::Closed { _bound: None };
         let socket = tcp_socket(address)?;

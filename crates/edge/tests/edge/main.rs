@@ -3,6 +3,7 @@
 mod autobahn;
 mod clients;
 mod connections;
+mod entrance;
 mod handshakes;
 mod moves;
 mod network;
