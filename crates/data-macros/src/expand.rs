@@ -136,6 +136,12 @@ fn methods(Parsed { item, retired, bodies, .. }: &Parsed, home: &TokenStream) ->
     let (same, diff, follow) =
         (each(&|it| it.same()), each(&|it| it.diff()), each(&|it| it.follow()));
     let (edit, std_elements) = (each(&|it| it.edit(&name, retired)), each(&|it| it.std_elements()));
+    let is_plain_enum = bodies.iter().all(|it| it.variant.is_some() && it.style == Style::Unit);
+    let scalars = match &arms[..] {
+        [only] if only.body.variant.is_none() => only.scalars(),
+        _ if is_plain_enum => quote!(to.scalar(self, other)),
+        _ => quote!(to.other(self, other)),
+    };
     let mut format = each(&|it| it.format());
     if matches!(item.data, syn::Data::Enum(_)) {
         format = quote!(#home::shape::Format::Enum(::std::vec![#format]));
@@ -173,6 +179,12 @@ fn methods(Parsed { item, retired, bodies, .. }: &Parsed, home: &TokenStream) ->
             match (self, other) { #diff _ => to.set(self) }
         }
 
+        #[inline]
+        fn write_scalars(&self, other: &Self, to: &mut #home::patch::Scalars<'_, '_>) -> #home::Result {
+            #scalars
+        }
+
+        #[inline]
         fn follow(&mut self, other: &Self) {
             match (self, other) { #follow (this, _) => *this = ::core::clone::Clone::clone(other) }
         }
@@ -276,6 +288,17 @@ impl<'a> Arms<'a> {
         match &self.body.variant {
             Some((_, name)) => quote!(#both => to.members(|to| to.within(#name, |to| #diff)),),
             None => quote!(#both => #diff,),
+        }
+    }
+
+    /// The whole body of `write_scalars`, for a struct.
+    fn scalars(&self) -> TokenStream {
+        let (Self { home, own, others, both, .. }, unused) = (self, self.unused());
+        let types = saved(self.body).map(|it| &it.ty);
+        quote! {
+            let #both = (self, other);
+            #(#home::derived::field_scalars::<#types>(to, #own, #others, #unused)?;)*
+            ::core::result::Result::Ok(())
         }
     }
 

@@ -3,7 +3,7 @@
 pub use serde;
 use serde::Serializer;
 
-use crate::patch::{Members, Patch};
+use crate::patch::{Members, Patch, Scalars};
 use crate::{Data, Error, Result, codec};
 
 /// Writes an added field. Only [`codec::save`] and patches leave it out while it is unused.
@@ -37,7 +37,22 @@ pub fn diff_field<T: Data>(
     }
 }
 
+/// Writes the scalars that [`diff_field`] would set.
+#[inline]
+pub fn field_scalars<T: Data>(
+    to: &mut Scalars,
+    new: &T,
+    old: &T,
+    unused: Option<fn() -> T>,
+) -> Result {
+    match unused.map(|it| it()) {
+        Some(unused) if to.note(new.same(&unused) || old.same(&unused)) => to.other(new, old),
+        _ => new.write_scalars(old, to),
+    }
+}
+
 /// Applies what [`diff_field`] wrote.
+#[inline]
 pub fn apply_field<T: Data>(
     field: &mut T,
     patch: Option<Patch>,

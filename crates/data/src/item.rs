@@ -84,19 +84,30 @@ pub fn take<'a>(body: &mut &'a [u8]) -> Option<Item<'a>> {
 }
 
 /// Takes the bytes of the next value with all that it contains, unless they are no MessagePack.
-#[inline]
+#[inline(always)]
 pub fn take_value<'a>(body: &mut &'a [u8]) -> Option<&'a [u8]> {
+    match plain_length(*body.first()?) {
+        Some(length) => body.split_off(..length),
+        None => take_any_value(body),
+    }
+}
+
+/// The commonest items are passed over by their marker alone, which halves the time of a fold.
+#[inline(always)]
+fn plain_length(marker: u8) -> Option<usize> {
+    match marker {
+        ..=0x7f => Some(1),
+        0xa0..=0xbf => Some(1 + usize::from(marker & 0x1f)),
+        0xca..=0xd3 => Some(1 + (1 << (marker & 3))),
+        _ => None,
+    }
+}
+
+fn take_any_value<'a>(body: &mut &'a [u8]) -> Option<&'a [u8]> {
     let (whole, mut left) = (*body, 1_u64);
     while left > 0 {
         left -= 1;
-        // The commonest items are passed over by their marker alone, which halves the time of a fold.
-        let length = match *body.first()? {
-            ..=0x7f => 1,
-            short_text @ 0xa0..=0xbf => 1 + usize::from(short_text & 0x1f),
-            number @ 0xca..=0xd3 => 1 + (1 << (number & 3)),
-            _ => 0,
-        };
-        if length > 0 {
+        if let Some(length) = plain_length(*body.first()?) {
             *body = body.get(length..)?;
             continue;
         }

@@ -43,6 +43,13 @@ pub trait Data: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
         if self.same(old) { Ok(()) } else { to.set(self) }
     }
 
+    /// Writes only the values that [`diff`](Self::diff) would set, for a row that changes like another.
+    #[doc(hidden)]
+    #[inline]
+    fn write_scalars(&self, old: &Self, to: &mut patch::Scalars) -> Result {
+        to.other(self, old)
+    }
+
     /// Becomes the same as `new`, and shares with it all that a clone would.
     #[doc(hidden)]
     #[inline]

@@ -32,3 +32,15 @@ fn a_widened_key_is_found_in_an_older_snapshot() {
     is_found::<NonZeroU8, u8>(NonZeroU8::MAX);
     is_found::<Ipv4Addr, IpAddr>(Ipv4Addr::LOCALHOST);
 }
+
+#[test]
+fn texts_differ_in_any_one_byte_at_any_length() {
+    use decant_data::Data;
+    for length in 0..40 {
+        let text = "a".repeat(length);
+        assert!(text.same(&text.clone()) && !text.same(&"a".repeat(length + 1)));
+        for at in 0..length {
+            assert!(!text.same(&format!("{}b{}", &text[..at], &text[at + 1..])));
+        }
+    }
+}

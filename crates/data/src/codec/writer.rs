@@ -122,12 +122,21 @@ type Head = fn(&mut Vec<u8>, u32) -> Result<Marker, ValueWriteError>;
 const LIST: Head = encode::write_array_len;
 const MAP: Head = encode::write_map_len;
 
-/// Most numbers in a state are small, and are their own markers.
-#[inline]
+/// It appends a marker and its number at once, which the library's function does in two calls.
+#[inline(always)]
 fn write_uint(out: &mut Vec<u8>, number: u64) -> Result<(), ValueWriteError> {
+    #[inline(always)]
+    fn marked<const N: usize>(marker: Marker, number: u64) -> [u8; N] {
+        let mut bytes = [marker.to_u8(); N];
+        bytes[1..].copy_from_slice(&number.to_be_bytes()[9 - N..]);
+        bytes
+    }
     match number {
-        ..128 => out.push(number as u8),
-        _ => _ = encode::write_uint(out, number)?,
+        ..0x80 => out.push(number as u8),
+        0x80..0x100 => out.extend_from_slice(&marked::<2>(Marker::U8, number)),
+        0x100..0x1_0000 => out.extend_from_slice(&marked::<3>(Marker::U16, number)),
+        0x1_0000..0x1_0000_0000 => out.extend_from_slice(&marked::<5>(Marker::U32, number)),
+        _ => out.extend_from_slice(&marked::<9>(Marker::U64, number)),
     }
     Ok(())
 }

@@ -56,17 +56,22 @@ impl<K: Key, V: Data> Data for Map<K, V> {
                     next = Some(key);
                     for (key, value) in self.0.rest_of_leaf_mut(at) {
                         if next.as_ref() == Some(key) && !steps.is_removal() {
-                            steps.patch()?.ok_or_else(Error::wrong_base)?.apply(value)?;
+                            steps.patch(|it| it.ok_or_else(Error::wrong_base)?.apply(value))?;
                             next = steps.key()?;
                         }
                     }
                 }
                 place => {
-                    match (place, steps.patch()?) {
-                        (Ok(at), None) => _ = self.0.remove(at),
-                        (Err(at), Some(Patch::Set(value))) => self.0.insert(at, key, value.read()?),
-                        _ => return Err(Error::wrong_base()),
-                    }
+                    steps.patch(|patch| {
+                        match (place, patch) {
+                            (Ok(at), None) => _ = self.0.remove(at),
+                            (Err(at), Some(Patch::Set(value))) => {
+                                self.0.insert(at, key, value.read()?)
+                            }
+                            _ => return Err(Error::wrong_base()),
+                        }
+                        Ok(())
+                    })?;
                     next = steps.key()?;
                 }
             }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, mem::needs_drop};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::patch::{Edit, Element, Elements, Splices, Value, Writer, span};
+use crate::patch::{Edit, Element, Elements, Scalars, Splices, Value, Writer, span};
 use crate::shape::{Builder, Format};
 use crate::{Data, Empty, Error, Key, Result};
 
@@ -133,6 +133,11 @@ where
 
     fn diff(&self, old: &Self, to: &mut Writer) -> Result {
         to.elements(|to| (0..N).try_for_each(|at| to.edit(at, &self[at], &old[at])))
+    }
+
+    #[inline]
+    fn write_scalars(&self, old: &Self, to: &mut Scalars) -> Result {
+        self.iter().zip(old).try_for_each(|(new, old)| new.write_scalars(old, to))
     }
 
     fn follow(&mut self, new: &Self) {

@@ -11,6 +11,18 @@ use super::BYTES_IN_AN_ELEMENT;
 use crate::shape::{Builder, Format};
 use crate::{Data, Empty, Key};
 
+/// [`Data::write_scalars`] for a scalar.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! write_scalar {
+    () => {
+        #[inline]
+        fn write_scalars(&self, old: &Self, to: &mut $crate::patch::Scalars) -> $crate::Result {
+            to.scalar(self, old)
+        }
+    };
+}
+
 /// Implements `Data` for types whose `==` tells whether their bytes are the same.
 #[doc(hidden)]
 #[macro_export]
@@ -26,6 +38,8 @@ macro_rules! scalars {
             fn same(&self, other: &Self) -> bool {
                 self == other
             }
+
+            $crate::write_scalar!();
         }
     )*};
 }
@@ -72,6 +86,8 @@ macro_rules! floats {
             fn same(&self, other: &Self) -> bool {
                 self.to_bits() == other.to_bits()
             }
+
+            write_scalar!();
         }
     )*};
 }
@@ -130,8 +146,10 @@ impl Data for String {
 
     #[inline]
     fn same(&self, other: &Self) -> bool {
-        self == other
+        same_bytes(self.as_bytes(), other.as_bytes())
     }
+
+    write_scalar!();
 
     fn std_elements(&self) -> usize {
         self.len() / BYTES_IN_AN_ELEMENT
@@ -139,3 +157,20 @@ impl Data for String {
 }
 
 impl Key for String {}
+
+/// Most texts in a state are names, for which a call of `memcmp` costs more than the comparison.
+#[inline]
+fn same_bytes(one: &[u8], other: &[u8]) -> bool {
+    #[inline(always)]
+    fn same_ends<const N: usize>(one: &[u8], other: &[u8]) -> bool {
+        one.first_chunk::<N>() == other.first_chunk() && one.last_chunk::<N>() == other.last_chunk()
+    }
+    one.len() == other.len()
+        && match one.len() {
+            0..4 => one.iter().eq(other),
+            4..8 => same_ends::<4>(one, other),
+            8..16 => same_ends::<8>(one, other),
+            16..=32 => same_ends::<16>(one, other),
+            _ => one == other,
+        }
+}

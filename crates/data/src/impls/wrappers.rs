@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 
-use crate::patch::{Edit, Element, Writer};
+use crate::patch::{Edit, Element, Scalars, Writer};
 use crate::shape::{Builder, Format, Variant};
 use crate::{Data, Empty, Error, Key, Result};
 
@@ -29,6 +29,15 @@ impl<T: Data> Data for Option<T> {
             (Some(new), Some(old)) => to.some(new, old),
             (None, None) => Ok(()),
             _ => to.set(self),
+        }
+    }
+
+    #[inline]
+    fn write_scalars(&self, old: &Self, to: &mut Scalars) -> Result {
+        to.note(self.is_some() && old.is_some());
+        match (self, old) {
+            (Some(new), Some(old)) => new.write_scalars(old, to),
+            _ => to.other(self, old),
         }
     }
 
@@ -184,6 +193,12 @@ macro_rules! tuples {
                     $(to.edit($at, &self.$at, &old.$at)?;)*
                     Ok(())
                 })
+            }
+
+            #[inline]
+            fn write_scalars(&self, old: &Self, to: &mut Scalars) -> Result {
+                $(self.$at.write_scalars(&old.$at, to)?;)*
+                Ok(())
             }
 
             fn follow(&mut self, new: &Self) {

@@ -2,23 +2,29 @@
 //!
 //! ```text
 //! patch = SET value
-//!       | MEMBERS  (key (patch | REMOVE))* END                         structs, variants and maps
-//!       | ELEMENTS (EDIT at patch | SPLICE at removed count value*)* END        lists and tuples
+//!       | MEMBERS  (key (row | REMOVE))* END                           structs, variants and maps
+//!       | ELEMENTS (EDIT at row | SPLICE at removed count value*)* END          lists and tuples
 //!       | KEYS     ((INSERT | REMOVE) key)* END                                             sets
 //!       | BYTES    (at removed bytes)* END
+//! row   = patch | FORM patch | LIKE+n value*
 //! ```
 //!
 //! Keys, numbers and values are MessagePack. Steps apply in order, and each `at` counts in what the
 //! steps before it have left. No bytes at all mean that nothing has changed.
+//!
+//! `LIKE+n` stands for the patch after the `n`th `FORM` among the same members or elements, with these values in its `SET`s.
+//! So rows that change alike name their fields once. A form has neither tag within it.
 //!
 //! A patch mirrors the MessagePack of its value, so it can be applied without the value's type. An
 //! option, a box and a newtype add no level. A field's key is its name, so a patch applies to the types
 //! of a compatible release too. An added field is set when it comes into use, and removed when it is
 //! unused again.
 
+mod forms;
 mod reader;
 mod writer;
 
+pub use self::forms::Scalars;
 pub(crate) use self::reader::Deferred;
 pub use self::reader::{Edit, Element, Patch, Sort, Value, Values, read, span};
 pub use self::writer::{Elements, Keys, Members, Splices, Writer};
@@ -34,6 +40,9 @@ const REMOVE: u8 = 5;
 const INSERT: u8 = 6;
 const EDIT: u8 = 7;
 const SPLICE: u8 = 8;
+const FORM: u8 = 9;
+const LIKE: u8 = 64;
+const MOST_FORMS: u8 = 16;
 /// MessagePack never uses this byte, so no key begins with it.
 const END: u8 = 0xc1;
 
@@ -41,10 +50,11 @@ const END: u8 = 0xc1;
 ///
 /// It fails as soon as `out` has over `most_bytes`, and if `new` nests too deeply to be loaded.
 pub fn diff<T: Data>(out: &mut Vec<u8>, new: &T, old: &T, most_bytes: usize) -> Result {
-    let (start, mut writer) = (out.len(), Writer(codec::Writer::new(out, most_bytes)));
+    let start = out.len();
+    let mut writer = Writer { codec: codec::Writer::new(out, most_bytes), is_in_form: false };
     new.diff(old, &mut writer)?;
-    codec::check_limits::<T>(&writer.0)?;
-    if writer.0.has_displayed {
+    codec::check_limits::<T>(&writer.codec)?;
+    if writer.codec.has_displayed {
         let mut read_back = old.clone();
         apply(&mut read_back, &out[start..])?;
         codec::check_same(new, &read_back)?;
@@ -63,7 +73,7 @@ pub(crate) fn apply_with<'a, T: Data>(
     patch: &'a [u8],
     unknown: Unknown<'a>,
 ) -> Result<Unknown<'a>> {
-    let mut reader = reader::Reader { rest: patch, levels: 0, unknown };
+    let mut reader = reader::Reader { rest: patch, values: None, levels: 0, unknown };
     reader.whole(|patch| patch.apply(value)).map(|()| reader.unknown)
 }
 

@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use super::{BYTES, EDIT, ELEMENTS, END, INSERT, KEYS, MEMBERS, REMOVE, SET, SPLICE};
+use super::{BYTES, EDIT, ELEMENTS, END, FORM, INSERT, KEYS, LIKE, MEMBERS, REMOVE, SET, SPLICE};
 use crate::codec::{self, MAX_LEVELS, Unknown, cut_short, too_deep, unknown_field};
 use crate::item::{self, Item};
 use crate::{Data, Error, Result};
 
 /// Gives `take` the patch in these bytes, unless there are none. It must use the patch up.
 pub fn read<'a>(bytes: &'a [u8], take: impl FnOnce(Patch<'_, 'a>) -> Result) -> Result {
-    Reader { rest: bytes, levels: 0, unknown: Unknown::Refuse }.whole(take)
+    Reader { rest: bytes, values: None, levels: 0, unknown: Unknown::Refuse }.whole(take)
 }
 
 /// The range that a splice removes from something of this length, if that has it.
@@ -58,11 +58,15 @@ pub struct Edit<'r, 'a> {
 }
 
 /// The steps of an [`Edit`] of members, for a reader that keeps its place in a map from one key to the next.
-pub(crate) struct MemberSteps<'r, 'a>(&'r mut Reader<'a>);
+pub(crate) struct MemberSteps<'r, 'a>(&'r mut Reader<'a>, Forms<'a>);
+
+/// The bytes from each form of an edit on.
+type Forms<'a> = Vec<&'a [u8]>;
 
 /// An [`Edit`] that has been passed over, to be read later.
 pub(crate) struct Deferred<'a> {
     steps: &'a [u8],
+    values: Option<&'a [u8]>,
     levels: usize,
     sort: Sort,
 }
@@ -88,6 +92,8 @@ pub enum Element<'r, 'a> {
 
 pub(super) struct Reader<'a> {
     pub(super) rest: &'a [u8],
+    /// While `rest` repeats a form, the bytes from the row's next value on.
+    pub(super) values: Option<&'a [u8]>,
     pub(super) levels: usize,
     pub(super) unknown: Unknown<'a>,
 }
@@ -103,7 +109,13 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     fn patch(&mut self) -> Result<Patch<'_, 'a>> {
         let sort = match self.tag()? {
-            SET => return self.value().map(Patch::Set),
+            SET => {
+                let mut value = self.value()?;
+                if let Some(values) = &mut self.values {
+                    value.bytes = item::take_value(values).ok_or_else(cut_short)?;
+                }
+                return Ok(Patch::Set(value));
+            }
             MEMBERS => Sort::Members,
             ELEMENTS => Sort::Elements,
             KEYS => Sort::Keys,
@@ -117,6 +129,26 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     fn member(&mut self) -> Result<Option<Patch<'_, 'a>>> {
         if self.eat(REMOVE) { Ok(None) } else { self.patch().map(Some) }
+    }
+
+    /// Has `read` take the next patch, which may be one of these forms or add to them.
+    #[inline(always)]
+    fn row(&mut self, forms: &mut Forms<'a>, read: impl FnOnce(&mut Self) -> Result) -> Result {
+        let is_in_form = self.values.is_some();
+        match self.rest.split_first().filter(|_| !is_in_form) {
+            Some((&FORM, form)) => {
+                forms.push(form);
+                self.rest = form;
+            }
+            Some((tag @ LIKE.., values)) => {
+                let form = forms.get(usize::from(tag - LIKE)).ok_or_else(malformed)?;
+                (self.rest, self.values) = (form, Some(values));
+            }
+            _ => {}
+        }
+        read(self)?;
+        self.rest = self.values.take_if(|_| !is_in_form).unwrap_or(self.rest);
+        Ok(())
     }
 
     /// Whether the edit has another step. If not, this leaves it.
@@ -150,14 +182,18 @@ impl<'a> Reader<'a> {
         }
     }
 
-    fn element(&mut self) -> Result<Element<'_, 'a>> {
+    fn element(
+        &mut self,
+        forms: &mut Forms<'a>,
+        take: impl FnOnce(Element<'_, 'a>) -> Result,
+    ) -> Result {
         match (self.tag()?, self.number()?) {
-            (EDIT, at) => Ok(Element::Edit { at, patch: self.patch()? }),
+            (EDIT, at) => self.row(forms, |it| take(Element::Edit { at, patch: it.patch()? })),
             (SPLICE, at) => {
                 let (removed, count) = (self.number()?, self.number()?);
                 let rest = Value { bytes: self.rest, levels: self.levels };
                 (0..count).try_for_each(|_| self.value().map(drop))?;
-                Ok(Element::Splice { at, removed, new: Values { rest, count } })
+                take(Element::Splice { at, removed, new: Values { rest, count } })
             }
             _ => Err(malformed()),
         }
@@ -238,10 +274,10 @@ impl<'a> MemberSteps<'_, 'a> {
         self.0.rest.first() == Some(&REMOVE)
     }
 
-    /// The patch of the last key's member, or `None` if that is removed.
+    /// Shows the patch of the last key's member, or `None` if that is removed.
     #[inline]
-    pub(crate) fn patch(&mut self) -> Result<Option<Patch<'_, 'a>>> {
-        self.0.member()
+    pub(crate) fn patch(&mut self, take: impl FnOnce(Option<Patch<'_, 'a>>) -> Result) -> Result {
+        self.0.row(&mut self.1, |reader| take(reader.member()?))
     }
 }
 
@@ -251,19 +287,19 @@ impl<'a> Deferred<'a> {
     }
 
     pub(crate) fn read(&self, take: impl FnOnce(Edit<'_, 'a>) -> Result) -> Result {
-        let mut reader = Reader { rest: self.steps, levels: self.levels, unknown: Unknown::Refuse };
-        take(Edit { reader: &mut reader, sort: self.sort })
+        let Self { steps: rest, values, levels, sort } = *self;
+        take(Edit { reader: &mut Reader { rest, values, levels, unknown: Unknown::Refuse }, sort })
     }
 }
 
 impl<'r, 'a> Edit<'r, 'a> {
     pub(crate) fn member_steps(self) -> Result<MemberSteps<'r, 'a>> {
-        self.enter(Sort::Members).map(MemberSteps)
+        self.enter(Sort::Members).map(|reader| MemberSteps(reader, Forms::new()))
     }
 
     pub(crate) fn defer(self) -> Result<Deferred<'a>> {
-        let deferred =
-            Deferred { steps: self.reader.rest, levels: self.reader.levels, sort: self.sort };
+        let Reader { rest: steps, values, levels, .. } = *self.reader;
+        let deferred = Deferred { steps, values, levels, sort: self.sort };
         Patch::Edit(self).skip().map(|()| deferred)
     }
 
@@ -282,7 +318,11 @@ impl<'r, 'a> Edit<'r, 'a> {
         self,
         mut each: impl FnMut(Value<'a>, Option<Patch<'_, 'a>>) -> Result,
     ) -> Result {
-        self.steps(Sort::Members, |reader| each(reader.value()?, reader.member()?))
+        let mut forms = Forms::new();
+        self.steps(Sort::Members, |reader| {
+            let key = reader.value()?;
+            reader.row(&mut forms, |reader| each(key, reader.member()?))
+        })
     }
 
     /// The same for the struct `owner`: it shows each field's index in `names`.
@@ -324,7 +364,8 @@ impl<'r, 'a> Edit<'r, 'a> {
 
     /// Shows each change to a list.
     pub fn elements(self, mut each: impl FnMut(Element<'_, 'a>) -> Result) -> Result {
-        self.steps(Sort::Elements, |reader| each(reader.element()?))
+        let mut forms = Forms::new();
+        self.steps(Sort::Elements, |reader| reader.element(&mut forms, &mut each))
     }
 
     /// Shows each key of a set that changes, and whether it is inserted rather than removed.

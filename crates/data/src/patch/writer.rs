@@ -2,17 +2,22 @@
 
 use serde::{Serialize, Serializer};
 
+use super::forms::Forms;
 use super::{BYTES, EDIT, ELEMENTS, END, INSERT, KEYS, MEMBERS, REMOVE, SET, SPLICE};
 use crate::{Data, Result, codec};
 
 /// Takes the patch of one value: at most one call of one of its methods.
-pub struct Writer<'a>(pub(super) codec::Writer<'a>);
+pub struct Writer<'a> {
+    pub(super) codec: codec::Writer<'a>,
+    /// Forms don't nest.
+    pub(super) is_in_form: bool,
+}
 
 /// Takes the changes to a struct, a variant or a map.
-pub struct Members<'w, 'a>(&'w mut Writer<'a>);
+pub struct Members<'w, 'a>(&'w mut Writer<'a>, Forms);
 
 /// Takes the changes to a list or a tuple.
-pub struct Elements<'w, 'a>(&'w mut Writer<'a>);
+pub struct Elements<'w, 'a>(&'w mut Writer<'a>, Forms);
 
 /// Takes the changes to a set.
 pub struct Keys<'w, 'a>(&'w mut Writer<'a>);
@@ -22,6 +27,7 @@ pub struct Splices<'w, 'a>(&'w mut Writer<'a>);
 
 impl<'a> Writer<'a> {
     /// Replaces the value.
+    #[inline]
     pub fn set<T: Data>(&mut self, value: &T) -> Result {
         self.tag(SET).put(value)
     }
@@ -29,13 +35,13 @@ impl<'a> Writer<'a> {
     /// Changes members of the value.
     #[inline]
     pub fn members(&mut self, write: impl FnOnce(&mut Members<'_, 'a>) -> Result) -> Result {
-        self.group(MEMBERS, |to| write(&mut Members(to)))
+        self.group(MEMBERS, |to| write(&mut Members(to, Forms::default())))
     }
 
     /// Changes elements of the value.
     #[inline]
     pub fn elements(&mut self, write: impl FnOnce(&mut Elements<'_, 'a>) -> Result) -> Result {
-        self.group(ELEMENTS, |to| write(&mut Elements(to)))
+        self.group(ELEMENTS, |to| write(&mut Elements(to, Forms::default())))
     }
 
     /// Changes which keys the set has.
@@ -53,34 +59,45 @@ impl<'a> Writer<'a> {
     /// Changes what is in a `Some`. The option reads a `SET`, so `Some(None)` must not be written as `None`.
     #[inline]
     pub(crate) fn some<T: Data>(&mut self, new: &T, old: &T) -> Result {
-        self.0.enter_some()?;
+        self.codec.enter_some()?;
         new.diff(old, self)?;
-        self.0.somes = 0;
+        self.codec.somes = 0;
         Ok(())
     }
 
     #[inline]
-    fn tag(&mut self, tag: u8) -> &mut Self {
-        self.0.out.push(tag);
+    pub(super) fn tag(&mut self, tag: u8) -> &mut Self {
+        self.codec.out.push(tag);
         self
     }
 
-    #[inline]
-    fn put<T: Serialize + ?Sized>(&mut self, value: &T) -> Result {
-        value.serialize(&mut self.0)?;
-        self.0.check_length()
+    #[inline(always)]
+    pub(super) fn put<T: Serialize + ?Sized>(&mut self, value: &T) -> Result {
+        value.serialize(&mut self.codec)?;
+        self.codec.check_length()
     }
 
     #[inline]
     fn group(&mut self, tag: u8, write: impl FnOnce(&mut Self) -> Result) -> Result {
-        self.0.somes = 0;
-        self.0.descend()?;
-        let start = self.0.out.len();
+        self.codec.somes = 0;
+        self.codec.descend()?;
+        let start = self.codec.out.len();
         if self.tag(tag).or_back_to(start, write)? {
             self.tag(END);
         }
-        self.0.levels -= 1;
+        self.codec.levels -= 1;
         Ok(())
+    }
+
+    #[inline]
+    fn within<K: Serialize + ?Sized>(
+        &mut self,
+        key: &K,
+        write: impl FnOnce(&mut Self) -> Result,
+    ) -> Result {
+        let start = self.codec.out.len();
+        self.put(key)?;
+        self.or_back_to(start, write).map(drop)
     }
 
     /// Returns whether `write` wrote anything. If not, it takes back the bytes from `start` on.
@@ -90,11 +107,11 @@ impl<'a> Writer<'a> {
         start: usize,
         write: impl FnOnce(&mut Self) -> Result,
     ) -> Result<bool> {
-        let before = self.0.out.len();
+        let before = self.codec.out.len();
         write(self)?;
-        let has_written = self.0.out.len() > before;
+        let has_written = self.codec.out.len() > before;
         if !has_written {
-            self.0.out.truncate(start);
+            self.codec.out.truncate(start);
         }
         Ok(has_written)
     }
@@ -108,9 +125,7 @@ impl<'a> Members<'_, 'a> {
         key: &K,
         write: impl FnOnce(&mut Writer<'a>) -> Result,
     ) -> Result {
-        let start = self.0.0.out.len();
-        self.0.put(key)?;
-        self.0.or_back_to(start, write).map(drop)
+        self.0.within(key, write)
     }
 
     /// Changes, inserts or removes the member under `key`, according to which of the values have it.
@@ -123,7 +138,7 @@ impl<'a> Members<'_, 'a> {
     ) -> Result {
         match (new, old) {
             (Some(new), Some(old)) if new.same(old) => Ok(()),
-            (Some(new), Some(old)) => self.within(key, |to| new.diff(old, to)),
+            (Some(new), Some(old)) => self.0.within(key, |to| self.1.diff(new, old, to)),
             (Some(new), None) => self.within(key, |to| to.set(new)),
             (None, Some(_)) => self.0.put(key).map(|()| _ = self.0.tag(REMOVE)),
             (None, None) => Ok(()),
@@ -138,9 +153,9 @@ impl Elements<'_, '_> {
         if new.same(old) {
             return Ok(());
         }
-        let start = self.0.0.out.len();
+        let start = self.0.codec.out.len();
         self.0.tag(EDIT).put(&at)?;
-        self.0.or_back_to(start, |to| new.diff(old, to)).map(drop)
+        self.0.or_back_to(start, |to| self.1.diff(new, old, to)).map(drop)
     }
 
     /// Replaces `removed` elements from this index on.
@@ -178,7 +193,7 @@ impl Splices<'_, '_> {
             return Ok(());
         }
         [at, removed].iter().try_for_each(|it| self.0.put(it))?;
-        self.0.0.serialize_bytes(new)?;
-        self.0.0.check_length()
+        self.0.codec.serialize_bytes(new)?;
+        self.0.codec.check_length()
     }
 }

@@ -34,6 +34,38 @@ impl Data for Row {
     }
 }
 
+#[test]
+fn rows_that_change_alike_name_their_fields_once() {
+    #[decant_data::data]
+    #[derive(Default)]
+    struct Unit {
+        position: [f32; 2],
+        health: u8,
+        stance: Stance,
+        name: String,
+    }
+    #[decant_data::data]
+    #[derive(Default)]
+    enum Stance {
+        #[default]
+        Idle,
+        Up,
+    }
+    let old = Map::from_iter((0..120_u8).map(|key| (key, Unit::default())));
+    let (mut live, mut follower, mut bytes) = (old.clone(), old.clone(), Vec::new());
+    for (key, unit) in &mut live {
+        match key % 3 {
+            0 => unit.position[1] = f32::from(*key) + 0.5,
+            1 => unit.health = *key,
+            _ => (unit.health, unit.stance) = (*key, Stance::Up),
+        }
+    }
+    // Each row has a key, a tag and its values.
+    patch::diff(&mut bytes, &live, &old, 40 * (7 + 3 + 6) + 80).unwrap();
+    patch::apply(&mut follower, &bytes).unwrap();
+    assert!(follower.same(&live));
+}
+
 /// Plays turns that each change a row or two near the number that they are given.
 #[track_caller]
 fn assert_cheap<T: Data>(mut live: T, turns: u32, turn: impl Fn(&mut T, u32)) {
@@ -95,4 +127,19 @@ fn the_neighbours_of_a_changed_row_cost_nothing_if_they_are_shared() {
         || (Shared::new(Vec::from_iter((0..2000).map(Row))), List::from_iter((0..2000).map(Row)));
     let map = Map::from_iter((0..50_u32).map(|it| (it, part())));
     assert_cheap(map, 200, |map, at| map.get_mut(&(at % 50)).unwrap().1.push(Row(at)));
+}
+
+#[test]
+fn rows_with_more_scalars_than_a_form_holds_are_told_apart() {
+    #[decant_data::data]
+    #[derive(Default)]
+    struct Board {
+        cells: [[u8; 10]; 10],
+    }
+    let old = List::from_iter((0..100).map(|_| Board::default()));
+    let (mut live, mut follower, mut bytes) = (old.clone(), old.clone(), Vec::new());
+    live.iter_mut().enumerate().for_each(|(at, it)| it.cells[at / 10][at % 10] = 1);
+    patch::diff(&mut bytes, &live, &old, usize::MAX).unwrap();
+    patch::apply(&mut follower, &bytes).unwrap();
+    assert!(follower.same(&live));
 }

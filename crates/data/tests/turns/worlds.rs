@@ -74,6 +74,8 @@ macro_rules! release {
                 heroes: $pointer<$map<Place, Hero>>,
                 champion: Option<$pointer<Hero>>,
                 rival: Option<$pointer<Hero>>,
+                units: $map<u32, Unit>,
+                squad: $list<Unit>,
                 maybe: Option<Option<Option<()>>>,
                 maybe_many: Option<Option<$list<Option<u8>>>>,
                 settings: Option<Opaque<serde_json::Value>>,
@@ -92,6 +94,22 @@ macro_rules! release {
                 #[data(added = 5)]
                 luck: i64,
             } exchanging left right);
+
+            // Rows that mostly change in their scalars, and so share forms.
+            played!(Unit {
+                route: (Point, (Point, Point)),
+                goal: Option<Option<Point>>,
+                ends: (Point, Point),
+                #[data(added = 5)]
+                luck: i64,
+                wish: Wish,
+            });
+
+            played!(Point {
+                x: f32,
+                #[data(added)]
+                label: String,
+            });
 
             #[data]
             struct Wish(Option<$map<u8, u128>>);

@@ -32,6 +32,11 @@ fn a_cluster_of_format_9_that_stopped_cleanly_goes_on() -> Result<()> {
 }
 
 #[test]
+fn a_cluster_of_format_10_that_stopped_cleanly_goes_on() -> Result<()> {
+    go_on_from(10)
+}
+
+#[test]
 fn a_backup_of_format_8_is_restored() -> Result<()> {
     restore_from(8)
 }
@@ -39,6 +44,11 @@ fn a_backup_of_format_8_is_restored() -> Result<()> {
 #[test]
 fn a_backup_of_format_9_is_restored() -> Result<()> {
     restore_from(9)
+}
+
+#[test]
+fn a_backup_of_format_10_is_restored() -> Result<()> {
+    restore_from(10)
 }
 
 fn go_on_from(format: u32) -> Result<()> {
