@@ -26,6 +26,7 @@ namespace Decant.Protocol
             public double PatienceMs;
             /// <summary>Set while the door owes an answer.</summary>
             public double? GiveUpAt;
+            public bool HasOpened;
         }
 
         readonly IReadOnlyList<string> configured;
@@ -91,8 +92,11 @@ namespace Decant.Protocol
         }
 
         /// <summary>Gives the door time to answer what is sent to it at this time.</summary>
-        public void ExpectAnswer(double from) =>
+        public void ExpectAnswer(double from)
+        {
             attempt.GiveUpAt = Math.Max(attempt.GiveUpAt ?? from, from + attempt.PatienceMs);
+            attempt.HasOpened = true;
+        }
 
         public void NoteAnswer() => attempt.GiveUpAt = null;
 
@@ -107,6 +111,8 @@ namespace Decant.Protocol
         {
             var timedOut = Deadline <= now;
             if (timedOut) timeouts++;
+            // A door that is gone says nothing of the next, so a round of such doors counts as one try.
+            if (!timedOut && !attempt.HasOpened && round.Count > 0) tries--;
             // A door that is slow to refuse is short of time, and each dial takes more of that.
             var rest = timedOut || HasOtherDoor(attempt.Url) ? 0 : (now - attempt.Began) * tries;
             attempt = null;

@@ -22,6 +22,7 @@ interface Dial {
   patienceMs: number;
   /** Set while the door owes an answer. */
   giveUpAt: number | undefined;
+  hasOpened: boolean;
 }
 
 export class Dialer {
@@ -89,7 +90,9 @@ export class Dialer {
   /** Gives the door time to answer what is sent to it at `from`. */
   expectAnswer(from: number): void {
     const dial = this.#dial;
-    if (dial) dial.giveUpAt = Math.max(dial.giveUpAt ?? from, from + dial.patienceMs);
+    if (!dial) return;
+    dial.giveUpAt = Math.max(dial.giveUpAt ?? from, from + dial.patienceMs);
+    dial.hasOpened = true;
   }
 
   noteAnswer(): void {
@@ -106,7 +109,9 @@ export class Dialer {
     const timedOut = this.deadline <= now;
     if (timedOut) this.#timeouts += 1;
     if (!this.#dial) return;
-    const { url, began } = this.#dial;
+    const { url, began, hasOpened } = this.#dial;
+    // A door that is gone says nothing of the next, so a round of such doors counts as one try.
+    if (!timedOut && !hasOpened && this.#round.length > 0) this.#tries -= 1;
     // A door that is slow to refuse is short of time, and each dial takes more of that.
     const rest = timedOut || this.#hasOtherDoor(url) ? 0 : (now - began) * this.#tries;
     this.#dial = undefined;
@@ -151,7 +156,7 @@ export class Dialer {
     const link = ++this.#lastLink;
     this.#tries += 1;
     const patienceMs = Math.max(limit, this.usualMs);
-    this.#dial = { link, url, began: now, patienceMs, giveUpAt: now + limit };
+    this.#dial = { link, url, began: now, patienceMs, giveUpAt: now + limit, hasOpened: false };
     return { link, url };
   }
 

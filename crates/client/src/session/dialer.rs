@@ -27,6 +27,7 @@ struct Dial {
     patience: Duration,
     /// Set while the door owes an answer.
     give_up_at: Option<Instant>,
+    has_opened: bool,
 }
 
 pub(super) struct Dialer {
@@ -108,6 +109,7 @@ impl Dialer {
     pub(super) fn expect_answer(&mut self, from: Instant) {
         if let Some(dial) = &mut self.dial {
             dial.give_up_at = dial.give_up_at.max(Some(from + dial.patience));
+            dial.has_opened = true;
         }
     }
 
@@ -125,7 +127,9 @@ impl Dialer {
     pub(super) fn fail(&mut self, now: Instant) {
         let timed_out = self.overdue(now).is_some();
         self.timeouts += u32::from(timed_out);
-        let Some(Dial { url, began, .. }) = self.dial.take() else { return };
+        let Some(Dial { url, began, has_opened, .. }) = self.dial.take() else { return };
+        // A door that is gone says nothing of the next, so a round of such doors counts as one try.
+        self.tries -= u32::from(!timed_out && !has_opened && !self.round.is_empty());
         // A door that is slow to refuse is short of time, and each dial takes more of that.
         let rest = if timed_out || self.has_other_door(&url) {
             Duration::ZERO
@@ -199,6 +203,7 @@ impl Dialer {
             began: now,
             patience: limit.max(usual),
             give_up_at,
+            has_opened: false,
         });
         Some((link, url))
     }
