@@ -47,6 +47,8 @@ pub(crate) const GENERATOR_FLAG: &str = "--generator";
 const EVENTS_PER_GENERATOR: f64 = 12_000.0;
 /// How many handshakes one generator makes in about a second, when all its clients come back at once.
 const RETURNING_PER_GENERATOR: f64 = 2_500.0;
+/// How many of a dead node's clients one generator has. With more, a failover's time would be the generator's own.
+const ORPHANS_PER_GENERATOR: usize = 500;
 
 /// For each retired actor, how many generators still have members in it, and who waits for that.
 type Vacancies = Mutex<HashMap<Key, (usize, oneshot::Sender<()>)>>;
@@ -187,7 +189,12 @@ pub(crate) fn generators_needed(population: &Population, share: Share) -> Result
     let is_storm =
         |it: &Event| matches!(it.action, Action::Drop { .. } | Action::RestartAll { .. });
     let returning = if workload.events.iter().any(is_storm) { seats.len() / share.of } else { 0 };
-    let for_traffic = for_traffic.max((returning as f64 / RETURNING_PER_GENERATOR).ceil() as usize);
+    let deaths = (workload.events.iter())
+        .filter(|it| matches!(it.action, Action::Kill { .. } | Action::Cut { .. }));
+    let dead = deaths.filter_map(|it| Some(it.action.picks()?.0)).max().unwrap_or(0);
+    let orphans = seats.len() / share.of * dead / workload.cluster.nodes.max(1);
+    let for_traffic = (for_traffic.max(orphans.div_ceil(ORPHANS_PER_GENERATOR)))
+        .max((returning as f64 / RETURNING_PER_GENERATOR).ceil() as usize);
     // Clients that resume or hand over have several sockets for a moment.
     let files = getrlimit(Resource::RLIMIT_NOFILE)?.0.min(20_000) as usize * 3 / 4;
     // A machine that runs all clients is taken to run the nodes too.
