@@ -738,4 +738,4 @@ The `services:` episodes made 10,323 calls and 73 jobs. `backlog:saved` waited 0
     so the next had no room, and said so. All other checks of that run held.
 68. **Letters ran 13.6 s after their receiver had gone on, where 5 s are allowed.** In `damage:packs` the receiver's node had died while half of the objects were spoiled. Letters from three nodes ran within about 3.5 s of its return.
     Those from the fourth ran after 6.7, 9.8 and 13.6 s, each once and in order. The run's clients never stalled for a second, so we don't blame the machine. We guess at the pace of 160 resends a second,
-    which the guarantees allow for if over 640 senders wait, but nobody counted the senders. This is open, and a known issue.
+    which the guarantees allow for if over 640 senders wait, but nobody counted the senders. Now [an actor that goes on calls for its letters](bug-letters-waited-for-an-actor-that-had-gone-on.md).

@@ -341,3 +341,4 @@ its entry, and among the [known issues](../README.md#known-issues).
 - [`directory recover` wrote a directory that the nodes had outlived](bug-an-outlived-directory-was-recovered.md)
 - [`leave()` and `close()` reported success for messages that failed or never ran](bug-false-success-of-leave-and-close.md)
 - [A draining node reset a login that had just connected](bug-a-closing-entrance-reset-a-login.md)
+- [Letters waited for an actor that had gone on](bug-letters-waited-for-an-actor-that-had-gone-on.md)

@@ -106,11 +106,15 @@ impl Host {
         mail.iter().for_each(|envelope| self.refuse_for_lost(cx, log, envelope));
     }
 
-    /// Drops mail for an actor whose image is lost, but learns the actor's address from it.
+    /// Drops mail for an actor whose image is lost, but learns from it the actor's address, and which
+    /// writers to call back.
     fn refuse_for_lost(&mut self, cx: &mut Context, log: &mut Log, envelope: &Envelope) {
         if let Mail::Join { actor: address, .. } | Mail::Letter { to: address, .. } = &envelope.mail
         {
             self.actors.name_lost(envelope.to, address);
+        }
+        if matches!(envelope.mail, Mail::Letter { .. }) {
+            self.actors.deliver(cx, envelope.clone());
         }
         let slot = self.actors.get_mut(envelope.to).filter(|_| envelope.mail.names_a_holder());
         slot.into_iter().for_each(|slot| slot.note_dropped_mail(cx.now.instant));

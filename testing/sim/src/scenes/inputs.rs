@@ -436,7 +436,7 @@ fn a_sleeper_runs_its_parked_result_once_the_quarantine_is_lifted() {
     });
 }
 
-/// The writers fall due together, and are more than may resend in one tick.
+/// The writers fall due together, and are more than may resend in the time allowed.
 #[test]
 fn all_letters_to_a_halted_actor_run_soon_after_its_object_is_put_back() {
     const WRITERS: u32 = 100;
@@ -457,7 +457,7 @@ fn all_letters_to_a_halted_actor_run_soon_after_its_object_is_put_back() {
         let before = world.history().len();
         world.objects.heal();
         world.until("the first letter", |world| world.has_run(is_letter))?;
-        world.run_for(6 * SECOND)?;
+        world.run_for(SECOND / 5)?;
         let ran = world.history().len() - before;
         ensure!(ran == WRITERS as usize, Progress, "only {ran} letters have run");
         Ok(())

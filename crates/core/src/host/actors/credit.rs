@@ -85,14 +85,20 @@ impl Credit {
             account.held[backlog] += message.weight;
             self.draw_mail(tuning, account);
         } else {
-            self.listed.extend(account.lines.is_none().then_some(envelope.to));
-            let line = &mut account.lines.get_or_insert_default()[backlog];
-            line.turn_away(message, Call::to(cx, envelope));
-            if matches!(envelope.mail, Mail::Letter { is_probe: true, .. }) {
-                line.call_again(message.origin);
-            }
+            self.turn_away(cx, account, envelope);
         }
         admits
+    }
+
+    fn turn_away(&mut self, cx: &Context, account: &mut Account, envelope: &Envelope) {
+        let Some(message) = envelope.numbered() else { return };
+        let backlog = account.backlog_of(message) as usize;
+        self.listed.extend(account.lines.is_none().then_some(envelope.to));
+        let line = &mut account.lines.get_or_insert_default()[backlog];
+        line.turn_away(message, Call::to(cx, envelope));
+        if matches!(envelope.mail, Mail::Letter { is_probe: true, .. }) {
+            line.call_again(message.origin);
+        }
     }
 
     /// How much one actor may hold of each backlog.
@@ -103,6 +109,13 @@ impl Credit {
     fn draw_mail(&mut self, tuning: &Tuning, account: &mut Account) {
         let beyond = account.held.iter().map(|it| it.saturating_sub(tuning.allowance_bytes));
         self.mail.draw(&mut account.drawn.mail, beyond.sum());
+    }
+
+    /// Gives back all that a lost actor has drawn. Those whom it has turned away go on waiting.
+    pub(super) fn suspend(&mut self, account: &mut Account) {
+        let lines = account.lines.take();
+        self.close(account);
+        account.lines = lines;
     }
 
     /// Gives back all that an actor has drawn.
@@ -136,8 +149,8 @@ impl Credit {
             return outputs;
         };
         if actor.halt().is_some() {
-            // It would drop what they send. They try again by themselves.
-            **lines = Default::default();
+            // It would drop what they send.
+            return outputs;
         }
         let room = self.room(cx);
         let half = room.min(tuning.mailbox_bytes) / 2;
@@ -196,7 +209,10 @@ impl Actors {
         let id = envelope.to;
         let Some(slot) = self.by_id.get_mut(&id) else { return };
         let becomes_urgent = !slot.is_urgent && envelope.mail.is_for_a_client();
-        if self.credit.admits(cx, slot, &envelope) {
+        if matches!(envelope.mail, Mail::Letter { .. }) && self.stopped.contains_key(&id) {
+            // The actor would drop it, and its writer wouldn't hear when that goes on.
+            self.credit.turn_away(cx, &mut slot.account, &envelope);
+        } else if self.credit.admits(cx, slot, &envelope) {
             slot.mail.push(envelope);
         }
         if becomes_urgent {

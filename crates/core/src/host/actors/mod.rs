@@ -235,7 +235,7 @@ impl Actors {
     /// Stops an actor whose image is missing or unreadable. It is never started empty.
     pub(super) fn lose(&mut self, cx: &mut Context, id: ActorId, why: DataError) {
         let address = self.enter(id, State::Blocked(Obstacle::Lost)).address.clone();
-        self.credit.close(&mut self.by_id.get_mut(&id).expect("it is awake").account);
+        self.credit.suspend(&mut self.by_id.get_mut(&id).expect("it is awake").account);
         self.retention.forget(id);
         let stopped = Stopped { address, why: why.into() };
         if self.stopped(id).is_none() {
