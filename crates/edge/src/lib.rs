@@ -1,4 +1,4 @@
-//! Client connections for a single-threaded `mio` event loop, built so that they can move.
+//! Client connections for `mio` event loops, built so that they can move.
 //!
 //! Every layer keeps its state where it can be taken out: TCP in a socket that `TCP_REPAIR` reads,
 //! TLS in s2n-tls, which only ever sees whole records, and WebSocket in a plain struct.
@@ -20,15 +20,18 @@ mod origin;
 #[cfg_attr(not(linux), path = "portable/tls.rs")]
 mod tls;
 mod websocket;
+mod wings;
 
 pub use config::{
     Announcing, DoorConfig, DoorsUnavailable, EdgeConfig, FrontConfig, Hook, Limits, StartError,
     TlsIdentity,
 };
+pub use connection::Passed;
 pub use edge::{Certificate, Edge, EdgeEvent};
 pub use front::Front;
 pub use origin::{Forwarding, Proxies};
 pub use websocket::{Kind, call};
+pub use wings::{Wings, wing_of};
 
 /// Whether the machine at the other end of a TCP socket acknowledges what it is sent, as it does even
 /// while the process there stands still.

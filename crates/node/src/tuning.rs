@@ -154,12 +154,22 @@ pub(crate) mod clients {
     pub(crate) const BATCH_BYTES: usize = UNTAKEN_BYTES / 4;
     /// The event loop's commands for the clients' thread travel in lists of at most this many.
     pub(crate) const COMMANDS_PER_BUNDLE: usize = 256;
+    /// A node has a wing for each core, but no more than its one event loop can keep busy.
+    pub(crate) const MOST_WINGS: usize = 8;
+    /// The wings get more threads once those that they have work for this part of their time.
+    pub(crate) const BUSY_THREAD: f64 = 0.5;
+    /// So many commands for one wing at once, as from a broadcast, go to its own thread in any case.
+    pub(crate) const COMMANDS_WORTH_A_THREAD: usize = 24;
+    /// A thread that attends no wing wakes this often.
+    pub(crate) const LONGEST_SLEEP: Duration = secs(60);
+    /// How often a node whose entrance is closing looks whether its last connection has ended.
+    pub(crate) const CLOSING_LOOK_GAP: Duration = ms(5);
     /// How often the reader looks whether it may go on.
     pub(crate) const UNTAKEN_WAIT: Duration = us(500);
     /// With fewer sockets ready in an interval, waking for each is cheaper than waking for the next
     /// commit.
     pub(crate) const BUSY_SOCKETS: f64 = 4.0;
-    /// How long ready sockets are counted to decide that.
+    /// How long ready sockets are counted to decide that, and the threads' work to decide on their number.
     pub(crate) const COUNTED_FOR: Duration = ms(50);
     /// What a frame counts for beyond its bytes, since even the smallest takes some work.
     pub(crate) const FRAME_BYTES: usize = 64;

@@ -230,6 +230,11 @@ impl SubjectId {
         Self(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
     }
 
+    /// A number by which subjects can be divided evenly.
+    pub fn lot(self) -> u8 {
+        self.0.to_be_bytes()[0]
+    }
+
     /// Stands for whoever shows the subject's expired tokens, and must not use up its budgets.
     pub fn with_expired_token(self) -> Self {
         Self(!self.0)

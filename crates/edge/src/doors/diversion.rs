@@ -13,11 +13,9 @@ use decant_core::{api::door::Tracer, ids::ConnectionId};
 use super::{
     handshakes::{Handshakes, TIME_TO_FINISH},
     steering::{Accepted, Forwarding, Kernel, Steering},
+    tables::Tables,
 };
-use crate::{
-    connection::{Movability, Table},
-    kernel::tap::Tap,
-};
+use crate::{connection::Movability, kernel::tap::Tap};
 
 const BATCH_BYTES: usize = 256 << 10;
 const LOOKS_PER_CONNECTION: usize = 5;
@@ -66,7 +64,7 @@ pub(super) struct Diversion {
 }
 
 impl Diversion {
-    pub(super) fn new(door: SocketAddrV4, tap: Tap, table: &mut Table) -> Self {
+    pub(super) fn new(door: SocketAddrV4, tap: Tap, table: &mut Tables) -> Self {
         let mut diversion = Self {
             door,
             tap,
@@ -82,7 +80,7 @@ impl Diversion {
         };
         let now = Instant::now();
         table.note_passage(door, Some(now));
-        table.at_door(door).for_each(|(id, client)| diversion.add(id, client, now));
+        table.at_door(door).into_iter().for_each(|(id, client)| diversion.add(id, client, now));
         diversion
     }
 
@@ -111,7 +109,7 @@ impl Diversion {
     pub(super) fn pick(
         &mut self,
         most: usize,
-        table: &mut Table,
+        table: &mut Tables,
         kernel: &Kernel,
     ) -> Vec<ConnectionId> {
         assert!(self.batch.is_empty(), "one batch at a time");
@@ -155,7 +153,7 @@ impl Diversion {
     }
 
     /// Queues those that can move by now, and ends the handshakes that have had their time.
-    fn review_unmovable(&mut self, table: &mut Table, now: Instant) {
+    fn review_unmovable(&mut self, table: &mut Tables, now: Instant) {
         let is_overdue = self.handshakes.as_ref().is_some_and(|it| it.are_overdue(now));
         if is_overdue {
             self.steering.forward(Forwarding::Unaccepted);
@@ -173,12 +171,12 @@ impl Diversion {
     }
 
     /// An image for each connection of the batch that has not ended.
-    pub(super) fn freeze(&mut self, table: &mut Table) -> Vec<Option<Bytes>> {
+    pub(super) fn freeze(&mut self, table: &mut Tables) -> Vec<Option<Bytes>> {
         let images = self.batch.iter().map(|candidate| table.freeze(candidate.connection.id));
         self.images.insert(images.collect()).clone()
     }
 
-    pub(super) fn thaw(&mut self, table: &mut Table, kernel: &Kernel) {
+    pub(super) fn thaw(&mut self, table: &mut Tables, kernel: &Kernel) {
         self.pick_wanted = None;
         let mut images = self.images.take().unwrap_or_default().into_iter();
         for candidate in self.batch.drain(..) {
@@ -189,7 +187,7 @@ impl Diversion {
         self.steering.stop_holding_all(kernel);
     }
 
-    pub(super) fn release(&mut self, table: &mut Table, kernel: &Kernel) {
+    pub(super) fn release(&mut self, table: &mut Tables, kernel: &Kernel) {
         self.steering.forward(Forwarding::NewConnections);
         self.handshakes.get_or_insert_with(|| Handshakes::new(Instant::now()));
         let images = self.images.take().unwrap_or_default();
@@ -204,13 +202,13 @@ impl Diversion {
     }
 
     /// Serves every packet here again, and thaws the batch if there is one.
-    pub(super) fn undo(&mut self, table: &mut Table, kernel: &Kernel) {
+    pub(super) fn undo(&mut self, table: &mut Tables, kernel: &Kernel) {
         self.thaw(table, kernel);
         (self.steering, self.handshakes) = (Steering::new(self.door), None);
     }
 
     /// Ends the batch without bringing it back.
-    pub(super) fn abandon(&mut self, table: &mut Table) {
+    pub(super) fn abandon(&mut self, table: &mut Tables) {
         self.batch.drain(..).for_each(|candidate| table.abandon(candidate.connection.id));
     }
 }

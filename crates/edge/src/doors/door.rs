@@ -13,6 +13,7 @@ use super::{
     diversion::Diversion,
     handshakes::Handshakes,
     steering::Kernel,
+    tables::Tables,
     worker::{Job, Worker},
 };
 use crate::{
@@ -44,7 +45,7 @@ impl Door {
     }
 
     /// Steers the packets that have come, and then picks a batch if one is wanted.
-    pub(super) fn poll(&mut self, table: &mut Table, kernel: &Kernel, buffer: &mut [u8]) {
+    pub(super) fn poll(&mut self, table: &mut Tables, kernel: &Kernel, buffer: &mut [u8]) {
         let Some(diversion) = &mut self.diversion else { return };
         let began = Instant::now();
         diversion.steer_packets(kernel, buffer);
@@ -71,7 +72,7 @@ impl Door {
         self.diversion.as_mut()?.handshakes.as_mut()
     }
 
-    fn pick(&mut self, most: usize, table: &mut Table, kernel: &Kernel) {
+    fn pick(&mut self, most: usize, table: &mut Tables, kernel: &Kernel) {
         // Connections that wait to be accepted count as still here, so find out whether there are
         // any.
         self.listener.note();
@@ -85,7 +86,7 @@ impl Door {
             .push_back(EdgeEvent::Door(self.ownership, DoorEvent::Picked { connections, left }));
     }
 
-    pub(super) fn freeze(&mut self, table: &mut Table) {
+    pub(super) fn freeze(&mut self, table: &mut Tables) {
         let Some(diversion) = &mut self.diversion else { return };
         // The protocol must hear of the batch before it hears that one of them has closed.
         let position = table.events.len();
@@ -93,19 +94,19 @@ impl Door {
         table.events.insert(position, EdgeEvent::Door(self.ownership, event));
     }
 
-    pub(super) fn release(&mut self, table: &mut Table, kernel: &Kernel) {
+    pub(super) fn release(&mut self, table: &mut Tables, kernel: &Kernel) {
         self.diversion.iter_mut().for_each(|diversion| diversion.release(table, kernel));
         self.pass_on(table);
     }
 
-    fn pass_on(&mut self, table: &mut Table) {
+    fn pass_on(&mut self, table: &mut Tables) {
         let packets = self.diversion.as_mut().map(|it| mem::take(&mut it.steering.for_target));
         if let Some(packets) = packets.filter(|packets| !packets.is_empty()) {
             table.events.push_back(EdgeEvent::Door(self.ownership, DoorEvent::Packets(packets)));
         }
     }
 
-    pub(super) fn restore(&mut self, images: &[Bytes], table: &mut Table) {
+    pub(super) fn restore(&mut self, images: &[Bytes], table: &mut Tables) {
         self.drop_restored(table);
         // The room that the source was told of may have gone to logins since.
         let restored: io::Result<Vec<_>> = if table.make_room(images.len()) {
@@ -115,7 +116,7 @@ impl Door {
         };
         let event = match restored {
             Ok(restored) => {
-                self.restored = restored.into_iter().map(|one| (table.reserve(), one)).collect();
+                self.restored = table.reserve(restored);
                 DoorEvent::Restored(self.restored.iter().map(|(id, _)| *id).collect())
             }
             Err(error) => DoorEvent::Failed(format!("can't restore a socket: {error}")),
@@ -123,14 +124,14 @@ impl Door {
         table.events.push_back(EdgeEvent::Door(self.ownership, event));
     }
 
-    pub(super) fn drop_restored(&mut self, table: &mut Table) {
+    pub(super) fn drop_restored(&mut self, table: &mut Tables) {
         self.restored.drain(..).for_each(|(id, _)| table.free_reserved(id));
     }
 
     /// Delivers what the tap still has, and has the worker close it.
     pub(super) fn end_diversion(
         &mut self,
-        table: &mut Table,
+        table: &mut Tables,
         kernel: &Kernel,
         buffer: &mut [u8],
         worker: &Worker,

@@ -9,6 +9,7 @@ mod handshakes;
 mod hook;
 mod packet;
 mod steering;
+mod tables;
 mod worker;
 
 use std::{collections::BTreeMap, io, mem, ops::Range, time::Instant};
@@ -25,10 +26,11 @@ use self::{
     diversion::{Diversion, READ_EVERY},
     door::Door,
     steering::{Forwarding, Kernel},
+    tables::Tables,
     worker::{Job, Report, Worker},
 };
 use crate::{
-    DoorConfig, DoorsUnavailable, EdgeEvent,
+    DoorConfig, DoorsUnavailable, EdgeEvent, Wings,
     connection::Table,
     kernel::{
         netlink, repair,
@@ -91,7 +93,8 @@ impl Doors {
     }
 
     /// Steers the packets that have come, once in a pass, and hears the worker.
-    pub(crate) fn poll(&mut self, table: &mut Table) {
+    pub(crate) fn poll(&mut self, first: &mut Table, others: &mut dyn Wings) {
+        let table = &mut Tables { first, others };
         if mem::take(&mut self.has_reports) {
             for (ownership, report) in self.worker.reports() {
                 self.hear(ownership, report, table);
@@ -120,7 +123,7 @@ impl Doors {
         deadlines.flatten().min()
     }
 
-    fn hear(&mut self, ownership: Ownership, report: Report, table: &mut Table) {
+    fn hear(&mut self, ownership: Ownership, report: Report, table: &mut Tables) {
         let door = self.open.get_mut(&ownership.door);
         let event = match (report, door) {
             // A late tap is still needed: the route that goes with it is set, or is about to be.
@@ -140,7 +143,7 @@ impl Doors {
                 DoorEvent::Opened { room: table.room() }
             }
             (Report::Diverted, Some(Door { diversion: Some(diversion), .. })) => {
-                let players = players_at(table, ownership.door);
+                let players = table.players_at(ownership.door.0);
                 DoorEvent::Diverted { connections: diversion.left(Instant::now()), players }
             }
             (Report::HalfOpen(found_some), door) => {
@@ -158,8 +161,14 @@ impl Doors {
         table.events.push_back(EdgeEvent::Door(ownership, event));
     }
 
-    pub(crate) fn act(&mut self, ownership: Ownership, action: DoorAction, table: &mut Table) {
-        let address = ownership.door.0;
+    pub(crate) fn act(
+        &mut self,
+        ownership: Ownership,
+        action: DoorAction,
+        first: &mut Table,
+        others: &mut dyn Wings,
+    ) {
+        let (address, table) = (ownership.door.0, &mut Tables { first, others });
         if action == DoorAction::Open
             && let Err(error) = self.listen(ownership, table)
         {
@@ -182,7 +191,7 @@ impl Doors {
                 }
             }
             DoorAction::Count => {
-                let counted = DoorEvent::Counted(players_at(table, ownership.door));
+                let counted = DoorEvent::Counted(table.players_at(address));
                 table.events.push_back(EdgeEvent::Door(ownership, counted));
             }
             DoorAction::Divert => self.worker.submit(ownership, Job::Divert),
@@ -208,7 +217,7 @@ impl Doors {
                 table.note_passage(address, lag.and_then(|lag| Instant::now().checked_sub(lag)))
             }
             DoorAction::Restore(images) => door.restore(&images, table),
-            DoorAction::Wake => door.restored.drain(..).for_each(|(id, one)| table.wake(id, one)),
+            DoorAction::Wake => table.wake(mem::take(&mut door.restored)),
             DoorAction::Inject(packets) => {
                 packets.iter().for_each(|packet| self.kernel.injector.inject(address, packet));
             }
@@ -236,7 +245,7 @@ impl Doors {
         }
     }
 
-    fn close(&mut self, id: DoorId, table: &mut Table) {
+    fn close(&mut self, id: DoorId, table: &mut Tables) {
         let Some(mut door) = self.open.remove(&id) else { return };
         self.stop_answering(id);
         door.drop_restored(table);
@@ -246,14 +255,8 @@ impl Doors {
             diversion.abandon(table);
             self.worker.submit(door.ownership, Job::CloseTap(diversion.tap));
         }
-        let connections: Vec<_> = table.at_door(id.0).collect();
-        connections.into_iter().for_each(|(connection, _)| table.abandon(connection));
+        table.at_door(id.0).into_iter().for_each(|(connection, _)| table.abandon(connection));
     }
-}
-
-/// How many of the door's connections have logged in.
-fn players_at(table: &Table, door: DoorId) -> usize {
-    table.at_door(door.0).filter(|&(id, _)| table.tag(id) != Some(0)).count()
 }
 
 impl Drop for Doors {

@@ -9,6 +9,7 @@ use crate::TlsIdentity;
 #[error("this node was built without Linux's code, and so without TLS for clients")]
 pub(crate) struct TlsError;
 
+#[derive(Clone)]
 pub(crate) enum Acceptor {}
 
 impl Acceptor {

@@ -30,6 +30,7 @@ pub(crate) enum TlsError {
 }
 
 /// What all connections share.
+#[derive(Clone)]
 pub(crate) struct Acceptor(Config);
 
 impl Acceptor {

@@ -3,6 +3,11 @@
 //! It was meant for the new token, so it waits too. Its connection is paused meanwhile, which
 //! leaves only what was read already.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
 use bytes::Bytes;
 use decant_core::ids::ConnectionId;
 use decant_edge::Kind;
@@ -13,10 +18,15 @@ use crate::tuning::clients::{FRAME_BYTES, MOST_HELD_BYTES};
 #[derive(Default)]
 pub(super) struct Held {
     messages: FxHashMap<ConnectionId, Vec<(Kind, Bytes)>>,
-    bytes: usize,
+    /// Those of all wings.
+    bytes: Arc<AtomicUsize>,
 }
 
 impl Held {
+    pub(super) fn add_wing(&self) -> Self {
+        Self { messages: FxHashMap::default(), bytes: self.bytes.clone() }
+    }
+
     pub(super) fn begin(&mut self, connection: ConnectionId) {
         self.messages.entry(connection).or_default();
     }
@@ -26,19 +36,19 @@ impl Held {
     }
 
     pub(super) fn is_overfull(&self) -> bool {
-        self.bytes > MOST_HELD_BYTES
+        self.bytes.load(Relaxed) > MOST_HELD_BYTES
     }
 
     /// A copy, since a small message must not keep the buffer that it came in.
     pub(super) fn add(&mut self, connection: ConnectionId, kind: Kind, message: &[u8]) {
-        self.bytes += weight(message);
+        self.bytes.fetch_add(weight(message), Relaxed);
         let messages = self.messages.get_mut(&connection).expect("its renewal waits");
         messages.push((kind, Bytes::copy_from_slice(message)));
     }
 
     pub(super) fn end(&mut self, connection: ConnectionId) -> Vec<(Kind, Bytes)> {
         let messages = self.messages.remove(&connection).unwrap_or_default();
-        self.bytes -= messages.iter().map(|(_, it)| weight(it)).sum::<usize>();
+        self.bytes.fetch_sub(messages.iter().map(|(_, it)| weight(it)).sum(), Relaxed);
         messages
     }
 }

@@ -29,6 +29,7 @@ use crate::tuning::clients::MOST_WAITING;
 pub(super) type Refusal = (Refused, Failure);
 
 /// What came of one try to fetch a provider's keys.
+#[derive(Clone)]
 pub(crate) struct Fetched {
     pub(crate) provider: usize,
     pub(crate) asked_at: Instant,
@@ -74,6 +75,10 @@ impl Logins {
     pub(crate) fn new(verifier: Verifier, trust: Trust, wishes: Vec<Arc<Notify>>) -> Self {
         let is_down = vec![false; wishes.len()];
         Self { verifier, trust, wishes, is_down, waiting: Vec::new(), decided: Vec::new() }
+    }
+
+    pub(super) fn add_wing(&self) -> Self {
+        Self::new(self.verifier.clone(), self.trust.clone(), self.wishes.clone())
     }
 
     /// Checks what a hello shows, which may be a pass in a token's place.

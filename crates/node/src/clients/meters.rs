@@ -1,11 +1,12 @@
 //! What each subject sends, and how often it has a token checked.
 //!
-//! Both are counted here, on the clients' thread, because that is where they cost time. A subject
+//! Both are counted here, on the clients' threads, because that is where they cost time. A subject
 //! that sends too fast loses nothing: its connections are not read until it has paid off its debt. One
 //! that names a session may run up more debt first, since the gateway slows it by granting no more.
 
 use std::{
     collections::BTreeSet,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -18,13 +19,32 @@ use decant_core::{
     time,
 };
 use decant_wire::{Code, Failure};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::logins::Refusal;
 use crate::clock::Clock;
-use crate::tuning::clients::{LOGIN_PERIOD, LOGINS_PER_CONNECTION};
+use crate::tuning::clients::{LOGIN_PERIOD, LOGINS_PER_CONNECTION, MOST_WINGS};
+
+/// The node's connections are counted by the clones of one of these.
+#[derive(Clone, Default)]
+pub(super) struct Place(Arc<()>);
+
+/// What all wings share.
+#[derive(Default)]
+struct Subjects {
+    logins: Mutex<Buckets>,
+    /// They are divided as the wings divide the subjects, so a thread rarely meets another here.
+    bytes: [Apart; MOST_WINGS],
+}
+
+/// It has its lines of the cache to itself.
+#[derive(Default)]
+#[repr(align(128))]
+struct Apart(Mutex<Buckets>);
 
 struct Meter {
+    _place: Place,
     payer: Payer,
     /// A connection is left unread while the gateway's window is full, or while its subject is over
     /// its rate.
@@ -40,8 +60,8 @@ pub(crate) struct Meters {
     most_connections: usize,
     /// One for each connection that is logged in.
     meters: FxHashMap<ConnectionId, Meter>,
-    bytes: Buckets,
-    logins: Buckets,
+    places: Arc<Place>,
+    subjects: Arc<Subjects>,
     slowed: BTreeSet<(Instant, ConnectionId)>,
     /// The buckets count time from here.
     start: Instant,
@@ -49,17 +69,27 @@ pub(crate) struct Meters {
 
 impl Meters {
     pub(crate) fn new(limits: AccessLimits, most_connections: usize) -> Self {
-        let (meters, bytes, logins, slowed) = Default::default();
-        Self { limits, most_connections, meters, bytes, logins, slowed, start: Instant::now() }
+        let (meters, places, subjects, slowed) = Default::default();
+        Self { limits, most_connections, meters, places, subjects, slowed, start: Instant::now() }
+    }
+
+    pub(super) fn add_wing(&self) -> Self {
+        let (places, subjects) = (self.places.clone(), self.subjects.clone());
+        Self { places, subjects, meters: FxHashMap::default(), slowed: BTreeSet::new(), ..*self }
+    }
+
+    /// One for a connection that is taken whatever the limit says.
+    pub(super) fn place(&self) -> Place {
+        Place::clone(&self.places)
     }
 
     /// Decides on a hello with a genuine token.
-    pub(super) fn admit(&mut self, id: ConnectionId, payer: Payer) -> Result<(), Refusal> {
-        if self.meters.len() >= self.most_connections {
+    pub(super) fn admit(&mut self, payer: Payer) -> Result<Place, Refusal> {
+        if Arc::strong_count(&self.places.0) > self.most_connections {
             let reason = "this node has all the connections that it can hold; try another door";
             return Err((Refused::NodeFull, Failure::new(Code::Unavailable, reason)));
         }
-        self.count_login(payer).map(|()| self.add(id, payer))
+        self.count_login(payer).map(|()| self.place())
     }
 
     /// Decides whether the token of a `Renew` is checked at all.
@@ -72,18 +102,24 @@ impl Meters {
         let amount =
             LOGINS_PER_CONNECTION.saturating_mul(self.limits.of(backend).connections as u64);
         let (rate, now) = (Rate { amount, per: LOGIN_PERIOD }, self.since_start(Instant::now()));
-        if self.logins.try_take(subject, 1, rate, now) {
+        if self.subjects.logins.lock().try_take(subject, 1, rate, now) {
             return Ok(());
         }
         let reason = format!("a subject may log in or renew {amount} times in {LOGIN_PERIOD:?}");
         Err((Refused::Logins, Failure::new(Code::Limited, reason)))
     }
 
-    pub(super) fn add(&mut self, id: ConnectionId, payer: Payer) {
+    pub(super) fn add(&mut self, id: ConnectionId, payer: Payer, _place: Place) {
         self.remove(id);
         let (paid_at, allowed_debt) = (self.start, Duration::ZERO);
-        let meter =
-            Meter { payer, held_by_gateway: false, slowed_until: None, paid_at, allowed_debt };
+        let meter = Meter {
+            _place,
+            payer,
+            held_by_gateway: false,
+            slowed_until: None,
+            paid_at,
+            allowed_debt,
+        };
         self.meters.insert(id, meter);
     }
 
@@ -108,7 +144,9 @@ impl Meters {
         let meter = self.meters.get_mut(&id)?;
         let (subject, backend) = (meter.payer.at(Clock::wall()), meter.payer.backend);
         let rate = Rate::per_second(self.limits.of(backend).bytes_per_second);
-        let debt = self.bytes.take(subject, bytes as u64, rate, time);
+        let Apart(buckets) =
+            &self.subjects.bytes[(usize::from(subject.lot()) * MOST_WINGS) >> u8::BITS];
+        let debt = buckets.lock().take(subject, bytes as u64, rate, time);
         meter.paid_at = now + debt;
         (!debt.is_zero()).then_some(debt)
     }

@@ -93,7 +93,9 @@ impl Reload {
             Part::Door(door) => {
                 let door = door.as_ref().map(Certificate::new).transpose();
                 let door = door.map_err(|why| ConfigError::key("credentials.door_key", why))?;
-                self.clients.post_all(door.map(|it| vec![EdgeCommand::Certificate(it)]));
+                door.inspect(|it| {
+                    self.clients.post_to_all(|| EdgeCommand::Certificate(it.clone()))
+                });
             }
         }
         self.secrets.send_replace(new);
@@ -104,7 +106,8 @@ impl Reload {
         let (token_keys, trust) = new.trust(&self.config)?;
         // The event loop goes first, so that it knows a new key before any client shows it.
         self.inbox.post(Input::Event(Event::Trust(trust.clone())));
-        self.clients.post(vec![EdgeCommand::TokenKeys(token_keys, trust)]);
+        let keys = Box::new((token_keys, trust));
+        self.clients.post_to_all(|| EdgeCommand::TokenKeys(keys.clone()));
         Ok(())
     }
 

@@ -64,11 +64,8 @@ impl Fetcher {
                 findings.note_keys(issuer, true);
             }
             let keys = fetched.ok();
-            clients.post(vec![EdgeCommand::ProviderKeys(Fetched {
-                provider: self.index,
-                asked_at,
-                keys,
-            })]);
+            let fetched = Fetched { provider: self.index, asked_at, keys };
+            clients.post_to_all(|| EdgeCommand::ProviderKeys(fetched.clone()));
             let _ = timeout(pause, wish.notified()).await;
             sleep_until((asked_at + LEAST_GAP).into()).await;
         }

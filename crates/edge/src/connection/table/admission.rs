@@ -3,7 +3,7 @@
 //! A stranger is a connection that has no tag yet. Strangers never keep anybody out: when slots or
 //! files run short, the oldest stranger from the address that has most of them is dropped.
 
-use std::time::Instant;
+use std::{sync::atomic::Ordering::Relaxed, time::Instant};
 
 use decant_core::{api::access::Refused, ids::ConnectionId};
 
@@ -31,7 +31,7 @@ impl Table {
     }
 
     fn used(&self) -> usize {
-        self.slots.len() - self.free.len()
+        self.common.used.load(Relaxed)
     }
 
     /// The kernel hands out the lowest free descriptor, so a new one shows how many are in use.

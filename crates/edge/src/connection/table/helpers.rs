@@ -1,4 +1,4 @@
-//! The threads that share a pass's system calls and TLS, when it has many.
+//! The threads that share a pass's handshakes, when it has many.
 //!
 //! A helper touches nothing but the connections that it is lent for one step. So every limit, queue and move
 //! is still the table's alone, and a pass with little to do wakes nobody.
@@ -68,7 +68,7 @@ impl Helpers {
     fn pool(&mut self) -> Option<&rayon::ThreadPool> {
         if self.pool.is_none() {
             let builder = rayon::ThreadPoolBuilder::new().num_threads(self.threads - 1);
-            self.pool = builder.thread_name(|number| format!("sockets-{number}")).build().ok();
+            self.pool = builder.thread_name(|number| format!("handshakes-{number}")).build().ok();
         }
         self.pool.as_ref()
     }

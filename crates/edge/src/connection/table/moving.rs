@@ -41,7 +41,7 @@ pub(crate) struct Dormant {
     stream: Stream,
     flow: Flow,
     origin: Origin,
-    tag: u32,
+    pub(crate) tag: u32,
     silence: Option<Silence>,
 }
 

@@ -13,21 +13,17 @@ use super::{Table, index};
 const PARTS_TO_BE_LATE: u32 = 8;
 
 impl Table {
-    /// Notes that the kernel has been handed the door's packets that came up to `until`. Without
-    /// that, it gets them by itself from now on.
-    #[cfg(linux)]
-    pub(crate) fn note_passage(&mut self, door: SocketAddrV4, until: Option<Instant>) {
+    /// Notes that the door's clients may have been kept from answering until now.
+    pub(crate) fn excuse_silence(&mut self, door: SocketAddrV4) {
         let now = Instant::now();
-        if self.is_passage_late(door, now) {
-            let connections = self.slots.iter_mut().filter_map(|slot| slot.connection.as_mut());
-            for connection in connections.filter(|it| it.flow.is_some_and(|it| it.door == door)) {
-                connection.presence.note_hindrance(|| now);
-            }
+        let connections = self.slots.iter_mut().filter_map(|slot| slot.connection.as_mut());
+        for connection in connections.filter(|it| it.flow.is_some_and(|it| it.door == door)) {
+            connection.presence.note_hindrance(|| now);
         }
-        match until {
-            Some(until) => self.passages.insert(door, until),
-            None => self.passages.remove(&door),
-        };
+    }
+
+    pub(crate) fn set_passage(&mut self, door: SocketAddrV4, until: Option<Instant>) {
+        self.common.doors().entry(door).or_default().passage = until;
     }
 
     /// Whether what this connection's client has sent may be waiting in a passage.
@@ -37,8 +33,8 @@ impl Table {
         flow.is_some_and(|flow| self.is_passage_late(flow.door, now))
     }
 
-    fn is_passage_late(&self, door: SocketAddrV4, now: Instant) -> bool {
+    pub(crate) fn is_passage_late(&self, door: SocketAddrV4, now: Instant) -> bool {
         let most = self.limits.silence / PARTS_TO_BE_LATE;
-        self.passages.get(&door).is_some_and(|until| *until + most < now)
+        self.common.doors().get(&door).and_then(|it| it.passage).is_some_and(|it| it + most < now)
     }
 }

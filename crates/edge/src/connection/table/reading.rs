@@ -1,4 +1,4 @@
-//! Giving connections their turns to read. A pass with many shares them with its [`helpers`](super::helpers).
+//! Giving connections their turns to read. A pass with many handshakes shares them with its [`helpers`](super::helpers).
 
 use std::{
     collections::VecDeque,
@@ -17,12 +17,8 @@ use crate::{
 /// The longest that the players' turns of a pass take together. When each has a backlog, a pass would
 /// otherwise last long enough for peers to give the node up.
 const PLAYER_TIME: Duration = Duration::from_millis(5);
-/// Waking another thread is worth it for this many turns of players, or of newcomers.
-const PLAYERS_PER_THREAD: usize = 64;
+/// Waking another thread is worth it for this many turns of newcomers.
 const NEWCOMERS_PER_THREAD: usize = 4;
-/// What a player reads in a shared turn. The owner can't stop such turns halfway, so together they take
-/// little. One that has more goes on by itself.
-const SHARED_READ_BYTES: usize = 512;
 
 /// What the table must know of a connection's turn.
 struct Turn {
@@ -53,42 +49,23 @@ impl Connection {
             is_newly_named: tag == 0 && self.origin != origin,
         }
     }
-
-    /// Whether its turn can only bring a little.
-    fn is_light(&self) -> bool {
-        self.stage == Stage::Live
-            && self.permit == Permit::None
-            && (self.tag == 0 || !self.backlog.has_more && self.stream.unparsed_bytes() == 0)
-    }
 }
 
 impl Table {
     /// Lets the next connections read. Returns false when none is left for this pass.
     pub(crate) fn give_turn(&mut self) -> bool {
-        let players = self.players.len().min(self.turns_left);
-        if players > 0 {
+        if self.turns_left > 0
+            && let Some(id) = self.players.pop_front()
+        {
             let now = Instant::now();
-            let is_first = self.turns_end.is_none();
             let has_time = now < *self.turns_end.get_or_insert(now + PLAYER_TIME);
-            let turns = if is_first && self.helpers.are_worth(players, PLAYERS_PER_THREAD) {
-                self.read_together::<SHARED_READ_BYTES>(
-                    |it| &mut it.players,
-                    players,
-                    PLAYERS_PER_THREAD,
-                )
-            } else {
-                self.players.pop_front().map(|id| self.read(id)).iter().count()
-            };
-            self.turns_left = if has_time { self.turns_left - turns } else { 0 };
+            self.read(id);
+            self.turns_left = if has_time { self.turns_left - 1 } else { 0 };
         } else if !self.newcomer_time_left.is_zero() && !self.newcomers.is_empty() {
             let start = Instant::now();
             let count = self.newcomers.len().min(self.helpers.threads * NEWCOMERS_PER_THREAD);
             let is_shared = self.helpers.are_worth(count, NEWCOMERS_PER_THREAD)
-                && self.read_together::<STRANGER_READ_BYTES>(
-                    |it| &mut it.newcomers,
-                    count,
-                    NEWCOMERS_PER_THREAD,
-                ) > 0;
+                && self.read_together(count) > 0;
             if !is_shared && let Some(id) = self.newcomers.pop_front() {
                 self.read(id);
             }
@@ -113,25 +90,27 @@ impl Table {
         }
     }
 
-    /// Gives turns to the light ones among the first `count` of a queue, and says how many they were. The
-    /// others keep their places.
-    fn read_together<const BYTES: usize>(
-        &mut self,
-        queue: fn(&mut Self) -> &mut VecDeque<ConnectionId>,
-        count: usize,
-        share: usize,
-    ) -> usize {
-        let first = Vec::from_iter(queue(self).drain(..count));
-        let is_light = |id: &_| find(&mut self.slots, *id).is_some_and(|it| it.is_light());
+    /// Gives turns to those of the first `count` newcomers that can bring only a little, and says how many they
+    /// were. The others keep their places.
+    fn read_together(&mut self, count: usize) -> usize {
+        let first = Vec::from_iter(self.newcomers.drain(..count));
+        let is_light = |id: &_| {
+            find(&mut self.slots, *id).is_some_and(|it| it.stage == Stage::Live && it.tag == 0)
+        };
         let (mut light, others): (Vec<_>, Vec<_>) = first.into_iter().partition(is_light);
-        others.into_iter().rev().for_each(|id| queue(self).push_front(id));
+        others.into_iter().rev().for_each(|id| self.newcomers.push_front(id));
         let turns = light.len();
         light.retain(|id| self.begin_turn(*id));
         let step = |id, connection: &mut Connection| {
             let mut events = VecDeque::new();
-            (connection.read_on(id, (&self.reader, &mut [0; BYTES]), &mut events), events)
+            (
+                connection.read_on(id, (&self.reader, &mut [0; STRANGER_READ_BYTES]), &mut events),
+                events,
+            )
         };
-        for (id, (turn, events)) in self.helpers.each(&mut self.slots, light, share, step) {
+        for (id, (turn, events)) in
+            self.helpers.each(&mut self.slots, light, NEWCOMERS_PER_THREAD, step)
+        {
             // The end of an earlier turn may have evicted it.
             if find(&mut self.slots, id).is_some() {
                 self.events.extend(events);

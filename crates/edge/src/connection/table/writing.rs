@@ -1,7 +1,4 @@
 //! Writing a pass's output to the sockets.
-//!
-//! A broadcast to a large room is one write for each member, and the system calls and TLS for a
-//! thousand take many milliseconds. So a pass with many shares them with its [`helpers`](super::helpers).
 
 use std::mem;
 
@@ -10,14 +7,8 @@ use decant_core::ids::ConnectionId;
 use super::{Table, find};
 use crate::{
     EdgeEvent,
-    connection::{Connection, End, Stage, Unread},
+    connection::{End, Stage, Unread},
 };
-
-/// Waking another thread is worth it for this many writes.
-const WRITES_PER_THREAD: usize = 24;
-
-/// Whether the connection could be read before its write, and how that went.
-type Written = (bool, Result<(), End>);
 
 impl Table {
     pub(crate) fn report_written(&mut self, id: ConnectionId) {
@@ -28,21 +19,19 @@ impl Table {
     }
 
     pub(super) fn write_all(&mut self) {
-        if self.helpers.are_worth(self.to_write.len(), WRITES_PER_THREAD) {
-            let (ids, step) = (mem::take(&mut self.to_write), |_, it: &mut _| write(it));
-            for (id, written) in self.helpers.each(&mut self.slots, ids, WRITES_PER_THREAD, step) {
-                written.into_iter().for_each(|written| self.after_write(id, written));
-            }
-        }
-        while let Some(id) = self.to_write.pop() {
-            if let Some(written) = find(&mut self.slots, id).and_then(write) {
-                self.after_write(id, written);
-            }
-        }
+        let mut ids = mem::take(&mut self.to_write);
+        ids.drain(..).for_each(|id| self.write(id));
+        ids.append(&mut self.to_write);
+        self.to_write = ids;
     }
 
-    fn after_write(&mut self, id: ConnectionId, (could_read, result): Written) {
+    fn write(&mut self, id: ConnectionId) {
         let Some(connection) = find(&mut self.slots, id) else { return };
+        connection.awaits_write = false;
+        if connection.stage == Stage::Still {
+            return;
+        }
+        let (could_read, result) = (connection.may_read(), connection.write());
         connection.backlog.note_write();
         self.buffers.note_output(connection);
         if let Err(end) = result {
@@ -63,9 +52,4 @@ impl Table {
             self.want_turn(id);
         }
     }
-}
-
-fn write(connection: &mut Connection) -> Option<Written> {
-    connection.awaits_write = false;
-    (connection.stage != Stage::Still).then(|| (connection.may_read(), connection.write()))
 }

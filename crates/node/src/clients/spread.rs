@@ -1,0 +1,75 @@
+//! Over how many threads the wings are spread.
+//!
+//! Each thread that takes part is woken twice for each commit, which costs more than a few messages do. So a node
+//! doubles their number while they are busy, and halves it when they have little to do.
+
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+
+use crate::tuning::clients::{BUSY_THREAD, COUNTED_FOR};
+
+pub(super) struct Spread {
+    /// Both are powers of two, so each thread attends as many wings.
+    threads: AtomicUsize,
+    wings: usize,
+    /// Since when the threads' passes are added up, and their sum.
+    counted: Mutex<(Instant, Duration)>,
+}
+
+impl Spread {
+    pub(super) fn new(wings: usize) -> Self {
+        assert!(wings.is_power_of_two(), "{wings} wings can't be spread evenly");
+        Self { threads: 1.into(), wings, counted: Mutex::new((Instant::now(), Duration::ZERO)) }
+    }
+
+    pub(super) fn threads(&self) -> usize {
+        self.threads.load(Relaxed)
+    }
+
+    /// The thread that watches this wing's sockets and deadlines.
+    pub(super) fn attendant(&self, wing: usize) -> usize {
+        wing % self.threads()
+    }
+
+    /// Returns whether the spread has changed.
+    pub(super) fn note_pass(&self, took: Duration, now: Instant) -> bool {
+        let mut counted = self.counted.lock();
+        counted.1 += took;
+        let (span, before) = (now.saturating_duration_since(counted.0), self.threads());
+        if span < COUNTED_FOR {
+            return false;
+        }
+        let busy = counted.1.div_duration_f64(span) / before as f64;
+        *counted = (now, Duration::ZERO);
+        // Half as many are then well below the mark, so one step doesn't call for the step back.
+        let threads = match busy {
+            BUSY_THREAD.. => self.wings.min(before * 2),
+            _ if busy < BUSY_THREAD / 3.0 => before.div_ceil(2),
+            _ => before,
+        };
+        self.threads.swap(threads, Relaxed) != threads
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_threads_follow_the_work_and_stay_as_they_are_while_that_does() {
+        let (spread, mut now) = (Spread::new(8), Instant::now());
+        spread.counted.lock().0 = now;
+        let mut after = |cores: f64| {
+            now += COUNTED_FOR;
+            spread.note_pass(COUNTED_FOR.mul_f64(cores), now);
+            spread.threads()
+        };
+        assert_eq!([0.4, 0.6, 0.6, 0.4].map(&mut after), [1, 2, 2, 2]);
+        assert_eq!([2.0, 4.0, 8.0].map(&mut after), [4, 8, 8]);
+        assert_eq!([1.0, 1.0, 0.0, 0.0, 0.0].map(&mut after), [4, 4, 2, 1, 1]);
+    }
+}

@@ -1,0 +1,287 @@
+//! A thread that serves wings: those that it attends, and any that it is called to.
+
+use std::{
+    io, mem,
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread,
+    time::{Duration, Instant},
+};
+
+use decant_core::api::beat::Beat;
+use mio::{Events, Poll, Registry, Token};
+use parking_lot::FairMutex;
+
+use super::{
+    Clients, Commands, Translator,
+    mailboxes::{Call, Mailboxes},
+    pulse::Pulse,
+    reading::Reading,
+    wing::{Harvest, Shared, Wing},
+};
+use crate::tuning::clients::{LONGEST_SLEEP, MOST_WINGS, UNTAKEN_BYTES, UNTAKEN_WAIT};
+use crate::tuning::event_loop::EVENTS_PER_LOOK;
+use crate::{
+    clock::Clock,
+    config::Config,
+    inbox::{Inbox, Input},
+    sleeper::Sleeper,
+    stalls::Stopwatch,
+};
+
+/// The tokens after these stand for the wings that a thread attends.
+pub(crate) const SOCKET_TOKENS: Range<usize> = 0..1 << 32;
+
+/// The threads, before they start.
+pub(crate) struct ClientThreads {
+    sleepers: Vec<Sleeper<Call>>,
+    commands: Commands,
+}
+
+impl ClientThreads {
+    pub(crate) fn new(config: &Config) -> io::Result<Self> {
+        let settings = config.settings();
+        let wings =
+            if cfg!(linux) { settings.workers.min(MOST_WINGS).next_power_of_two() } else { 1 };
+        let sleepers: Vec<_> = (0..wings).map(|_| Sleeper::new()).collect::<io::Result<_>>()?;
+        let queues = sleepers.iter().map(|it| it.queue.clone()).collect();
+        let beat = reading(config).beat;
+        Ok(Self { sleepers, commands: Arc::new(Mailboxes::new(queues, beat)) })
+    }
+
+    /// Where the first wing registers its sockets, with [`SOCKET_TOKENS`].
+    pub(crate) fn registry(&self) -> &Registry {
+        self.sleepers[0].registry()
+    }
+
+    /// How other threads reach these.
+    pub(crate) fn commands(&self) -> Commands {
+        self.commands.clone()
+    }
+
+    pub(crate) fn spawn(
+        self,
+        config: &Config,
+        first: Translator,
+        inbox: Inbox,
+    ) -> io::Result<Clients> {
+        let Self { sleepers, commands } = self;
+        let mut wings = vec![Wing::new(0, first, None)];
+        for number in 1..sleepers.len() {
+            let poll = Poll::new()?;
+            let translator = wings[0].translator.add_wing(poll.registry())?;
+            wings.push(Wing::new(number, translator, Some(poll)));
+        }
+        let pulse = Pulse::new(config.settings().failure_timeout);
+        let shared = Arc::new(Shared {
+            wings: wings.into_iter().map(FairMutex::new).collect(),
+            commands: commands.clone(),
+            inbox,
+            untaken: Arc::default(),
+            pulse: pulse.clone(),
+            ack_delay: config.protocol.ack_delay(),
+            door_actions: 0.into(),
+        });
+        let outboxes = sleepers.iter().map(|_| Default::default()).collect();
+        let beat: Beat = *commands.beat.lock();
+        let mut clients =
+            Clients { outboxes, door_actions: 0, commands, pulse, beat, threads: Vec::new() };
+        for (number, sleeper) in sleepers.into_iter().enumerate() {
+            let mut thread = Thread {
+                number,
+                sleeper,
+                reading: reading(config),
+                duties: vec![Duty::default(); shared.wings.len()],
+                harvest: Harvest::default(),
+                ready: Events::with_capacity(EVENTS_PER_LOOK),
+            };
+            let name = if number == 0 { "clients".into() } else { format!("sockets-{number}") };
+            let shared = shared.clone();
+            clients.threads.push(thread::Builder::new().name(name).spawn(move || {
+                let run = AssertUnwindSafe(|| thread.run(&shared));
+                let panicked = |_| Err(io::Error::other("a thread of the clients panicked"));
+                if let Err(why) = catch_unwind(run).unwrap_or_else(panicked) {
+                    shared.inbox.post(Input::Failed(why));
+                }
+            })?);
+        }
+        Ok(clients)
+    }
+}
+
+fn reading(config: &Config) -> Reading {
+    Reading::new(config.settings().commit_interval, config.protocol.read_lead())
+}
+
+struct Thread {
+    number: usize,
+    sleeper: Sleeper<Call>,
+    reading: Reading,
+    /// One for each wing.
+    duties: Vec<Duty>,
+    harvest: Harvest,
+    ready: Events,
+}
+
+/// What a thread owes one wing.
+#[derive(Clone, Default)]
+struct Duty {
+    attends: bool,
+    /// Whether some of its sockets are ready, and it has yet to learn which.
+    needs_a_look: bool,
+    serve_at: Option<Instant>,
+}
+
+impl Thread {
+    fn run(&mut self, shared: &Shared) -> io::Result<()> {
+        // Only doors need them.
+        #[cfg(linux)]
+        if self.number > 0 {
+            crate::process::drop_capabilities()?;
+        }
+        let (mut calls, mut deadline) = (Vec::new(), Instant::now());
+        let (mut stopwatch, mut stops) = (Stopwatch::new("the clients' thread"), false);
+        self.follow_spread(shared, deadline)?;
+        loop {
+            let now = stopwatch.wake(deadline);
+            self.sleeper.queue.collect(&mut calls);
+            for call in calls.drain(..) {
+                match call {
+                    Call::Serve(wing) => self.duties[wing].serve_at = Some(now),
+                    Call::Respread => self.follow_spread(shared, now)?,
+                    Call::Stop => stops = true,
+                }
+            }
+            let may_read = shared.untaken.load(Relaxed) < UNTAKEN_BYTES;
+            let end = self.serve(shared, may_read, now, &mut stopwatch);
+            if stops {
+                return Ok(());
+            } else if shared.commands.spread.note_pass(end - now, end) {
+                shared.commands.call_all(Call::Respread);
+            } else if !may_read {
+                thread::sleep(UNTAKEN_WAIT);
+            }
+            deadline = self.wait(shared)?;
+        }
+    }
+
+    /// Begins or ceases to attend wings.
+    fn follow_spread(&mut self, shared: &Shared, now: Instant) -> io::Result<()> {
+        for (number, duty) in self.duties.iter_mut().enumerate() {
+            let attends = shared.commands.spread.attendant(number) == self.number;
+            if mem::replace(&mut duty.attends, attends) != attends
+                && let Some(poll) = &shared.wings[number].lock().poll
+            {
+                let token = attends.then_some(Token(SOCKET_TOKENS.end + number));
+                watch(self.sleeper.registry(), poll, token)?;
+            }
+            // Another thread may have attended it since this one last looked.
+            if attends {
+                (duty.needs_a_look, duty.serve_at) = (true, Some(now));
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes one pass over the wings that are due, and returns when it ended.
+    fn serve(
+        &mut self,
+        shared: &Shared,
+        may_read: bool,
+        now: Instant,
+        stopwatch: &mut Stopwatch,
+    ) -> Instant {
+        let mut wings = Vec::new();
+        // The first is done with the others before any of those is locked here.
+        for (duty, wing) in self.duties.iter_mut().zip(&shared.wings) {
+            if duty.serve_at.take_if(|at| *at <= now).is_some() {
+                let mut wing = wing.lock();
+                wing.catch_up(shared, &mut self.harvest);
+                wings.push(wing);
+            }
+        }
+        let now = stopwatch.lap("took commands in");
+        if mem::take(&mut self.harvest.steers_packets) {
+            self.reading.suspend(now);
+        }
+        if may_read {
+            wings.iter_mut().for_each(|wing| wing.read(shared, &mut self.harvest));
+        }
+        self.harvest.post(shared, self.reading.take_cut());
+        let now = stopwatch.lap("read");
+        for mut wing in wings {
+            wing.translator.flush(now);
+            let (number, timeout) = (wing.number, wing.translator.timeout(now));
+            drop(wing);
+            if self.duties[number].attends {
+                self.duties[number].serve_at = Some(now + timeout);
+            } else {
+                shared.commands.call_attendant(number);
+            }
+        }
+        stopwatch.lap("wrote")
+    }
+
+    /// Returns the deadline that the wait had.
+    fn wait(&mut self, shared: &Shared) -> io::Result<Instant> {
+        let now = Instant::now();
+        let has_more = self.sleeper.has_more() || self.duties.iter().any(|it| it.needs_a_look);
+        let latest = now + if has_more { Duration::ZERO } else { LONGEST_SLEEP };
+        let due = self.duties.iter().filter_map(|it| it.serve_at);
+        let mut deadline = due.fold(latest, Instant::min).max(now);
+        if let Some(read) = self.reading.next().filter(|_| !has_more) {
+            self.sleeper.queue.rest(deadline.min(read));
+            if Instant::now() < read {
+                return Ok(read);
+            }
+            deadline = read;
+        }
+        let sockets = self.look(shared, deadline)?;
+        self.reading.beat = *shared.commands.beat.lock();
+        // The node is as busy as all of its threads together.
+        self.reading.note(
+            sockets * shared.commands.spread.threads(),
+            Instant::now(),
+            Clock::wall(),
+        );
+        Ok(deadline)
+    }
+
+    /// Sleeps until `deadline` at most, and tells the wings which of their sockets are ready. Returns how many are.
+    fn look(&mut self, shared: &Shared, deadline: Instant) -> io::Result<usize> {
+        let (mut sockets, mut first, began) = (0, None, Instant::now());
+        for event in self.sleeper.wait(deadline)? {
+            let number = event.token().0.saturating_sub(SOCKET_TOKENS.end);
+            if number == 0 {
+                first.get_or_insert_with(|| shared.wings[0].lock()).translator.edge.note(event);
+                sockets += 1;
+            }
+            self.duties[number].needs_a_look = true;
+        }
+        drop(first);
+        for (duty, wing) in self.duties.iter_mut().zip(&shared.wings) {
+            if duty.needs_a_look {
+                let count = wing.lock().look(&mut self.ready)?;
+                (duty.needs_a_look, duty.serve_at) = (count == EVENTS_PER_LOOK, Some(began));
+                sockets += count;
+            }
+        }
+        Ok(sockets)
+    }
+}
+
+/// Has a thread's `registry` report by this token when a wing's sockets are ready, or no longer.
+#[cfg(linux)]
+fn watch(registry: &Registry, wing: &Poll, token: Option<Token>) -> io::Result<()> {
+    let source = &mut mio::unix::SourceFd(&std::os::fd::AsRawFd::as_raw_fd(wing));
+    match token {
+        Some(token) => registry.register(source, token, mio::Interest::READABLE),
+        None => registry.deregister(source),
+    }
+}
+
+#[cfg(not(linux))]
+fn watch(_: &Registry, _: &Poll, _: Option<Token>) -> io::Result<()> {
+    unreachable!("there is only the first wing here")
+}

@@ -1,0 +1,212 @@
+//! One wing's connections, and the order between their commands and the doors'.
+//!
+//! The protocol counts on one order for all that concerns a moving connection. But the doors are in the first
+//! wing, and the connection may be in another, with another thread. Three rules keep that order:
+//!
+//! 1. A wing's events are posted before its lock is given up. So its frames come before a door's `Picked`.
+//! 2. A wing that is lent to the doors first carries out its commands. So `Freeze` finds all that was sent.
+//! 3. A command for a moving connection waits for the doors' actions before it, such as `Wake` or `Thaw`.
+
+use std::{
+    io, mem,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
+    },
+    time::{Duration, Instant},
+};
+
+use decant_core::{
+    api::{client::ClientAction, door::DoorAction},
+    driver::Event,
+    ids::ConnectionId,
+};
+use decant_edge::{Edge, Wings};
+use mio::{Events, Poll};
+use parking_lot::{FairMutex, FairMutexGuard};
+
+use super::{Commands, EdgeCommand, Translator, pulse::Pulse};
+use crate::inbox::{Gathered, Inbox, Input};
+use crate::tuning::clients::BATCH_BYTES;
+
+/// What the threads share. Whoever locks several wings begins with the lowest.
+pub(super) struct Shared {
+    pub(super) wings: Vec<FairMutex<Wing>>,
+    pub(super) commands: Commands,
+    pub(super) inbox: Inbox,
+    /// The bytes that the loop has yet to take.
+    pub(super) untaken: Arc<AtomicUsize>,
+    pub(super) pulse: Pulse,
+    pub(super) ack_delay: Duration,
+    /// How many of the doors' actions are done.
+    pub(super) door_actions: AtomicU64,
+}
+
+pub(super) struct Wing {
+    pub(super) number: usize,
+    pub(super) translator: Translator,
+    /// It has the wing's sockets. Those of the first are with its thread.
+    pub(super) poll: Option<Poll>,
+    /// How many of the doors' actions came before the commands that it is reading.
+    after: u64,
+    /// The commands that wait by the third rule, in order, each with that count.
+    waiting: Vec<(u64, ConnectionId, ClientAction)>,
+}
+
+/// What a thread has for the loop.
+#[derive(Default)]
+pub(super) struct Harvest {
+    pub(super) events: Vec<Event>,
+    bytes: usize,
+    /// Whether a door is leaving, whose packets all pass through this thread.
+    pub(super) steers_packets: bool,
+}
+
+impl Harvest {
+    pub(super) fn post(&mut self, shared: &Shared, commit_at: Option<Instant>) {
+        let bytes = mem::take(&mut self.bytes);
+        if !self.events.is_empty() {
+            // The next pass likely has as many.
+            let next = Vec::with_capacity(self.events.len());
+            let events = mem::replace(&mut self.events, next);
+            let gathered = Gathered::new(events, commit_at, bytes, shared.untaken.clone());
+            shared.inbox.post(Input::Clients(gathered));
+        }
+    }
+}
+
+impl Wing {
+    pub(super) fn new(number: usize, translator: Translator, poll: Option<Poll>) -> Self {
+        Self { number, translator, poll, after: 0, waiting: Vec::new() }
+    }
+
+    /// Notes the sockets that are ready, and returns how many they are.
+    pub(super) fn look(&mut self, ready: &mut Events) -> io::Result<usize> {
+        let Some(poll) = &mut self.poll else { return Ok(0) };
+        poll.poll(ready, Some(Duration::ZERO))?;
+        Ok(ready.iter().map(|event| self.translator.edge.note(event)).count())
+    }
+
+    /// Carries out its commands, and reports what needs no reading.
+    pub(super) fn catch_up(&mut self, shared: &Shared, harvest: &mut Harvest) {
+        let now = Instant::now();
+        self.translator.acks_by = now + shared.ack_delay;
+        self.translator.is_loop_stuck = shared.pulse.has_stopped(now);
+        for (after, connection, action) in mem::take(&mut self.waiting) {
+            self.act(shared, after, connection, action);
+        }
+        let others = &mut Lender { shared, lent: None };
+        for command in shared.commands.take(self.number) {
+            self.carry_out(command, others, harvest);
+        }
+        self.translator.edge.poll_doors(others);
+        while self.translator.edge.has_events() {
+            self.translator.poll(others, |event| harvest.events.push(event));
+        }
+    }
+
+    fn act(&mut self, shared: &Shared, after: u64, connection: ConnectionId, action: ClientAction) {
+        if self.translator.edge.is_moving(connection)
+            && (after > shared.door_actions.load(SeqCst)
+                || self.waiting.iter().any(|(_, other, _)| *other == connection))
+        {
+            self.waiting.push((after, connection, action));
+        } else {
+            self.translator.act(connection, action);
+        }
+    }
+
+    fn carry_out(&mut self, command: EdgeCommand, others: &mut Lender, harvest: &mut Harvest) {
+        let (translator, shared) = (&mut self.translator, others.shared);
+        match command {
+            EdgeCommand::Client(connection, action) => {
+                self.act(shared, self.after, connection, action);
+            }
+            EdgeCommand::After(count) => self.after = count,
+            EdgeCommand::Door(ownership, action) => {
+                use DoorAction::{Divert, Pick, Release, Thaw, Yield};
+                harvest.steers_packets |=
+                    matches!(action, Divert | Pick(_) | Thaw | Release | Yield);
+                translator.act_on_door(others, ownership, action);
+                shared.door_actions.fetch_add(1, SeqCst);
+                others.catch_up();
+            }
+            EdgeCommand::Admitted(admitted) => {
+                translator.take_over(*admitted, |event| harvest.events.push(event));
+            }
+            EdgeCommand::CloseEntrance => translator.close_entrance(),
+            EdgeCommand::OpenEntrance => {
+                translator
+                    .open_entrance()
+                    .unwrap_or_else(|why| shared.inbox.post(Input::Failed(why)));
+            }
+            EdgeCommand::RefuseClients => translator.refuse_clients(),
+            EdgeCommand::HoldLargeMessages(holds) => translator.edge.hold_large_messages(holds),
+            EdgeCommand::Certificate(certificate) => translator.edge.set_certificate(certificate),
+            EdgeCommand::TokenKeys(keys) => translator.logins.set_trust(keys.0, keys.1),
+            EdgeCommand::ProviderKeys(fetched) => translator.logins.take_keys(fetched),
+        }
+    }
+
+    pub(super) fn read(&mut self, shared: &Shared, harvest: &mut Harvest) {
+        let size = |it: &Harvest| it.bytes + size_of_val(&it.events[..]);
+        let most = size(harvest) + BATCH_BYTES / shared.wings.len();
+        let others = &mut Lender { shared, lent: None };
+        while let Some(bytes) = self.translator.poll(others, |event| harvest.events.push(event)) {
+            harvest.bytes += bytes;
+            if size(harvest) > most {
+                self.translator.edge.read_no_more();
+            }
+        }
+    }
+}
+
+/// Lends the first wing's translator those of the others.
+pub(super) trait Others: Wings {
+    /// Also returns where that wing's events go.
+    fn translator(&mut self, wing: usize) -> (&mut Translator, &mut Vec<Event>);
+}
+
+/// Has one wing at a time, so that the rest go on.
+struct Lender<'a> {
+    shared: &'a Shared,
+    lent: Option<(FairMutexGuard<'a, Wing>, Harvest)>,
+}
+
+impl Lender<'_> {
+    fn catch_up(&mut self) {
+        self.lent.iter_mut().for_each(|(wing, harvest)| wing.catch_up(self.shared, harvest));
+    }
+
+    fn give_back(&mut self) {
+        let Some((wing, mut harvest)) = self.lent.take() else { return };
+        harvest.post(self.shared, None);
+        let number = wing.number;
+        drop(wing);
+        self.shared.commands.call_attendant(number);
+    }
+}
+
+impl Others for Lender<'_> {
+    fn translator(&mut self, number: usize) -> (&mut Translator, &mut Vec<Event>) {
+        if self.lent.as_ref().is_none_or(|(wing, _)| wing.number != number) {
+            self.give_back();
+            self.lent = Some((self.shared.wings[number].lock(), Harvest::default()));
+            self.catch_up();
+        }
+        let (wing, harvest) = self.lent.as_mut().expect("it was just locked");
+        (&mut wing.translator, &mut harvest.events)
+    }
+}
+
+impl Wings for Lender<'_> {
+    fn lend(&mut self, number: usize) -> &mut Edge {
+        &mut self.translator(number).0.edge
+    }
+}
+
+impl Drop for Lender<'_> {
+    fn drop(&mut self) {
+        self.give_back();
+    }
+}
