@@ -22,6 +22,7 @@
 //! # Ok(()) }
 //! ```
 //!
+//! [`Actor::watch`] keeps a [`Mirror`] of what an actor shows this client.
 //! Where it matters whether an answer or a push came first, use [`Actor::ask_among_pushes`].
 //!
 //! [`session`] holds all of the protocol, for those who bring their own sockets.
@@ -31,7 +32,9 @@ mod client;
 pub mod session;
 
 #[cfg(feature = "tokio")]
-pub use client::{Actor, Answer, Asked, Client, Config, Error, Push, Status, TokenSource};
+pub use client::{
+    Actor, Answer, Asked, Change, Client, Config, Error, Mirror, Push, Row, Status, TokenSource,
+};
 #[doc(hidden)]
 pub use decant_data;
 pub use decant_data::{Data, Opaque};

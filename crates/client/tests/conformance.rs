@@ -58,6 +58,7 @@ impl Player {
                     self.outputs.push(json!({"type": "refused"}));
                 }
             }
+            "watch" | "misfit" => self.session.watch(channel),
             "leave" => self.session.leave(channel),
             "token" => {
                 let filler = || "x".repeat(number("bytes") as usize);
@@ -141,6 +142,12 @@ fn describe(event: Event) -> Value {
                 Delivery::Push(_) => "push",
             };
             json!({"type": "delivered", "channel": channel, "seq": seq, "kind": kind, "again": again})
+        }
+        Event::Viewed { channel, whole, .. } => {
+            json!({"type": "viewed", "channel": channel, "whole": whole})
+        }
+        Event::Stale { channel, why } => {
+            json!({"type": "stale", "channel": channel, "code": why.code})
         }
         Event::Closed { channel, ack, why } => {
             json!({"type": "closed", "channel": channel, "ack": ack, "code": why.code})

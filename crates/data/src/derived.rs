@@ -28,7 +28,7 @@ pub fn diff_field<T: Data>(
     old: &T,
     unused: Option<fn() -> T>,
 ) -> Result {
-    match unused.map(|it| it()) {
+    match unused.filter(|_| !to.writes_unused()).map(|it| it()) {
         Some(unused) if new.same(&unused) => {
             to.row(name, None, (!old.same(&unused)).then_some(old))
         }

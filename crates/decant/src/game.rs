@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, path::Path, process::ExitCode, sync::Arc};
 
 use decant_core::api::game::{self as protocol, Instance, LoadError, catching};
+use decant_core::api::views::ViewKind;
 use decant_node::{App, Config};
 use decant_schema::Schema;
 
@@ -189,6 +190,10 @@ impl protocol::Game for Kinds {
 
     fn is_real_time(&self, address: &Address) -> bool {
         self.0.get(address.kind()).is_some_and(|kind| kind.is_real_time())
+    }
+
+    fn view_kind(&self, address: &Address) -> Option<ViewKind> {
+        self.0.get(address.kind())?.view_kind()
     }
 
     fn watches_presence(&self, address: &Address) -> bool {

@@ -6,6 +6,7 @@ use decant_wire::typed;
 use crate::game::Kinds;
 use crate::shapes::{Role, Shapes};
 use crate::state::State;
+use crate::view::{HasView, Viewing};
 use crate::{
     Actor, Address, Code, Context, Failure, HandleAnswer, HandleLater, HandleUndelivered, Message,
     Sender,
@@ -22,6 +23,7 @@ pub struct Inbox<A: Actor> {
     answers: Vec<(&'static str, RunAnswer<A>)>,
     pub(crate) shapes: Shapes,
     returns: Vec<(&'static str, RunUndelivered<A>)>,
+    pub(crate) view: Option<Viewing<A>>,
     /// For Decant's own actors, the kinds that they write to.
     pub(crate) game: Kinds,
 }
@@ -102,6 +104,15 @@ impl<A: Actor> Inbox<A> {
         self
     }
 
+    /// Lets clients mirror this actor's [view](HasView).
+    pub fn view(&mut self) -> &mut Self
+    where
+        A: HasView,
+    {
+        self.view = Some(Viewing::new());
+        self
+    }
+
     #[track_caller]
     fn add<M: Message>(&mut self, audience: Audience) -> &mut Self
     where
@@ -122,7 +133,7 @@ impl<A: Actor> Inbox<A> {
 
     pub(crate) fn of_kind(game: Kinds) -> Self {
         let (handlers, answers, returns, shapes) = Default::default();
-        let mut inbox = Self { handlers, answers, returns, shapes, game };
+        let mut inbox = Self { handlers, answers, returns, shapes, view: None, game };
         A::register(&mut inbox);
         if let crate::Create::OnlyBy(names) = A::CREATE
             && let Some(name) = names.iter().find(|name| !inbox.takes(name))

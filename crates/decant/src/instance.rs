@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use decant_core::api::game::{Call, Frozen, Instance, LoadError, Turn};
+use decant_core::api::views::{View, ViewKind};
 use decant_schema::Schema;
 use decant_wire::typed;
 
@@ -12,7 +13,7 @@ use crate::builtin::{desk::Desk, desk::Forwarded, part::Part};
 use crate::effect::Returned;
 use crate::shapes::Role;
 use crate::state::State;
-use crate::{Actor, Code, Context, Create, Failure, Inbox, Message, Sender};
+use crate::{Actor, Client, Code, Context, Create, Failure, Inbox, Message, Sender, SessionId};
 
 /// Makes and loads the actors of one kind.
 pub(crate) trait Kind: Send + Sync {
@@ -22,6 +23,7 @@ pub(crate) trait Kind: Send + Sync {
 
     fn is_real_time(&self) -> bool;
     fn watches_presence(&self) -> bool;
+    fn view_kind(&self) -> Option<ViewKind>;
     fn is_created_by(&self, call: Call<'_>) -> bool;
     fn takes_back(&self, name: &str) -> bool;
     fn check(&self, message: (&str, &[u8]), from: Sender) -> Result<(), Failure>;
@@ -37,6 +39,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn watches_presence(&self) -> bool {
         A::PRESENCE
+    }
+
+    fn view_kind(&self) -> Option<ViewKind> {
+        self.view.as_ref().map(|it| it.kind)
     }
 
     fn is_created_by(&self, call: Call<'_>) -> bool {
@@ -209,6 +215,16 @@ impl<A: Actor> Instance for Typed<A> {
 
     fn freeze(&self) -> Arc<dyn Frozen> {
         self.state.freeze()
+    }
+
+    fn group(&self, session: SessionId, client: &Client, out: &mut Vec<u8>) {
+        if let Some(viewing) = &self.inbox.view {
+            (viewing.group)(&self.state.actor.live, session, client, out);
+        }
+    }
+
+    fn view(&self, group: &[u8]) -> Option<Box<dyn View>> {
+        self.inbox.view.as_ref().map(|it| (it.view)(&self.state.actor.live, group))
     }
 }
 

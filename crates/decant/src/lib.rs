@@ -52,6 +52,7 @@ mod later;
 mod reference;
 mod shapes;
 mod state;
+mod view;
 
 pub use actor::{Actor, Create, Handle, HandleAnswer, HandleUndelivered};
 pub use builtin::jobs::{Jobs, StartJob};
@@ -72,6 +73,7 @@ pub use inbox::Inbox;
 pub use later::{Asker, HandleLater};
 pub use reference::Ref;
 pub use state::Saved;
+pub use view::HasView;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/states.md")]

@@ -3,8 +3,9 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use decant::{Address, Failure};
+use decant::{Address, Client, Failure, SessionId};
 use decant_core::api::game::{Call, Frozen, Game, Instance, LoadError, Turn};
+use decant_core::api::views::{View, ViewKind};
 
 use crate::envoy::{self, Envoy};
 
@@ -87,6 +88,10 @@ impl Game for CheckedGame {
         self.game.fields(state)
     }
 
+    fn view_kind(&self, address: &Address) -> Option<ViewKind> {
+        self.game.view_kind(address)
+    }
+
     fn watches_presence(&self, address: &Address) -> bool {
         self.game.watches_presence(address)
     }
@@ -142,6 +147,14 @@ impl Instance for Checked {
 
     fn freeze(&self) -> Arc<dyn Frozen> {
         self.instance.freeze()
+    }
+
+    fn group(&self, session: SessionId, client: &Client, out: &mut Vec<u8>) {
+        self.instance.group(session, client, out);
+    }
+
+    fn view(&self, group: &[u8]) -> Option<Box<dyn View>> {
+        self.instance.view(group)
     }
 }
 

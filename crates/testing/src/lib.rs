@@ -50,16 +50,18 @@ mod driver;
 mod envoy;
 mod player;
 mod storage;
+mod views;
 
 use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use decant::{Actor, Client, Failure, Game, HandleLater, Message, Ref, SessionId};
+use decant::{Actor, Client, Failure, Game, HandleLater, HasView, Message, Ref, SessionId};
 pub use decant_core::api::actors::{ParkedInput, ParkedSort};
 
 use self::bodies::{pack, read};
 use self::driver::Driver;
+pub use self::views::ViewTraffic;
 
 /// A game's actors in one thread. Each call returns once all the messages that it set off have run.
 ///
@@ -223,6 +225,41 @@ impl World {
         let unread = &mut self.driver.get_mut().players[session.player].unread;
         let taken = unread.extract_if(.., |message| message.name == M::NAME);
         taken.map(|message| read(&message.body)).collect()
+    }
+
+    /// The session's mirror of its [view](HasView), or why the actor can't make that.
+    ///
+    /// The client begins to watch at the first call. From then on its mirror follows at the kind's rate,
+    /// so [advance](Self::advance) the clock by its [`PERIOD`](HasView::PERIOD) to see the last turns.
+    ///
+    /// # Panics
+    ///
+    /// If the client is away or closed at the first call.
+    #[track_caller]
+    pub fn view<A: HasView>(&mut self, session: &Session<A>) -> Result<A::View, Failure> {
+        let driver = self.driver.get_mut();
+        if let Some(watch) = driver.players[session.player].watch() {
+            driver.send(session.player, watch);
+        }
+        loop {
+            if let Some(view) =
+                driver.players[session.player].mirror.as_ref().and_then(|it| it.read())
+            {
+                return view;
+            }
+            assert!(
+                driver.connection_of(session.player).is_some(),
+                "this client is away or closed"
+            );
+            // An actor writes only so many whole views at once.
+            driver.advance(Duration::from_millis(10));
+        }
+    }
+
+    /// What the session's client has been sent of its [view](Self::view).
+    pub fn view_traffic<A: HasView>(&self, session: &Session<A>) -> ViewTraffic {
+        let mirror = &self.driver.borrow().players[session.player].mirror;
+        mirror.as_ref().map(|it| it.traffic).unwrap_or_default()
     }
 
     /// Why the session is closed, if it is. A client that is away finds out when it comes back.

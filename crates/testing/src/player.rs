@@ -7,6 +7,8 @@ use decant::{Address, Client, Failure, SessionId};
 use decant_core::api::client::{ClientEvent, Grant};
 use decant_wire::{Binding, Channel, ClientFrame, Delivery, DoorFrame, Message};
 
+use crate::views::Mirror;
+
 const CHANNEL: Channel = Channel(1);
 
 pub(crate) struct Player {
@@ -24,6 +26,7 @@ pub(crate) struct Player {
     answers: BTreeMap<u64, Result<Bytes, Failure>>,
     pub(crate) unread: Vec<Message>,
     pub(crate) closed: Option<Failure>,
+    pub(crate) mirror: Option<Mirror>,
 }
 
 impl Player {
@@ -41,6 +44,7 @@ impl Player {
             answers: BTreeMap::new(),
             unread: Vec::new(),
             closed: None,
+            mirror: None,
         }
     }
 
@@ -73,7 +77,8 @@ impl Player {
             Some(binding) => ClientFrame::Resume { channel, actor, binding, ack, received },
         };
         let again = (ack + 1..).zip(&self.unacknowledged).map(|(seq, it)| self.frame(seq, it));
-        let frames = std::iter::once(open).chain(again).map(ClientEvent::Frame);
+        let frames =
+            std::iter::once(open).chain(self.watch_frame()).chain(again).map(ClientEvent::Frame);
         let opened = ClientEvent::Opened {
             grant,
             has_pass: false,
@@ -96,6 +101,16 @@ impl Player {
     fn frame(&self, seq: u64, message: &Message) -> ClientFrame {
         let (seq, received, message) = (Some(seq), self.received, message.clone());
         ClientFrame::Send { channel: CHANNEL, seq, received, ask: true, message }
+    }
+
+    /// The frame with which it begins to watch, unless it has begun.
+    pub(crate) fn watch(&mut self) -> Option<ClientFrame> {
+        self.mirror.is_none().then(|| self.mirror = Some(Mirror::default()))?;
+        self.watch_frame()
+    }
+
+    fn watch_frame(&self) -> Option<ClientFrame> {
+        self.mirror.as_ref().map(|it| ClientFrame::Watch { channel: CHANNEL, version: it.version })
     }
 
     pub(crate) fn leave(&self) -> ClientFrame {
@@ -122,6 +137,12 @@ impl Player {
                 }
                 return Some(self.confirm(seq));
             }
+            DoorFrame::View { channel, version, whole, confirm, body } => {
+                self.mirror.as_mut()?.follow(version, whole, body);
+                return confirm
+                    .then_some(ClientEvent::Frame(ClientFrame::Seen { channel, version }));
+            }
+            DoorFrame::Stale { why, .. } => self.mirror.as_mut()?.stale = Some(why),
             DoorFrame::Skip { seq, .. } => return Some(self.confirm(seq)),
             DoorFrame::Closed { why, .. } | DoorFrame::Error { why } => {
                 self.closed.get_or_insert(why);

@@ -79,6 +79,10 @@ pub enum ClientFrame {
     /// The channel's messages up to `upto` were made before the `Renew` that follows, though some are
     /// yet to be sent. They run under the token before it.
     Queued { channel: Channel, upto: u64 },
+    /// Asks for the channel's view, of which the client has this `version`, or 0 if it has none.
+    Watch { channel: Channel, version: u64 },
+    /// Answers a `View` that has `confirm`.
+    Seen { channel: Channel, version: u64 },
 }
 
 /// What a door sends.
@@ -141,6 +145,10 @@ pub enum DoorFrame {
     Credit { channel: Channel, upto: u64 },
     /// The node is too far behind to take a new login, and may be tried again after this time. `Error` follows.
     Busy { millis: u32 },
+    /// The channel's view if it is `whole`, and otherwise a patch to the last one. It is no delivery.
+    View { channel: Channel, version: u64, whole: bool, confirm: bool, body: Bytes },
+    /// The actor can't make this client's view, so the mirror stays as it is until the next `View`.
+    Stale { channel: Channel, why: Failure },
 }
 
 /// What an actor sends to a client.

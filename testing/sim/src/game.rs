@@ -11,11 +11,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use decant_core::api::game::{Call, Game, Instance, LoadError, Output, Repeat, Sender, Turn};
+use decant_core::api::views::ViewKind;
 use decant_core::ids::{AskId, EffectId, NodeId, SessionId, TimerId};
 use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::check::{History, Input, Record, TurnId};
+use crate::sight::Sight;
 use crate::state::{self, State, version_of};
 
 /// How often a repeating timer fires before its actor cancels it.
@@ -199,6 +201,11 @@ impl Witness {
 impl Game for Witness {
     fn is_real_time(&self, address: &Address) -> bool {
         self.real_time.has(address)
+    }
+
+    fn view_kind(&self, address: &Address) -> Option<ViewKind> {
+        let ms = if address.kind() == CHANGED_KIND { 50 } else { 0 };
+        Some(ViewKind::of::<Sight>(Duration::from_millis(ms)))
     }
 
     fn watches_presence(&self, address: &Address) -> bool {

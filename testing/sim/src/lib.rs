@@ -23,6 +23,7 @@ mod report;
 mod scale;
 #[cfg(test)]
 mod scenes;
+mod sight;
 mod state;
 mod story;
 mod world;

@@ -31,6 +31,8 @@ pub struct Plan {
     pub actors: u32,
     /// Which of those are real-time.
     pub real_time: RealTime,
+    /// Whether players watch the views of most actors that they join.
+    pub watches: bool,
     /// The mean time between a player's bursts of messages.
     pub think: Micros,
     /// The usual delay of a link.
@@ -106,6 +108,7 @@ impl Plan {
             plan.config.tuning.fleet = Fleet { all_link_up_to: 0, deputies: pick(rng, &[1, 2]) };
         }
         plan.add_front(&mut Rng::with_seed(seed ^ 0x6672_6f6e));
+        plan.watches = Rng::with_seed(seed ^ 0x7669_6577).u8(..3) == 0;
         let is_plain = plan.faults.contains(&Fault::Blackout) && plan.lasting().is_empty();
         if is_plain && Rng::with_seed(seed ^ 0x7374_6f70).bool() {
             plan.faults.push(Fault::StopAll);
@@ -131,6 +134,7 @@ impl Plan {
             players: rng.usize(2..=6),
             actors: rng.u32(2..=12),
             real_time: RealTime::default(),
+            watches: false,
             think: pick(rng, &[40, 100, 100, 300]) * MILLISECOND,
             latency: pick(rng, &[50, 300, 1_000, 4_000]),
             sync: pick(rng, &[100, 1_000, 6_000]),

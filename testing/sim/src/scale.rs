@@ -51,6 +51,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         flawed: false,
         long_timers: false,
         real_time: Default::default(),
+        watches: false,
         turn_time: None,
     };
     let mut world = World::new(plan, Trace::Off);

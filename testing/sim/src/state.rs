@@ -10,14 +10,17 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use decant_core::api::game::{Call, Frozen, Instance, LoadError, Turn};
+use decant_core::api::game::{Call, Client, Frozen, Instance, LoadError, Turn};
 use decant_core::api::tuning::limits::MAX_STATE_BYTES;
+use decant_core::api::views::View;
+use decant_core::ids::SessionId;
 use decant_data::{Blob, Data, List, Map, Shadowed, codec, data};
 use decant_wire::Failure;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::check::TurnId;
 use crate::game::{Actor, Witness};
+use crate::sight::{Sight, team_of};
 
 /// Why the state that [`Deed::Spoil`](crate::game::Deed::Spoil) has left can't be saved.
 pub(crate) const SPOILED: &str = "spoiled as asked";
@@ -35,8 +38,8 @@ pub(crate) struct State {
     /// As many bytes as the last message had, if the actor keeps those.
     pub(crate) kept: Bytes,
     pub(crate) is_spoiled: bool,
-    map: Map<u8, Vec<u8>>,
-    list: List<u8>,
+    pub(crate) map: Map<u8, Vec<u8>>,
+    pub(crate) list: List<u8>,
 }
 
 impl State {
@@ -87,17 +90,27 @@ struct New {
 
 /// The whole state, as one of the games has it.
 trait Root: Data + Default {
+    fn state(&self) -> &State;
+
     /// The state, and `rank` and `new_turns` in the newer game.
     fn parts(&mut self) -> (&mut State, Option<(&mut u16, &mut u32)>);
 }
 
 impl Root for Old {
+    fn state(&self) -> &State {
+        &self.state
+    }
+
     fn parts(&mut self) -> (&mut State, Option<(&mut u16, &mut u32)>) {
         (&mut self.state, None)
     }
 }
 
 impl Root for New {
+    fn state(&self) -> &State {
+        &self.state
+    }
+
     fn parts(&mut self) -> (&mut State, Option<(&mut u16, &mut u32)>) {
         (&mut self.state, Some((&mut self.rank, &mut self.new_turns)))
     }
@@ -299,6 +312,14 @@ impl<R: Root> Instance for Kept<R> {
 
     fn freeze(&self) -> Arc<dyn Frozen> {
         Arc::new(Snapshot(self.witness.clone(), self.version, self.root.freeze()))
+    }
+
+    fn group(&self, _: SessionId, client: &Client, out: &mut Vec<u8>) {
+        out.push(team_of(&client.subject, &self.root.live.state().list));
+    }
+
+    fn view(&self, group: &[u8]) -> Option<Box<dyn View>> {
+        Some(Box::new(Sight::of(self.root.live.state(), group[0])))
     }
 }
 

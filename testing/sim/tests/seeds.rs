@@ -250,6 +250,29 @@ fn no_actor_waits_if_a_release_that_only_added_a_field_is_undone() {
     assert!(totals.covered.contains_key("releases undone"));
 }
 
+#[test]
+fn mirrors_are_right_through_crashes_cuts_and_releases() {
+    use Fault::*;
+    let totals = keeps_every_promise(60, |seed| Plan {
+        watches: true,
+        real_time: RealTime(0b101),
+        ..family(seed, &[Move, Drain, Crash, Pause, OneWayCut, Upgrade, PlayerTrouble])
+    });
+    assert!(totals.covered["later whole views"] >= 30, "{totals:?}");
+}
+
+#[test]
+fn no_move_drain_or_absence_costs_a_whole_view() {
+    use Fault::*;
+    let totals = keeps_every_promise(60, |seed| {
+        let mut plan = family(seed, &[Move, Move, Drain, Join, PlayerTrouble]);
+        plan.config.memory_bytes = Config::default().memory_bytes;
+        Plan { watches: true, real_time: RealTime(0b101), ..plan }
+    });
+    assert!(totals.covered["patches to views"] >= 5000, "{totals:?}");
+    assert_eq!(totals.covered.get("later whole views"), None);
+}
+
 /// A check proves nothing about what never happens.
 fn assert_every_rare_path_was_reached(totals: &Totals) {
     let rare = [

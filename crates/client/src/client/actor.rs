@@ -12,7 +12,8 @@ use decant_wire::{Address, Channel, TraceContext, typed, typed::Message};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 
 use super::{
-    Client, Error,
+    Client, Error, Mirror,
+    mirror::Follower,
     waiters::{Content, Outcome, Progress, Unread, Waiters},
 };
 use crate::session::{MAX_SEND_BYTES, SendError};
@@ -137,6 +138,22 @@ impl Actor {
                 .inspect_err(|it| self.0.progress.borrow().note_told(it)),
             None => Err(self.closed().await),
         }
+    }
+
+    /// Waits for what the actor shows this client, and then keeps a copy of that up to date.
+    ///
+    /// `V` may lack fields that the actor's view has. It fails with [`Error::Stale`] if there is no view.
+    pub async fn watch<V: crate::Data>(&self) -> Result<Mirror<V>, Error> {
+        Mirror::start(self.clone()).await
+    }
+
+    pub(super) fn add_follower(&self, follower: Box<dyn Follower>) {
+        self.0.client.driver().drive(|state| {
+            if let Some(waiters) = state.waiters.get_mut(&self.0.channel) {
+                waiters.mirrors.push(follower);
+                state.session.watch(self.0.channel);
+            }
+        });
     }
 
     /// How often this channel has seen a real-time actor go back to its last save, whether or not

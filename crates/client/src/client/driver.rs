@@ -208,6 +208,15 @@ impl Driver {
                     state.session.leave(channel);
                 }
             }
+            Event::Viewed { channel, whole, body } => {
+                if state.waiters.get_mut(&channel).is_some_and(|to| !to.show(whole, &body)) {
+                    state.session.watch(channel);
+                }
+            }
+            Event::Stale { channel, why } => {
+                let mirrors = state.waiters.get(&channel).into_iter().flat_map(|it| &it.mirrors);
+                mirrors.for_each(|mirror| mirror.fail(Error::Stale(why.clone())));
+            }
             Event::Closed { channel, why, .. } => {
                 if let Some(waiters) = state.waiters.remove(&channel) {
                     state.close_channel(waiters, Error::Closed(why));

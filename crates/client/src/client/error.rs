@@ -36,6 +36,10 @@ pub enum Error {
         /// The last of this channel's messages that the save has.
         ran: u64,
     },
+    /// The actor can't make this client's view: it has none, or the game's code for it has failed. The
+    /// channel goes on, and so does a mirror once the view can be made again.
+    #[error("the view is stale: {0}")]
+    Stale(Failure),
     /// The channel is over. What was unacknowledged never ran, unless the code is `Expired` or
     /// `Halted`, when that is no longer known.
     #[error("the channel is closed: {0}")]

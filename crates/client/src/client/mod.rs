@@ -4,6 +4,7 @@ mod actor;
 mod config;
 mod driver;
 mod error;
+mod mirror;
 mod socket;
 mod tls;
 mod waiters;
@@ -18,6 +19,7 @@ pub use self::{
     actor::{Actor, Answer, Asked, Push},
     config::{Config, TokenSource},
     error::Error,
+    mirror::{Change, Mirror, Row},
 };
 
 /// The state of a client's connection, for display.

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use decant_wire::{Code, Delivery, Failure, Message};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use super::Error;
+use super::{Error, mirror::Follower};
 
 /// What a channel may hold of pushes that the caller hasn't read. It is what an actor retains,
 /// since a client that catches up gets all of that at once.
@@ -91,6 +91,7 @@ pub(super) struct Waiters {
     /// Gone once the caller has fallen too far behind, so that it never reads past a gap.
     unread: Option<mpsc::UnboundedSender<Unread>>,
     unread_room: Arc<Semaphore>,
+    pub(super) mirrors: Vec<Box<dyn Follower>>,
 }
 
 impl Waiters {
@@ -102,6 +103,7 @@ impl Waiters {
             asks: BTreeMap::new(),
             unread: Some(unread),
             unread_room: Arc::new(Semaphore::new(UNREAD_BYTES)),
+            mirrors: Vec::new(),
         };
         (waiters, reader)
     }
@@ -152,6 +154,12 @@ impl Waiters {
             // The caller has asked for these bytes, so one large state doesn't make it too slow.
             (None, Ok(body)) => self.keep(0, Ok(Content::Answer { to, body })),
         }
+    }
+
+    /// Returns false if a mirror needs a whole view.
+    pub(super) fn show(&mut self, whole: bool, body: &[u8]) -> bool {
+        self.mirrors.retain(|it| !it.is_dropped());
+        self.mirrors.iter().filter(|it| !it.follow(whole, body)).count() == 0
     }
 
     fn keep(&mut self, bytes: usize, item: Result<Content, Error>) -> bool {

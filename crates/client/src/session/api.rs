@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use decant_wire::{Channel, Delivery, Failure};
 
 /// How to start a session.
@@ -79,6 +80,10 @@ pub enum Event {
     /// The channel's next delivery. A real-time actor's may come before the acknowledgement. After a
     /// [rewind](Delivery::Rewound) it answers or fails some asks `again`, which have had their answers.
     Delivered { channel: Channel, seq: u64, delivery: Delivery, again: bool },
+    /// The view of a [watched](super::Session::watch) channel if it is `whole`, and otherwise a patch to the last.
+    Viewed { channel: Channel, whole: bool, body: Bytes },
+    /// The actor can't make this client's view just now.
+    Stale { channel: Channel, why: Failure },
     /// The channel is over. Messages after `ack` never ran, unless the code is `Expired` or
     /// `Halted`.
     Closed { channel: Channel, ack: u64, why: Failure },

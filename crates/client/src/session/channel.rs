@@ -68,6 +68,8 @@ pub(super) struct ChannelState {
     /// The last message that the last rewind kept, and the later asks that had their answers by then.
     kept: u64,
     taken_back: Vec<u64>,
+    /// If it is watched, the version of its view that the application has, or 0.
+    pub(super) view: Option<u64>,
     pub(super) received: u64,
     reported: u64,
     unreported_bytes: usize,
@@ -96,6 +98,7 @@ impl ChannelState {
             unanswered: BTreeSet::new(),
             kept: 0,
             taken_back: Vec::new(),
+            view: None,
             received: 0,
             reported: 0,
             unreported_bytes: 0,

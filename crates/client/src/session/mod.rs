@@ -14,6 +14,7 @@ mod receive;
 mod renewal;
 mod switching;
 mod tokens;
+mod views;
 
 use std::{
     collections::VecDeque,

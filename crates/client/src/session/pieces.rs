@@ -39,8 +39,9 @@ impl Session {
             download.bytes.shrink_to_fit();
             let mut whole = download.bytes.into();
             let delivery = binary::decode_door(&mut whole).ok();
-            return delivery
-                .filter(|it| matches!(it, DoorFrame::Deliver { .. }) && whole.is_empty());
+            return delivery.filter(|it| {
+                matches!(it, DoorFrame::Deliver { .. } | DoorFrame::View { .. }) && whole.is_empty()
+            });
         }
         if download.ping_at <= now {
             download.ping_at = now + SIGN_OF_LIFE;

@@ -49,9 +49,12 @@ impl Session {
                 }
             }
             DoorFrame::Again { channel } => {
-                let join = self.channels.get(channel).and_then(ChannelState::join_again);
-                self.frames.extend(join.map(|frame| (link, frame)));
+                if let Some(join) = self.channels.get(channel).and_then(ChannelState::join_again) {
+                    self.frames.push_back((link, join));
+                    self.send_watch(link, channel);
+                }
             }
+            DoorFrame::View { .. } | DoorFrame::Stale { .. } => self.handle_view(link, frame),
             DoorFrame::Joining { channel, waited } => {
                 self.channels.update(channel, |state| state.note_wait_of_join(waited));
             }

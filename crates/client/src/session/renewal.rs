@@ -68,6 +68,7 @@ impl Session {
         for channel in channels {
             let frame = self.channels.update(channel, |state| state.open(self.overlap.is_some()));
             self.frames.extend(frame.map(|frame| (link, frame)));
+            self.send_watch(link, channel);
         }
     }
 

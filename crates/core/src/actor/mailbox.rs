@@ -270,6 +270,7 @@ impl Actor {
             Mail::LettersWanted { by, stream, after } => {
                 letters.resend_after(&mut post, (by, stream), after);
             }
+            Mail::Views(carried) => self.adopt_views(setup, *carried),
             Mail::EffectDone { effect, result, stamp } => {
                 self.mailbox.from_within.push_back(Input::EffectDone { effect, result, stamp });
             }
@@ -326,7 +327,7 @@ impl Actor {
         let (tuning, queue) = (&setup.tuning, &mut self.mailbox.from_clients);
         let sessions = &mut self.runtime.sessions;
         match mail {
-            SessionMail::Attach { epoch, delivered, wanted, window, bearer, expiry, .. } => {
+            SessionMail::Attach { epoch, delivered, wanted, window, bearer, expiry, view, .. } => {
                 let by = Holder { node: via, epoch };
                 sessions.with(id, |session, _| {
                     if epoch >= session.holder.epoch {
@@ -336,7 +337,9 @@ impl Actor {
                 });
                 let attachment = Attachment { by, delivered, wanted, window: window as usize };
                 self.attach(setup, id, (attachment, bearer), report);
+                self.attach_view(setup, (id, epoch), view, &mut report.outputs);
             }
+            SessionMail::Watching(epoch, watching) => self.hear_of_view((id, epoch), watching),
             SessionMail::Send {
                 seq,
                 ask,
@@ -601,7 +604,8 @@ impl Actor {
         let Mailbox { postponed, from_clients, from_within, .. } = &self.mailbox;
         let queued = postponed.values().chain([from_clients, from_within]).flat_map(|it| &it.all);
         let envelope = move |(via, mail)| Envelope { to, via, generation, mail };
-        queued.filter_map(as_mail).map(envelope)
+        let views = self.views.iter().flat_map(|it| it.carry()).map(|it| Mail::Views(it.into()));
+        views.map(move |mail| (me, mail)).chain(queued.filter_map(as_mail)).map(envelope)
     }
 }
 

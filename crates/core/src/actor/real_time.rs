@@ -223,14 +223,17 @@ impl Actor {
 
 /// Only what a client is shown can be taken back. Acknowledgements are withheld instead.
 fn may_be_taken_back(output: &Outgoing) -> bool {
-    matches!(output, Outgoing::ToGateway(_, Dispatch { news: News::Deliver(_) | News::Ack, .. }))
+    matches!(
+        output,
+        Outgoing::ToGateway(_, Dispatch { news: News::Deliver(_) | News::View(_) | News::Ack, .. })
+    )
 }
 
 fn withhold_acknowledgements(outputs: &mut Vec<Outgoing>, owed: &mut BTreeSet<SessionId>) {
     outputs.retain_mut(|output| {
         let Outgoing::ToGateway(_, Dispatch { to, news }) = output else { return true };
         // A message also brings an answer, a failure or an acknowledgement.
-        if !matches!(news, News::Deliver(Delivery::Push(_))) {
+        if !matches!(news, News::Deliver(Delivery::Push(_)) | News::View(_)) {
             owed.extend(to.iter().map(|receipt| receipt.session));
         }
         to.iter_mut().for_each(|receipt| receipt.ack = 0);

@@ -18,6 +18,7 @@ use super::run::Run;
 use super::session::Session;
 use super::sessions::Sessions;
 use super::turn::Input;
+use super::views::HistoryPool;
 use super::{Actor, Report, Setup};
 use crate::api::access::SubjectId;
 use crate::api::config::Config;
@@ -56,6 +57,7 @@ pub(crate) struct Limits {
     /// none knows of the holds that the others' answers will cause. So they stop when this is a quota ahead
     /// of what the node has counted.
     answered: Arc<AtomicUsize>,
+    pub(super) history: Arc<HistoryPool>,
 }
 
 impl Limits {
@@ -63,7 +65,7 @@ impl Limits {
         let push_bytes = config.most_pushes_bytes();
         let own_bytes =
             config.quota_bytes().min(push_bytes / 2).max(config.tuning.credit.unconfirmed_bytes);
-        Self { push_bytes, own_bytes, ..Self::default() }
+        Self { push_bytes, own_bytes, history: HistoryPool::new(config), ..Self::default() }
     }
 
     pub(crate) fn answered(&self) -> usize {

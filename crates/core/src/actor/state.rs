@@ -194,9 +194,13 @@ impl State {
         self.unloaded.states.extend(self.instance.take().map(|it| it as Box<dyn Send>));
     }
 
-    /// Has a clone dropped by the next visit.
-    pub(super) fn retire(&mut self, frozen: Arc<dyn Frozen>) {
-        self.unloaded.states.push(Box::new(frozen));
+    /// Has a clone, or a view, dropped by the next visit.
+    pub(super) fn retire(&mut self, values: impl Send + 'static) {
+        self.unloaded.states.push(Box::new(values));
+    }
+
+    pub(super) fn instance(&self) -> Option<&dyn Instance> {
+        self.instance.as_deref()
     }
 
     pub(super) fn replace(&mut self, mut new: Self) {

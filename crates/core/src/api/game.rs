@@ -9,6 +9,7 @@ use decant_wire::{Address, Code, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::api::tuning::limits::{MAX_BODY_BYTES, PANIC_CHARS};
+use crate::api::views::{View, ViewKind};
 use crate::api::work::Caller;
 use crate::ids::{AskId, EffectId, Generation, SessionId, TimerId};
 use crate::time::WallTime;
@@ -59,6 +60,11 @@ pub trait Game {
     /// that can't be loaded.
     fn fields<'a>(&self, state: &'a [u8]) -> &'a [u8] {
         state
+    }
+
+    /// The views of the actor's kind, if it has any.
+    fn view_kind(&self, _address: &Address) -> Option<ViewKind> {
+        None
     }
 
     /// Whether the actor's kind wants to know within seconds that a client has fallen silent.
@@ -125,6 +131,14 @@ pub trait Instance: Send {
     /// The last good state, which later turns leave as it is. It shares that clone, and runs none of
     /// the game's own code.
     fn freeze(&self) -> Arc<dyn Frozen>;
+
+    /// Appends the bytes of the group that this client is in. Clients of one group have the same view.
+    fn group(&self, _session: SessionId, _client: &Client, _out: &mut Vec<u8>) {}
+
+    /// What that group may see of the live state, if the kind [has views](Game::view_kind).
+    fn view(&self, _group: &[u8]) -> Option<Box<dyn View>> {
+        None
+    }
 }
 
 /// A state that another thread can write while its actor goes on.

@@ -25,6 +25,7 @@ pub mod operator;
 pub mod strangers;
 pub mod trust;
 pub mod tuning;
+pub mod views;
 pub mod warning;
 pub mod work;
 

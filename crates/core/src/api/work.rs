@@ -43,7 +43,7 @@ pub trait Worker {
     }
 
     /// The game's code is about to run `task` for `actor`. The task is the name of a handler, or
-    /// one of [`LOAD`], [`SAVE`] and [`DROP`].
+    /// one of [`LOAD`], [`SAVE`], [`DROP`] and [`VIEW`].
     fn enter(&mut self, actor: &Address, task: &str);
 
     /// Whether this handler may run for this caller, in view of the calls that haven't ended.
@@ -139,6 +139,8 @@ pub const LOAD: &str = "(load)";
 pub const SAVE: &str = "(save)";
 /// The task of freeing a state. While it is in quarantine, that memory is leaked.
 pub const DROP: &str = "(drop)";
+/// The task of making clients' views. While it is in quarantine, their mirrors are stale.
+pub const VIEW: &str = "(view)";
 /// How the task of running an effect begins.
 const EFFECT: &str = "(effect ";
 /// In a quarantine, this stands for every task of the actor.

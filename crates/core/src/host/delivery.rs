@@ -59,6 +59,7 @@ impl Host {
             Mail::LettersRan { .. } | Mail::LettersWanted { .. } | Mail::EffectDone { .. } => {
                 return false;
             }
+            Mail::Views(_) => return false,
             _ if !is_in_vain && self.storage.wake(&mut self.actors, id) => {}
             // Nothing else bounds the batch of a log that can't commit. Its sender will repeat it.
             Mail::Join { .. } | Mail::Letter { .. } if !log.has_room() && !log.has_lease(cx) => {

@@ -4,6 +4,7 @@ mod instigator;
 pub(crate) mod resend;
 mod stamp;
 pub(crate) mod standstills;
+pub(crate) mod views;
 pub(crate) mod waits;
 
 use std::hash::BuildHasher;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::instigator::Instigator;
 pub(crate) use self::stamp::Stamp;
+use self::views::{Carried, ViewNews, Watching};
 use crate::api::game::Client;
 use crate::api::trust::KeyName;
 use crate::api::tuning::actors::REWIND_NUMBERS;
@@ -71,6 +73,8 @@ pub(crate) enum Mail {
         stream: StreamId,
         after: u64,
     },
+    /// From the actor's last owner.
+    Views(Box<Carried>),
 }
 
 /// A client's message or a letter, which its sender keeps until it is acknowledged.
@@ -100,6 +104,7 @@ pub(crate) enum SessionMail {
         window: u32,
         bearer: Arc<Bearer>,
         expiry: Expiry,
+        view: Option<Watching>,
     },
     Send {
         seq: u64,
@@ -130,6 +135,8 @@ pub(crate) enum SessionMail {
     Halted(Epoch),
     /// The client's new token doesn't cover the actor. Unlike one that leaves, it still wants what is unread.
     Withdraw,
+    /// The holder with this epoch has paused the client's view, or had it confirmed.
+    Watching(Epoch, Watching),
 }
 
 impl SessionMail {
@@ -324,6 +331,8 @@ pub(crate) enum News {
     Blocked,
     /// The actor needs to hear no more of a connection's end: it knows of that, or of a newer connection.
     Farewell,
+    /// Its receipts only name the sessions.
+    View(ViewNews),
 }
 
 impl News {
@@ -378,6 +387,7 @@ impl Envelope {
             Mail::Session(_, _, SessionMail::Send { message, .. })
             | Mail::EffectDone { result: message, .. } => message_weight(message),
             Mail::Letter { letter, .. } => letter.content.weight(),
+            Mail::Views(carried) => carried.weight(),
             _ => OVERHEAD_BYTES,
         }
     }
@@ -387,7 +397,7 @@ impl Mail {
     /// Whether a client has sent it, or a player has set it off.
     pub(crate) fn is_for_a_client(&self) -> bool {
         match self {
-            Self::Join { .. } | Self::Session(..) => true,
+            Self::Join { .. } | Self::Session(..) | Self::Views(_) => true,
             Self::Letter { letter, .. } => letter.instigator.player().is_some(),
             _ => false,
         }
@@ -404,6 +414,8 @@ impl Mail {
             Self::Join { .. } | Self::Session(..) | Self::Letter { .. } => true,
             // The letters come again, and are acknowledged again.
             Self::LettersRan { .. } | Self::LettersWanted { .. } => true,
+            // Clients get whole views instead.
+            Self::Views(_) => true,
             Self::EffectDone { .. } => false,
         }
     }

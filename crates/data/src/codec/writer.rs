@@ -22,7 +22,7 @@ pub(crate) struct Writer<'a> {
     pub(crate) deepest: usize,
     /// How many `Some` are around the next item.
     pub(crate) somes: u8,
-    writes_unused: bool,
+    pub(crate) writes_unused: bool,
     /// Whether the next bytes are MessagePack already.
     is_raw: bool,
     /// Whether a value was written as it is displayed. Two values may have one such text.

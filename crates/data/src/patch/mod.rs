@@ -22,6 +22,7 @@
 
 mod forms;
 mod reader;
+pub mod view;
 mod writer;
 
 pub use self::forms::Scalars;

@@ -41,7 +41,8 @@ pub enum Patch<'r, 'a> {
 #[derive(Clone, Copy)]
 pub struct Value<'a> {
     bytes: &'a [u8],
-    levels: usize,
+    levels: u32,
+    skips_unknown: bool,
 }
 
 /// The new elements of a splice.
@@ -172,7 +173,13 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     fn value(&mut self) -> Result<Value<'a>> {
         let bytes = item::take_value(&mut self.rest).ok_or_else(cut_short)?;
-        Ok(Value { bytes, levels: self.levels })
+        Ok(self.value_of(bytes))
+    }
+
+    #[inline(always)]
+    fn value_of(&self, bytes: &'a [u8]) -> Value<'a> {
+        let skips_unknown = matches!(self.unknown, Unknown::Skip);
+        Value { bytes, levels: self.levels as u32, skips_unknown }
     }
 
     fn number(&mut self) -> Result<usize> {
@@ -191,7 +198,7 @@ impl<'a> Reader<'a> {
             (EDIT, at) => self.row(forms, |it| take(Element::Edit { at, patch: it.patch()? })),
             (SPLICE, at) => {
                 let (removed, count) = (self.number()?, self.number()?);
-                let rest = Value { bytes: self.rest, levels: self.levels };
+                let rest = self.value_of(self.rest);
                 (0..count).try_for_each(|_| self.value().map(drop))?;
                 take(Element::Splice { at, removed, new: Values { rest, count } })
             }
@@ -243,7 +250,8 @@ impl<'a> Value<'a> {
     /// Reads it as [`codec::load`] does, with its levels counted from the root.
     #[inline]
     pub fn read<T: Data>(self) -> Result<T> {
-        T::deserialize(&mut codec::Reader::new(self.bytes, self.levels, Unknown::Refuse))
+        let unknown = if self.skips_unknown { Unknown::Skip } else { Unknown::Refuse };
+        T::deserialize(&mut codec::Reader::new(self.bytes, self.levels as usize, unknown))
     }
 }
 
@@ -345,6 +353,7 @@ impl<'r, 'a> Edit<'r, 'a> {
             reader.member()?.map_or(Ok(()), Patch::skip)?;
             match &mut reader.unknown {
                 _ if retired.iter().any(|it| it.as_bytes() == name) => {}
+                Unknown::Skip => {}
                 Unknown::Carry(fields) if reader.levels == 1 => {
                     fields.push(&start[..start.len() - reader.rest.len()]);
                 }

@@ -118,6 +118,12 @@ impl<'a> Writer<'a> {
 }
 
 impl<'a> Members<'_, 'a> {
+    /// Whether the patch is for a client, which has added fields even while they are unused.
+    #[inline]
+    pub(crate) fn writes_unused(&self) -> bool {
+        self.0.codec.writes_unused
+    }
+
     /// Changes the member that both values have under `key`.
     #[inline]
     pub fn within<K: Serialize + ?Sized>(

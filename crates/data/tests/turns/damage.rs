@@ -19,7 +19,7 @@ const HUGE: [&[u8]; 5] = [
     b"\xcf\xff\xff\xff\xff\xff\xff\xff\xff",
 ];
 
-fn damaged(bytes: &[u8], random: &mut Rng) -> Vec<u8> {
+pub(crate) fn damaged(bytes: &[u8], random: &mut Rng) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
     for _ in 0..random.usize(1..3) {
         let [at, from] = [(); 2].map(|()| random.usize(..=bytes.len()));

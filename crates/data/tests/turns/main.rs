@@ -2,6 +2,7 @@
 
 mod damage;
 mod play;
+mod views;
 mod worlds;
 
 use std::ops::Range;

@@ -8,7 +8,7 @@ use std::{
 
 use decant_admin::HandlerName;
 use decant_core::api::game::HOOKS;
-use decant_core::api::work::{LOAD, SAVE};
+use decant_core::api::work::{LOAD, SAVE, VIEW};
 use decant_schema::{Part, Schema};
 use decant_wire::Address;
 use rustc_hash::FxHashMap;
@@ -50,7 +50,7 @@ impl Handlers {
             match part {
                 Part::State { kind, .. } => {
                     let kind = leak(kind);
-                    let names = HOOKS.into_iter().chain([LOAD, SAVE, UNKNOWN]);
+                    let names = HOOKS.into_iter().chain([LOAD, SAVE, VIEW, UNKNOWN]);
                     names.for_each(|name| handlers.add((kind, name)));
                 }
                 Part::Message { kind, name } | Part::Answer { kind, name } => {

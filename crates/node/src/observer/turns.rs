@@ -10,7 +10,7 @@ use decant_core::api::{
     game::{Call, Sender},
     observed::{Observed, TurnStart},
     tuning::limits::PANIC_CHARS,
-    work::{LOAD, SAVE},
+    work::{LOAD, SAVE, VIEW},
 };
 use decant_wire::{Address, Code, Failure, json};
 
@@ -51,9 +51,9 @@ impl TurnObserver {
         Self { observer, clock, tallies, followed, running: None, state_task: None }
     }
 
-    /// Several turns may share a save, so saves and loads count as handlers of their own.
+    /// Several turns may share a save, so saves, loads and views count as handlers of their own.
     pub(crate) fn enter(&mut self, actor: &Address, task: &str) {
-        if self.running.is_none() && [SAVE, LOAD].contains(&task) {
+        if self.running.is_none() && [SAVE, LOAD, VIEW].contains(&task) {
             let handlers = &self.observer.0.handlers;
             let index = *self.state_task.insert(handlers.index_of(actor.kind(), task));
             let (actor, (_, handler)) = (actor.clone(), handlers.all()[index].name);
@@ -72,7 +72,7 @@ impl TurnObserver {
             tracing::warn!(
                 ms = took.as_millis() as u64,
                 left_out,
-                "a state was slow to save or load"
+                "a state was slow to save, load or show"
             );
         }
         logging::set_scope(None);

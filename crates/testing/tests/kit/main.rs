@@ -9,3 +9,4 @@ mod runtime;
 mod state;
 mod timers;
 mod values;
+mod views;

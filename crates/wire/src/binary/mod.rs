@@ -39,6 +39,8 @@ const HELLO_WITH_WINDOW: u8 = 0x0d;
 const WANT: u8 = 0x0e;
 const CLIENT_PIECE: u8 = 0x0f;
 const QUEUED: u8 = 0x10;
+const WATCH: u8 = 0x11;
+const SEEN: u8 = 0x12;
 
 const WELCOME: u8 = 0x81;
 const JOINED: u8 = 0x82;
@@ -66,6 +68,8 @@ const PIECE: u8 = 0x97;
 const AGAIN: u8 = 0x98;
 const JOINING: u8 = 0x99;
 const BUSY: u8 = 0x9a;
+const VIEW: u8 = 0x9b;
+const STALE: u8 = 0x9c;
 
 /// What a piece's tag, flag and length take.
 const PIECE_HEAD_BYTES: usize = 4;
@@ -123,6 +127,10 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
         ClientFrame::Trace { channel, parent } => {
             out.byte(TRACE).number(channel.0).text(&parent.to_string())
         }
+        ClientFrame::Watch { channel, version } => {
+            out.byte(WATCH).number(channel.0).number(*version)
+        }
+        ClientFrame::Seen { channel, version } => out.byte(SEEN).number(channel.0).number(*version),
         ClientFrame::Ping => out.byte(PING),
         ClientFrame::Renew { token } => out.byte(RENEW).text(token),
         ClientFrame::Probe { node } => out.byte(PROBE).text(node),
@@ -180,6 +188,10 @@ pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
         TRACE => {
             ClientFrame::Trace { channel: input.channel()?, parent: input.text("parent")?.parse()? }
         }
+        WATCH => {
+            ClientFrame::Watch { channel: input.channel()?, version: input.number("version")? }
+        }
+        SEEN => ClientFrame::Seen { channel: input.channel()?, version: input.number("version")? },
         PING => ClientFrame::Ping,
         RENEW => ClientFrame::Renew { token: input.text("token")? },
         PROBE => ClientFrame::Probe { node: input.text("node")? },
@@ -241,6 +253,11 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
         }
         DoorFrame::Credit { channel, upto } => out.byte(CREDIT).number(channel.0).number(*upto),
         DoorFrame::Busy { millis } => out.byte(BUSY).number(*millis),
+        DoorFrame::View { channel, version, whole, confirm, body } => {
+            let out = out.byte(VIEW).number(channel.0).number(*version);
+            out.byte(u8::from(*whole)).byte(u8::from(*confirm)).bytes(body)
+        }
+        DoorFrame::Stale { channel, why } => out.byte(STALE).number(channel.0).failure(why),
     };
 }
 
@@ -294,6 +311,14 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
         }
         CREDIT => DoorFrame::Credit { channel: input.channel()?, upto: input.number("upto")? },
         BUSY => DoorFrame::Busy { millis: input.small_number("millis")? },
+        VIEW => DoorFrame::View {
+            channel: input.channel()?,
+            version: input.number("version")?,
+            whole: input.flag("whole")?,
+            confirm: input.flag("confirm")?,
+            body: input.bytes("body")?,
+        },
+        STALE => DoorFrame::Stale { channel: input.channel()?, why: input.failure()? },
         tag => return Err(DecodeError::UnknownTag(tag)),
     })
 }

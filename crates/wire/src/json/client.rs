@@ -141,6 +141,17 @@ pub(super) enum Object {
         channel: u32,
         parent: String,
     },
+    Watch {
+        #[serde(default)]
+        channel: u32,
+        #[serde(default)]
+        version: u64,
+    },
+    Seen {
+        #[serde(default)]
+        channel: u32,
+        version: u64,
+    },
     Ping {},
     Renew {
         token: String,
@@ -228,6 +239,10 @@ impl TryFrom<Object> for ClientFrame {
             Object::Trace { channel, parent } => {
                 Self::Trace { channel: Channel(channel), parent: parent.parse()? }
             }
+            Object::Watch { channel, version } => {
+                Self::Watch { channel: Channel(channel), version }
+            }
+            Object::Seen { channel, version } => Self::Seen { channel: Channel(channel), version },
             Object::Ping {} => Self::Ping,
             Object::Renew { token } => Self::Renew { token },
             Object::Probe { node } => Self::Probe { node },
@@ -263,6 +278,8 @@ impl From<ClientFrame> for Object {
             ClientFrame::Trace { channel, parent } => {
                 Self::Trace { channel: channel.0, parent: parent.to_string() }
             }
+            ClientFrame::Watch { channel, version } => Self::Watch { channel: channel.0, version },
+            ClientFrame::Seen { channel, version } => Self::Seen { channel: channel.0, version },
             ClientFrame::Ping => Self::Ping {},
             ClientFrame::Renew { token } => Self::Renew { token },
             ClientFrame::Probe { node } => Self::Probe { node },

@@ -108,6 +108,18 @@ pub(super) enum Object {
     Busy {
         millis: u32,
     },
+    View {
+        channel: Channel,
+        version: u64,
+        whole: bool,
+        confirm: bool,
+        body: Value,
+    },
+    Stale {
+        channel: Channel,
+        code: Code,
+        reason: String,
+    },
 }
 
 impl From<DoorFrame> for Object {
@@ -151,6 +163,12 @@ impl From<DoorFrame> for Object {
             DoorFrame::Resumed { channel } => Self::Resumed { channel },
             DoorFrame::Credit { channel, upto } => Self::Credit { channel, upto },
             DoorFrame::Busy { millis } => Self::Busy { millis },
+            DoorFrame::View { channel, version, whole, confirm, body } => {
+                Self::View { channel, version, whole, confirm, body: unpack(&body) }
+            }
+            DoorFrame::Stale { channel, why: Failure { code, reason } } => {
+                Self::Stale { channel, code, reason }
+            }
         }
     }
 }
@@ -203,6 +221,12 @@ impl TryFrom<Object> for DoorFrame {
             Object::Resumed { channel } => Self::Resumed { channel },
             Object::Credit { channel, upto } => Self::Credit { channel, upto },
             Object::Busy { millis } => Self::Busy { millis },
+            Object::View { channel, version, whole, confirm, body } => {
+                Self::View { channel, version, whole, confirm, body: pack(&body)? }
+            }
+            Object::Stale { channel, code, reason } => {
+                Self::Stale { channel, why: Failure { code, reason } }
+            }
         })
     }
 }

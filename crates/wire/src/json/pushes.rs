@@ -1,6 +1,8 @@
-//! Writes a door's frames so that a broadcast becomes JSON once, however many clients get it.
+//! Writes a door's frames so that a broadcast or a view becomes JSON once, however many clients get it.
 
 use std::io::Write;
+
+use bytes::Bytes;
 
 use super::{encode_body, encode_door, write};
 use crate::{Channel, Delivery, DoorFrame, Message};
@@ -10,11 +12,21 @@ use crate::{Channel, Delivery, DoorFrame, Message};
 pub struct DoorWriter {
     /// The last push, and how its frame ends.
     last: Option<(Message, String)>,
+    /// The last view's body in both encodings.
+    last_view: Option<(Bytes, String)>,
 }
 
 impl DoorWriter {
     /// Appends a frame.
     pub fn write(&mut self, frame: &DoorFrame, out: &mut Vec<u8>) {
+        if let DoorFrame::View { channel: Channel(channel), version, whole, confirm, body } = frame
+        {
+            self.last_view.take_if(|(last, _)| last != body);
+            let (_, body) = self.last_view.get_or_insert_with(|| (body.clone(), encode_body(body)));
+            return write!(out, r#"{{"type":"view","channel":{channel},"version":{version},"#)
+                .and(write!(out, r#""whole":{whole},"confirm":{confirm},"body":{body}}}"#))
+                .expect("writing to memory doesn't fail");
+        }
         let DoorFrame::Deliver {
             channel: Channel(channel),
             seq,
@@ -50,7 +62,14 @@ mod tests {
                 delivery: Delivery::Push(message),
             }
         };
+        let view = |version, text: &str| {
+            let body = encode(text).unwrap();
+            DoorFrame::View { channel: Channel(7), version, whole: true, confirm: false, body }
+        };
         let frames = [
+            view(1, "x"),
+            view(2, "x"),
+            view(2, "y"),
             push(1, "a", "x"),
             push(2, "a", "x"),
             DoorFrame::Pong,

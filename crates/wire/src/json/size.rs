@@ -21,7 +21,9 @@ fn size_of_item(item: Item) -> usize {
         Item::Signed(number) => 1 + digits(number.unsigned_abs()),
         Item::F32(_) | Item::F64(_) => FLOAT_BYTES,
         Item::Text(text) => 2 + text.iter().copied().map(size_in_text).sum::<usize>(),
-        Item::Bytes(bytes) | Item::Extension(bytes) => 2 + "255,".len() * bytes.len(),
+        Item::Bytes(bytes) => 2 + "255,".len() * bytes.len(),
+        // The longest is a view's column of floats.
+        Item::Extension(bytes) => 2 + (FLOAT_BYTES + 1) * bytes.len() / size_of::<f32>(),
         Item::List(count) => 1 + usize::from(count == 0),
         // A key that is a number gets quotes.
         Item::Map(count) => 2 + 2 * count as usize,

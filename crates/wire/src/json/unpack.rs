@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use decant_data::patch::view;
 use rmpv::Value as Packed;
 use serde_json::{Value, json};
 
@@ -35,6 +36,9 @@ fn to_json(packed: Packed) -> Value {
         Packed::Nil => Value::Null,
         Packed::Ext(SOME_NIL, somes) if somes.len() == 1 => {
             (0..somes[0]).fold(Value::Null, |inner, _| json!({ SOME: inner }))
+        }
+        Packed::Ext(view::FLOATS, column) => {
+            column.as_chunks().0.iter().map(|it| to_float(f32::from_be_bytes(*it).into())).collect()
         }
         Packed::Boolean(flag) => flag.into(),
         Packed::Integer(n) => n.as_u64().map_or_else(|| n.as_i64().into(), Value::from),

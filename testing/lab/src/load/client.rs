@@ -187,6 +187,7 @@ impl Client {
         while let Some(event) = self.session.poll_event() {
             let (player, session) = (&mut self.player, &mut self.session);
             match event {
+                Event::Viewed { .. } | Event::Stale { .. } => {}
                 Event::Dial { link, url } => self.dial(link, url, io, shared),
                 Event::Hangup { link } => {
                     hung_up = self.place_of(link).map(|at| self.connections.remove(at))

@@ -304,6 +304,11 @@ impl History {
         Ok(())
     }
 
+    /// Whether a turn is the `later` one, or comes before it on its branch.
+    pub(crate) fn leads_to(&self, turn: TurnId, later: TurnId) -> bool {
+        std::iter::successors(Some(later), |id| self.turns[id].parent).any(|id| id == turn)
+    }
+
     pub(crate) fn has_seen(&self, stamp: Stamp) -> bool {
         matches!(stamp, Stamp::Turn(id, _) if self.turns[&id].seen)
     }

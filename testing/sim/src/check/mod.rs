@@ -32,6 +32,8 @@ pub enum Promise {
     /// A real-time actor goes back only after a fault on its node, and only behind what is
     /// unacknowledged. A client learns of it before anything that comes after.
     Rewinds,
+    /// A mirror is always a view that its actor made for this client, and comes to show the last turn.
+    Views,
     /// The object store keeps all that is needed, and in the end little else.
     Garbage,
     /// No actor halts, except for want of its version of the game or of a damaged object.

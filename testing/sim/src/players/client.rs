@@ -29,6 +29,15 @@ impl Client {
         }
     }
 
+    pub(super) fn watch(&mut self, channel: Channel) {
+        match self {
+            Self::Library(session) => session.watch(channel),
+            Self::Plain(plain) => {
+                plain.frames.push_back(ClientFrame::Watch { channel, version: 0 })
+            }
+        }
+    }
+
     pub(super) fn leave(&mut self, channel: Channel) {
         match self {
             Self::Library(session) => session.leave(channel),

@@ -1,6 +1,7 @@
 //! Players: clients that play the game at random, and write down what they send and get.
 
 mod client;
+mod mirrors;
 mod plain;
 mod play;
 mod shown;
@@ -69,6 +70,7 @@ struct Open {
     delivered_at: Micros,
     /// The answers that a real-time actor may still take back, each with the number of its ask.
     unsettled: Vec<(u64, Stamp)>,
+    mirror: Option<mirrors::Mirror>,
 }
 
 impl Players {
@@ -262,6 +264,10 @@ impl World {
             Event::Delivered { channel, delivery, .. } => {
                 self.on_delivery(number, channel, delivery)?
             }
+            Event::Viewed { channel, whole, body } => {
+                self.on_view(number, channel, whole, &body)?
+            }
+            Event::Stale { channel, why } => self.on_stale(number, channel, &why)?,
             Event::Closed { channel, ack, why } => self.on_close(number, channel, ack, &why)?,
             Event::Failed(why) => ensure!(false, Undisturbed, "p{number}'s session failed: {why}"),
             Event::Connected { .. } | Event::Moved { .. } | Event::Joined { .. } => {}

@@ -48,8 +48,15 @@ impl Plain {
             DoorFrame::Closed { channel, ack, why } => {
                 self.events.push_back(Event::Closed { channel, ack, why });
             }
+            DoorFrame::View { channel, whole, confirm: false, body, .. } => {
+                self.events.push_back(Event::Viewed { channel, whole, body });
+            }
+            DoorFrame::Stale { channel, why } => {
+                self.events.push_back(Event::Stale { channel, why })
+            }
             DoorFrame::Error { .. } => self.lose(),
             DoorFrame::Handover { .. }
+            | DoorFrame::View { .. }
             | DoorFrame::Credit { .. }
             | DoorFrame::Behind { .. }
             | DoorFrame::Resumed { .. }

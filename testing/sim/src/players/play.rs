@@ -112,7 +112,10 @@ impl World {
         let usable: Vec<Channel> = usable.map(|(channel, _)| *channel).collect();
         if usable.len() < self.rng.usize(1..=3) && self.players.all[number].channels.len() < 8 {
             let (actor, subscribe) = (address(self.rng.u32(..actors)), self.rng.bool());
-            self.join(number, actor, subscribe);
+            let channel = self.join(number, actor, subscribe);
+            if self.plan.watches && self.rng.u8(..4) > 0 {
+                self.watch_view(number, channel);
+            }
         } else if let Some(&channel) = self.rng.choice(&usable) {
             let depth = self.depth_of_deeds(number, channel);
             for _ in 0..pick(&mut self.rng, &[1, 1, 1, 1, 1, 2, 3, 12]) {
@@ -171,6 +174,7 @@ impl World {
             unblocked_at: 0,
             delivered_at: 0,
             unsettled: Vec::new(),
+            mirror: None,
         };
         player.channels.insert(channel, open);
         logs.push(ChannelLog {
@@ -221,12 +225,14 @@ impl World {
                 let open = self.players.all[number].channels.get_mut(&channel).expect("it is open");
                 let log = &self.players.logs[open.log];
                 let last = log.base + log.sent.len() as u64;
+                let answer = log.heard.iter().rev().find_map(|it| match *it {
+                    Heard::Answer { to, turn } if to == last => Some(turn),
+                    _ => None,
+                });
                 if !open.leaving && !std::mem::replace(&mut open.asked_last, true) {
                     self.say(number, channel, Deed::Nothing, true);
-                } else if log
-                    .heard
-                    .iter()
-                    .any(|it| matches!(it, Heard::Answer { to, .. } if *to == last))
+                } else if let Some(answer) = answer
+                    && (open.leaving || self.mirrors(number, channel, answer)?)
                 {
                     self.leave(number, channel);
                 }

@@ -38,6 +38,7 @@ pub mod snapshots;
 mod table;
 pub mod turns;
 pub mod usage;
+pub(crate) mod views;
 
 use table::{areas, variable};
 pub use table::{fits, ms, secs, us};

@@ -1,0 +1,169 @@
+//! A typed copy of what an actor shows this client.
+
+use std::collections::BTreeMap;
+
+use decant_data::{Data, patch::view};
+use decant_wire::typed;
+use tokio::sync::watch;
+
+use super::{Actor, Error};
+
+/// This client's copy of an actor's view. It keeps its channel open.
+///
+/// It changes only in [`Self::next`], and a caller that is slow misses only the values in between.
+///
+/// ```no_run
+/// # use decant_client::{Actor, Error, Row, data};
+/// # use std::collections::BTreeMap;
+/// #[data]
+/// struct Field { score: u32, units: BTreeMap<u32, (f32, f32)> }
+///
+/// # async fn follow(room: Actor) -> Result<(), Error> {
+/// let mut field = room.watch::<Field>().await?;
+/// println!("there are {} units", field.get().units.len());
+/// loop {
+///     let change = field.next().await?;
+///     if let Some(score) = change.of(|it| &it.score) {
+///         println!("the score is {score}");
+///     }
+///     for (id, row) in change.rows(|it| &it.units) {
+///         match row {
+///             Row::Added(at) | Row::Changed { new: at, .. } => println!("{id} is at {at:?}"),
+///             Row::Removed(_) => println!("{id} is gone"),
+///         }
+///     }
+/// }
+/// # }
+/// ```
+pub struct Mirror<V> {
+    actor: Actor,
+    latest: watch::Receiver<Latest<V>>,
+    old: V,
+    new: V,
+}
+
+/// A view before and after one call of [`Mirror::next`].
+pub struct Change<'a, V> {
+    /// The view before.
+    pub old: &'a V,
+    /// The view now.
+    pub new: &'a V,
+}
+
+/// What has become of one key of a map.
+#[derive(Debug, PartialEq)]
+#[allow(missing_docs, reason = "the names say it all")]
+pub enum Row<'a, T> {
+    Added(&'a T),
+    Changed { old: &'a T, new: &'a T },
+    Removed(&'a T),
+}
+
+/// The view as the connection has brought it. Without a value or a fault, a whole one is on its way.
+struct Latest<V> {
+    value: Option<V>,
+    fault: Option<Error>,
+}
+
+/// The driver's end of a mirror.
+pub(super) trait Follower: Send {
+    /// Takes a whole view or a patch. Returns false if a patch didn't fit, so that a whole view is needed.
+    fn follow(&self, whole: bool, body: &[u8]) -> bool;
+    fn fail(&self, why: Error);
+    fn is_dropped(&self) -> bool;
+}
+
+impl<V: Data> Follower for watch::Sender<Latest<V>> {
+    fn follow(&self, whole: bool, body: &[u8]) -> bool {
+        let mut fits = true;
+        self.send_if_modified(|latest| {
+            if whole {
+                let read = typed::read(body).map_err(Error::Body);
+                *latest = Latest { fault: read.as_ref().err().cloned(), value: read.ok() };
+            } else if let Some(mut value) = latest.value.take() {
+                fits = view::apply(&mut value, body).is_ok();
+                *latest = Latest { value: fits.then_some(value), fault: None };
+            } else {
+                return false;
+            }
+            true
+        });
+        fits
+    }
+
+    fn fail(&self, why: Error) {
+        self.send_modify(|latest| latest.fault = Some(why));
+    }
+
+    fn is_dropped(&self) -> bool {
+        self.is_closed()
+    }
+}
+
+impl<V: Data> Mirror<V> {
+    pub(super) async fn start(actor: Actor) -> Result<Self, Error> {
+        let (follower, mut latest) = watch::channel(Latest { value: None, fault: None });
+        actor.add_follower(Box::new(follower));
+        let new = wait(&actor, &mut latest, |value: &V| Some(value.clone())).await?;
+        Ok(Self { actor, latest, old: new.clone(), new })
+    }
+
+    /// The view as of the last [`Self::next`].
+    pub fn get(&self) -> &V {
+        &self.new
+    }
+
+    /// Waits until the view has changed. It is safe to cancel.
+    ///
+    /// More may come after [`Error::Stale`]. Any other error is final.
+    pub async fn next(&mut self) -> Result<Change<'_, V>, Error> {
+        let Self { actor, latest, old, new } = self;
+        let take = |value: &V| {
+            (!value.same(new)).then(|| {
+                old.follow(value);
+                std::mem::swap(old, new);
+            })
+        };
+        wait(actor, latest, take).await?;
+        Ok(Change { old, new })
+    }
+}
+
+/// Waits for a view that `take` takes.
+async fn wait<V, T>(
+    actor: &Actor,
+    latest: &mut watch::Receiver<Latest<V>>,
+    mut take: impl FnMut(&V) -> Option<T>,
+) -> Result<T, Error> {
+    while latest.changed().await.is_ok() {
+        let Latest { value, fault } = &*latest.borrow_and_update();
+        fault.clone().map_or(Ok(()), Err)?;
+        if let Some(taken) = value.as_ref().and_then(&mut take) {
+            return Ok(taken);
+        }
+    }
+    Err(actor.closed().await)
+}
+
+impl<'a, V> Change<'a, V> {
+    /// This part of the view, if it has changed.
+    pub fn of<T: Data>(&self, part: impl Fn(&'a V) -> &'a T) -> Option<&'a T> {
+        Some(part(self.new)).filter(|new| !new.same(part(self.old)))
+    }
+
+    /// The keys that were added to this map, changed in it or removed from it, in their order.
+    pub fn rows<K: Ord + 'a, T: Data, M: IntoIterator<Item = (&'a K, &'a T)>>(
+        &self,
+        map: impl Fn(&'a V) -> M,
+    ) -> Vec<(&'a K, Row<'a, T>)> {
+        let mut olds = BTreeMap::from_iter(map(self.old));
+        let present = map(self.new).into_iter().filter_map(|(key, new)| match olds.remove(key) {
+            None => Some((key, Row::Added(new))),
+            Some(old) => (!new.same(old)).then_some((key, Row::Changed { old, new })),
+        });
+        let mut rows = Vec::from_iter(present);
+        rows.extend(olds.into_iter().map(|(key, old)| (key, Row::Removed(old))));
+        rows.sort_by_key(|(key, _)| *key);
+        rows
+    }
+}

@@ -1,0 +1,230 @@
+//! The gateway's part in a client's view.
+//!
+//! It knows which version it has last written, and passes on only a change from that very version. So
+//! the mirror is right whatever was lost, repeated or sent by an earlier owner. A change that doesn't fit
+//! or finds no room is dropped. Once there is room, the channel's attach asks for one patch to the present.
+
+use decant_wire::{Channel, Delivery, DoorFrame, Message};
+use serde::{Deserialize, Serialize};
+
+use super::channel::{ChannelState, Stage};
+use super::connection::line_up;
+use super::output::Price;
+use super::{Connection, Shared, send};
+use crate::api::tuning::views::{CONFIRM_VIEWS_BYTES, VIEW_WINDOW_BYTES};
+use crate::context::Context;
+use crate::ids::ConnectionId;
+use crate::mail::views::{Demand, Version, ViewNews, Watching};
+use crate::mail::{Receipt, SessionMail, delivery_weight};
+
+/// What a gateway knows of the mirror of one channel.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Mirror {
+    /// How often the actor was told of it.
+    serial: u64,
+    written: Version,
+    confirmed: Version,
+    /// The weight of what was written after the confirmed version.
+    unconfirmed: usize,
+    /// The version that the client was asked to confirm, and the part of that weight which this covers.
+    asked: Option<(Version, usize)>,
+    /// Whether the client's last frame of this view was a `stale`.
+    is_stale: bool,
+    /// The room for the answer to an ask.
+    #[serde(skip)]
+    reserved: usize,
+    flow: Flow,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Flow {
+    #[default]
+    Live,
+    /// It lacks a change, and waits for so much room. It takes none meanwhile, since the actor may have paused.
+    Behind { price: usize },
+    /// It has asked to catch up, and repeats that until it is answered.
+    Asking,
+}
+
+impl Mirror {
+    fn has_room(&self) -> bool {
+        self.asked.is_none() || self.unconfirmed < VIEW_WINDOW_BYTES
+    }
+
+    fn note_gap(&mut self) {
+        if self.flow == Flow::Live {
+            self.flow = Flow::Behind { price: 0 };
+        }
+    }
+
+    /// Returns whether the client is to confirm this version.
+    fn note_written(&mut self, version: Version, weight: usize) -> bool {
+        (self.written, self.flow, self.is_stale) = (version, Flow::Live, false);
+        self.unconfirmed += weight;
+        let asks = self.asked.is_none() && self.unconfirmed >= CONFIRM_VIEWS_BYTES;
+        if asks {
+            self.asked = Some((version, self.unconfirmed));
+        }
+        asks
+    }
+
+    /// Returns whether that is news.
+    fn confirm(&mut self, version: Version) -> bool {
+        let Some((_, weight)) = self.asked.take_if(|it| it.0 == version) else { return false };
+        (self.confirmed, self.unconfirmed) = (version, self.unconfirmed - weight);
+        true
+    }
+
+    fn fits(&self, base: Version) -> bool {
+        base == self.written && !matches!(self.flow, Flow::Behind { .. })
+    }
+
+    fn watching(&mut self) -> Watching {
+        self.serial += 1;
+        let demand = match self.flow {
+            Flow::Live => Demand::GoOn,
+            Flow::Behind { .. } => Demand::Pause,
+            Flow::Asking => Demand::CatchUp,
+        };
+        Watching { serial: self.serial, written: self.written, confirmed: self.confirmed, demand }
+    }
+}
+
+impl ChannelState {
+    /// What an attach says of the view.
+    pub(super) fn view_for_attach(&mut self) -> Option<Watching> {
+        let is_silent = self.is_silent();
+        let mirror = self.mirror.as_mut()?;
+        if is_silent {
+            mirror.flow = Flow::Behind { price: 0 };
+        }
+        Some(mirror.watching())
+    }
+
+    /// Gives this room to its view if that waits for some, and returns whether it does. The next attach then
+    /// asks to catch up.
+    pub(super) fn reserve_for_view(&mut self, room: usize) -> bool {
+        let waits = self.price_of_view().is_some();
+        if let Some(mirror) = self.mirror.as_mut().filter(|_| waits) {
+            (mirror.flow, mirror.reserved) = (Flow::Asking, mirror.reserved + room);
+        }
+        waits
+    }
+
+    /// Gives up the room that is reserved for its view.
+    pub(super) fn take_room_of_view(&mut self) -> usize {
+        self.mirror.as_mut().map_or(0, |it| std::mem::take(&mut it.reserved))
+    }
+
+    /// The room that its view needs to catch up, if that lacks nothing else.
+    pub(super) fn price_of_view(&self) -> Option<usize> {
+        let mirror = self.mirror.as_ref().filter(|it| it.has_room())?;
+        let Flow::Behind { price } = mirror.flow else { return None };
+        let is_open = self.is_opened && !self.is_closed && matches!(self.stage, Stage::Bound(_));
+        is_open.then_some(price)
+    }
+
+    pub(super) fn awaits_view(&self) -> bool {
+        self.mirror.as_ref().is_some_and(|it| it.flow == Flow::Asking) && !self.is_closed
+    }
+}
+
+impl Connection {
+    pub(super) fn handle_watch(&mut self, channel: Channel, version: Version) {
+        let Some(state) = self.channels.get_mut(&channel) else { return };
+        let (written, flow) = (version, Flow::Behind { price: 0 });
+        match &mut state.mirror {
+            Some(mirror) if version == Version::default() => {
+                (mirror.written, mirror.flow, mirror.is_stale) = (written, flow, false);
+            }
+            // Patches for a later version may be on their way to the client.
+            Some(_) => {}
+            none => {
+                let mirror = Mirror { written, confirmed: version, flow, ..Mirror::default() };
+                *none = Some(Box::new(mirror));
+            }
+        }
+    }
+
+    pub(super) fn handle_seen(&mut self, cx: &mut Context, channel: Channel, version: Version) {
+        if self.mirror(channel).is_some_and(|it| it.confirm(version)) {
+            self.report_view(cx, channel);
+        }
+    }
+
+    pub(super) fn handle_view(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        shared: &mut Shared,
+        receipt: Receipt,
+        (news, price): (&ViewNews, &Price),
+    ) {
+        let channel = receipt.session.channel();
+        let Some(state) = self.channels.get_mut(&channel) else { return };
+        let is_bound = matches!(state.stage, Stage::Bound(it) if it == receipt.binding);
+        let is_heard = !state.is_silent();
+        let Some(mirror) = state.mirror.as_mut().filter(|_| is_bound) else { return };
+        match *news {
+            ViewNews::Change { base, version, is_whole, ref body } if mirror.fits(base) => {
+                let delivery = Delivery::Push(Message { name: String::new(), body: body.clone() });
+                let price = price.of(cx, &delivery, self.speaks_json);
+                let is_paid = is_heard && mirror.has_room() && {
+                    let reserved = std::mem::take(&mut mirror.reserved);
+                    self.output.free_reserved(reserved.saturating_sub(price));
+                    self.pay_for_delivery(
+                        cx,
+                        &mut shared.credit,
+                        (&delivery, price),
+                        reserved.min(price),
+                    )
+                };
+                let mirror = self.mirror(channel).expect("it was just found");
+                if is_paid {
+                    let asks = mirror.note_written(version, delivery_weight(&delivery));
+                    // A plain client confirms nothing, so it counts as having all that was written.
+                    if asks && self.plain {
+                        self.handle_seen(cx, channel, version);
+                    }
+                    let (version, confirm, body) = (version.0, asks && !self.plain, body.clone());
+                    send(
+                        cx,
+                        id,
+                        DoorFrame::View { channel, version, whole: is_whole, confirm, body },
+                    );
+                } else {
+                    mirror.flow = Flow::Behind { price };
+                    self.report_view(cx, channel);
+                }
+            }
+            ViewNews::StillAt(version) if version == mirror.written => {}
+            ViewNews::Change { .. } | ViewNews::StillAt(_) => mirror.note_gap(),
+            ViewNews::Stale(ref why) => {
+                // The actor goes on by itself once it can.
+                if mirror.flow == Flow::Asking {
+                    mirror.flow = Flow::Live;
+                }
+                if !std::mem::replace(&mut mirror.is_stale, true) {
+                    send(cx, id, DoorFrame::Stale { channel, why: why.clone() });
+                }
+            }
+        }
+        let state = self.channels.get_mut(&channel).expect("it was just found");
+        line_up(cx, state, &mut self.output);
+        self.spend(cx, id, shared);
+    }
+
+    fn mirror(&mut self, channel: Channel) -> Option<&mut Mirror> {
+        self.channels.get_mut(&channel)?.mirror.as_deref_mut()
+    }
+
+    /// Lets the actor forget versions, or stop sending. It costs only memory and bytes if this is lost.
+    fn report_view(&mut self, cx: &mut Context, channel: Channel) {
+        if let Some(state) = self.channels.get_mut(&channel)
+            && let Some(mirror) = state.mirror.as_mut().filter(|it| it.flow != Flow::Asking)
+        {
+            let watching = mirror.watching();
+            state.post(cx, SessionMail::Watching(self.epoch, watching));
+        }
+    }
+}

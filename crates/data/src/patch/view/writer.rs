@@ -1,0 +1,277 @@
+//! Turns a logged patch, which this process has just written, into a view's patch.
+
+use rmp::Marker;
+use rmp::encode::{write_array_len, write_ext_meta, write_map_len};
+
+use super::{
+    CHANGE_KEYS, FLOATS, PATCH_ELEMENTS, PATCH_MEMBERS, REMOVE_MEMBERS, REPLACE, SPLICE_ITEMS,
+    TABLE_OF_ELEMENTS, TABLE_OF_MEMBERS,
+};
+use crate::item::{self, Item};
+use crate::patch::{BYTES, EDIT, ELEMENTS, END, INSERT, KEYS, MEMBERS, REMOVE, SET};
+
+/// A row with more changes than this is a collection of its own, and goes into no table.
+const MOST_COLUMNS: usize = 24;
+
+/// Each row is compared with each table of its collection, so those are few.
+const MOST_TABLES: usize = 24;
+
+const WELL_FORMED: &str = "the patch was just written";
+const IN_MEMORY: &str = "writing to memory doesn't fail";
+
+pub(super) fn translate(logged: &[u8]) -> Vec<u8> {
+    let mut out = Vec::with_capacity(logged.len() / 2);
+    Input(logged).patch(&mut out);
+    out
+}
+
+/// The rest of the logged patch.
+#[derive(Clone, Copy)]
+struct Input<'a>(&'a [u8]);
+
+/// The contents of an array or a map, whose length is known only at its end.
+#[derive(Default)]
+struct Items {
+    count: u32,
+    bytes: Vec<u8>,
+}
+
+/// The changed members or elements of one value.
+#[derive(Default)]
+struct Rows<'a> {
+    tables: Vec<Table<'a>>,
+    /// The keys and patches of those that are in no table.
+    loose: Items,
+    last: Row<'a>,
+}
+
+/// A patch that only sets values: the path to each as MessagePack, and the values.
+#[derive(Default)]
+struct Row<'a> {
+    paths: Vec<u8>,
+    values: Vec<&'a [u8]>,
+    /// The keys that lead to the part which is being read.
+    within: Vec<&'a [u8]>,
+}
+
+/// The rows that have the same paths.
+struct Table<'a> {
+    paths: Vec<u8>,
+    keys: Items,
+    /// Those of the first row, then those of the second, and so on.
+    values: Vec<&'a [u8]>,
+    /// The first row's patch, in case no other joins it.
+    first: Input<'a>,
+}
+
+impl Items {
+    /// Where to write one more.
+    fn add(&mut self) -> &mut Vec<u8> {
+        self.count += 1;
+        &mut self.bytes
+    }
+
+    /// Begins a step, which so many `arguments` must follow.
+    fn add_step(&mut self, step: u8, arguments: usize) -> &mut Vec<u8> {
+        write_array_len(self.add(), 1 + arguments as u32).expect(IN_MEMORY);
+        self.bytes.push(step);
+        &mut self.bytes
+    }
+
+    fn write_array(&self, out: &mut Vec<u8>) {
+        write_array_len(out, self.count).expect(IN_MEMORY);
+        out.extend_from_slice(&self.bytes);
+    }
+
+    /// Adds a step with these entries as its map, if there are any.
+    fn write_step(&self, step: u8, steps: &mut Self) {
+        if self.count > 0 {
+            let out = steps.add_step(step, 1);
+            write_map_len(out, self.count).expect(IN_MEMORY);
+            out.extend_from_slice(&self.bytes);
+        }
+    }
+}
+
+impl<'a> Input<'a> {
+    fn tag(&mut self) -> u8 {
+        *self.0.split_off_first().expect(WELL_FORMED)
+    }
+
+    fn eat(&mut self, tag: u8) -> bool {
+        self.0.strip_prefix(&[tag]).map(|rest| self.0 = rest).is_some()
+    }
+
+    fn value(&mut self) -> &'a [u8] {
+        item::take_value(&mut self.0).expect(WELL_FORMED)
+    }
+
+    fn patch(&mut self, out: &mut Vec<u8>) {
+        let steps = &mut Items::default();
+        match self.tag() {
+            SET => match (item::take(&mut { self.0 }), self.value()) {
+                (Some(Item::List(_)), list) => steps.add_step(REPLACE, 1).extend(list),
+                (_, value) => return out.extend(value),
+            },
+            MEMBERS => self.members(steps),
+            ELEMENTS => self.elements(steps),
+            KEYS => self.keys(steps),
+            BYTES => {
+                while !self.eat(END) {
+                    let out = steps.add_step(SPLICE_ITEMS, 3);
+                    (0..3).for_each(|_| out.extend(self.value()));
+                }
+            }
+            tag => unreachable!("no patch begins with {tag}"),
+        }
+        steps.write_array(out);
+    }
+
+    fn members(&mut self, steps: &mut Items) {
+        let (mut rows, mut removed) = (Rows::default(), Items::default());
+        while !self.eat(END) {
+            let key = self.value();
+            if self.eat(REMOVE) {
+                removed.add().extend(key.iter().chain(&[Marker::Null.to_u8()]));
+            } else {
+                rows.add(key, self);
+            }
+        }
+        rows.write((TABLE_OF_MEMBERS, PATCH_MEMBERS), steps);
+        removed.write_step(REMOVE_MEMBERS, steps);
+    }
+
+    fn elements(&mut self, steps: &mut Items) {
+        let mut rows = Rows::default();
+        while !self.eat(END) {
+            let (tag, at) = (self.tag(), self.value());
+            if tag == EDIT {
+                rows.add(at, self);
+                continue;
+            }
+            // A splice moves the elements behind it.
+            std::mem::take(&mut rows).write((TABLE_OF_ELEMENTS, PATCH_ELEMENTS), steps);
+            let out = steps.add_step(SPLICE_ITEMS, 3);
+            out.extend(at.iter().chain(self.value()));
+            let count = rmp::decode::read_int(&mut self.0).expect(WELL_FORMED);
+            write_array_len(out, count).expect(IN_MEMORY);
+            (0..count).for_each(|_| out.extend(self.value()));
+        }
+        rows.write((TABLE_OF_ELEMENTS, PATCH_ELEMENTS), steps);
+    }
+
+    fn keys(&mut self, steps: &mut Items) {
+        let (mut removed, mut inserted) = (Items::default(), Items::default());
+        while !self.eat(END) {
+            let keys = if self.tag() == INSERT { &mut inserted } else { &mut removed };
+            keys.add().extend(self.value());
+        }
+        let out = steps.add_step(CHANGE_KEYS, 2);
+        removed.write_array(out);
+        inserted.write_array(out);
+    }
+}
+
+impl<'a> Row<'a> {
+    /// Reads a patch, and returns whether a table can hold it. If not, the input is left in its middle.
+    fn read(&mut self, input: &mut Input<'a>) -> bool {
+        let sort = input.tag();
+        if sort == SET {
+            write_array_len(&mut self.paths, self.within.len() as u32).expect(IN_MEMORY);
+            self.within.iter().for_each(|key| self.paths.extend_from_slice(key));
+            self.values.push(input.value());
+            return !self.within.is_empty() && self.values.len() <= MOST_COLUMNS;
+        } else if sort != MEMBERS && sort != ELEMENTS {
+            return false;
+        }
+        while !input.eat(END) {
+            let fits_a_path = match sort {
+                MEMBERS => matches!(item::take(&mut { input.0 }), Some(Item::Text(_))),
+                _ => input.eat(EDIT),
+            };
+            if !fits_a_path {
+                return false;
+            }
+            self.within.push(input.value());
+            if !self.read(input) {
+                return false;
+            }
+            self.within.pop();
+        }
+        true
+    }
+}
+
+/// Whether JSON spells this key alike as a value and as a map's key, and JavaScript reads it exactly.
+fn is_plain(mut key: &[u8]) -> bool {
+    match item::take(&mut key) {
+        Some(Item::Unsigned(number)) => u32::try_from(number).is_ok(),
+        Some(Item::Signed(number)) => i32::try_from(number).is_ok(),
+        other => matches!(other, Some(Item::Text(_))),
+    }
+}
+
+impl<'a> Rows<'a> {
+    /// Takes the patch of the row with this key from the input.
+    fn add(&mut self, key: &[u8], input: &mut Input<'a>) {
+        let first = *input;
+        if !self.tabulate(key, input) {
+            *input = first;
+            self.loose.add().extend(key);
+            input.patch(&mut self.loose.bytes);
+        }
+    }
+
+    /// The same if a table can hold it, and returns whether one does.
+    fn tabulate(&mut self, key: &[u8], input: &mut Input<'a>) -> bool {
+        let (Self { tables, last: row, .. }, first) = (self, *input);
+        row.paths.clear();
+        row.values.clear();
+        row.within.clear();
+        if !is_plain(key) || !row.read(input) {
+            return false;
+        }
+        let at = tables.iter().position(|it| it.paths == row.paths).unwrap_or(tables.len());
+        if at == MOST_TABLES {
+            return false;
+        } else if at == tables.len() {
+            let (keys, values) = Default::default();
+            tables.push(Table { paths: row.paths.clone(), keys, values, first });
+        }
+        tables[at].keys.add().extend(key);
+        tables[at].values.extend_from_slice(&row.values);
+        true
+    }
+
+    fn write(mut self, (table_step, loose_step): (u8, u8), steps: &mut Items) {
+        for mut table in self.tables {
+            if table.keys.count > 1 {
+                table.write(table_step, steps);
+            } else {
+                self.loose.add().extend(table.keys.bytes);
+                table.first.patch(&mut self.loose.bytes);
+            }
+        }
+        self.loose.write_step(loose_step, steps);
+    }
+}
+
+impl Table<'_> {
+    fn write(&self, step: u8, steps: &mut Items) {
+        let (rows, mut paths) = (self.keys.count, Input(&self.paths));
+        let width = self.values.len() / rows as usize;
+        let out = steps.add_step(step, 1 + 2 * width);
+        self.keys.write_array(out);
+        for first in 0..width {
+            out.extend(paths.value());
+            let column = self.values[first..].iter().step_by(width);
+            if column.clone().all(|value| value[0] == Marker::F32.to_u8()) {
+                write_ext_meta(out, 4 * rows, FLOATS).expect(IN_MEMORY);
+                column.for_each(|value| out.extend_from_slice(&value[1..5]));
+            } else {
+                write_array_len(out, rows).expect(IN_MEMORY);
+                column.for_each(|value| out.extend_from_slice(value));
+            }
+        }
+    }
+}
