@@ -2,7 +2,13 @@
 //!
 //! Left alone, a scheduler may stack threads that wake each other on a few cores while others idle.
 
-use std::{collections::HashMap, fs, os::unix::fs::FileExt, path::Path, thread};
+use std::{
+    collections::HashMap,
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    thread,
+};
 
 use anyhow::{Result, ensure};
 use nix::{
@@ -20,16 +26,19 @@ const GROUP: usize = 4;
 const TRIAL_SYNCS: usize = 50;
 /// By how much one step of niceness changes a thread's share, in Linux.
 const WEIGHT_PER_NICENESS: f64 = 1.25;
+/// The niceness of what stands for other machines than the nodes', and the least that a node's thread gets.
+const BEFORE_THE_NODES: i32 = -10;
+const FOREMOST_IN_A_NODE: i32 = BEFORE_THE_NODES + 1;
 
 /// For a thread that stands for another machine, which wouldn't queue for the nodes' cores. This
 /// takes privileges, and can do without.
 pub fn go_before_the_nodes() {
-    let _ = process::setpriority_process(None, -10);
+    set_niceness(0, BEFORE_THE_NODES);
 }
 
 /// The same for the main thread of another process.
 pub(super) fn put_before_the_nodes(pid: u32) {
-    let _ = process::setpriority_process(process::Pid::from_raw(pid as i32), -10);
+    set_niceness(pid as i32, BEFORE_THE_NODES);
 }
 
 /// Keeps a thread, and the children that it starts, off the core that takes the interrupts of the
@@ -70,23 +79,25 @@ fn cores_in(set: &CpuSet) -> Vec<usize> {
 }
 
 impl Cluster {
-    /// Where nodes outnumber cores, weighs each one's threads by the time that they used since the
-    /// last call. A scheduler is fair to threads, so it would starve a node with a hot room or a
-    /// drain, which no machine of its own would.
-    pub fn weigh(&self, used_before: &mut HashMap<i32, u64>) {
+    /// Where nodes outnumber cores, weighs their threads so that none starves which a machine of its
+    /// own would run at once.
+    ///
+    /// A scheduler is fair to threads, so the loop of a node with a hot room or a drain is weighed by the
+    /// time that it used since the last call. And a worker, which yields to its own node's loop, would here
+    /// yield to those of all nodes.
+    pub fn weigh(&self, known: &mut KnownThreads) {
         let nodes = self.running();
         if thread::available_parallelism().is_ok_and(|cores| nodes.len() <= cores.get()) {
             return;
         }
-        let threads = nodes.iter().filter_map(|node| self.pid(node).ok()).flat_map(busy_threads);
-        let since_last =
-            |(id, used)| (id, used - used_before.insert(id, used).unwrap_or(used).min(used));
-        let mut used: Vec<(i32, u64)> = threads.map(since_last).collect();
+        let threads = nodes.iter().filter_map(|node| self.pid(node).ok()).flat_map(threads_of);
+        let mut used = Vec::from_iter(threads.filter_map(|(id, path)| known.look_at(id, &path)));
         used.sort_unstable_by_key(|(_, used)| *used);
         let usual = used.get(used.len() * 3 / 4).map_or(0, |(_, used)| *used).max(1) as f64;
         for (id, used) in used {
-            let steps = (used as f64 / usual).log(WEIGHT_PER_NICENESS).clamp(0.0, 9.0);
-            let _ = process::setpriority_process(process::Pid::from_raw(id), -(steps as i32));
+            // With a weight in mere proportion, a loop that has fallen behind would stay there.
+            let steps = (used as f64 / usual).powi(2).log(WEIGHT_PER_NICENESS);
+            set_niceness(id, (-steps as i32).clamp(FOREMOST_IN_A_NODE, 0));
         }
     }
 
@@ -128,13 +139,36 @@ fn pin_threads<'a>(pid: u32, cores_of: impl Fn(u32) -> &'a [usize]) -> Result<()
     Ok(())
 }
 
-/// A node's event loop and its thread for clients, each with the nanoseconds that it has run.
-fn busy_threads(pid: u32) -> impl Iterator<Item = (i32, u64)> {
+/// The threads that [`Cluster::weigh`] has seen. For a loop it has the nanoseconds that this had run.
+#[derive(Default)]
+pub struct KnownThreads(HashMap<i32, Option<u64>>);
+
+impl KnownThreads {
+    /// For a loop, returns how long it has run since the last look. Any other thread is weighed once.
+    fn look_at(&mut self, id: i32, folder: &Path) -> Option<(i32, u64)> {
+        let read = |file| fs::read_to_string(folder.join(file)).ok();
+        let used = || read("schedstat")?.split(' ').next()?.parse::<u64>().ok();
+        let first_look = || {
+            match read("comm")?.split(['-', '\n']).next()? {
+                "loop" | "clients" => return used(),
+                "quick" | "slow" | "store" => set_niceness(id, FOREMOST_IN_A_NODE),
+                "bulk" => set_niceness(id, 0),
+                _ => {}
+            }
+            None
+        };
+        let before = self.0.entry(id).or_insert_with(first_look).as_mut()?;
+        let now = used()?;
+        Some((id, now.saturating_sub(std::mem::replace(before, now))))
+    }
+}
+
+/// Each with its folder in `/proc`.
+fn threads_of(pid: u32) -> impl Iterator<Item = (i32, PathBuf)> {
     let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    tasks.filter_map(move |task| {
-        let id: i32 = task.file_name().to_str()?.parse().ok()?;
-        let read = |file| fs::read_to_string(task.path().join(file)).ok();
-        ["loop\n", "clients\n"].contains(&read("comm")?.as_str()).then_some(())?;
-        Some((id, read("schedstat")?.split(' ').next()?.parse().ok()?))
-    })
+    tasks.filter_map(|task| Some((task.file_name().to_str()?.parse().ok()?, task.path())))
+}
+
+fn set_niceness(thread: i32, niceness: i32) {
+    let _ = process::setpriority_process(process::Pid::from_raw(thread), niceness);
 }

@@ -52,7 +52,7 @@ use self::{
     site::Site,
 };
 pub use self::{
-    cores::go_before_the_nodes,
+    cores::{KnownThreads, go_before_the_nodes},
     directory::{Directory, etcd_command, etcd_endpoints},
     disk::{Disk, DiskImage, data_root, is_memory, used_bytes},
     front::Forwarder,
