@@ -287,7 +287,9 @@ impl Buckets {
         let now = now.since(Instant::default());
         if self.full_at.len() >= self.tidy_at {
             self.full_at.retain(|_, full_at| *full_at > now);
-            self.tidy_at = 2 * self.full_at.len() + 1024;
+            self.tidy_at = 2 * self.full_at.len() + 128;
+            // Most buckets are full again at once, and a small table stays in the processor's cache.
+            self.full_at.shrink_to(2 * self.tidy_at);
         }
         self.full_at.insert(subject, now + refill);
         refill.saturating_sub(rate.per)
