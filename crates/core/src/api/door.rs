@@ -1,7 +1,7 @@
 //! Doors, as the protocol sees them: an address, and sockets that can be packed up.
 //!
-//! The driver carries out actions in order, mixed in with those for clients, and reports events in
-//! order with those of clients. So every frame of a connection comes before it is `Picked`, and
+//! The driver carries out actions in order, mixed in with those for the connections that they move, and
+//! reports events in order with theirs. So every frame of a connection comes before it is `Picked`, and
 //! every frame that was sent to it before `Freeze` is in its image.
 //!
 //! ```text

@@ -95,6 +95,37 @@ fn a_client_whose_socket_is_given_back_hears_of_no_move_until_it_has_moved() {
     assert_ne!(holder.unwrap(), "n1");
 }
 
+/// Their subjects fall into all wings. Those that log in while their door moves stay in the first until they go.
+#[test]
+fn players_of_all_wings_are_given_back_and_moved_with_those_that_log_in_meanwhile() {
+    let plan = Plan { nodes: 5, ..Plan::new(GAME) }.with(&["protocol.hold_points=true", "cores=8"]);
+    let cluster = Cluster::start(plan).unwrap();
+    if cluster.skips_without_root() {
+        return;
+    }
+    let doors = doors_of(&cluster, "n1");
+    let log_in = |number: usize| {
+        let mut player = RawClient::stranger_at(&cluster, &doors[number % doors.len()].url);
+        player.hello(&cluster.token(&format!("p{number}"), &["counter/*"], false), None).unwrap();
+        player.join(&format!("counter/{number}")).unwrap();
+        player
+    };
+    let mut players = Vec::from_iter((0..48).map(log_in));
+    let Parked { target, .. } = park_first_batch(&cluster);
+    players.extend((48..64).map(log_in));
+    cluster.kill(&target).unwrap();
+    eventually("the move is undone", || {
+        cluster.log("n1").contains("the target is dead").then_some(())
+    });
+    cluster.unpark().unwrap();
+    cluster.drain("n1").unwrap();
+    cluster.switch_off("n1", Disk::Empty).unwrap();
+    for player in &mut players {
+        player.wait_for(|frame| matches!(frame, DoorFrame::Moved { .. }).then_some(())).unwrap();
+        assert_eq!(player.ask("add"), Ok(1));
+    }
+}
+
 #[test]
 fn a_door_goes_elsewhere_when_its_target_is_alive_but_cannot_take_it() {
     let Some(cluster) = start() else { return };
