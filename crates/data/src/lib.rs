@@ -3,6 +3,8 @@
 //! A type is [`Data`] only if each of its values comes back equal from its bytes. So nothing is read
 //! back or checked after a turn. The log gets a [`patch`] against the state of the last good turn.
 
+#[doc(hidden)]
+pub mod cache;
 mod carried;
 pub mod codec;
 pub mod collections;
@@ -17,7 +19,7 @@ mod local;
 mod model;
 mod opaque;
 pub mod patch;
-mod prefetch;
+
 mod shadowed;
 pub mod shape;
 mod tree;
@@ -30,6 +32,5 @@ pub use fold::fold;
 pub use local::Local;
 pub use model::{Data, Empty, Key};
 pub use opaque::Opaque;
-#[doc(hidden)]
-pub use prefetch::prefetch;
+
 pub use shadowed::{Frozen, Shadowed};

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::cache::NODE_LINES;
 use crate::carried::Carried;
 use crate::codec::{self, Reader, Unknown};
 use crate::shape::Builder;
@@ -105,6 +106,11 @@ impl<T: Data> Shadowed<T> {
     /// Sets the live state back to the good one, and empties its `Local` fields.
     pub fn undo(&mut self) {
         self.live = T::clone(&self.good.value);
+    }
+
+    /// [Fetches](crate::cache) what the next patch will compare the live state with.
+    pub fn prefetch(&self) {
+        crate::cache::prefetch_parts(&*self.good.value, NODE_LINES);
     }
 
     /// The good state.

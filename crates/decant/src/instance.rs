@@ -149,6 +149,7 @@ impl<A: Actor> Instance for Typed<A> {
             }
         }
         let (Self { state, inbox, .. }, address) = (self, turn.address);
+        state.actor.prefetch();
         let cx = &mut Context::new(turn, inbox, sender_of(call, address));
         match call {
             Call::Message { from: Sender::Effect(_), message, .. }

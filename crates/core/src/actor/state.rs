@@ -13,6 +13,7 @@ use crate::api::game::{Call, Frozen, Instance, LoadError, Turn, catching};
 use crate::api::tuning::limits::{MAX_BODY_BYTES, MAX_STATE_BYTES, PANIC_CHARS};
 use crate::api::tuning::turns::SMALL_BYTES;
 use crate::api::work::{Admission, Caller, DROP, LOAD, SAVE, Worker};
+use crate::cache::{NODE_LINES, prefetch_parts};
 use crate::encoding::encode_into;
 
 /// A worker, and the game as this node has it.
@@ -173,6 +174,10 @@ impl State {
     pub(super) fn stop(&mut self, why: Halt) {
         self.unload();
         self.halt.get_or_insert(Box::new(why));
+    }
+
+    pub(super) fn prefetch(&self) {
+        self.instance.iter().for_each(|it| prefetch_parts(&**it, NODE_LINES));
     }
 
     pub(super) fn is_loaded(&self) -> bool {

@@ -46,6 +46,9 @@ impl Effects {
         waits_for: impl Fn(EffectId) -> bool,
         outputs: &mut Vec<Outgoing>,
     ) {
+        if self.awaited.is_empty() {
+            return;
+        }
         let is_over = |key: &Key, it: &mut Awaited| it.until <= now || !waits_for(key.1);
         for (key, awaited) in self.awaited.extract_if(keys_in(Range::only(actor)), is_over) {
             self.started.remove(&key);

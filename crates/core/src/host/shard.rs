@@ -1,6 +1,6 @@
 //! A range of actors that is owned, moved and recovered as one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use crate::api::tuning::turns::QUEUE_BYTES;
 use crate::cluster::records::ShardRecord;
@@ -214,37 +214,42 @@ impl Shard {
     }
 }
 
-/// This node's shards, by their first ids.
+/// This node's shards, in the order of their ids.
 #[derive(Default)]
-pub(super) struct Shards(BTreeMap<ActorId, Shard>);
+pub(super) struct Shards(Vec<Shard>);
 
 impl Shards {
     pub(super) fn insert(&mut self, shard: Shard) {
         let range = shard.record.range;
-        let before = self.0.range(..=range.last).next_back();
+        let place = self.place_of(range.first);
         assert!(
-            before.is_none_or(|(_, other)| !other.record.range.overlaps(range)),
+            self.0.get(place).is_none_or(|other| !other.record.range.overlaps(range)),
             "{range:?} overlaps a shard that is here already"
         );
-        self.0.insert(range.first, shard);
+        self.0.insert(place, shard);
+    }
+
+    /// Where the first shard is that doesn't end before this actor.
+    fn place_of(&self, actor: ActorId) -> usize {
+        self.0.partition_point(|shard| shard.record.range.last < actor)
     }
 
     pub(super) fn remove(&mut self, range: Range) -> Option<Shard> {
-        self.0.remove(&range.first)
+        let place = self.place_of(range.first);
+        (self.0.get(place)?.record.range.first == range.first).then(|| self.0.remove(place))
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Shard> {
-        self.0.values()
+        self.0.iter()
     }
 
     pub(super) fn get(&self, actor: ActorId) -> Option<&Shard> {
-        let (_, shard) = self.0.range(..=actor).next_back()?;
-        shard.record.range.contains(actor).then_some(shard)
+        self.0.get(self.place_of(actor)).filter(|shard| shard.record.range.contains(actor))
     }
 
     pub(super) fn of(&mut self, actor: ActorId) -> Option<&mut Shard> {
-        let (_, shard) = self.0.range_mut(..=actor).next_back()?;
-        shard.record.range.contains(actor).then_some(shard)
+        let place = self.place_of(actor);
+        self.0.get_mut(place).filter(|shard| shard.record.range.contains(actor))
     }
 
     /// Whether the actor's shard is here and runs turns.

@@ -128,6 +128,7 @@ impl Host {
         if visit.needs_image() {
             visit.image = slot.image.contents();
         }
+        slot.image.prefetch_end();
         self.scheduler.begin(cx, (id, &slot.usage), (lane, class), visit);
     }
 
@@ -199,10 +200,10 @@ impl Host {
             let waits_for = |effect| actor.waits_for(effect);
             self.effects.review((id, cx.now.instant), waits_for, &mut report.outputs);
         }
-        let has_clients = actor.has_clients();
+
         self.actors.take_back(cx, id, actor, self.shards.get(id).is_some());
         let slot = self.actors.get_mut(id).expect("it was visited");
-        slot.is_urgent = has_clients || (slot.is_urgent && slot.has_work());
+        slot.is_urgent = report.has_clients || (slot.is_urgent && slot.has_work());
         if report.was_treated {
             let slot = self.actors.get_mut(id).expect("it was visited");
             // A snapshot erases the state that a reset has ended.

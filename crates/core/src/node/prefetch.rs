@@ -28,7 +28,7 @@ impl Node {
             _ => None,
         }));
         self.host.prefetch_reports(events.iter().filter_map(|event| match event {
-            Event::Done(Done { result: JobResult::Visit(report), .. }) => Some(&**report),
+            Event::Done(Done { id, result: JobResult::Visit(report) }) => Some((*id, &**report)),
             _ => None,
         }));
         self.prefetch_traffic(events.iter().filter_map(|event| match event {

@@ -7,6 +7,8 @@ use super::{Extent, Item, Place, Wake};
 use crate::api::errors::DataError;
 use crate::api::tuning::log::PIECE_BYTES;
 use crate::api::tuning::objects::MOST_EXTENTS;
+use crate::api::tuning::turns::USUAL_ENTRY_BYTES;
+use crate::cache::prefetch_at;
 use crate::encoding::Rope;
 use crate::ids::ActorId;
 
@@ -118,6 +120,11 @@ impl Image {
 
     pub(crate) fn bytes(&self) -> usize {
         self.snapshot_bytes() + self.entry_bytes()
+    }
+
+    /// [Fetches](crate::cache) the memory that the next turn's entries will be appended to.
+    pub(crate) fn prefetch_end(&self) {
+        prefetch_at(self.newest_entries.as_ptr_range().end, USUAL_ENTRY_BYTES / 2);
     }
 
     pub(crate) fn append(&mut self, entries: &[u8]) {

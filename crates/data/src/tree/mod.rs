@@ -12,14 +12,14 @@ mod iter;
 mod tests;
 
 use std::borrow::Borrow;
-use std::hint::black_box;
+
 use std::mem;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 
 pub(crate) use iter::{IntoRows, Rows, RowsMut, iterator};
 
-use crate::prefetch;
+use crate::cache::{prefetch, prefetch_parts};
 
 /// The most children of a node. A write touches the reference count of each, on each level.
 const FANOUT: usize = 16;
@@ -376,8 +376,12 @@ impl<K: Clone, V: Clone> Node<K, V> {
 fn unshare<K: Clone, V: Clone>(node: &mut Arc<Node<K, V>>) -> &mut Node<K, V> {
     if Arc::strong_count(node) > 1 {
         node.prefetch();
-        // The copy raises each child's count. Such atomic writes would wait for memory one after another, unlike reads.
-        black_box(node.children().iter().map(|it| Arc::strong_count(&it.node)).sum::<usize>());
+        // The copy reads each row's texts, or raises each child's count, and would wait for one after another.
+        match &**node {
+            Node::Leaf(rows) if mem::needs_drop::<(K, V)>() => prefetch_parts(&rows[..], 1),
+            Node::Leaf(_) => {}
+            Node::Inner(children) => prefetch_parts(&children[..], 1),
+        }
     }
     Arc::make_mut(node)
 }

@@ -81,12 +81,13 @@ impl Actors {
         &self.tombstones
     }
 
-    pub(super) fn insert(&mut self, id: ActorId, slot: Slot) {
+    pub(super) fn insert(&mut self, id: ActorId, mut slot: Slot) {
         assert!(self.order.insert(id), "{id} is awake twice");
         if let State::Blocked(obstacle) = slot.state {
             self.blocked.insert((obstacle, id));
         }
-        self.tombstones.extend(slot.is_new().then_some(id));
+        slot.is_tombstone = slot.is_new();
+        self.tombstones.extend(slot.is_tombstone.then_some(id));
         self.by_id.insert(id, Box::new(slot));
     }
 
@@ -199,11 +200,13 @@ impl Actors {
         is_owner: bool,
     ) {
         cx.clock.witness(actor.time());
-        if actor.is_tombstone() {
-            self.tombstones.insert(id);
-        } else {
-            self.tombstones.remove(&id);
+        let slot = self.by_id.get_mut(&id).expect("it is awake");
+        match (slot.is_tombstone, actor.is_tombstone()) {
+            (false, true) => _ = self.tombstones.insert(id),
+            (true, false) => _ = self.tombstones.remove(&id),
+            _ => {}
         }
+        (slot.is_tombstone, slot.is_loaded) = (actor.is_tombstone(), actor.is_loaded());
         if self.agenda.note_parked(id, actor.parked()) && is_owner {
             actor.warning_of_parked().into_iter().for_each(|it| cx.warn(it));
         }

@@ -40,6 +40,9 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) remedy: Option<Remedy>,
     /// A copy of [`Actor::holds_ended_state`], because a busy actor is usually with a worker.
     pub(in crate::host) holds_ended_state: bool,
+    /// Copies of [`Actor::is_loaded`] and [`Actor::is_tombstone`], which spare the loop a look at cold memory.
+    pub(in crate::host) is_loaded: bool,
+    pub(super) is_tombstone: bool,
     /// The batch with its last entries, which its outputs wait for.
     pub(in crate::host) last_batch: Index,
     /// The batch that even a real-time actor's deliveries wait for, behind outputs that needed it.
@@ -103,6 +106,8 @@ impl Slot {
             awaits_holders_until: Instant::default(),
             remedy: None,
             holds_ended_state: false,
+            is_loaded: false,
+            is_tombstone: false,
             last_batch: Index::default(),
             shown_after: Index::default(),
             unsaved: None,

@@ -11,7 +11,7 @@
 //! first. So an actor that has used little time overtakes those with a backlog.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use crate::api::tuning::turns::{
@@ -53,7 +53,9 @@ pub(super) struct LaneQueue {
 struct Queue {
     /// The time that it has had, weighted by its class. The least goes next.
     pass: Duration,
-    ready: BinaryHeap<Reverse<Waiting>>,
+    /// A queue uses the first if its actors are modest, and otherwise the second.
+    by_arrival: VecDeque<Waiting>,
+    by_start: BinaryHeap<Reverse<Waiting>>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -96,13 +98,11 @@ impl LaneQueue {
             if is_modest { Duration::ZERO } else { self.virtual_start(virtual_end) };
         let queue = &mut self.queues[index.expect("every class has its queues")];
         queue.pass = queue.pass.max(self.pass);
-        queue.ready.push(Reverse(Waiting {
-            virtual_start,
-            number: self.queued,
-            actor,
-            since,
-            cost,
-        }));
+        let waiting = Waiting { virtual_start, number: self.queued, actor, since, cost };
+        match is_modest {
+            true => queue.by_arrival.push_back(waiting),
+            false => queue.by_start.push(Reverse(waiting)),
+        }
     }
 
     /// The next actor, if the lane has room. Workers are given little in advance, so that the order holds.
@@ -112,12 +112,14 @@ impl LaneQueue {
         }
         let takes_background = self.background_visits < BACKGROUND_VISITS.max(workers);
         let (queue, (class, is_modest)) = (self.queues.iter_mut().zip(QUEUES))
-            .filter(|(queue, _)| !queue.ready.is_empty())
+            .filter(|(queue, _)| queue.by_arrival.len() + queue.by_start.len() > 0)
             .filter(|(_, (class, _))| takes_background || *class != Class::Background)
             .min_by_key(|(queue, _)| queue.pass)?;
-        let Reverse(Waiting { virtual_start, actor, since, cost, .. }) = queue.ready.pop()?;
+        let Waiting { virtual_start, actor, since, cost, .. } =
+            if is_modest { queue.by_arrival.pop_front()? } else { queue.by_start.pop()?.0 };
         // The clock runs on by equal shares, or a stream of newcomers would hold it, and overtake for ever.
-        let share = if is_modest { Duration::ZERO } else { cost / (queue.ready.len() as u32 + 1) };
+        let share =
+            if is_modest { Duration::ZERO } else { cost / (queue.by_start.len() as u32 + 1) };
         self.clock = virtual_start.max(self.clock + share);
         let stride = if class == Class::Background { BACKGROUND_STRIDE } else { 1 };
         self.pass = self.pass.max(queue.pass);
@@ -149,7 +151,8 @@ impl LaneQueue {
     }
 
     pub(super) fn waiting(&self) -> impl Iterator<Item = ActorId> {
-        self.queues.iter().flat_map(|queue| &queue.ready).map(|waiting| waiting.0.actor)
+        let by_start = self.queues.iter().flat_map(|queue| &queue.by_start).map(|it| &it.0);
+        self.queues.iter().flat_map(|queue| &queue.by_arrival).chain(by_start).map(|it| it.actor)
     }
 }
 

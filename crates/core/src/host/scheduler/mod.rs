@@ -3,13 +3,15 @@
 
 mod lanes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
 
 pub(super) use self::lanes::Class;
 use self::lanes::{LaneQueue, Next, Place};
 use super::actors::{Actors, Slot, State, Usage};
 use super::parts::Parts;
-use crate::actor::Visit;
+use crate::actor::{Actor, Visit};
 use crate::api::tuning::turns::{FEW_ENTRY_BYTES, LARGE_BYTES, SHORTEST_VISIT, SLICE, SLOW_TURN};
 use crate::api::work::{JobId, Lane};
 use crate::context::Context;
@@ -20,7 +22,7 @@ use crate::time::Instant;
 #[derive(Default)]
 pub(super) struct Scheduler {
     lanes: [LaneQueue; Lane::ALL.len()],
-    running: BTreeMap<JobId, Running>,
+    running: FxHashMap<JobId, Running>,
     /// The actors that have postponed messages.
     postponed: BTreeSet<ActorId>,
 }
@@ -94,6 +96,10 @@ impl Scheduler {
         self.running.insert(job, Running { actor, lane, since, runs_turns, place: Some(place) });
     }
 
+    pub(super) fn actor_of(&self, job: JobId) -> Option<ActorId> {
+        self.running.get(&job).map(|running| running.actor)
+    }
+
     /// Returns whose visit it was, unless that was given up before.
     pub(super) fn end(&mut self, job: JobId) -> Option<Running> {
         self.release(job);
@@ -152,9 +158,9 @@ impl Scheduler {
 }
 
 fn lane_for(slot: &Slot) -> Lane {
-    let actor = slot.actor.as_deref();
-    let restores = slot.remedy.is_some() || actor.is_none_or(|it| it.needs_image());
-    let loads = restores || actor.is_some_and(|it| !it.is_loaded());
+    let needs_image = |actor: &Actor| !slot.is_loaded && actor.needs_image();
+    let restores = slot.remedy.is_some() || slot.actor.as_deref().is_none_or(needs_image);
+    let loads = restores || !slot.is_loaded;
 
     if loads && slot.image.bytes() > LARGE_BYTES {
         Lane::Bulk
