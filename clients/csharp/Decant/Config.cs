@@ -43,7 +43,7 @@ namespace Decant
         public TimeSpan Busy { get; set; } = TimeSpan.FromMilliseconds(700);
 
         /// <summary>Silence before a ping otherwise. A client that only listens notices a dead door this late.</summary>
-        public TimeSpan Idle { get; set; } = TimeSpan.FromSeconds(3);
+        public TimeSpan Idle { get; set; } = TimeSpan.FromSeconds(2);
 
         /// <summary>Silence after a ping before another connection is dialled beside it. It can grow.</summary>
         public TimeSpan Patience { get; set; } = TimeSpan.FromMilliseconds(1500);

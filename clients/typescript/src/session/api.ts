@@ -16,7 +16,7 @@ export interface Timing {
 
 export const DEFAULT_TIMING: Timing = {
   busyMs: 700,
-  idleMs: 3000,
+  idleMs: 2000,
   patienceMs: 1500,
   dialMs: 3000,
 };

@@ -37,7 +37,7 @@ impl Default for Timing {
     fn default() -> Self {
         Self {
             busy: Duration::from_millis(700),
-            idle: Duration::from_secs(3),
+            idle: Duration::from_secs(2),
             patience: Duration::from_millis(1500),
             dial: Duration::from_secs(3),
         }
