@@ -70,6 +70,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The node](node.md): the event loop, the links and the watchdog. *Partly superseded.*
 - [Reconnects](client-reconnects.md): how a client notices a dead door, and finds another. *Superseded.*
 - [Deaths](deaths.md): watchers across zones, refused dials, the half lease, and who is asked when a shard arrives.
+- [Failover](failover.md): what a dead node's clients wait for, the idle ping, and doors that are gone.
 - [Stopping all nodes](stopping-all.md): why a log ends with a checkpoint that the directory names.
 - [Silence](silence.md): why a client asks the cluster before it leaves a silent node, and what a handover overlaps.
 - [Access](access.md): what strangers and subjects may cost, tokens that expire, and OIDC. *Partly superseded.*

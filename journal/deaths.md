@@ -64,4 +64,4 @@ One run each at 0a01534e, on 32 quiet cores, with a folder as store and a commit
 | `zone-lost`, 99 nodes | 3.6 to 5.9 | 1.17 | 2 | All 33 were declared dead within 0.08 s. The lease of an idle node is the rest. |
 | `restart-99` | 10.2 | 5.04 | 6 | The nodes are down for 2 s. The last shard opened 2.2 s after the first start. |
 
-The libraries are unchanged. An idle ping after 2 s should meet the goal for silence, at the price of half as many pings again from every idle client.
+[What the clients then waited for](failover.md) came next.
