@@ -217,7 +217,7 @@ fn wait_after_a_stall(then: &str) -> Duration {
     let mut player = Player::new();
     let script = include_str!("../../../clients/conformance/heartbeats.script");
     player.play(script.split("\ncase ").next().unwrap(), "start");
-    player.play("> wait ms=5000\n< ping\n< dial link=2\n> opened link=2\n< hello", "the stall");
+    player.play("> wait ms=4000\n< ping\n< dial link=2\n> opened link=2\n< hello", "the stall");
     player.play("> wait ms=2000\n> pong link=1\n< hangup link=2", "its end");
     let death = player.now;
     player.play(then, "the death");
