@@ -38,3 +38,8 @@ Without doors, after a quarter of 99 nodes had been drained and a zone killed, a
 
 It fails with a wait of 3.003 s, and that is no failover. One client has seven channels with a backlog, and their actor has a mailbox of 2 KiB and a pool of one byte. The late message never left its client: the window was full, and its
 channel waited in line for credit. The checker takes only the channel for the bottleneck in that plan, where the connection is one too. Nothing was changed.
+
+## A story that depended on its draws
+
+With the new ping, seed 4 of `they_go_on_once_that_node_is_killed` failed. Its actor was back after 1.4 s. But the simulator's balancer has no health checks, and 15 s later it sent a new player to the dead machine three times running, which
+takes 21 s of the 20 allowed. The story now seats its player at a live node, with the same limit and seeds.

@@ -517,14 +517,15 @@ fn they_go_on_once_that_node_is_killed() {
         world.run_for(90 * SECOND)?;
         world.power_off(2)?;
         world.run_for(15 * SECOND)?;
-        let seat = world.sit(SAVED)?;
+        // The balancer has no health checks, and may send every dial to the dead machine.
+        let seat = world.sit_at(0, SAVED)?;
         world.ask(seat, Deed::Nothing)
     });
     tell_with(limit_the_log, |world| {
         _ = fill_the_log_of_n2(world, lose_the_store_and_the_directory);
         world.power_off(2)?;
         world.run_for(15 * SECOND)?;
-        let seat = world.sit(BULKY)?;
+        let seat = world.sit_at(0, BULKY)?;
         world.ask(seat, Deed::Nothing)
     });
 }
