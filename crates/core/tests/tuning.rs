@@ -22,7 +22,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
     ("stored/image.rs", &["LEDGER_OFFSET"]),
     ("stored/pack.rs", &["CHECKSUM_BYTES"]),
     ("allocator.rs", &["SETTINGS"]),
-    ("clients/mod.rs", &["SOCKET_TOKENS"]),
+    ("clients/thread.rs", &["SOCKET_TOKENS"]),
     (
         "clients/translator.rs",
         &[
@@ -33,6 +33,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
             "WELCOMED",
             "RESUMES",
             "TAKES_PIECES",
+            "LOT_SHIFT",
         ],
     ),
     ("peers/frames.rs", &["HEADER_BYTES"]),
