@@ -23,6 +23,22 @@ pub fn replace(path: &Path, contents: &[u8]) -> Result<(), Error> {
     write().map_err(Error::file(path)).inspect_err(|_| drop(fs::remove_file(&draft)))
 }
 
+/// Replaces a file of text that changes often, and whose reader ignores spaces at its end.
+///
+/// A new file costs two commits of the file system's journal, which hold up all other syncs on the disk. A
+/// disk writes one sector whole or not at all, so a text that fits is written over the old one.
+pub(crate) fn replace_text(path: &Path, mut text: Vec<u8>) -> Result<(), Error> {
+    const SECTOR_BYTES: usize = 512;
+    text.resize(text.len().max(SECTOR_BYTES), b' ');
+    let is_a_sector = |file: &File| file.metadata().is_ok_and(|it| it.len() == SECTOR_BYTES as u64);
+    match File::options().write(true).open(path) {
+        Ok(mut file) if text.len() == SECTOR_BYTES && is_a_sector(&file) => {
+            file.write_all(&text).and_then(|()| file.sync_data()).map_err(Error::file(path))
+        }
+        _ => replace(path, &text),
+    }
+}
+
 /// Makes or empties a file that only its user may read.
 pub(crate) fn create_private(path: &Path) -> io::Result<File> {
     let mut options = File::options();

@@ -182,6 +182,17 @@ mod tests {
     }
 
     #[test]
+    fn each_mark_is_read_back_whether_it_is_longer_or_shorter_than_the_last() {
+        let folder = tempfile::tempdir().unwrap();
+        for (count, reason) in [(u64::MAX, 0), (1, 0), (2, 1000), (3, 0), (4, 100)] {
+            let lineage = Lineage { closed: Some("x".repeat(reason)), ..Lineage::new(7) };
+            let mark = Mark { lineage, count };
+            files::replace_text(&folder.path().join(MARK_FILE), encode(&mark)).unwrap();
+            assert_eq!(Memory::load(folder.path()).mark, Some(mark));
+        }
+    }
+
+    #[test]
     fn a_damaged_mark_is_ignored_rather_than_believed() {
         let folder = tempfile::tempdir().unwrap();
         let mark = Mark { lineage: Lineage::new(7), count: 50 };

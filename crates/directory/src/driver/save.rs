@@ -67,7 +67,7 @@ pub(super) async fn erase(shared: &Shared) {
 async fn save(shared: &Shared, name: &'static str, value: impl Serialize + Send + 'static) -> bool {
     let folder = shared.folder.clone();
     let write = move || {
-        lock(&folder).iter().try_for_each(|it| files::replace(&it.join(name), &encode(&value)))
+        lock(&folder).iter().try_for_each(|it| files::replace_text(&it.join(name), encode(&value)))
     };
     let note = |error: &_| tracing::warn!(%error, "could not note how far the directory has come");
     spawn_blocking(write).await.is_ok_and(|it| it.inspect_err(note).is_ok())
