@@ -171,6 +171,8 @@ fn a_salvage_prefers_a_reopened_log_to_a_checkpoint_from_before_it_was_closed() 
         let Writer { id, seat, .. } = world.writer()?;
         world.ask(seat, Deed::Nothing)?;
         let before = world.objects_of(id);
+        // The last checkpoint may have only just been cut, and `until` waits for no more than one interval.
+        world.run_for(SECOND)?;
         world.until("a checkpoint", |world| !world.objects_of(id).is_subset(&before))?;
         world.order_drain(1, Command::Drain);
         world.run_for(SECOND)?;
@@ -694,7 +696,9 @@ fn a_log_that_is_trimmed_all_the_time_replaces_a_replica_that_it_does_not_reach(
 fn a_node_that_has_emptied_itself_replaces_a_drained_replica_if_no_other_can() {
     tell(|world| {
         world.machines[0].handicap.disk = 100 * MILLISECOND;
-        world.run_for(20 * SECOND)?;
+        // A simulated sync covers later writes too, so the node's own are quick for as long as they fall just
+        // before the end of a sync for another log.
+        world.run_for(40 * SECOND)?;
         assert_eq!(world.status(0)?.health.state, Health::Emptying);
         world.cut(1, 3, 3600 * SECOND);
         world.cut(3, 1, 3600 * SECOND);

@@ -9,7 +9,8 @@
 //!
 //! A proven witness that has lost the store can say neither yes nor no. It *abstains* if the asker's
 //! store has the last object that it wrote, and the last challenge and object that it has heard of from others.
-//! Each node therefore leaves its last challenge in the store, until it is recovered.
+//! Each node therefore leaves its last challenge in the store, until it is recovered. Only witnesses look
+//! for those, since a listing grows with the cluster.
 
 mod verdict;
 mod witness;
@@ -19,6 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use self::verdict::Verdict;
 use self::witness::Witness;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
+use crate::api::tuning::liveness::TICK;
+use crate::api::tuning::mail::TICKS_TO_RESEND;
 use crate::api::tuning::objects::{PROVE_AGAIN_AFTER, PROVE_EVERY, STORE_AWAY_AFTER};
 use crate::api::warning::Warning;
 use crate::context::Context;
@@ -67,6 +70,10 @@ pub(crate) struct Proof {
     began: Instant,
     /// The nodes that were dead by then, so that their last challenges are older than this node's.
     dead_before: BTreeSet<NodeId>,
+    /// The witnesses that were sent this challenge, and when each is asked again.
+    asked: BTreeMap<NodeId, Instant>,
+    /// The keys that its proofs may have left in the store, each with its challenge's number.
+    written: BTreeMap<String, u32>,
     heard: BTreeMap<NodeId, Testimony>,
     receipts: BTreeMap<NodeId, RequestId>,
     /// For each witness that has named its last writes, the looks that haven't found theirs.
@@ -89,6 +96,8 @@ impl Proof {
             since: Instant::NEVER,
             began: Instant::default(),
             dead_before: BTreeSet::new(),
+            asked: BTreeMap::new(),
+            written: BTreeMap::new(),
             heard: BTreeMap::new(),
             receipts: BTreeMap::new(),
             looks: BTreeMap::new(),
@@ -179,10 +188,12 @@ impl Proof {
 
         match self.step {
             Step::Asking => self.ask(cx),
-            Step::Decided(until) if cx.is_past(until) => {
+            Step::Decided(until) if !cx.is_past(until) => {}
+            Step::Decided(_) if verdict::witnesses(cx).contains(&cx.me.id) => {
                 let list = ObjectRequest::List { prefix: PREFIX.into() };
                 self.step = Step::Listing(cx.request_for_proof(list));
             }
+            Step::Decided(_) => self.delete(cx, self.written.keys().cloned().collect()),
             // The next proof must not wait for this, and tidies up after both.
             Step::Listing(request) | Step::Deleting(request) if cx.store.is_failing(request) => {
                 cx.store.abandon(request);
@@ -204,6 +215,7 @@ impl Proof {
             self.heard.extend(proven.into_iter().map(unsure));
             (self.number, self.since) = (self.number + 1, self.since.min(cx.now.instant));
             (self.began, self.dead_before) = (cx.now.instant, cx.view.dead().clone());
+            self.written.insert(challenge_key(cx.me.id, self.number), self.number);
             self.step = Step::Writing(put(cx, challenge_key(cx.me.id, self.number)));
         }
         if cx.store.has_replies() {
@@ -215,7 +227,10 @@ impl Proof {
     fn take_replies(&mut self, cx: &mut Context) {
         match self.step {
             Step::Writing(put) if cx.store.reply(put).is_some() => {
-                (self.step, self.due) = (Step::Asking, cx.after(PROVE_EVERY));
+                // Nodes that have started together must not all come back to the witnesses at once.
+                let phase = cx.me.id.0 as f64 / u64::MAX as f64;
+                let part = if self.number == 1 { phase.midpoint(1.0) } else { 1.0 };
+                (self.step, self.due) = (Step::Asking, cx.after(PROVE_EVERY.mul_f64(part)));
                 cx.store.challenge = Some(challenge_key(cx.me.id, self.number));
                 cx.store.last_write.clone_from(&cx.store.challenge);
                 self.ask(cx);
@@ -233,19 +248,33 @@ impl Proof {
             }
             Step::Listing(list) => {
                 let Some(listing) = cx.store.reply(list) else { return };
-                let keys = leftovers(cx, listing, self.number, &self.dead_before);
-                self.step = Step::Deleting(cx.request_for_proof(ObjectRequest::Delete { keys }));
+                self.delete(cx, leftovers(cx, listing, &self.dead_before));
             }
-            Step::Deleting(delete) if cx.store.reply(delete).is_some() => self.step = Step::Resting,
+            Step::Deleting(delete) if cx.store.reply(delete).is_some() => {
+                // A slow witness may yet write its receipt.
+                self.written.retain(|_, number| *number == self.number);
+                self.step = Step::Resting;
+            }
             _ => {}
         }
+    }
+
+    /// Spares its last challenge.
+    fn delete(&mut self, cx: &mut Context, mut keys: Vec<String>) {
+        let kept = challenge_key(cx.me.id, self.number);
+        keys.retain(|key| *key != kept);
+        self.step = Step::Deleting(cx.request_for_proof(ObjectRequest::Delete { keys }));
     }
 
     fn ask(&mut self, cx: &mut Context) {
         let (me, number, is_proven) = (cx.me.id, self.number, cx.store.is_proven);
         let asked = [verdict::witnesses(cx), verdict::stand_ins(cx)].concat();
         for witness in asked.into_iter().filter(|it| *it != me) {
-            cx.send(witness, Traffic::Proof(ProofMessage::Challenge { number, is_proven }));
+            if self.asked.get(&witness).is_none_or(|again| cx.is_past(*again)) {
+                self.asked.insert(witness, cx.after(TICK * TICKS_TO_RESEND));
+                self.written.insert(receipt_key(me, number, witness), number);
+                cx.send(witness, Traffic::Proof(ProofMessage::Challenge { number, is_proven }));
+            }
         }
         self.judge(cx);
     }
@@ -272,6 +301,7 @@ impl Proof {
     }
 
     fn forget_answers(&mut self, cx: &mut Context) {
+        self.asked.clear();
         self.heard.clear();
         let looks = std::mem::take(&mut self.looks).into_values().flatten();
         let gets = std::mem::take(&mut self.receipts).into_values().chain(looks);
@@ -283,13 +313,13 @@ fn is_recovered(cx: &Context, node: NodeId) -> bool {
     cx.view.is_dead(node) && cx.view.member(node).is_none()
 }
 
-/// What is left of this node's proofs but its `last` challenge, and of those of recovered nodes that
-/// were `dead_before` it. A witness may name the challenge of one that died later as the newest. A node that
+/// What is left of this node's proofs, and of those of recovered nodes that
+/// were `dead_before` its last. A witness may name the challenge of one that died later as the newest. A node that
 /// the view doesn't know may be new, and in the middle of its proof.
 fn leftovers(
     cx: &Context,
     listing: Option<ObjectReply>,
-    last: u32,
+
     dead_before: &BTreeSet<NodeId>,
 ) -> Vec<String> {
     let Some(ObjectReply::Listed(objects)) = listing else { return Vec::new() };
@@ -298,6 +328,5 @@ fn leftovers(
         asker(key)
             .is_some_and(|it| it == cx.me.id || (dead_before.contains(&it) && is_recovered(cx, it)))
     };
-    let kept = challenge_key(cx.me.id, last);
-    objects.into_iter().map(|(key, _)| key).filter(|key| is_over(key) && *key != kept).collect()
+    objects.into_iter().map(|(key, _)| key).filter(is_over).collect()
 }

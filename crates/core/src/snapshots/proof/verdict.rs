@@ -24,10 +24,13 @@ fn owns_actors(cx: &Context, node: NodeId) -> bool {
 /// All nodes choose the same witnesses, so two stores can't both have most of them. Those that own
 /// actors come first. This node may be among them.
 pub(super) fn witnesses(cx: &Context) -> Vec<NodeId> {
-    let alive = cx.view.members().filter(|it| it.standing != Standing::Dead);
-    let mut alive: Vec<_> = alive.collect();
-    alive.sort_by_key(|it| (!owns_actors(cx, it.id()), it.standing != Standing::Active));
-    alive.iter().take(WITNESSES).map(|it| it.id()).collect()
+    let those = |(owns, is_active)| {
+        let alive = cx.view.members().filter(|it| it.standing != Standing::Dead);
+        let alike = alive.filter(move |it| (it.standing == Standing::Active) == is_active);
+        alike.map(|it| it.id()).filter(move |it| owns_actors(cx, *it) == owns)
+    };
+    let classes = [(true, true), (true, false), (false, true), (false, false)];
+    classes.into_iter().flat_map(those).take(WITNESSES).collect()
 }
 
 /// Those that a node without the directory asks besides, since all the witnesses in its view may be gone.
