@@ -221,8 +221,8 @@ impl Relays {
 fn possible_relays(cx: &Context) -> Vec<NodeId> {
     // One without a log counts too, or all would watch while a cluster starts.
     let fit = || cx.view.members().filter(|it| it.standing == Standing::Active && it.is_well());
-    let mut tree =
-        Vec::from_iter(fit().filter(|it| it.identity().zone == cx.me.zone).map(Member::id));
+    let zone = cx.view.members().find(|it| it.identity().zone == cx.me.zone).map(|it| it.zone);
+    let mut tree = Vec::from_iter(fit().filter(|it| Some(it.zone) == zone).map(Member::id));
     let Ok(rank) = tree.binary_search(&cx.me.id) else {
         if tree.is_empty() {
             tree.extend(fit().map(Member::id));

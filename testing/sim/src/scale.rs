@@ -13,15 +13,15 @@ use decant_core::api::operator::Command;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::address;
-use crate::world::{Happening, World};
+use crate::world::{Death, Happening, World};
 use crate::{Plan, Totals, Trace, Violation};
 
 const ACTORS_PER_NODE: u32 = 12_000;
 const DRAINS: usize = 50;
 const DRAINS_AT_ONCE: usize = 5;
 
-/// Founds a cluster and leaves it idle. Then a quarter of it leaves at once and is replaced, and 50 nodes
-/// are drained and restarted. Prints what each part cost.
+/// Founds a cluster and leaves it idle. Then a quarter of it leaves at once, a zone dies, both are replaced,
+/// and 50 nodes are drained and restarted. Prints what each part cost.
 pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
     let door = |number: u32| DoorId(SocketAddrV4::new((10 << 24 | number).into(), 443));
     let doors = (0..nodes as u32 * doors_per_node).map(door).collect();
@@ -64,7 +64,13 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
     world.measure("idle", |world| world.run_for(5 * SECOND))?;
     world.measure("players", World::storm)?;
     world.measure("a quarter leaves", World::drain_a_quarter)?;
-    world.measure("it is replaced", |world| {
+    world.measure("a zone dies", World::lose_a_zone)?;
+    world.measure("both are replaced", |world| {
+        for host in world.zone_of(0) {
+            if !world.machines[host].retired {
+                world.start(host);
+            }
+        }
         while world.machines.iter().any(|machine| machine.retired) {
             world.join_machine();
         }
@@ -122,6 +128,19 @@ impl World {
         while !self.operator.drains.is_empty() {
             self.run_for(10 * MILLISECOND)?;
             ensure!(self.now() - began < 15 * SECOND, Progress, "the drains are overdue");
+        }
+        Ok(())
+    }
+
+    /// Lasts until the directory lists none of its nodes.
+    fn lose_a_zone(&mut self) -> Verdict {
+        let (began, mut zone) = (self.now(), self.zone_of(0));
+        zone.retain(|host| self.node_on(*host).is_some());
+        zone.into_iter().try_for_each(|host| self.stop(host, Death::Killed))?;
+        let left = self.running().len();
+        while self.directory.keys.keys().filter(|key| key.starts_with("member/")).count() > left {
+            self.run_for(50 * MILLISECOND)?;
+            ensure!(self.now() - began < 15 * SECOND, Progress, "the recoveries are overdue");
         }
         Ok(())
     }

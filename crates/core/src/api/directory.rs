@@ -75,6 +75,13 @@ pub struct Position {
     pub revision: u64,
 }
 
+impl Position {
+    /// Whether a view at `other` may lack something that one at this position has.
+    pub(crate) fn is_news_to(self, other: Self) -> bool {
+        self.era != other.era || self.count > other.count
+    }
+}
+
 /// The writes of one or more whole transactions. It brings any view up to `upto` that has had at least
 /// `after` transactions, and no more than `upto`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

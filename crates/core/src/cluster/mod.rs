@@ -5,6 +5,7 @@ pub(crate) mod door_record;
 pub(crate) mod drains;
 pub(crate) mod front_record;
 pub(crate) mod lookups;
+mod members;
 pub(crate) mod paths;
 pub(crate) mod records;
 pub(crate) mod routes;

@@ -10,7 +10,7 @@ use crate::api::tuning::placement::PARTS;
 
 /// The share of a shard that is cut for moving.
 pub(crate) fn move_unit(view: &View) -> f64 {
-    1.0 / view.active().count().max(1) as f64 / PARTS
+    1.0 / view.totals.active.max(1) as f64 / PARTS
 }
 
 /// The active nodes that are neither canaries nor sick.
@@ -18,8 +18,8 @@ pub(crate) fn regular(view: &View) -> impl Iterator<Item = &Identity> {
     view.active().filter(|it| is_regular(it)).map(Member::identity)
 }
 
-fn is_regular(member: &Member) -> bool {
-    member.is_well() && member.identity().canary_share().is_none()
+pub(crate) fn is_regular(member: &Member) -> bool {
+    member.is_well() && !member.is_canary
 }
 
 pub(crate) struct Shares<'a> {
@@ -29,15 +29,27 @@ pub(crate) struct Shares<'a> {
 
 impl<'a> Shares<'a> {
     pub(crate) fn of(view: &'a View) -> Self {
-        let others = view.active().filter(|it| !is_regular(it));
-        let taken: f64 = others.map(|it| view.holding(it.id()).share).sum();
-        let cores: f64 = regular(view).map(weight).sum();
+        let (mut taken, mut cores) = (0.0, 0.0);
+        for member in view.active() {
+            match is_regular(member) {
+                true => cores += weight(member.cores as usize),
+                false => taken += view.holding(member.id()).share,
+            }
+        }
         Self { view, per_core: (1.0 - taken) / cores.max(1.0) }
+    }
+
+    /// Each regular node with its [surplus](Self::surplus). This reads no member's record.
+    pub(crate) fn surpluses(&self) -> impl Iterator<Item = (&'a Identity, f64)> {
+        self.view.active().filter(|it| is_regular(it)).map(|it| {
+            let due = self.per_core * weight(it.cores as usize);
+            (it.identity(), self.view.holding(it.id()).share - due)
+        })
     }
 
     /// What the node should own.
     pub(crate) fn due(&self, node: &Identity) -> f64 {
-        node.canary_share().unwrap_or(self.per_core * weight(node))
+        node.canary_share().unwrap_or(self.per_core * weight(node.cores))
     }
 
     /// What it owns beyond that. Below zero, it lacks that much.
@@ -46,6 +58,6 @@ impl<'a> Shares<'a> {
     }
 }
 
-fn weight(node: &Identity) -> f64 {
-    node.cores.max(1) as f64
+fn weight(cores: usize) -> f64 {
+    cores.max(1) as f64
 }

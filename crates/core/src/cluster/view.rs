@@ -4,52 +4,22 @@
 //! targets and to see what has happened, but makes each decision with a conditional write.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Unbounded};
 
 use decant_wire::Address;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 
 use super::door_record::DoorRecord;
+pub(crate) use super::members::Member;
+use super::members::{Members, Totals};
 use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
 use crate::api::access::Ban;
-use crate::api::config::Identity;
+
 use crate::api::directory::{ABORT, BAN, Entry, LIVE, Position, QUARANTINE, Refresh, Txn};
 use crate::api::door::DoorId;
 use crate::api::operator::{Health, Standing};
 use crate::api::work::Quarantine;
 use crate::ids::{ActorId, AddressKey, Generation, NodeId, Range};
-
-/// A node that the directory lists.
-#[derive(Debug)]
-pub(crate) struct Member {
-    pub(crate) record: MemberRecord,
-    pub(crate) standing: Standing,
-    pub(crate) health: Health,
-}
-
-impl Member {
-    pub(crate) fn identity(&self) -> &Identity {
-        &self.record.identity
-    }
-
-    pub(crate) fn id(&self) -> NodeId {
-        self.record.identity.id
-    }
-
-    /// Whether it is alive and has a log, which shows that it has reached its peers.
-    pub(crate) fn is_working(&self) -> bool {
-        self.standing != Standing::Dead && !self.record.segments.is_empty()
-    }
-
-    pub(crate) fn is_well(&self) -> bool {
-        self.health == Health::Well
-    }
-
-    pub(crate) fn takes_actors(&self) -> bool {
-        self.is_working() && self.standing == Standing::Active
-    }
-}
 
 /// What the shard records say about one node, summed up.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -60,20 +30,6 @@ pub(crate) struct Holding {
     pub(crate) lent: usize,
     /// The part of all ids that it owns.
     pub(crate) share: f64,
-}
-
-/// What the member records say about all nodes, summed up.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Totals {
-    pub(crate) living: usize,
-    /// The sum of the living members' ids. They are random, so it tells two sets apart.
-    pub(crate) checksum: u64,
-    pub(crate) longest_session_timeout_ms: u64,
-    /// How many drain by order. A node that has emptied itself stays listed as draining, and doesn't count.
-    pub(crate) draining: usize,
-    pub(crate) has_sick: bool,
-    /// The newest version of the game on a node that takes actors.
-    pub(crate) newest_version: u32,
 }
 
 /// What an update changed.
@@ -105,7 +61,7 @@ pub(crate) struct View {
     /// Every key but those of shards and doors, as it is stored.
     values: FxHashMap<String, String>,
     standings: FxHashMap<NodeId, StandingRecord>,
-    members: BTreeMap<NodeId, Member>,
+    members: Members,
     pub(crate) totals: Totals,
     /// For each node's name, the writers that have a replica there.
     writers: FxHashMap<String, BTreeSet<NodeId>>,
@@ -166,33 +122,12 @@ impl View {
         }
         changes.members = !touched.is_empty();
         touched.into_iter().for_each(|id| self.refresh_member(id, &mut changes));
-        if changes.members {
-            self.totals = self.sum_up_members();
-        }
+        self.totals = self.members.totals();
         changes
     }
 
-    fn sum_up_members(&self) -> Totals {
-        let mut totals = Totals::default();
-        for member in self.members() {
-            let timeout_ms = member.identity().terms.session_timeout_ms;
-            totals.longest_session_timeout_ms = totals.longest_session_timeout_ms.max(timeout_ms);
-            let is_draining = member.standing == Standing::Draining;
-            totals.draining += usize::from(is_draining && member.health != Health::Emptying);
-            totals.has_sick |= !member.is_well();
-            if member.takes_actors() {
-                totals.newest_version = totals.newest_version.max(member.identity().game_version);
-            }
-            if member.standing != Standing::Dead {
-                totals.living += 1;
-                totals.checksum = totals.checksum.wrapping_add(member.id().0);
-            }
-        }
-        totals
-    }
-
     fn refresh_member(&mut self, id: NodeId, changes: &mut Changes) {
-        let old = self.members.remove(&id);
+        let old = self.members.get(id);
         let known = old.is_some();
         let record = self.value::<MemberRecord>(&records::member_key(id));
         for name in old.iter().flat_map(|it| keepers(&it.record)) {
@@ -220,7 +155,10 @@ impl View {
         };
         let health =
             self.standing_record(id).filter(|_| alive).map_or(Health::Well, |it| it.health);
-        self.members.extend(record.map(|record| (id, Member { record, standing, health })));
+        match record {
+            Some(record) => self.members.set(record, standing, health),
+            None => self.members.remove(id),
+        }
     }
 
     fn set_shard(&mut self, first: ActorId, record: Option<ShardRecord>) {
@@ -307,11 +245,11 @@ impl View {
     }
 
     pub(crate) fn member(&self, node: NodeId) -> Option<&Member> {
-        self.members.get(&node)
+        self.members.get(node)
     }
 
     pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
-        self.members.values()
+        self.members.all().iter()
     }
 
     /// The members that it doesn't know to be dead.
@@ -320,7 +258,7 @@ impl View {
     }
 
     pub(crate) fn member_count(&self) -> usize {
-        self.members.len()
+        self.members.all().len()
     }
 
     /// The nodes that take actors.
@@ -330,15 +268,15 @@ impl View {
 
     /// The other members in the order of their ids, beginning after `node` and wrapping around.
     pub(crate) fn ring_after(&self, node: NodeId) -> impl DoubleEndedIterator<Item = &Member> {
-        let after = self.members.range((Excluded(node), Unbounded));
-        after.chain(self.members.range(..node)).map(|(_, member)| member)
+        let (before, after) = self.members.around(node);
+        after.iter().chain(before)
     }
 
     /// The writer of each segment that has a replica on the node with this name, even if that node
     /// has restarted since.
     pub(crate) fn writers_kept_by(&self, name: &str) -> impl Iterator<Item = &Member> {
         let is_kept = move |it: &&SegmentRecord| it.replicas.iter().any(|it| it.name == name);
-        let writers = self.writers.get(name).into_iter().flatten().map(|it| &self.members[it]);
+        let writers = self.writers.get(name).into_iter().flatten().flat_map(|it| self.member(*it));
         writers.flat_map(move |it| it.record.segments.iter().filter(is_kept).map(move |_| it))
     }
 

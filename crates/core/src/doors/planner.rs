@@ -19,7 +19,7 @@ use crate::time::Instant;
 
 /// The nodes that should have doors.
 pub(super) fn eligible_nodes(cx: &Context) -> impl Iterator<Item = NodeId> {
-    let able = cx.view.active().filter(|member| member.identity().takes_doors);
+    let able = cx.view.active().filter(|member| member.takes_doors);
     placer::healthiest(able).into_iter().map(|member| member.id())
 }
 

@@ -81,6 +81,7 @@ pub(crate) struct Liveness {
     watches: BTreeMap<NodeId, Watch>,
     /// How many updates the view had had when the watches were chosen.
     chosen_at: u64,
+    ticks_without_news: u32,
     refusals: Refusals,
     /// Whether this node's log committed as of the last tick.
     has_lease: bool,
@@ -111,7 +112,11 @@ impl Liveness {
             }
             LivenessMessage::Pong(sent, bulletin) => {
                 cx.clock.hear(from, bulletin.times, Instant(sent.0));
-                if bulletin.living != cx.view.totals.checksum {
+                // The list grows with the cluster, and a view that still changes learns of deaths by itself.
+                if bulletin.living != cx.view.totals.checksum
+                    && self.ticks_without_news >= TICKS_BETWEEN_PINGS
+                    && bulletin.position.is_news_to(cx.view.position)
+                {
                     let living = LivenessMessage::Living(cx.view.living().collect());
                     cx.send(from, Traffic::Liveness(living));
                 }
@@ -285,7 +290,9 @@ impl Liveness {
     pub(crate) fn tick(&mut self, cx: &mut Context, has_lease: bool) {
         if std::mem::replace(&mut self.chosen_at, cx.view.updates) != cx.view.updates {
             self.choose_watches(cx);
+            self.ticks_without_news = 0;
         }
+        self.ticks_without_news += 1;
         self.ticks += 1;
         self.lonely_ticks += 1;
         self.has_lease = has_lease;

@@ -46,8 +46,8 @@ pub(crate) struct Chain {
     /// Since when the log has wanted another replica, and who has yet to answer its search for one.
     searching: TrueSince,
     asked: BTreeSet<NodeId>,
-    /// Since when the node has needed a log and had none.
-    opening: TrueSince,
+    /// Since when it has lacked a link to one of the best replicas.
+    linking: TrueSince,
     /// Since when a draining node has kept one of the older segments, and not the newest.
     holds_up_a_drain: TrueSince,
     /// The replicas that other nodes have asked it to replace while it lacked the directory.
@@ -74,7 +74,7 @@ impl Chain {
             linked: BTreeSet::new(),
             searching: TrueSince::default(),
             asked: BTreeSet::new(),
-            opening: TrueSince::default(),
+            linking: TrueSince::default(),
             holds_up_a_drain: TrueSince::default(),
             unwanted: BTreeSet::new(),
             stopping: BTreeSet::new(),
@@ -338,13 +338,14 @@ impl Chain {
         self.unwanted.retain(|id| !cx.view.reachable && replicas.clone().any(|it| it.id == *id));
         let least = if self.unwanted.is_empty() { Urgency::Routine } else { Urgency::Awaited };
         self.urgency = replicas.map(|it| self.urgency_of(cx, it.id)).fold(least, Urgency::min);
-        self.opening.note(cx.now.instant, needed && self.is_closed());
+
         let is_kept = self.draining_keepers(cx).next().is_some();
         self.holds_up_a_drain.note(cx.now.instant, is_kept);
         if self.pending.is_some() || !cx.view.reachable {
             return;
         }
         if !needed {
+            self.linking = TrueSince::default();
             if !self.is_closed() {
                 self.submit(cx, MemberRecord { segments: vec![], ..self.record.clone() }, vec![]);
             }
@@ -381,18 +382,19 @@ impl Chain {
         }
     }
 
-    /// Opens the links to the best replicas, and chooses among those that work. A new log waits for that.
-    /// The links that happen to exist often lead to draining nodes, whose drains would then have to wait to be replaced.
-    fn choose_among_the_linked(&self, cx: &mut Context) -> Option<Choice> {
+    /// Opens the links to the best replicas, and chooses among those that work. Only a repair doesn't wait for that.
+    /// The links that happen to exist often lead to draining nodes or into one zone, and such a segment is replaced at once.
+    fn choose_among_the_linked(&mut self, cx: &mut Context) -> Option<Choice> {
         let best = choice::best(cx, &cx.me, |_| true);
         let others = best.replicas[1..].iter().map(|it| it.id);
         let unlinked = Vec::from_iter(others.filter(|it| !self.linked.contains(it)));
+        self.linking.note(cx.now.instant, !unlinked.is_empty());
         if unlinked.is_empty() {
             return Some(best);
         }
         unlinked.into_iter().for_each(|node| cx.send(node, LivenessMessage::ping(cx)));
-        let waits = self.is_closed()
-            && !self.opening.has_lasted(cx.config.tuning.log.wait_for_links, cx.now.instant);
+        let waits = self.urgency != Urgency::Repair
+            && !self.linking.has_lasted(cx.config.tuning.log.wait_for_links, cx.now.instant);
         (!waits).then(|| choice::best(cx, &cx.me, |it| self.linked.contains(&it.id())))
     }
 

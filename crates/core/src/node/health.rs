@@ -96,7 +96,7 @@ impl Node {
 
     /// Tells the driver which nodes are sick, if that has changed.
     pub(super) fn review_sick_nodes(&mut self) {
-        if !self.cx.view.totals.has_sick && self.sick_nodes.is_empty() {
+        if self.cx.view.totals.sick == 0 && self.sick_nodes.is_empty() {
             return;
         }
         let sick = self.cx.view.members().filter(|it| it.health != Health::Well);

@@ -179,5 +179,5 @@ fn may_found(cx: &Context, waits_since: Instant) -> bool {
     let wait = |rank: usize| cx.config.tuning.placement.founder_timeout * (rank * rank) as u32;
     let rank = cx.view.active().position(|it| it.id() == cx.me.id);
     rank.is_some_and(|rank| cx.is_past(waits_since + wait(rank)))
-        && cx.view.active().count() >= cx.config.replicas
+        && cx.view.totals.active >= cx.config.replicas
 }

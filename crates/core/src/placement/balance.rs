@@ -42,8 +42,16 @@ pub(crate) fn is_balanced(view: &View) -> bool {
 
 fn is_within(view: &View, units: f64) -> bool {
     let (shares, slack) = (Shares::of(view), units * shares::move_unit(view));
-    if shares::regular(view).all(|node| shares.surplus(node).abs() <= slack) {
-        return true;
+    let by_surplus = |a: &(_, f64), b: &(_, f64)| a.1.total_cmp(&b.1);
+    let all = Vec::from_iter(shares.surpluses());
+    let (fullest, emptiest) =
+        (all.iter().copied().max_by(by_surplus), all.iter().copied().min_by(by_surplus));
+    let Some(((giver, most), (taker, least))) = fullest.zip(emptiest) else { return true };
+    let is_even =
+        |surplus: f64, lack: f64| surplus.max(lack) <= slack || surplus.min(lack) < NOTHING;
+    // These two decide, unless they run different releases.
+    if is_even(most, -least) || taker.can_relieve(giver) {
+        return is_even(most, -least);
     }
     // For each release of the game, the node with the largest surplus.
     let mut fullest: Vec<&Identity> = Vec::new();
@@ -58,7 +66,7 @@ fn is_within(view: &View, units: f64) -> bool {
         let surplus = shares.surplus(giver).max(0.0);
         let takers = shares::regular(view).filter(|it| it.can_relieve(giver));
         let lack = takers.map(|it| -shares.surplus(it)).fold(0.0, f64::max);
-        surplus.max(lack) <= slack || surplus.min(lack) < NOTHING
+        is_even(surplus, lack)
     })
 }
 
@@ -69,7 +77,7 @@ impl Balancer {
         host: &Host,
         handoffs: &Handoffs,
     ) -> Option<Choice> {
-        let active = cx.view.active().count();
+        let active = cx.view.totals.active;
         if active == self.active && !cx.is_past(self.next_look) {
             return None;
         }
@@ -130,13 +138,15 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
         return None;
     }
     // One new node needs a few units, not one from each of a thousand nodes: the fullest give.
-    let takers = shares::regular(&cx.view).filter(|it| it.can_relieve(&cx.me));
-    let lacks = takers.map(|it| -shares.surplus(it) / unit);
-    let lacks = Vec::from_iter(lacks.filter(|units| *units > SHARE_TOLERANCE));
+    let lacks = shares.surpluses().map(|(node, surplus)| (node, -surplus / unit));
+    let lacks = lacks.filter(|(node, units)| *units > SHARE_TOLERANCE && node.can_relieve(&cx.me));
+    let lacks = Vec::from_iter(lacks.map(|(_, units)| units));
     let units_lacking: f64 = lacks.iter().sum();
-    let givers = shares::regular(&cx.view).filter(|it| cx.me.can_relieve(it));
-    let fuller = givers.filter(|it| shares.surplus(it) > mine + unit / 1000.0).count();
-    if !shares::regular(&cx.view).any(|it| it.id == cx.me.id)
+    let is_fuller = |(node, surplus): &(&Identity, f64)| {
+        *surplus > mine + unit / 1000.0 && cx.me.can_relieve(node)
+    };
+    let fuller = shares.surpluses().filter(is_fuller).take(units_lacking.ceil() as usize).count();
+    if !cx.view.member(cx.me.id).is_some_and(|it| it.takes_actors() && shares::is_regular(it))
         || (mine <= SHARE_TOLERANCE * unit && fuller as f64 >= units_lacking)
     {
         return None;

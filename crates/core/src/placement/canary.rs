@@ -26,8 +26,7 @@ pub(super) fn are_settled(view: &View) -> bool {
 }
 
 fn canaries(view: &View) -> impl Iterator<Item = &Identity> {
-    let well = view.active().filter(|it| it.is_well());
-    well.map(|it| it.identity()).filter(|it| it.canary_share().is_some())
+    view.active().filter(|it| it.is_well() && it.is_canary).map(|it| it.identity())
 }
 
 /// The node that is to give the canary its next piece, if it lacks one.

@@ -16,7 +16,7 @@ variable! {
     /// A draining node will soon drop its log, so it replaces a draining replica only after this
     /// long.
     keep_draining_replica_for: Duration = secs(20), drawn from secs(2) => secs(20);
-    /// How long a new log waits for links to its best replicas, before it makes do with others.
+    /// How long a log waits for links to its best replicas, before it makes do with others.
     wait_for_links: Duration = ms(500), drawn from ms(100) => secs(1);
     /// A new segment waits this long for a checkpoint, before the old batches are copied to it
     /// instead.
