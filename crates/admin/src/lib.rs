@@ -23,7 +23,7 @@ pub use messages::{
 pub use metrics::Metrics;
 pub use problem::Problem;
 pub use server::{NodeHandle, Options, Reloader, Server, serve_forwarder};
-pub use tls::Tls;
+pub use tls::{Tls, crypto_provider};
 pub use token::{AdminToken, Scope};
 pub use turns::{
     Cursor, HandlerName, HandlerUse, RunningEffect, Tail, Tails, Tally, Top, TopActor, TurnLine,

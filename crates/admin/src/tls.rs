@@ -4,7 +4,10 @@ use std::{fmt, sync::Arc};
 
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
-    crypto::aws_lc_rs::default_provider,
+    crypto::{
+        CryptoProvider,
+        aws_lc_rs::{default_provider, kx_group},
+    },
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
 
@@ -27,10 +30,22 @@ impl fmt::Debug for Tls {
     }
 }
 
+/// The algorithms for all TLS between nodes.
+///
+/// A dialler also makes a key for the first group that is not post-quantum, which no node then uses. X25519's is part
+/// of the post-quantum one. In the library's own order it would be P-384's, which costs as much as the rest of the handshake.
+pub fn crypto_provider() -> CryptoProvider {
+    use kx_group::{SECP256R1, SECP384R1, X25519, X25519MLKEM768};
+    CryptoProvider {
+        kx_groups: vec![X25519MLKEM768, X25519, SECP256R1, SECP384R1],
+        ..default_provider()
+    }
+}
+
 pub(crate) fn server_config(tls: &Tls) -> Result<ServerConfig, Error> {
     // The parser's own error could quote a line of the key.
     let key = PrivateKeyDer::from_pem_slice(&tls.key).map_err(|_| bad("the key is not PEM"))?;
-    ServerConfig::builder_with_provider(Arc::new(default_provider()))
+    ServerConfig::builder_with_provider(Arc::new(crypto_provider()))
         .with_safe_default_protocol_versions()
         .map_err(bad)?
         .with_no_client_auth()
@@ -44,7 +59,7 @@ pub(crate) fn client_config(ca: Option<&[u8]>) -> Result<ClientConfig, Error> {
     for certificate in ca.map(certificates).transpose()?.unwrap_or_default() {
         roots.add(certificate).map_err(bad)?;
     }
-    Ok(ClientConfig::builder_with_provider(Arc::new(default_provider()))
+    Ok(ClientConfig::builder_with_provider(Arc::new(crypto_provider()))
         .with_safe_default_protocol_versions()
         .map_err(bad)?
         .with_root_certificates(roots)
