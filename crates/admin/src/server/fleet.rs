@@ -1,6 +1,6 @@
 //! Gathers every member's report. In a large cluster the members form groups, and one *deputy* asks for each.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use decant_core::api::operator::{Health, MemberStatus, Standing};
 use futures_util::future::join_all;
@@ -14,6 +14,8 @@ use crate::{
 
 /// How many members one node asks itself. Past the square of this, the groups grow.
 const ASKED_DIRECTLY: usize = 32;
+/// About how many stalls the fleet's status lists. Those of a large, busy cluster would be most of the answer.
+const MOST_STALLS: usize = 4096;
 /// How long the fleet's status waits for a node that doesn't answer.
 const REPORT_TIME: Duration = Duration::from_secs(2);
 /// The same for a drained node, which is silent whenever it is switched off.
@@ -94,10 +96,16 @@ impl Node {
     /// A deputy's work. It goes by its own list of members, so a request can't send it to any other address.
     pub(super) async fn gather_reports(&self, request: ReportsRequest) -> Answer<Reports> {
         let (cluster, me) = (self.cluster().await?, self.name().await?);
+        let most_stalls = MOST_STALLS.div_ceil(cluster.members.len().max(1));
         let mut asked = cluster.members;
         asked.retain(|it| request.members.contains(&it.identity.id));
-        let reports =
+        let mut reports =
             join_all(asked.iter().map(|it| self.report_of(it, me, request.seconds))).await;
+        for stalls in reports.iter_mut().flatten().map(|it| &mut it.status.stalls) {
+            stalls.sort_by_key(|it| Reverse(it.ms));
+            stalls.truncate(most_stalls);
+            stalls.sort_by_key(|it| it.number);
+        }
         Ok(asked.iter().map(|it| it.identity.id).zip(reports).collect())
     }
 
