@@ -111,9 +111,10 @@ fn run() -> Result<()> {
         }
         for event in events.iter().filter(|event| event.token() != WAKE) {
             generator.pool.handle_socket(event);
-            generator.pool.do_next_duty();
+            generator.pool.keep_playing();
         }
-        (0..64).take_while(|_| generator.pool.do_next_duty()).count();
+        let turns = events.iter().count().max(64);
+        (0..turns).take_while(|_| generator.pool.do_next_duties()).count();
         instructions.try_iter().for_each(|order| generator.obey(order));
         generator.take_cue();
         for actor in generator.pool.shared.vacated.drain(..) {

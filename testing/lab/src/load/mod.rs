@@ -45,8 +45,8 @@ pub(crate) const GENERATOR_FLAG: &str = "--generator";
 
 /// What one generator sends and receives in a second with time to spare.
 const EVENTS_PER_GENERATOR: f64 = 12_000.0;
-/// How many handshakes one generator makes in about a second, when all its clients come back at once.
-const RETURNING_PER_GENERATOR: f64 = 2_500.0;
+/// How many handshakes one generator makes in about a fifth of a second, when many clients come back at once.
+const RETURNING_PER_GENERATOR: f64 = 500.0;
 /// How many of a dead node's clients one generator has. With more, a failover's time would be the generator's own.
 const ORPHANS_PER_GENERATOR: usize = 500;
 
@@ -186,9 +186,14 @@ pub(crate) fn generators_needed(population: &Population, share: Share) -> Result
     let cores = std::thread::available_parallelism()?.get();
     let for_traffic =
         (events.sum::<f64>() / share.of as f64 / EVENTS_PER_GENERATOR).ceil() as usize;
-    let is_storm =
-        |it: &Event| matches!(it.action, Action::Drop { .. } | Action::RestartAll { .. });
-    let returning = if workload.events.iter().any(is_storm) { seats.len() / share.of } else { 0 };
+    let returning_after = |it: &Event| match it.action {
+        Action::Drop { .. } | Action::RestartAll { .. } => seats.len(),
+        Action::Kill { nodes, .. } | Action::Pause { nodes, .. } | Action::Cut { nodes, .. } => {
+            seats.len() * nodes / workload.cluster.nodes
+        }
+        _ => 0,
+    };
+    let returning = workload.events.iter().map(returning_after).max().unwrap_or(0) / share.of;
     let deaths = (workload.events.iter())
         .filter(|it| matches!(it.action, Action::Kill { .. } | Action::Cut { .. }));
     let dead = deaths.filter_map(|it| Some(it.action.picks()?.0)).max().unwrap_or(0);

@@ -1,8 +1,8 @@
 //! The clients of one generator, and the timetable of all that they do.
 
 use std::{
-    cmp::Reverse,
-    collections::{BTreeSet, BinaryHeap, HashMap},
+    cmp::Ordering,
+    collections::{BTreeSet, BinaryHeap, HashMap, binary_heap::PeekMut},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -46,7 +46,9 @@ pub(super) struct ClientPool {
 #[derive(Default)]
 pub(super) struct Roster {
     members: Slab<Member>,
-    timetable: BinaryHeap<Reverse<(Time, usize, Key, Duty)>>,
+    /// What players do, and apart from that what their libraries do. Many dials can be due at once, and
+    /// no player's message may wait behind those of other clients.
+    timetables: [BinaryHeap<Appointment>; 2],
     /// The newest client in each slot.
     by_slot: HashMap<u32, usize>,
     by_joined_slot: BTreeSet<(u32, usize)>,
@@ -63,7 +65,34 @@ struct Member {
     session_due: Time,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// The earliest is the greatest.
+#[derive(Eq)]
+struct Appointment {
+    due: Time,
+    key: Key,
+    index: u32,
+    duty: Duty,
+}
+
+impl Ord for Appointment {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.due.cmp(&self.due)
+    }
+}
+
+impl PartialOrd for Appointment {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Appointment {
+    fn eq(&self, other: &Self) -> bool {
+        self.due == other.due
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Duty {
     Session,
     Play,
@@ -93,7 +122,7 @@ impl Roster {
     }
 
     pub(super) fn next_due(&self) -> Time {
-        self.timetable.peek().map_or(NEVER, |Reverse((due, ..))| *due)
+        self.timetables.iter().filter_map(BinaryHeap::peek).map(|it| it.due).fold(NEVER, Time::min)
     }
 
     fn in_slot(&self, slot: u32) -> Option<usize> {
@@ -101,7 +130,9 @@ impl Roster {
     }
 
     fn plan(&mut self, due: Time, index: usize, duty: Duty) {
-        self.timetable.push(Reverse((due, index, self.members[index].client.player.key, duty)));
+        let (key, index) = (self.members[index].client.player.key, index as u32);
+        let may_dial = matches!(duty, Duty::Session | Duty::ComeBack);
+        self.timetables[usize::from(may_dial)].push(Appointment { due, key, index, duty });
     }
 }
 
@@ -175,14 +206,25 @@ impl ClientPool {
         });
     }
 
-    /// Does the first thing in the timetable, if it is due.
-    pub(super) fn do_next_duty(&mut self) -> bool {
-        if self.roster.next_due() > clock::now() {
-            return false;
-        }
-        let Some(Reverse((due, index, key, duty))) = self.roster.timetable.pop() else {
+    /// Does the first thing in each timetable if it is due, and returns whether any was.
+    pub(super) fn do_next_duties(&mut self) -> bool {
+        let now = clock::now();
+        self.do_next_in(0, now) | self.do_next_in(1, now)
+    }
+
+    /// Does what players have due, as far as that takes no longer than a handshake.
+    pub(super) fn keep_playing(&mut self) {
+        const MOST_AT_ONCE: usize = 16;
+        let now = clock::now();
+        (0..MOST_AT_ONCE).take_while(|_| self.do_next_in(0, now)).count();
+    }
+
+    fn do_next_in(&mut self, timetable: usize, now: Time) -> bool {
+        let first = self.roster.timetables[timetable].peek_mut().filter(|it| it.due <= now);
+        let Some(Appointment { due, key, index, duty }) = first.map(PeekMut::pop) else {
             return false;
         };
+        let index = index as usize;
         let is_here = self.roster.members.get(index).is_some_and(|m| m.client.player.key == key);
         let is_over = due >= self.shared.timed_until
             && !matches!(duty, Duty::Session | Duty::Read | Duty::ComeBack);
