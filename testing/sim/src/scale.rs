@@ -14,14 +14,14 @@ use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::address;
 use crate::world::{Death, Happening, World};
-use crate::{Plan, Totals, Trace, Violation};
+use crate::{Fault, Plan, Totals, Trace, Violation};
 
 const ACTORS_PER_NODE: u32 = 12_000;
 const DRAINS: usize = 50;
 const DRAINS_AT_ONCE: usize = 5;
 
-/// Founds a cluster and leaves it idle. Then a quarter of it leaves at once, a zone dies, both are replaced,
-/// and 50 nodes are drained and restarted. Prints what each part cost.
+/// Founds a cluster and leaves it idle. Then a quarter of it leaves at once and is replaced, 50 nodes
+/// are drained and restarted, and a zone dies. Prints what each part cost.
 pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
     let door = |number: u32| DoorId(SocketAddrV4::new((10 << 24 | number).into(), 443));
     let doors = (0..nodes as u32 * doors_per_node).map(door).collect();
@@ -64,13 +64,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
     world.measure("idle", |world| world.run_for(5 * SECOND))?;
     world.measure("players", World::storm)?;
     world.measure("a quarter leaves", World::drain_a_quarter)?;
-    world.measure("a zone dies", World::lose_a_zone)?;
-    world.measure("both are replaced", |world| {
-        for host in world.zone_of(0) {
-            if !world.machines[host].retired {
-                world.start(host);
-            }
-        }
+    world.measure("it is replaced", |world| {
         while world.machines.iter().any(|machine| machine.retired) {
             world.join_machine();
         }
@@ -82,11 +76,12 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         world.wait_until("the players can't finish", World::players_left)?;
         world.wait_until("the cluster doesn't come to rest", World::unrest)
     })?;
+    world.check_for_false_alarms()?;
+    world.measure("a zone dies", World::lose_a_zone)?;
     let counters = || world.operator.statuses.values().map(|status| &status.counters);
     let redirects: u64 = counters().map(|counters| counters.redirects).sum();
     let lookups: u64 = counters().map(|counters| counters.lookups).sum();
     println!("\n{} turns, {redirects} redirects, {lookups} lookups", world.history().len());
-    world.check_for_false_alarms()?;
     world.count_actors()
 }
 
@@ -134,7 +129,9 @@ impl World {
 
     /// Lasts until the directory lists none of its nodes.
     fn lose_a_zone(&mut self) -> Verdict {
-        let (began, mut zone) = (self.now(), self.zone_of(0));
+        let (began, mut zone) = (self.now(), self.zone_of(1));
+        // That excuses its clients' reconnects.
+        self.plan.faults.push(Fault::Crash);
         zone.retain(|host| self.node_on(*host).is_some());
         zone.into_iter().try_for_each(|host| self.stop(host, Death::Killed))?;
         let left = self.running().len();
