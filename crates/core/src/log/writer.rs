@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 
 use crate::driver::Action;
+use crate::peer::batch::Batch;
 use crate::peer::log::{Needed, ToLeader, ToReplica};
 use crate::stored::ObjectId;
 
@@ -439,7 +440,8 @@ impl Segment {
     pub(super) fn propose(&mut self, cx: &mut Context, index: Index, batch: Bytes) {
         self.bytes += batch.len() as u64 + BATCH_OVERHEAD_BYTES;
         cx.meter.bytes += batch.len() as u64;
-        self.leader.propose(batch.clone());
+        let pack = if cx.config.compress_log { Batch::pack } else { Batch::Plain };
+        self.leader.propose(pack(batch.clone()));
         self.send(cx);
         cx.act(Action::Disk(DiskRequest::Append { segment: self.id, index, batch }));
     }
