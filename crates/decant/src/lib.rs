@@ -27,7 +27,7 @@
 //!
 //! A large state belongs in a [`Map`], [`Set`], [`List`] or [`Blob`], where a turn costs only what it changes.
 //! A fast match can choose [`REAL_TIME`](Actor::REAL_TIME): its answers and pushes wait for no log, and a
-//! crash takes back its last moment.
+//! crash takes back its last moment. With [`HasView`], clients mirror a part of the state.
 //!
 //! A handler that panics fails that one message. Its sender is told, nothing that it sent leaves,
 //! and the state is as before it. A refusal that the game expects is better off as a `Result` in
@@ -78,3 +78,7 @@ pub use view::HasView;
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/states.md")]
 struct StatesPage;
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/views.md")]
+struct ViewsPage;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use decant::{Actor, Context, Handle, Inbox, TimerId, data, message};
+use decant::{Actor, Client, Context, Handle, HasView, Inbox, SessionId, TimerId, data, message};
 
 #[data]
 #[derive(Default)]
@@ -41,7 +41,7 @@ impl Actor for Auction {
     const KIND: &str = "auction";
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Bid>().internal::<Hammer>();
+        inbox.public::<Bid>().internal::<Hammer>().view();
     }
 }
 
@@ -64,5 +64,25 @@ impl Handle<Hammer> for Auction {
     fn handle(&mut self, _: Hammer, cx: &mut Context<Self>) {
         cx.broadcast(&Sold { to: self.leader.clone(), price: self.price });
         cx.end();
+    }
+}
+
+#[data]
+#[derive(Debug, PartialEq)]
+pub struct Board {
+    pub price: u64,
+    pub is_mine: bool,
+}
+
+impl HasView for Auction {
+    type Group = bool;
+    type View = Board;
+
+    fn group(&self, _: SessionId, client: &Client) -> bool {
+        client.subject == self.leader
+    }
+
+    fn view(&self, &is_mine: &bool) -> Board {
+        Board { price: self.price, is_mine }
     }
 }

@@ -6,11 +6,12 @@ use std::{env, fs, path::Path, process::Command};
 
 const TUTORIAL: &str = include_str!("../../../docs/tutorial.md");
 /// In the tutorial's order.
-const SOURCES: [&str; 4] = [
+const SOURCES: [&str; 5] = [
     include_str!("../../../examples/auction/src/lib.rs"),
     include_str!("../../../examples/auction/src/main.rs"),
     include_str!("../../../examples/auction/tests/rules.rs"),
     include_str!("../../../examples/auction/src/bin/bidder.rs"),
+    include_str!("../../../examples/auction/src/bin/onlooker.rs"),
 ];
 
 fn blocks(language: &str) -> Vec<&'static str> {
@@ -41,7 +42,7 @@ fn free_hundred() -> u16 {
 fn the_tutorials_commands_take_the_auction_through_a_drain_and_a_crash() {
     let programs = Path::new(env!("CARGO_BIN_EXE_scenario-node")).parent().unwrap();
     // `cargo test --workspace` builds them. They are the programs that a reader would run.
-    for program in ["auction", "bidder", "decant"] {
+    for program in ["auction", "bidder", "onlooker", "decant"] {
         assert!(
             programs.join(program).exists(),
             "first run `cargo build -p auction -p decant-cli`"

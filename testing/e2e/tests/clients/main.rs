@@ -12,6 +12,7 @@ mod rust_talker;
 mod silence;
 mod slow_links;
 mod talk;
+mod views;
 
 use std::process::Command;
 
