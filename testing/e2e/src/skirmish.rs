@@ -169,6 +169,20 @@ impl<const REAL_TIME: bool, R: Release> HasView for Skirmish<REAL_TIME, R> {
 }
 
 impl<const REAL_TIME: bool, R> Skirmish<REAL_TIME, R> {
+    pub fn set_up(&mut self, scene: Scene) {
+        (self.units, self.scene) = ((0..scene.units).map(recruit).collect(), scene);
+    }
+
+    pub fn march(&mut self) {
+        self.tick += 1;
+        let stride = self.scene.units / MOVING;
+        for id in (0..MOVING).map(|it| it * stride + self.tick % stride) {
+            if let Some(unit) = self.units.get_mut(&id) {
+                (unit.x, unit.y) = ((unit.x + 1.25) % WIDTH, (unit.y + 0.75) % WIDTH);
+            }
+        }
+    }
+
     fn group_of(&self, name: &str) -> u32 {
         let number: u32 = name.trim_start_matches(char::is_alphabetic).parse().unwrap_or(0);
         (number + if self.scene.is_eventful { self.tick / 20 } else { 0 })
@@ -195,7 +209,7 @@ fn recruit(id: u32) -> (u32, Unit) {
 
 impl<const REAL_TIME: bool, R: Release> Handle<Scene> for Skirmish<REAL_TIME, R> {
     fn handle(&mut self, scene: Scene, _: &mut Context<Self>) {
-        (self.units, self.scene) = ((0..scene.units).map(recruit).collect(), scene);
+        self.set_up(scene);
     }
 }
 
@@ -214,13 +228,7 @@ impl<const REAL_TIME: bool, R: Release> Handle<Look> for Skirmish<REAL_TIME, R> 
 
 impl<const REAL_TIME: bool, R: Release> Handle<Tick> for Skirmish<REAL_TIME, R> {
     fn handle(&mut self, _: Tick, cx: &mut Context<Self>) {
-        self.tick += 1;
-        let stride = self.scene.units / MOVING;
-        for id in (0..MOVING).map(|it| it * stride + self.tick % stride) {
-            if let Some(unit) = self.units.get_mut(&id) {
-                (unit.x, unit.y) = ((unit.x + 1.25) % WIDTH, (unit.y + 0.75) % WIDTH);
-            }
-        }
+        self.march();
         if !self.scene.is_eventful {
             return;
         }

@@ -36,17 +36,17 @@ function move(units, tick, onCrossing) {
   }
 }
 
-/** The mean microseconds of a step, at the pace of a game. */
+/** The median microseconds of a step in a loop, and then at the pace of a game. */
 async function time(step, afterwards) {
-  let total = 0;
+  const times = [];
   for (let tick = 1; tick <= WARM_UP + TICKS; tick++) {
     if (tick > WARM_UP) await sleep(TICK_MS);
     const began = performance.now();
     const result = step(tick);
-    if (tick > WARM_UP) total += performance.now() - began;
+    times.push(1000 * (performance.now() - began));
     afterwards(result, tick > WARM_UP);
   }
-  return (1000 * total) / TICKS;
+  return [times.slice(-2 * TICKS, -TICKS), times.slice(-TICKS)].map((part) => part.sort((a, b) => a - b)[TICKS / 2]);
 }
 
 async function play(count, groups) {
@@ -86,11 +86,12 @@ async function play(count, groups) {
   const seen = plain.map((unit, id) => [id, unit]).filter(([, unit]) => sees(0, unit));
   assert.deepStrictEqual(mirror.units.toJSON(), Object.fromEntries(seen));
   const forAMove = bytes / ((MOVING * seen.length) / count);
-  const figures = [count, groups, (micros - plainMicros).toFixed(0), bytes.toFixed(0), forAMove.toFixed(1)];
+  const [hot, paced] = micros.map((all, at) => all - plainMicros[at]);
+  const figures = [count, groups, hot.toFixed(1), paced.toFixed(0), forAMove.toFixed(1)];
   console.log(`| ${figures.join(" | ")} |`);
 }
 
-console.log("| units | groups | µs a tick | bytes of a frame | bytes for a move |");
+console.log("| units | groups | µs in a loop | µs at 20 Hz | bytes a move |");
 await play(300, 2);
 await play(300, 1);
 await play(300, 100);

@@ -98,3 +98,33 @@ fn a_damaged_patch_of_a_view_never_panics() {
     }
     assert!(refused > 1000, "only {refused} were refused");
 }
+
+/// Few kinds of change to many rows give forms and tables, also across splices and under keys that no table takes.
+#[test]
+fn rows_that_change_alike_are_mirrored() {
+    type Row = Unit<(f32, Option<u8>)>;
+    type Field = (BTreeMap<u64, Row>, std::collections::VecDeque<Row>, decant_data::List<Row>);
+    let stir = |row: &mut Row, random: &mut Rng| match random.u8(..6) {
+        0 => row.x.0 = random.f32(),
+        1 => (row.x.0, row.y.0) = (random.f32(), random.f32()),
+        2 => (row.y.1, row.health) = (random.bool().then(|| random.u8(..)), random.u8(..)),
+        _ => {}
+    };
+    for seed in seeds(30) {
+        let random = &mut Rng::with_seed(seed);
+        let (mut shown, mut mirror) = (Field::default(), Field::default());
+        for _ in 0..60 {
+            let (old, row) = (shown.clone(), Unit { x: (0.0, None), y: (0.0, None), health: 0 });
+            shown.0.insert(random.u64(..) >> random.u8(..64), row.clone());
+            shown.1.push_back(row.clone());
+            shown.2.insert(random.usize(..=shown.2.len()), row);
+            shown.0.values_mut().chain(&mut shown.1).for_each(|row| stir(row, random));
+            for _ in 0..8 {
+                let at = random.usize(..shown.2.len());
+                stir(shown.2.get_mut(at).unwrap(), random);
+            }
+            view::apply(&mut mirror, &patch(&shown, &old)).unwrap();
+            assert!(mirror == shown, "seed {seed}");
+        }
+    }
+}

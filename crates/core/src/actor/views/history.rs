@@ -47,9 +47,13 @@ pub(super) struct Stretch {
     pub(super) last: Arc<Record>,
 }
 
-/// The oldest stretch comes first.
 #[derive(Default)]
-pub(super) struct Trail(pub(super) VecDeque<Stretch>);
+pub(super) struct Trail {
+    /// Each patch changes it, so it is kept where that costs no further miss of the cache.
+    newest: Option<Stretch>,
+    /// The oldest comes last.
+    older: VecDeque<Stretch>,
+}
 
 impl HistoryPool {
     pub(crate) fn new(config: &Config) -> Arc<Self> {
@@ -118,24 +122,40 @@ impl Stretch {
 
 impl Trail {
     pub(super) fn push(&mut self, record: &Arc<Record>) {
-        match (self.0.back_mut(), &record.before) {
+        match (&mut self.newest, &record.before) {
             (Some(Stretch { last, .. }), Some(before)) if Arc::ptr_eq(last, before) => {
                 *last = record.clone();
             }
             (Some(Stretch { last, .. }), _) if Arc::ptr_eq(last, record) => {}
-            _ => self.0.push_back(Stretch { first: record.place, last: record.clone() }),
+            (newest, _) => {
+                let before = newest.replace(Stretch { first: record.place, last: record.clone() });
+                before.into_iter().for_each(|it| self.older.push_front(it));
+                self.older.truncate(LONGEST_TRAIL - 1);
+            }
         }
-        while self.0.len() > LONGEST_TRAIL {
-            self.0.pop_front();
-        }
+    }
+
+    /// Adds a stretch that is older than all that it has.
+    pub(super) fn add_older(&mut self, stretch: Stretch) {
+        self.older.push_back(stretch);
+    }
+
+    /// The newest comes first.
+    pub(super) fn stretches(&self) -> impl Iterator<Item = &Stretch> {
+        self.newest.iter().chain(&self.older)
     }
 
     pub(super) fn find(&self, version: Version) -> Option<&Arc<Record>> {
-        self.0.iter().rev().find_map(|stretch| stretch.find(version))
+        self.stretches().find_map(|stretch| stretch.find(version))
     }
 
-    /// Forgets the stretches before the one with this version, if there is one.
+    /// Forgets the stretches before the oldest with this version, if there is one.
     pub(super) fn forget_before(&mut self, version: Version) {
-        self.0.drain(..self.0.iter().position(|it| it.find(version).is_some()).unwrap_or(0));
+        let has_it = |stretch: &Stretch| stretch.find(version).is_some();
+        match self.older.iter().rposition(has_it) {
+            Some(oldest) => self.older.truncate(oldest + 1),
+            None if self.newest.as_ref().is_some_and(has_it) => self.older.clear(),
+            None => {}
+        }
     }
 }

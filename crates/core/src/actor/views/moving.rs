@@ -44,7 +44,7 @@ impl Views {
     pub(in crate::actor) fn carry(&self) -> Option<Carried> {
         let (mut chains, mut watchers) = (Chains::default(), Vec::new());
         for (&session, watcher) in &self.watchers {
-            let stretches = watcher.trail.0.iter().rev();
+            let stretches = watcher.trail.stretches();
             let trail =
                 stretches.map_while(|it| Some((chains.add(&it.last)?, it.first, it.last.place)));
             let (trail, sent) = (Vec::from_iter(trail), watcher.flow.version());
@@ -91,8 +91,7 @@ impl Actor {
             let Some(watcher) = watcher else { continue };
             for (chain, first, last) in trail {
                 let last = chains.get(chain as usize).and_then(|it| it.get(last as usize)).cloned();
-                last.into_iter()
-                    .for_each(|last| watcher.trail.0.push_front(Stretch { first, last }));
+                last.into_iter().for_each(|last| watcher.trail.add_older(Stretch { first, last }));
             }
             // Its gateway may not hear of the move for a while, and its client shouldn't wait for that.
             if let Some(sent) = sent.filter(|_| is_new && watcher.epoch == epoch) {

@@ -28,12 +28,11 @@ const TABLE_OF_ELEMENTS: u8 = 6;
 const CHANGE_KEYS: u8 = 7;
 
 /// The patch from `old` to `new`, or `None` if they are the same. It fails if the changes come to over
-/// `most_bytes` with all their names.
+/// `most_bytes` as a logged patch.
 pub fn diff<T: Data>(new: &T, old: &T, most_bytes: usize) -> Result<Option<Vec<u8>>> {
-    let mut logged = Vec::with_capacity(1024);
+    let mut logged = Vec::with_capacity(2048);
     let codec = codec::Writer::new(&mut logged, most_bytes).with_unused_fields();
-    // The translation finds the rows that are alike, so none is written as a form.
-    new.diff(old, &mut Writer { codec, is_in_form: true })?;
+    new.diff(old, &mut Writer { codec, is_in_form: false })?;
     Ok((!logged.is_empty()).then(|| writer::translate(&logged)))
 }
 

@@ -8,7 +8,7 @@ use super::{
     TABLE_OF_ELEMENTS, TABLE_OF_MEMBERS,
 };
 use crate::item::{self, Item};
-use crate::patch::{BYTES, EDIT, ELEMENTS, END, INSERT, KEYS, MEMBERS, REMOVE, SET};
+use crate::patch::{BYTES, EDIT, ELEMENTS, END, FORM, INSERT, KEYS, LIKE, MEMBERS, REMOVE, SET};
 
 /// A row with more changes than this is a collection of its own, and goes into no table.
 const MOST_COLUMNS: usize = 24;
@@ -20,14 +20,18 @@ const WELL_FORMED: &str = "the patch was just written";
 const IN_MEMORY: &str = "writing to memory doesn't fail";
 
 pub(super) fn translate(logged: &[u8]) -> Vec<u8> {
-    let mut out = Vec::with_capacity(logged.len() / 2);
-    Input(logged).patch(&mut out);
+    let mut out = Vec::with_capacity(logged.len());
+    Input { rest: logged, values: None }.patch(&mut out);
     out
 }
 
 /// The rest of the logged patch.
 #[derive(Clone, Copy)]
-struct Input<'a>(&'a [u8]);
+struct Input<'a> {
+    rest: &'a [u8],
+    /// While `rest` repeats a form, the bytes from the row's next value on.
+    values: Option<&'a [u8]>,
+}
 
 /// The contents of an array or a map, whose length is known only at its end.
 #[derive(Default)]
@@ -43,6 +47,8 @@ struct Rows<'a> {
     /// The keys and patches of those that are in no table.
     loose: Items,
     last: Row<'a>,
+    /// The bytes from each of their forms on.
+    forms: Vec<&'a [u8]>,
 }
 
 /// A patch that only sets values: the path to each as MessagePack, and the values.
@@ -57,11 +63,15 @@ struct Row<'a> {
 /// The rows that have the same paths.
 struct Table<'a> {
     paths: Vec<u8>,
+    /// How many paths those are.
+    width: usize,
     keys: Items,
     /// Those of the first row, then those of the second, and so on.
     values: Vec<&'a [u8]>,
     /// The first row's patch, in case no other joins it.
     first: Input<'a>,
+    /// The tag of a form whose rows belong here.
+    like: Option<u8>,
 }
 
 impl Items {
@@ -95,23 +105,31 @@ impl Items {
 
 impl<'a> Input<'a> {
     fn tag(&mut self) -> u8 {
-        *self.0.split_off_first().expect(WELL_FORMED)
+        *self.rest.split_off_first().expect(WELL_FORMED)
     }
 
     fn eat(&mut self, tag: u8) -> bool {
-        self.0.strip_prefix(&[tag]).map(|rest| self.0 = rest).is_some()
+        self.rest.strip_prefix(&[tag]).map(|rest| self.rest = rest).is_some()
     }
 
     fn value(&mut self) -> &'a [u8] {
-        item::take_value(&mut self.0).expect(WELL_FORMED)
+        item::take_value(&mut self.rest).expect(WELL_FORMED)
+    }
+
+    /// The value that follows a `SET`.
+    fn new_value(&mut self) -> &'a [u8] {
+        let own = self.value();
+        self.values.as_mut().map_or(own, |it| item::take_value(it).expect(WELL_FORMED))
     }
 
     fn patch(&mut self, out: &mut Vec<u8>) {
         let steps = &mut Items::default();
         match self.tag() {
-            SET => match (item::take(&mut { self.0 }), self.value()) {
-                (Some(Item::List(_)), list) => steps.add_step(REPLACE, 1).extend(list),
-                (_, value) => return out.extend(value),
+            SET => match self.new_value() {
+                list if matches!(item::take(&mut { list }), Some(Item::List(_))) => {
+                    steps.add_step(REPLACE, 1).extend(list);
+                }
+                value => return out.extend(value),
             },
             MEMBERS => self.members(steps),
             ELEMENTS => self.elements(steps),
@@ -150,10 +168,10 @@ impl<'a> Input<'a> {
                 continue;
             }
             // A splice moves the elements behind it.
-            std::mem::take(&mut rows).write((TABLE_OF_ELEMENTS, PATCH_ELEMENTS), steps);
+            rows.write((TABLE_OF_ELEMENTS, PATCH_ELEMENTS), steps);
             let out = steps.add_step(SPLICE_ITEMS, 3);
             out.extend(at.iter().chain(self.value()));
-            let count = rmp::decode::read_int(&mut self.0).expect(WELL_FORMED);
+            let count = rmp::decode::read_int(&mut self.rest).expect(WELL_FORMED);
             write_array_len(out, count).expect(IN_MEMORY);
             (0..count).for_each(|_| out.extend(self.value()));
         }
@@ -179,14 +197,14 @@ impl<'a> Row<'a> {
         if sort == SET {
             write_array_len(&mut self.paths, self.within.len() as u32).expect(IN_MEMORY);
             self.within.iter().for_each(|key| self.paths.extend_from_slice(key));
-            self.values.push(input.value());
-            return !self.within.is_empty() && self.values.len() <= MOST_COLUMNS;
+            self.values.push(input.new_value());
+            return self.values.len() <= MOST_COLUMNS;
         } else if sort != MEMBERS && sort != ELEMENTS {
             return false;
         }
         while !input.eat(END) {
             let fits_a_path = match sort {
-                MEMBERS => matches!(item::take(&mut { input.0 }), Some(Item::Text(_))),
+                MEMBERS => matches!(item::take(&mut { input.rest }), Some(Item::Text(_))),
                 _ => input.eat(EDIT),
             };
             if !fits_a_path {
@@ -212,39 +230,54 @@ fn is_plain(mut key: &[u8]) -> bool {
 }
 
 impl<'a> Rows<'a> {
-    /// Takes the patch of the row with this key from the input.
+    /// Takes the row with this key from the input.
     fn add(&mut self, key: &[u8], input: &mut Input<'a>) {
+        let like = (input.rest[0] >= LIKE).then(|| input.tag());
+        if let Some(tag) = like {
+            if let Some(table) = self.tables.iter_mut().find(|it| it.like == like && is_plain(key))
+            {
+                table.values.extend((0..table.width).map(|_| input.value()));
+                return table.keys.add().extend_from_slice(key);
+            }
+            *input = Input { rest: self.forms[usize::from(tag - LIKE)], values: Some(input.rest) };
+        } else if input.eat(FORM) {
+            self.forms.push(input.rest);
+        }
         let first = *input;
-        if !self.tabulate(key, input) {
+        if !self.tabulate(key, input, like) {
             *input = first;
             self.loose.add().extend(key);
             input.patch(&mut self.loose.bytes);
         }
+        input.rest = input.values.take_if(|_| like.is_some()).unwrap_or(input.rest);
     }
 
-    /// The same if a table can hold it, and returns whether one does.
-    fn tabulate(&mut self, key: &[u8], input: &mut Input<'a>) -> bool {
+    /// Takes the row's patch if a table can hold it, and returns whether one does.
+    fn tabulate(&mut self, key: &[u8], input: &mut Input<'a>, like: Option<u8>) -> bool {
         let (Self { tables, last: row, .. }, first) = (self, *input);
         row.paths.clear();
         row.values.clear();
         row.within.clear();
-        if !is_plain(key) || !row.read(input) {
+        if input.rest[0] == SET || !is_plain(key) || !row.read(input) {
             return false;
         }
         let at = tables.iter().position(|it| it.paths == row.paths).unwrap_or(tables.len());
         if at == MOST_TABLES {
             return false;
         } else if at == tables.len() {
-            let (keys, values) = Default::default();
-            tables.push(Table { paths: row.paths.clone(), keys, values, first });
+            let (paths, width, (keys, values)) =
+                (row.paths.clone(), row.values.len(), Default::default());
+            tables.push(Table { paths, width, keys, values, first, like });
         }
         tables[at].keys.add().extend(key);
         tables[at].values.extend_from_slice(&row.values);
+        tables[at].like = like;
         true
     }
 
-    fn write(mut self, (table_step, loose_step): (u8, u8), steps: &mut Items) {
-        for mut table in self.tables {
+    /// Writes the rows that it has taken so far.
+    fn write(&mut self, (table_step, loose_step): (u8, u8), steps: &mut Items) {
+        for mut table in self.tables.drain(..) {
             if table.keys.count > 1 {
                 table.write(table_step, steps);
             } else {
@@ -252,18 +285,17 @@ impl<'a> Rows<'a> {
                 table.first.patch(&mut self.loose.bytes);
             }
         }
-        self.loose.write_step(loose_step, steps);
+        std::mem::take(&mut self.loose).write_step(loose_step, steps);
     }
 }
 
 impl Table<'_> {
     fn write(&self, step: u8, steps: &mut Items) {
-        let (rows, mut paths) = (self.keys.count, Input(&self.paths));
-        let width = self.values.len() / rows as usize;
+        let (rows, width, mut paths) = (self.keys.count, self.width, &self.paths[..]);
         let out = steps.add_step(step, 1 + 2 * width);
         self.keys.write_array(out);
         for first in 0..width {
-            out.extend(paths.value());
+            out.extend(item::take_value(&mut paths).expect(WELL_FORMED));
             let column = self.values[first..].iter().step_by(width);
             if column.clone().all(|value| value[0] == Marker::F32.to_u8()) {
                 write_ext_meta(out, 4 * rows, FLOATS).expect(IN_MEMORY);
