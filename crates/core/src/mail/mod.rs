@@ -414,9 +414,7 @@ impl Mail {
             Self::Join { .. } | Self::Session(..) | Self::Letter { .. } => true,
             // The letters come again, and are acknowledged again.
             Self::LettersRan { .. } | Self::LettersWanted { .. } => true,
-            // Clients get whole views instead.
-            Self::Views(_) => true,
-            Self::EffectDone { .. } => false,
+            Self::EffectDone { .. } | Self::Views(_) => false,
         }
     }
 }

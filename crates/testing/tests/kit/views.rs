@@ -173,7 +173,8 @@ fn a_drain_costs_no_whole_view_and_a_crash_one() {
         assert_mirrors(world, ann, 0);
         world.advance(2 * PERIOD);
         world.crash();
-        world.advance(PERIOD);
+        // The actor first waits for a history that its last owner might have sent.
+        world.advance(PERIOD + Duration::from_millis(250));
         assert_eq!((world.view_traffic(ann).wholes, world.rewinds(ann)), (2, R.into()));
         assert_mirrors(world, ann, 0);
     }

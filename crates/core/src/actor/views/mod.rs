@@ -45,6 +45,8 @@ pub(super) struct Views {
     /// When the next of those can be served, if one waits.
     catch_up_at: Option<WallTime>,
     first_in_line: Option<SessionId>,
+    /// Until when the last owner's history may yet come. The first showing sets it, unless that has come.
+    awaits_history_until: Option<WallTime>,
 }
 
 struct Group {
@@ -102,7 +104,7 @@ impl Views {
 
     fn catch_up(&mut self, id: SessionId, version: Version) {
         self.watchers.entry(id).and_modify(|it| it.flow = Flow::CatchingUp(version));
-        self.catch_up_at.get_or_insert_default();
+        self.catch_up_at = Some(WallTime::default());
     }
 }
 
@@ -123,6 +125,7 @@ impl Actor {
                 in_debt_until: WallTime::default(),
                 catch_up_at: None,
                 first_in_line: None,
+                awaits_history_until: None,
             })
         });
         if views.watchers.get(&id).is_none_or(|it| it.binding != binding) {
@@ -186,6 +189,10 @@ impl Actor {
 }
 
 impl Watcher {
+    fn lacks_history_of(&self, version: Version) -> bool {
+        version != Version::default() && self.trail.find(version).is_none()
+    }
+
     /// Views are no deliveries, so this acknowledges and numbers nothing.
     fn receipt(&self, session: SessionId) -> Receipt {
         Receipt { session, binding: self.binding, seq: 0, ack: 0, last_failure: 0 }

@@ -1,6 +1,6 @@
 //! Takes the history of views to an actor's next owner, so that a move costs no whole view.
 //!
-//! It goes with the actor's waiting mail. If it is lost or late, clients only get whole views.
+//! It goes with the actor's waiting mail. If it is lost or very late, clients only get whole views.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use crate::actor::{Actor, Setup};
 use crate::api::tuning::mail::OVERHEAD_BYTES;
 use crate::api::tuning::views::CARRIED_BYTES;
 use crate::mail::views::{Carried, CarriedWatcher, Version};
+use crate::time::WallTime;
 
 /// The chains that are to be carried.
 #[derive(Default)]
@@ -77,13 +78,15 @@ impl Views {
 impl Actor {
     /// Goes on with the views that the last owner has sent.
     pub(in crate::actor) fn adopt_views(&mut self, setup: &Setup, carried: Carried) {
-        if setup.game.view_kind(self.address()).is_none_or(|it| it.shape != carried.shape) {
-            return;
-        }
         let mut chains = None;
         for CarriedWatcher { session, binding, epoch, sent, trail } in carried.watchers {
             let is_new = self.views.as_ref().is_none_or(|it| !it.watchers.contains_key(&session));
             let Some(views) = self.add_watcher(setup, session) else { continue };
+            views.awaits_history_until = Some(WallTime::default());
+            views.catch_up_at = Some(WallTime::default());
+            if views.kind.is_none_or(|it| it.shape != carried.shape) {
+                return;
+            }
             let record_all =
                 || Vec::from_iter(carried.chains.iter().map(|it| views.record_chain(it)));
             let chains = chains.get_or_insert_with(record_all);

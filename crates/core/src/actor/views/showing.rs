@@ -15,7 +15,7 @@ use crate::actor::sessions::Sessions;
 use crate::actor::{Actor, Setup};
 use crate::api::game::{Client, Instance, catching, no_such_actor};
 use crate::api::tuning::liveness::TICK;
-use crate::api::tuning::views::{CATCH_UP_BURST, CATCH_UP_RATE};
+use crate::api::tuning::views::{CATCH_UP_BURST, CATCH_UP_RATE, TIME_FOR_HISTORY};
 use crate::api::views::{Difference, LoadView, View};
 use crate::api::work::{Caller, VIEW};
 use crate::ids::SessionId;
@@ -130,6 +130,7 @@ impl Views {
         let (first, mut later) = (self.first_in_line, BTreeMap::new());
         first.into_iter().for_each(|first| later = self.watchers.split_off(&first));
         (self.first_in_line, self.catch_up_at) = (None, None);
+        let history_by = *self.awaits_history_until.get_or_insert(now + TIME_FOR_HISTORY);
         for (&id, watcher) in later.iter_mut().chain(&mut self.watchers) {
             let session =
                 sessions.get(id).filter(|it| it.is_open() && it.binding == watcher.binding);
@@ -141,6 +142,9 @@ impl Views {
             let is_catching_up = matches!(watcher.flow, Flow::CatchingUp(_));
             if session.away.is_some() || session.is_revoked(setup) {
                 watcher.flow = Flow::CatchingUp(base);
+                continue;
+            } else if is_catching_up && now < history_by && watcher.lacks_history_of(base) {
+                self.catch_up_at.get_or_insert(history_by);
                 continue;
             } else if is_catching_up && self.in_debt_until > now + CATCH_UP_BURST {
                 self.first_in_line.get_or_insert(id);

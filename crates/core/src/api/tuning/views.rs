@@ -20,6 +20,9 @@ pub(crate) const HISTORY_BYTES: usize = 64 << 20;
 pub(crate) const HISTORY_PARTS: usize = 16;
 /// How much of that goes along with a moving actor, in one message.
 pub(crate) const CARRIED_BYTES: usize = super::limits::MAX_BODY_BYTES;
+/// That message is mail, which the rest of the move may overtake. A client with a version from before the
+/// actor's arrival waits so long for it, and so does one after a crash.
+pub(crate) const TIME_FOR_HISTORY: Duration = ms(250);
 /// How many bytes of views an actor writes whole or reads back in a second, for clients that have joined or
 /// fallen behind. That takes about a tenth of a core.
 pub(crate) const CATCH_UP_RATE: u64 = 16 << 20;
