@@ -33,12 +33,18 @@ impl Batches {
     pub(super) fn next_size(&self, cx: &Context) -> usize {
         let quickest =
             self.holds(REMEMBERED_BATCHES).min().filter(|_| self.batches.len() >= RECENT_BATCHES);
+        let gentle = due_within(cx, Urgency::Awaited, quickest.unwrap_or_default());
+        gentle.max(self.size_for_the_floor(cx)).clamp(BATCH_SIZES.0, BATCH_SIZES.1)
+    }
+
+    fn size_for_the_floor(&self, cx: &Context) -> usize {
         let slowest = self.holds(RECENT_BATCHES).max().unwrap_or(cx.pressure.peak());
-        let within =
-            |urgency, time: Duration| cx.pace.rate(Work::Clients, urgency) * time.as_secs_f64();
-        let gentle = within(Urgency::Awaited, quickest.unwrap_or_default());
-        (gentle.max(within(Urgency::Floor, slowest * 2)) as usize)
-            .clamp(BATCH_SIZES.0, BATCH_SIZES.1)
+        due_within(cx, Urgency::Floor, slowest * 2)
+    }
+
+    /// Whether so many doors with batches as slow as these meet the deadline, and keep their batches small.
+    pub(super) fn are_enough(&self, cx: &Context, doors: usize) -> bool {
+        self.size_for_the_floor(cx) <= 2 * BATCH_SIZES.0 * doors
     }
 
     pub(super) fn add(&mut self, sockets: usize, picked: Instant, released: Instant) {
@@ -47,6 +53,11 @@ impl Batches {
             self.batches.push((picked, released.since(picked)));
         }
     }
+}
+
+/// How many sockets the pace brings in this time.
+fn due_within(cx: &Context, urgency: Urgency, time: Duration) -> usize {
+    (cx.pace.rate(Work::Clients, urgency) * time.as_secs_f64()) as usize
 }
 
 impl fmt::Display for Batches {

@@ -104,7 +104,12 @@ impl Departure {
         }
     }
 
-    /// Whether it is moving sockets at full pace, so that another door should wait.
+    /// Whether another door should wait, while this one is among so many `busy` ones.
+    pub(super) fn keeps_the_pace(&self, cx: &Context, busy: usize) -> bool {
+        self.batches.are_enough(cx, busy)
+    }
+
+    /// Whether it is moving sockets at full pace.
     pub(super) fn is_busy(&self) -> bool {
         !self.idle && self.stage != Stage::Waiting && self.ending().is_none()
     }
@@ -200,7 +205,7 @@ impl Departure {
             && holds.parks(cx, move_id(self.ownership), Phase::Sockets, (cx.me.id, self.target));
     }
 
-    /// `may_start` is false while another door of this node is busy.
+    /// `may_start` is false while other doors of this node keep the pace.
     pub(super) fn advance(&mut self, cx: &mut Context, gateway: &mut Gateway, may_start: bool) {
         if cx.is_past(self.remind_at) && self.ending().is_none() {
             (self.remind_at, self.unanswered) = (cx.after(TICK), self.unanswered + 1);

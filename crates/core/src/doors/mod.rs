@@ -340,17 +340,19 @@ impl Doors {
     ) {
         self.take_verdicts(cx, gateway);
         let is_busy = |door: &Door| matches!(&door.role, Role::Leaving(it) if it.is_busy());
-        let mut may_start = !self.here.values().any(is_busy);
+        let busy = || self.departures().filter(|it| it.is_busy());
+        let mut may_start = !busy().any(|it| it.keeps_the_pace(cx, busy().count()));
         let mut endings = Vec::new();
         for door in self.here.values_mut() {
             if let Role::Leaving(departure) = &mut door.role {
                 departure.check_hold_point(cx, &mut self.holds);
             }
+            let was_busy = is_busy(door);
             door.address.advance(cx, door.record.ownership(), lease_until);
             // A door that failed to open is opened again, which would drop its frozen sockets.
             let may_leave = may_start && door.address.room().is_some();
             endings.extend(door.advance(cx, gateway, may_leave).map(|owner| (door.record, owner)));
-            may_start &= !is_busy(door);
+            may_start &= was_busy || !is_busy(door);
         }
         for (last, owner) in endings {
             if owner != last.owner {

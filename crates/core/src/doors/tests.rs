@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::driver::Action;
 use crate::gateway::Gateway;
 use crate::ids::{ConnectionId, Generation, NodeId};
+use crate::load::{Deadline, Holdings};
 use crate::peer::door::{Answer, BatchNumber};
 use crate::time::{Instant, Now, WallTime};
 
@@ -197,4 +198,19 @@ fn a_node_answers_for_a_door_no_longer_than_its_lease() {
         cx.facts_mut().now.instant = cx.after(Duration::from_millis(100));
     }
     assert_eq!(silent_from, lease_until);
+}
+
+#[test]
+fn further_doors_leave_at_once_while_batches_are_too_slow_for_the_deadline() {
+    let doors_needed = |held_ms| {
+        let mut source = Source::diverted();
+        let batch = source.send_batch();
+        source.stall_ms(held_ms);
+        source.hear(Answer::Restored(batch));
+        let Source { cx, departure, .. } = &mut source;
+        cx.drain_deadline = Some(Deadline::firm(Duration::from_secs(15), cx.now.instant));
+        cx.plan_pace(Holdings { bytes: 0, share: 0.0, clients: 9000 });
+        (1..).find(|doors| departure.keeps_the_pace(cx, *doors)).unwrap()
+    };
+    assert_eq!([4, 20, 60].map(doors_needed), [1, 2, 5]);
 }

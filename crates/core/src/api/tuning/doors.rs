@@ -14,7 +14,7 @@ variable! {
     empty_pick_interval: Duration = ms(5), drawn from ms(1) => ms(20);
     /// The least rest between two batches, in which both nodes get to their players.
     least_rest: Duration = us(500), drawn from us(0) => ms(5);
-    /// The most doors of one node that have sockets to move; only one does so at a time. Doors that
+    /// The most doors of one node that have sockets to move. They take turns if one keeps the pace. Doors that
     /// only wait don't count, or a drain would last as long as several slow hooks in a row.
     max_departures: usize = 8, drawn from 1 => 8;
 
@@ -35,7 +35,7 @@ pub(crate) const ANSWER_FOR: Duration = ms(900);
 pub(crate) const ANNOUNCE_AGAIN_AFTER: (Duration, Duration) = (secs(2), secs(120));
 /// A player waits for the whole of its batch, on both nodes, so a batch is small. It grows only
 /// where round trips are so long that small ones couldn't keep the pace.
-pub(crate) const BATCH_SIZES: (usize, usize) = (12, 256);
+pub(crate) const BATCH_SIZES: (usize, usize) = (12, 512);
 /// A batch times out before its clients would begin to retransmit. If the nodes or recent batches
 /// were slow, the timeout grows, since a short one would only freeze the same players again and
 /// again.
