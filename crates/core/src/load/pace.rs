@@ -10,8 +10,9 @@ use std::time::Duration;
 use super::{Deadline, Pressure};
 use crate::api::config::Config;
 use crate::api::tuning::pace::{
-    BURST_BYTES, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LEAST_SHARE, LONGEST_COPY, MOST_HALVINGS,
-    OVERLOADED_DRAIN, QUICKEST_CLIENTS, QUICKEST_DRAIN, ROUTINE_HALVINGS, SPEED_UP_TOGETHER,
+    BURST_BYTES, DATA_PERCENT_OF_CLIENTS, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LEAST_SHARE,
+    LONGEST_COPY, MOST_HALVINGS, OVERLOADED_DRAIN, QUICKEST_CLIENTS, QUICKEST_DRAIN,
+    ROUTINE_HALVINGS, SPEED_UP_TOGETHER,
 };
 use crate::time::Instant;
 
@@ -78,6 +79,8 @@ pub(crate) struct Pace {
     /// Whether the floors were last set for a deadline that was still ahead.
     is_timed: bool,
     is_draining: bool,
+    /// The time over which a drain spreads its data, since its clients take longer anyway.
+    time_for_data: Duration,
     /// How many ticks have passed since the pace last delayed work that somebody waits for.
     idle_ticks: u32,
     pub(crate) copied_bytes: u64,
@@ -97,6 +100,7 @@ impl Pace {
             sharers: 1.0,
             is_timed: false,
             is_draining: false,
+            time_for_data: Duration::ZERO,
             copied_bytes: 0,
             idle_ticks: u32::MAX,
         }
@@ -196,11 +200,19 @@ impl Pace {
             *shards = Bucket::default();
         } else if !self.is_draining {
             // The share may have shrunk since the tick before the drain.
-            shards.top = 0.0;
+            (shards.top, bytes.top) = (0.0, 0.0);
+            // Data that left long before the clients would load its targets, and end the drain no sooner.
+            let for_clients = Duration::from_secs_f64(left.clients as f64 / clients.top);
+            self.time_for_data = for_clients * DATA_PERCENT_OF_CLIENTS / 100;
         }
         self.is_draining = drain.is_some();
+        let spread = if self.is_draining { self.time_for_data } else { Duration::ZERO };
         // What a drain has moved already is still part of its work.
-        shards.top = shards.top.max(share.max(LEAST_SHARE) / QUICKEST_DRAIN.as_secs_f64());
+        shards.top =
+            shards.top.max(share.max(LEAST_SHARE) / spread.max(QUICKEST_DRAIN).as_secs_f64());
+        let (most, enough) =
+            (config.bulk_bytes_per_second as f64, left.bytes.max(1) as f64 / spread.as_secs_f64());
+        bytes.top = bytes.top.max(enough).clamp(most / f64::from(1 << FIRST_HALVINGS), most);
         self.sharers = drain.map_or(1.0, |it| self.next_sharers(it, pressure));
         self.follow(pressure, drain.is_some());
     }
