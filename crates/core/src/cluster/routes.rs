@@ -24,11 +24,20 @@ impl From<ShardRecord> for Route {
     }
 }
 
+/// How a route has changed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Change {
+    /// By one handoff, whose source still delivers all that it has committed.
+    Handoff,
+    /// In a way that may have lost deliveries.
+    Loss,
+}
+
 #[derive(Debug)]
 pub(crate) struct Routes {
     map: RangeMap<(NodeId, Generation)>,
     /// The ranges whose route has changed. All unacknowledged mail to them must be sent again.
-    changed: Vec<Range>,
+    changed: Vec<(Range, Change)>,
     redirects: FxHashMap<u64, u64>,
 }
 
@@ -53,19 +62,20 @@ impl Routes {
         if older.len() == known.len() {
             older = vec![route.range];
         }
+        let is_handoff = known.iter().all(|(_, (_, last))| last.claimed() == route.generation);
         for range in older {
             self.map.insert(range, (route.owner, route.generation));
-            self.changed.push(range);
+            self.changed.push((range, if is_handoff { Change::Handoff } else { Change::Loss }));
         }
     }
 
     /// Notes that mail to or from `node` may have been lost.
     pub(crate) fn link_reset(&mut self, node: NodeId) {
         let owned = self.map.iter().filter(|(_, (owner, _))| *owner == node);
-        self.changed.extend(owned.map(|(range, _)| range));
+        self.changed.extend(owned.map(|(range, _)| (range, Change::Loss)));
     }
 
-    pub(crate) fn poll_changed(&mut self) -> Option<Range> {
+    pub(crate) fn poll_changed(&mut self) -> Option<(Range, Change)> {
         self.changed.pop()
     }
 
@@ -86,6 +96,16 @@ mod tests {
 
     fn route(range: Range, owner: u64, generation: u64) -> Route {
         Route { range, owner: NodeId(owner), generation: Generation(generation) }
+    }
+
+    #[test]
+    fn only_the_next_claim_of_a_move_counts_as_a_handoff() {
+        let mut routes = Routes::default();
+        let changes = [1, 3, 6, 10].map(|generation| {
+            routes.learn(route(Range::ALL, generation, generation));
+            routes.poll_changed().unwrap().1
+        });
+        assert_eq!(changes, [Change::Loss, Change::Handoff, Change::Loss, Change::Loss]);
     }
 
     #[test]

@@ -2,7 +2,9 @@
 
 use super::Node;
 use crate::api::directory::DirectoryEvent;
+use crate::api::tuning::actors::IDLE_ATTACHES;
 use crate::api::tuning::mail::PREFETCHED_EVENTS;
+use crate::cluster::routes::Change;
 use crate::detours;
 use crate::handoff::Parts;
 use crate::ids::{NodeId, Range};
@@ -25,8 +27,8 @@ impl Node {
             }
             if let Some(traffic) = self.cx.poll_loopback() {
                 self.handle_traffic(self.cx.me.id, traffic);
-            } else if let Some(range) = self.cx.routes.poll_changed() {
-                self.reroute(range);
+            } else if let Some((range, change)) = self.cx.routes.poll_changed() {
+                self.reroute(range, change);
             } else {
                 return;
             }
@@ -34,8 +36,11 @@ impl Node {
         }
     }
 
-    fn reroute(&mut self, range: Range) {
-        self.gateway.reroute(&mut self.cx, range);
+    fn reroute(&mut self, range: Range, change: Change) {
+        match change {
+            Change::Handoff => self.gateway.reroute_within(&mut self.cx, range, IDLE_ATTACHES),
+            Change::Loss => self.gateway.reroute(&mut self.cx, range),
+        }
         self.host.reroute(&mut self.cx, &mut self.log, range);
     }
 
@@ -75,8 +80,8 @@ impl Node {
             Traffic::Announcement(Announcement::Of(round, route)) => {
                 cx.send(from, Traffic::Announcement(Announcement::Coming(round)));
                 route.into_iter().for_each(|route| cx.routes.learn(route));
-                while let Some(range) = self.cx.routes.poll_changed() {
-                    self.reroute(range);
+                while let Some((range, change)) = self.cx.routes.poll_changed() {
+                    self.reroute(range, change);
                 }
                 self.gateway.answer_announcement(&mut self.cx, from, round);
             }

@@ -28,6 +28,8 @@ pub(crate) const REWIND_NUMBERS: u64 = 1 << 32;
 pub(crate) const INSTIGATED_STEPS: u8 = 8;
 /// If all holders of a shard's sessions attach within this time of its arrival, nobody is waited for.
 pub(crate) const TIME_TO_NAME_HOLDERS: Duration = secs(1);
+/// After a handoff, the channels that wait for nothing attach over this time.
+pub(crate) const IDLE_ATTACHES: Duration = TIME_TO_NAME_HOLDERS.checked_div(2).unwrap();
 /// A member that says that its mail waits, or that its answer to an announcement is in the mail, is waited for
 /// this much longer. It is
 /// asked again within half of that.

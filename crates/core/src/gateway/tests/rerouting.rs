@@ -1,0 +1,59 @@
+//! Which channels attach at once after a handoff.
+
+use std::time::Duration;
+
+use super::*;
+use crate::gateway::channel::Stage;
+
+const SPAN: Duration = Duration::from_millis(400);
+
+/// Its four channels have joined, and wait for nothing.
+fn idle() -> Cramped {
+    let mut it = Cramped::with(Config::default(), false, false);
+    (1..=4).for_each(|number| it.join(number, "room/1"));
+    for state in it.gateway.connections.get_mut(&Cramped::ID).unwrap().channels.values_mut() {
+        state.stage = Stage::Bound(Binding(1));
+        state.download.note_attached(false);
+    }
+    it.frames();
+    it
+}
+
+fn attaches_after(it: &mut Cramped, ms: u64) -> usize {
+    it.cx.facts_mut().now.instant = it.cx.after(Duration::from_millis(ms));
+    it.gateway.begin_pass(&mut it.cx);
+    let is_attach = |action: &Action| {
+        let Action::Send { message, .. } = action else { return false };
+        let Traffic::ToActor(envelope) = &message.0 else { return false };
+        matches!(envelope.mail, Mail::Session(.., SessionMail::Attach { .. }))
+    };
+    std::iter::from_fn(|| it.cx.poll_action()).filter(is_attach).count()
+}
+
+#[test]
+fn a_channel_that_waits_attaches_at_once_and_the_idle_ones_in_turn() {
+    let it = &mut idle();
+    it.tell(3);
+    it.gateway.reroute_within(&mut it.cx, Range::ALL, SPAN);
+    assert_eq!([0, 100, 100, 200, 400].map(|ms| attaches_after(it, ms)), [1, 0, 1, 2, 0]);
+}
+
+#[test]
+fn the_channels_of_a_socket_that_has_moved_attach_at_once() {
+    let it = &mut idle();
+    let exported = it.gateway.export(&it.cx, Cramped::ID).unwrap();
+    it.gateway.import(&mut it.cx, Cramped::ID, &exported);
+    let channels = &mut it.gateway.connections.get_mut(&Cramped::ID).unwrap().channels;
+    channels.values_mut().for_each(|state| state.download.note_attached(false));
+    it.frames();
+    it.gateway.reroute_within(&mut it.cx, Range::ALL, SPAN);
+    assert_eq!(attaches_after(it, 0), 4);
+}
+
+#[test]
+fn an_announcement_makes_the_idle_channels_attach() {
+    let it = &mut idle();
+    it.gateway.reroute_within(&mut it.cx, Range::ALL, SPAN);
+    it.gateway.answer_announcement(&mut it.cx, ROUTE.owner, Round(1));
+    assert_eq!(attaches_after(it, 0), 4);
+}
