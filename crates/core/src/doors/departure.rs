@@ -75,6 +75,8 @@ pub(super) struct Departure {
     released: BatchNumber,
     /// How many batches were taken back since the last release.
     retries: u32,
+    /// How many of those the target has refused, as it does once it is full.
+    refusals: u32,
     /// Whether the last pick found nothing to move.
     idle: bool,
     remind_at: Instant,
@@ -97,6 +99,7 @@ impl Departure {
             number: BatchNumber(0),
             released: BatchNumber(0),
             retries: 0,
+            refusals: 0,
             idle: false,
             remind_at: cx.now.instant,
             picked_at: cx.now.instant,
@@ -119,6 +122,11 @@ impl Departure {
         self.idle && self.has_released()
     }
 
+    /// Whether the target has part of the door, and takes no more of its sockets.
+    pub(super) fn is_refused(&self) -> bool {
+        self.refusals >= MAX_RETRIES && self.has_released()
+    }
+
     pub(super) fn handed_on(&self) -> Option<(Ownership, NodeId)> {
         matches!(self.stage, Stage::Confirming(_) | Stage::Finished)
             .then_some((self.ownership, self.target))
@@ -128,7 +136,7 @@ impl Departure {
         matches!(&self.stage, Stage::Confirming(it) if it.is_probing()).then_some(self.ownership)
     }
 
-    fn has_released(&self) -> bool {
+    pub(super) fn has_released(&self) -> bool {
         self.released != BatchNumber(0)
     }
 
@@ -277,7 +285,7 @@ impl Departure {
         let sockets = mem::take(&mut self.batch).len();
         cx.counters.sockets_moved += sockets as u64;
         self.batches.add(sockets, self.picked_at, cx.now.instant);
-        (self.released, self.retries) = (self.number, 0);
+        (self.released, self.retries, self.refusals) = (self.number, 0, 0);
         self.send(cx, Request::Inject(Vec::new()));
         self.act(cx, DoorAction::Release);
         self.rest(cx, cx.config.tuning.doors.least_rest);
@@ -331,6 +339,7 @@ impl Departure {
                 }
             }
             (Answer::NotRestored(number, reason), Stage::Sent { .. }) if number == self.number => {
+                self.refusals += 1;
                 self.retry(cx, gateway, &reason);
             }
             (Answer::Trace(_), Stage::Finished) => self.send(cx, Request::Traced(None)),

@@ -76,6 +76,8 @@ pub(crate) struct Doors {
     /// Doors whose last write lost. They wait for a tick, by which the view may say why.
     lost: BTreeSet<DoorId>,
     planner: Planner,
+    /// Whether this drain has had sockets that no node would take. Its clients are then asked to hand over too.
+    pub(crate) lacks_takers: bool,
     pub(crate) holds: HoldPoints,
     pub(crate) repairs: Repairs,
     /// Whether the node is so new that its kernel lets in no forwarder yet. It is then ready for no door's move.
@@ -288,6 +290,12 @@ impl Doors {
     /// Starts this node's part of the plan: claims, and moves of its own doors.
     pub(crate) fn tick(&mut self, cx: &mut Context, drains: Drains, connections: u64) {
         self.lost.clear();
+        self.lacks_takers = cx.is_emptying()
+            && !self.here.is_empty()
+            && (self.lacks_takers
+                || self.departures().any(Departure::is_refused)
+                || (!self.departures().any(Departure::has_released)
+                    && planner::offers_in_vain(cx)));
         self.planner.tell_the_heirs(cx);
         // A move's target waits for these, and can't be drained meanwhile.
         self.writing.values().for_each(|(write, _)| cx.run_elsewhere_if_cut_off(*write));

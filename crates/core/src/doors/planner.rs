@@ -8,6 +8,7 @@ use super::sizes::Sizes;
 use crate::api::door::DoorId;
 use crate::api::operator::DoorStatus;
 use crate::api::tuning::liveness::WATCHERS;
+use crate::api::tuning::placement::IN_VAIN_TO_NAME;
 use crate::cluster::door_record::{DoorRecord, is_gone};
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -26,6 +27,16 @@ pub(super) fn eligible_nodes(cx: &Context) -> impl Iterator<Item = NodeId> {
 /// The nodes that this one may give a door to, in the order of their ids.
 fn takers(cx: &Context) -> Vec<NodeId> {
     placer::takers(cx, Cargo::Door, |it| it.takes_doors).iter().map(|it| it.id()).collect()
+}
+
+/// Whether this node's doors find no taker. Among many nodes, the first is tried again before the last has failed.
+pub(super) fn offers_in_vain(cx: &Context) -> bool {
+    have_all_failed(cx) || cx.peers.in_vain_for(Cargo::Door) >= IN_VAIN_TO_NAME
+}
+
+/// Whether every node that should have doors has lately failed to take one.
+fn have_all_failed(cx: &Context) -> bool {
+    eligible_nodes(cx).any(|node| node != cx.me.id) && takers(cx).is_empty()
 }
 
 /// What the node last reported. One that hasn't comes last.
@@ -100,8 +111,7 @@ impl Planner {
     }
 
     pub(super) fn obstacle(&self, cx: &Context) -> Option<String> {
-        let is_stuck = eligible_nodes(cx).next().is_some() && takers(cx).is_empty();
-        is_stuck
+        have_all_failed(cx)
             .then(|| "every other node has failed to take a door; this node's log says why".into())
     }
 

@@ -195,7 +195,8 @@ impl Pace {
         let usual = f64::from(config.tuning.drains.clients_per_second);
         let for_all = left.clients as f64 / QUICKEST_CLIENTS.as_secs_f64();
         clients.top = if drain.is_some() { clients.top.max(for_all) } else { usual };
-        (bytes.floor, bytes.burst) = (bytes.floor.max(LEAST_BYTES_PER_SECOND), BURST_BYTES);
+        (bytes.floor, bytes.burst) =
+            (bytes.floor.max(LEAST_BYTES_PER_SECOND), bytes.burst.max(BURST_BYTES));
         if drain.is_none() {
             *shards = Bucket::default();
         } else if !self.is_draining {

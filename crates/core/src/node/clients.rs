@@ -96,6 +96,8 @@ impl Node {
         } else if leaves && self.too_little_room() != Some(0) {
             self.close_clients();
             self.gateway.list_leavers(&mut self.cx);
+        } else if self.doors.lacks_takers && has_way_out && self.too_little_room() != Some(0) {
+            self.gateway.list_leavers(&mut self.cx);
         } else {
             self.gateway.keep_clients(&mut self.cx);
         }

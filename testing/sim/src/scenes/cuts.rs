@@ -169,6 +169,53 @@ fn a_drain_ends_and_nobody_reconnects_though_its_node_is_cut_from_the_target_of_
     });
 }
 
+#[test]
+fn the_rest_of_a_door_hands_over_once_its_target_is_full() {
+    tell_with(with_doors, |world| {
+        world.place(SAVED, 0)?;
+        let sit = |_| {
+            let player = world.add_player(false);
+            world.try_to_sit(player, SAVED)
+        };
+        let seats = (0..200).map(sit).collect::<Result<Vec<_>, _>>()?;
+        world.run_for(SECOND)?;
+        world.order_drain(1, Command::Drain);
+        let target =
+            world.until_a_door_moves(1, |moved, step| moved > 0 && step.ends_with("sockets"))?;
+        // In a plan without faults, a reconnect fails the story.
+        world.plan.faults.clear();
+        world.refuse_sockets_at(target);
+        seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Nothing))?;
+        world.until_safe(1, 10 * SECOND)?;
+        world.until("the answers", |world| seats.iter().all(|seat| world.is_answered(*seat)))?;
+        world.take_sockets_again();
+        world.plan.faults.push(Fault::Crash);
+        Ok(())
+    });
+}
+
+#[test]
+fn clients_hand_over_if_no_node_takes_their_door() {
+    tell_with(with_doors, |world| {
+        world.place(SAVED, 0)?;
+        for _ in 0..50 {
+            let player = world.add_player(false);
+            world.try_to_sit(player, SAVED)?;
+        }
+        world.run_for(SECOND)?;
+        ensure!(world.status(1)?.connections > 0, Progress, "nobody is at the door");
+        world.plan.faults.clear();
+        (0..5).for_each(|host| world.refuse_sockets_at(host));
+        world.order_drain(1, Command::Drain);
+        world.run_for(20 * SECOND)?;
+        let left = world.status(1)?.connections;
+        ensure!(left == 0, Progress, "{left} clients are still there");
+        world.take_sockets_again();
+        world.plan.faults.push(Fault::Crash);
+        Ok(())
+    });
+}
+
 /// Returns how many players at all doors get no answer within ten seconds.
 fn dial_every_door(world: &mut World) -> Result<usize, Violation> {
     let sit = |_| {

@@ -29,6 +29,8 @@ pub(super) struct Doors {
     answering_until: BTreeMap<(DoorId, NodeId), Micros>,
     /// Where the network sends each door's packets.
     learned: BTreeMap<DoorId, NodeId>,
+    /// The machines that restore no socket, as if they had all the connections that they can hold.
+    full: Vec<Host>,
 }
 
 impl Doors {
@@ -62,6 +64,16 @@ impl World {
         })?;
         self.doors.learned.insert(id, node);
         Some((node, host))
+    }
+
+    #[cfg(test)]
+    pub(crate) fn refuse_sockets_at(&mut self, host: Host) {
+        self.doors.full.push(host);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn take_sockets_again(&mut self) {
+        self.doors.full.clear();
     }
 
     pub(super) fn knock(&mut self, id: DoorId, flow: FlowId) -> Verdict {
@@ -98,6 +110,9 @@ impl World {
         let event = match action {
             Open | Announce | Divert | Restore(_) if failing => {
                 Some(DoorEvent::Failed("the kernel refused".into()))
+            }
+            Restore(_) if self.doors.full.contains(&host) => {
+                Some(DoorEvent::Failed("the node is full".into()))
             }
             Open => {
                 self.doors.open.insert(key, Door { ownership, passing: false, batch: Vec::new() });
