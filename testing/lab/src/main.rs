@@ -68,7 +68,7 @@ enum Command {
         /// The folder with the records of all parts.
         records: PathBuf,
         /// A fault that the lab didn't inflict, with its times in seconds since 1970. It excuses
-        /// that part's broken connections, and its missing record.
+        /// that part's broken connections, and its missing record. A zone, such as z1, stands for all its parts.
         #[arg(long, value_name = "PART@FROM..UNTIL")]
         fault: Vec<OutsideFault>,
         #[command(flatten)]

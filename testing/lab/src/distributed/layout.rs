@@ -100,6 +100,14 @@ impl Layout {
         self.others().chain([Part::Director])
     }
 
+    /// The director and the loads are in none.
+    pub(super) fn zone_of(&self, part: Part) -> Option<usize> {
+        let (Part::Store(number) | Part::Directory(number) | Part::Node(number)) = part else {
+            return None;
+        };
+        Some(number % self.zones.max(1))
+    }
+
     /// The member of the store that a node uses. If each zone has as many, it is in the node's zone.
     pub(super) fn store_of(&self, node: usize) -> IpAddr {
         self.store[(node - 1) % self.store.len()]

@@ -5,7 +5,7 @@ use std::{collections::HashSet, path::Path, str::FromStr, sync::Arc, time::Durat
 use anyhow::{Context, Result, ensure};
 
 use super::{
-    Part,
+    Layout, Part,
     record::{Direction, Record, sample_times},
 };
 use crate::{
@@ -25,9 +25,25 @@ use crate::{
 /// A fault that something other than the lab inflicted, such as a machine's loss of power.
 #[derive(Debug, Clone, Copy)]
 pub struct OutsideFault {
-    victim: Part,
+    victim: Victim,
     from: Time,
     until: Time,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Victim {
+    Part(Part),
+    /// All the servers that were dealt into this one.
+    Zone(usize),
+}
+
+impl OutsideFault {
+    fn hits(&self, part: Part, layout: &Layout) -> bool {
+        match self.victim {
+            Victim::Part(victim) => victim == part,
+            Victim::Zone(zone) => layout.zone_of(part) == Some(zone),
+        }
+    }
 }
 
 impl FromStr for OutsideFault {
@@ -38,10 +54,12 @@ impl FromStr for OutsideFault {
         let (victim, times) = text.split_once('@').context(FORM)?;
         let (from, until) = times.split_once("..").context(FORM)?;
         let time = |text: &str| text.parse().map(|it| Time(0) + seconds(it)).context(FORM);
-        let fault = Self { victim: victim.parse()?, from: time(from)?, until: time(until)? };
+        let zone = victim.strip_prefix('z').and_then(|zone| zone.parse().ok()).map(Victim::Zone);
+        let victim = zone.map_or_else(|| victim.parse().map(Victim::Part), Ok)?;
+        let fault = Self { victim, from: time(from)?, until: time(until)? };
         ensure!(fault.from <= fault.until, "the fault ends before it begins");
         ensure!(
-            !matches!(fault.victim, Part::Load(_) | Part::Director),
+            !matches!(fault.victim, Victim::Part(Part::Load(_) | Part::Director)),
             "a run can't be checked without its loads and its director"
         );
         Ok(fault)
@@ -68,7 +86,7 @@ pub fn merge(folder: &Path, outside: &[OutsideFault]) -> Result<Report> {
     for part in layout.others() {
         match Record::read(folder, part).ok().filter(|record| record.fingerprint == fingerprint) {
             Some(record) => parts.push(record),
-            None if outside.iter().any(|fault| fault.victim == part) => {}
+            None if outside.iter().any(|fault| fault.hits(part, &layout)) => {}
             None => {
                 history.is_cut_short |= matches!(part, Part::Load(_));
                 history.failures.push(format!("there is no record of {part} from this run"));
@@ -77,7 +95,7 @@ pub fn merge(folder: &Path, outside: &[OutsideFault]) -> Result<Report> {
     }
     let clock_error = parts.iter().map(|record| record.clock_error).max().unwrap_or_default();
     parts.iter().for_each(|record| add_history(record, clock_error, &mut history));
-    outside.iter().for_each(|fault| add_outside_fault(fault, &mut history));
+    outside.iter().try_for_each(|fault| add_outside_fault(fault, &layout, &mut history))?;
     watch.readings = readings(&parts, &population.workload, traffic.timed);
     let nodes = || parts.iter().filter(|record| matches!(record.part, Part::Node(_)));
     let setting = Setting {
@@ -118,8 +136,15 @@ fn add_history(record: &Record, clock_error: Duration, history: &mut History) {
     }
 }
 
-fn add_outside_fault(&OutsideFault { victim, from, until }: &OutsideFault, history: &mut History) {
-    excuse(victim, from, until, history);
+fn add_outside_fault(fault: &OutsideFault, layout: &Layout, history: &mut History) -> Result<()> {
+    let OutsideFault { from, until, .. } = *fault;
+    let victim = match fault.victim {
+        Victim::Part(part) => part.to_string(),
+        Victim::Zone(zone) => format!("z{zone}"),
+    };
+    let parts = Vec::from_iter(layout.others().filter(|part| fault.hits(*part, layout)));
+    ensure!(!parts.is_empty(), "the run had no {victim}");
+    parts.into_iter().for_each(|part| excuse(part, from, until, history));
     history.count_fault(from);
     history.marks.push(Mark {
         kind: MarkKind::Fault,
@@ -127,6 +152,7 @@ fn add_outside_fault(&OutsideFault { victim, from, until }: &OutsideFault, histo
         from,
         until,
     });
+    Ok(())
 }
 
 fn excuse(victim: Part, from: Time, until: Time, history: &mut History) {

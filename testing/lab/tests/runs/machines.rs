@@ -208,7 +208,8 @@ fn parts_that_start_by_themselves_run_a_workload_and_merge_their_records() {
     fs::remove_file(run.folder.join("director/n2.record")).unwrap();
     let (code, report) = run.merge(&[]);
     assert!(code == 1 && report["failures"][0].as_str().unwrap().contains("n2"), "{report}");
-    assert_eq!(run.merge(&["--fault", "n2@1..2"]).0, 0);
+    let codes = ["n2@1..2", "z0@1..2", "z1@1..2"].map(|it| run.merge(&["--fault", it]).0);
+    assert_eq!(codes, [0, 0, 2]);
     fs::remove_file(run.folder.join("director/load2.record")).unwrap();
     let (code, report) = run.merge(&["--fault", "n2@1..2"]);
     assert!(code == 1 && report["cut_short"] == true, "{report}");
