@@ -27,6 +27,7 @@ mod health;
 mod hold_points;
 mod host;
 mod jobs;
+mod lending;
 mod liveness;
 mod load;
 mod log;
@@ -44,6 +45,7 @@ mod snapshots;
 mod stored;
 
 pub use front::{Ending as ForwarderEnding, Forwarder};
+pub use lending::{Assistant, Shift};
 pub use node::Node;
 
 pub use backup::Pack;

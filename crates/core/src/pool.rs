@@ -13,6 +13,10 @@ impl Pool {
         self.0 = self.0 + bytes - std::mem::replace(drawn, bytes);
     }
 
+    pub(crate) fn is_drawn_on(&self) -> bool {
+        self.0 > 0
+    }
+
     pub(crate) fn free(&self, size: usize) -> usize {
         size.saturating_sub(self.0)
     }

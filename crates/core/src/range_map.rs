@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::ids::{ActorId, Range};
 
 /// Ranges that don't overlap, each with a value.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct RangeMap<V>(BTreeMap<ActorId, (Range, V)>);
 
 impl<V> Default for RangeMap<V> {

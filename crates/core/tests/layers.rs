@@ -16,6 +16,7 @@ const LAYERS: &[&[&str]] = &[
     &["placer", "health", "liveness", "detours", "relays", "snapshots", "hold_points"],
     &["log"],
     &["host", "gateway"],
+    &["lending"],
     &["handoff", "doors"],
     &["placement", "front"],
     &["recovery"],

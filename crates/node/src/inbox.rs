@@ -25,7 +25,7 @@ pub(crate) enum Input {
     Event(Event),
     Command(Command, Replier),
     Clients(Gathered),
-    /// Workers have finished jobs.
+    /// Workers have finished jobs, or the gateway's assistant a shift.
     Results,
     /// The certificates for peers were replaced.
     PeerTls(PeerTls),

@@ -160,6 +160,10 @@ pub(crate) mod clients {
     pub(crate) const BUSY_THREAD: f64 = 0.5;
     /// So many commands for one wing at once, as from a broadcast, go to its own thread in any case.
     pub(crate) const COMMANDS_WORTH_A_THREAD: usize = 24;
+    /// Once the sockets keep this many threads busy, the gateway's routine work gets a thread too.
+    pub(crate) const THREADS_WORTH_AN_ASSISTANT: usize = 4;
+    /// How long that thread takes input in, and then delivers, before it passes the results on.
+    pub(crate) const SHIFT_TIME: Duration = us(300);
     /// A thread that attends no wing wakes this often.
     pub(crate) const LONGEST_SLEEP: Duration = secs(60);
     /// How often a node whose entrance is closing looks whether its last connection has ended.

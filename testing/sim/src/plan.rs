@@ -33,6 +33,8 @@ pub struct Plan {
     pub real_time: RealTime,
     /// Whether players watch the views of most actors that they join.
     pub watches: bool,
+    /// Whether nodes lend their gateways to assistants, as busy ones do.
+    pub lends_gateways: bool,
     /// The mean time between a player's bursts of messages.
     pub think: Micros,
     /// The usual delay of a link.
@@ -109,6 +111,7 @@ impl Plan {
         }
         plan.add_front(&mut Rng::with_seed(seed ^ 0x6672_6f6e));
         plan.watches = Rng::with_seed(seed ^ 0x7669_6577).u8(..3) == 0;
+        plan.lends_gateways = Rng::with_seed(seed ^ 0x6c65_6e64).u8(..3) == 0;
         let is_plain = plan.faults.contains(&Fault::Blackout) && plan.lasting().is_empty();
         if is_plain && Rng::with_seed(seed ^ 0x7374_6f70).bool() {
             plan.faults.push(Fault::StopAll);
@@ -135,6 +138,7 @@ impl Plan {
             actors: rng.u32(2..=12),
             real_time: RealTime::default(),
             watches: false,
+            lends_gateways: false,
             think: pick(rng, &[40, 100, 100, 300]) * MILLISECOND,
             latency: pick(rng, &[50, 300, 1_000, 4_000]),
             sync: pick(rng, &[100, 1_000, 6_000]),

@@ -52,6 +52,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         long_timers: false,
         real_time: Default::default(),
         watches: false,
+        lends_gateways: false,
         turn_time: None,
     };
     let mut world = World::new(plan, Trace::Off);

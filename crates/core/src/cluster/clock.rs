@@ -95,6 +95,11 @@ impl Clock {
         self.time.unwrap_or_default()
     }
 
+    /// For a clock that only repeats another.
+    pub(crate) fn set(&mut self, time: WallTime) {
+        self.time = Some(time);
+    }
+
     /// When the cluster's time will be `time`, if it keeps the pace of the monotonic clock.
     pub(crate) fn when(&self, time: WallTime) -> Instant {
         self.own.instant + time.since(self.time())

@@ -7,8 +7,8 @@ use crate::api::door::DoorId;
 use crate::api::front::{FrontEvent, Layout};
 use crate::context::Context;
 use crate::doors::Doors;
-use crate::gateway::Gateway;
 use crate::ids::NodeId;
+use crate::lending::Gateway;
 use crate::peer::front::FrontMessage;
 
 #[derive(Debug)]

@@ -7,7 +7,7 @@
 //! they were still in the socket.
 
 use bytes::{Buf, Bytes};
-use decant_wire::{ClientFrame, Failure, binary};
+use decant_wire::{Channel, ClientFrame, Failure, binary};
 use serde::{Deserialize, Serialize};
 
 use super::credit::Credit;
@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::driver::Action;
 use crate::encoding::{encode_into, take};
 use crate::ids::ConnectionId;
+use crate::mail::Dispatch;
 
 /// One thing that has waited.
 pub(super) enum Waited {
@@ -167,6 +168,19 @@ impl Gateway {
                 connection.spend(cx, *other, &mut self.shared);
             }
         }
+    }
+
+    pub(crate) fn has_overflow(&self, id: ConnectionId) -> bool {
+        // An overflow is drawn from the pool, so mostly no connection need be looked at.
+        self.shared.credit.input.is_drawn_on()
+            && self.connections.get(&id).is_some_and(|it| !it.input.overflow.is_empty())
+    }
+
+    /// Whether frames that had to wait, which can be of any kind, may be handled because of this.
+    pub(crate) fn may_free_overflow(&self, dispatch: &Dispatch) -> bool {
+        let sessions = dispatch.to.iter().map(|it| it.session.with_channel(Channel(0)));
+        self.shared.credit.input.is_drawn_on()
+            && sessions.filter_map(|it| self.by_session.get(&it)).any(|id| self.has_overflow(*id))
     }
 
     /// Handles the frames that had to wait, as far as the connection has credit.

@@ -1,21 +1,48 @@
 //! [Fetches](crate::cache) what the next frames and deliveries will need.
 
-use decant_wire::Channel;
+use decant_wire::{Channel, ClientFrame, Delivery};
 
 use super::channel::ChannelState;
 use super::{Connection, Gateway};
+use crate::api::client::ClientEvent;
 use crate::cache::{prefetch, prefetch_at, touch};
+use crate::driver::Event;
 use crate::ids::{ConnectionId, SessionId};
+use crate::mail::{Dispatch, News};
 
 impl Gateway {
-    pub(crate) fn prefetch_sessions(&self, sessions: impl Iterator<Item = SessionId>) {
+    pub(crate) fn prefetch_events<'a>(&self, events: impl Iterator<Item = &'a Event>) {
+        self.prefetch_channels(events.filter_map(|event| match event {
+            Event::Client(id, ClientEvent::Frame(ClientFrame::Send { channel, message, .. })) => {
+                prefetch(message.name.as_str());
+                Some((*id, *channel))
+            }
+            Event::Client(id, ClientEvent::Frame(ClientFrame::Ack { channel, .. })) => {
+                Some((*id, *channel))
+            }
+            _ => None,
+        }));
+    }
+
+    pub(crate) fn prefetch_dispatches<'a>(&self, all: impl Iterator<Item = &'a Dispatch> + Clone) {
+        let receipts = all.clone().filter_map(|dispatch| dispatch.to.first());
+        receipts.clone().for_each(prefetch);
+        for dispatch in all {
+            if let News::Deliver(Delivery::Answer { body, .. }) = &dispatch.news {
+                touch(body.is_unique());
+            }
+        }
+        self.prefetch_sessions(receipts.map(|receipt| receipt.session));
+    }
+
+    pub(super) fn prefetch_sessions(&self, sessions: impl Iterator<Item = SessionId>) {
         let channels = Vec::from_iter(sessions.filter_map(|session| {
             Some((*self.by_session.get(&session.with_channel(Channel(0)))?, session.channel()))
         }));
         self.prefetch_channels(channels.into_iter());
     }
 
-    pub(crate) fn prefetch_channels(&self, ids: impl Iterator<Item = (ConnectionId, Channel)>) {
+    pub(super) fn prefetch_channels(&self, ids: impl Iterator<Item = (ConnectionId, Channel)>) {
         let connections = ids.filter_map(|(id, it)| Some((&**self.connections.get(&id)?, it)));
         let connections: Vec<(&Connection, _)> = connections.collect();
         connections.iter().for_each(|(connection, _)| prefetch(*connection));

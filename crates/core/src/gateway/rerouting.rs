@@ -33,6 +33,10 @@ enum Step {
 }
 
 impl Rerouting {
+    pub(super) fn has_steps_due(&self) -> bool {
+        !self.due.is_empty()
+    }
+
     fn make_due(&mut self, until: Instant) {
         while let Some(&(_, id, channel)) = self.later.first().filter(|(at, ..)| *at <= until) {
             self.later.pop_first();

@@ -6,13 +6,12 @@
 
 use std::time::Duration;
 
-use decant_wire::ClientFrame;
-
 use super::Node;
 use crate::api::client::ClientEvent;
 use crate::api::tuning::drains::TICKS_OF_THE_LAST_CALL;
 use crate::api::warning::Warning;
 use crate::ids::ConnectionId;
+use crate::lending::Assistant;
 use crate::{gateway, placer};
 
 impl Node {
@@ -20,12 +19,31 @@ impl Node {
         if matches!(event, ClientEvent::Opened { .. }) && !self.takes_clients() {
             return gateway::refuse(&mut self.cx, id, gateway::unavailable());
         }
-        if let ClientEvent::Frame(ClientFrame::Send { channel, .. }) = event
-            && self.gateway.is_real_time(id, channel, &*self.host.setup().game)
-        {
+        let gateway = self.gateway.recall(&mut self.cx);
+        if gateway.is_real_time(id, &event, &*self.host.setup().game) {
             self.cx.note_real_time();
         }
-        self.gateway.handle(&mut self.cx, id, event);
+        gateway.handle(&mut self.cx, id, event);
+    }
+
+    /// What another thread needs to work on the gateway while that is [lent](Self::lend_gateway).
+    pub fn assistant(&self) -> Assistant {
+        self.gateway.assistant(self.host.setup().game.clone())
+    }
+
+    /// Lends the gateway to the [`Assistant`], if it can, and says whether that has it. Call it only when all
+    /// actions for clients so far are on their way. The node takes it back whenever it needs it. Until then
+    /// the assistant must have a shift after each pass that leaves it dispatches.
+    pub fn lend_gateway(&mut self) -> bool {
+        self.gateway.lend(&mut self.cx)
+    }
+
+    /// Ends a loan of the gateway.
+    pub fn recall_gateway(&mut self) {
+        if self.gateway.if_here().is_none() {
+            self.gateway.recall(&mut self.cx);
+            self.cx.wake_now();
+        }
     }
 
     /// A client that got in before the entrance closed is served, and then asked to hand over.
@@ -92,14 +110,14 @@ impl Node {
         let leaves = self.drains_by_handover() && self.notice_left().is_zero() && has_way_out;
         self.placement.drain.set_refusing(&mut self.cx, leaves);
         if self.is_stranded() && has_way_out {
-            self.gateway.ask_all_to_hand_over(&mut self.cx);
+            self.gateway.recall(&mut self.cx).ask_all_to_hand_over(&mut self.cx);
         } else if leaves && self.too_little_room() != Some(0) {
             self.close_clients();
-            self.gateway.list_leavers(&mut self.cx);
+            self.gateway.recall(&mut self.cx).list_leavers(&mut self.cx);
         } else if self.doors.lacks_takers && has_way_out && self.too_little_room() != Some(0) {
-            self.gateway.list_leavers(&mut self.cx);
+            self.gateway.recall(&mut self.cx).list_leavers(&mut self.cx);
         } else {
-            self.gateway.keep_clients(&mut self.cx);
+            self.gateway.recall(&mut self.cx).keep_clients(&mut self.cx);
         }
     }
 
@@ -108,9 +126,15 @@ impl Node {
         let (subjects, why) = if self.is_last_call() {
             let most =
                 at_start.max(self.gateway.connection_count()).div_ceil(TICKS_OF_THE_LAST_CALL);
-            (self.gateway.cut_any(&mut self.cx, most as usize), "had not left by the deadline")
+            (
+                self.gateway.recall(&mut self.cx).cut_any(&mut self.cx, most as usize),
+                "had not left by the deadline",
+            )
         } else {
-            (self.gateway.cut_vanished(&mut self.cx, at_start), "had fallen silent")
+            (
+                self.gateway.recall(&mut self.cx).cut_vanished(&mut self.cx, at_start),
+                "had fallen silent",
+            )
         };
         if let Some(first) = subjects.first() {
             let count = subjects.len();
@@ -128,6 +152,6 @@ impl Node {
                 "{clients} clients must leave, and the other nodes have room for {room}; add a node or raise limits.connections"
             ));
         }
-        self.drains_by_handover().then(|| self.gateway.obstacle(&self.cx)).flatten()
+        self.drains_by_handover().then(|| self.gateway.if_here()?.obstacle(&self.cx)).flatten()
     }
 }

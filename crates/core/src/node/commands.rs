@@ -28,7 +28,9 @@ impl Node {
             Command::Status => return Ok(Some(Reply::Status(Box::new(self.status())))),
             Command::Cluster => return Ok(Some(Reply::Cluster(status::cluster(cx)))),
             Command::Connections(filter) => {
-                return Ok(Some(Reply::Connections(self.gateway.list(&filter))));
+                return Ok(Some(Reply::Connections(
+                    self.gateway.recall(&mut self.cx).list(&filter),
+                )));
             }
             Command::LastAlive(node) => {
                 let age = self.liveness.last_alive(node).map(|at| cx.now.instant.since(at));

@@ -59,7 +59,7 @@ impl Node {
             self.doors.learn(cx, &mut self.gateway, &changes.doors);
             self.front.learn(cx, &changes.doors);
         }
-        changes.bans.iter().for_each(|subject| self.gateway.enforce_ban(cx, subject));
+        changes.bans.iter().for_each(|subject| self.gateway.recall(cx).enforce_ban(cx, subject));
         if !changes.joined.is_empty() || !changes.died.is_empty() {
             self.host.follow_members(cx, &changes.died);
         }

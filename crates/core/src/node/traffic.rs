@@ -38,8 +38,10 @@ impl Node {
 
     fn reroute(&mut self, range: Range, change: Change) {
         match change {
-            Change::Handoff => self.gateway.reroute_within(&mut self.cx, range, IDLE_ATTACHES),
-            Change::Loss => self.gateway.reroute(&mut self.cx, range),
+            Change::Handoff => {
+                self.gateway.recall(&mut self.cx).reroute_within(&mut self.cx, range, IDLE_ATTACHES)
+            }
+            Change::Loss => self.gateway.recall(&mut self.cx).reroute(&mut self.cx, range),
         }
         self.host.reroute(&mut self.cx, &mut self.log, range);
     }
@@ -69,7 +71,7 @@ impl Node {
             }
             Traffic::ToGateway(dispatch) => self.gateway.handle_dispatch(cx, dispatch),
             Traffic::Probe(message) => {
-                self.gateway.handle_probe(cx, from, message, self.doors.moves_sockets());
+                self.gateway.recall(cx).handle_probe(cx, from, message, self.doors.moves_sockets());
             }
             Traffic::Redirect(route, fingerprint) => {
                 cx.routes.learn(route);
@@ -83,7 +85,7 @@ impl Node {
                 while let Some((range, change)) = self.cx.routes.poll_changed() {
                     self.reroute(range, change);
                 }
-                self.gateway.answer_announcement(&mut self.cx, from, round);
+                self.gateway.recall(&mut self.cx).answer_announcement(&mut self.cx, from, round);
             }
             Traffic::Announcement(Announcement::Coming(round)) => {
                 host.take_answer_to_announcement(cx, from, round, false)
@@ -165,9 +167,9 @@ impl Node {
                 self.liveness.handle(cx, from, message)
             }
             Traffic::Load(LoadMessage::Invite(count)) => {
-                self.gateway.accept_invitation(cx, from, count)
+                self.gateway.recall(cx).accept_invitation(cx, from, count)
             }
-            Traffic::Load(LoadMessage::Behind) => self.gateway.note_congestion(cx, from),
+            Traffic::Load(LoadMessage::Behind) => self.gateway.recall(cx).note_congestion(cx, from),
             Traffic::Load(LoadMessage::Ask) => self.report_load(from),
             Traffic::Load(LoadMessage::Report(report)) => {
                 cx.peers.note_report(from, report, cx.now.instant)

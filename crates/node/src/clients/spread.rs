@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::tuning::clients::{BUSY_THREAD, COUNTED_FOR};
+use crate::tuning::clients::{BUSY_THREAD, COUNTED_FOR, THREADS_WORTH_AN_ASSISTANT};
 
 pub(super) struct Spread {
     /// Both are powers of two, so each thread attends as many wings.
@@ -28,6 +28,10 @@ impl Spread {
 
     pub(super) fn threads(&self) -> usize {
         self.threads.load(Relaxed)
+    }
+
+    pub(super) fn is_worth_an_assistant(&self) -> bool {
+        self.threads() >= THREADS_WORTH_AN_ASSISTANT
     }
 
     /// The thread that watches this wing's sockets and deadlines.

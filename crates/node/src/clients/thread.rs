@@ -9,18 +9,22 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::api::beat::Beat;
+use decant_core::{Assistant, api::beat::Beat};
 use mio::{Events, Poll, Registry, Token};
 use parking_lot::FairMutex;
 
 use super::{
     Clients, Commands, Translator,
+    assistant::Line,
     mailboxes::{Call, Mailboxes},
+    outboxes::Outboxes,
     pulse::Pulse,
     reading::Reading,
     wing::{Harvest, Shared, Wing},
 };
-use crate::tuning::clients::{LONGEST_SLEEP, MOST_WINGS, UNTAKEN_BYTES, UNTAKEN_WAIT};
+use crate::tuning::clients::{
+    LONGEST_SLEEP, MOST_WINGS, THREADS_WORTH_AN_ASSISTANT, UNTAKEN_BYTES, UNTAKEN_WAIT,
+};
 use crate::tuning::event_loop::EVENTS_PER_LOOK;
 use crate::{
     clock::Clock,
@@ -63,7 +67,8 @@ impl ClientThreads {
     pub(crate) fn spawn(
         self,
         config: &Config,
-        first: Translator,
+        (first, assistant): (Translator, Assistant),
+        clock: Clock,
         inbox: Inbox,
     ) -> io::Result<Clients> {
         let Self { sleepers, commands } = self;
@@ -74,19 +79,25 @@ impl ClientThreads {
             wings.push(Wing::new(number, translator, Some(poll)));
         }
         let pulse = Pulse::new(config.settings().failure_timeout);
+        let line = Arc::new(Line::new(assistant, inbox.clone()));
         let shared = Arc::new(Shared {
+            line: line.clone(),
             wings: wings.into_iter().map(FairMutex::new).collect(),
             commands: commands.clone(),
-            inbox,
+            inbox: inbox.clone(),
             untaken: Arc::default(),
             pulse: pulse.clone(),
             ack_delay: config.protocol.ack_delay(),
             door_actions: 0.into(),
         });
-        let outboxes = sleepers.iter().map(|_| Default::default()).collect();
+        let outboxes = Outboxes::new(commands.clone());
         let beat: Beat = *commands.beat.lock();
-        let mut clients =
-            Clients { outboxes, door_actions: 0, commands, pulse, beat, threads: Vec::new() };
+        let mut clients = Clients { outboxes, line, commands, pulse, beat, threads: Vec::new() };
+        if sleepers.len() >= THREADS_WORTH_AN_ASSISTANT {
+            let (line, commands) = (clients.line.clone(), clients.commands.clone());
+            let run = move || drop_capabilities().map(|()| line.run(commands, clock));
+            clients.threads.push(spawn("gateway".into(), inbox.clone(), run)?);
+        }
         for (number, sleeper) in sleepers.into_iter().enumerate() {
             let mut thread = Thread {
                 number,
@@ -98,16 +109,31 @@ impl ClientThreads {
             };
             let name = if number == 0 { "clients".into() } else { format!("sockets-{number}") };
             let shared = shared.clone();
-            clients.threads.push(thread::Builder::new().name(name).spawn(move || {
-                let run = AssertUnwindSafe(|| thread.run(&shared));
-                let panicked = |_| Err(io::Error::other("a thread of the clients panicked"));
-                if let Err(why) = catch_unwind(run).unwrap_or_else(panicked) {
-                    shared.inbox.post(Input::Failed(why));
-                }
-            })?);
+            clients.threads.push(spawn(name, inbox.clone(), move || thread.run(&shared))?);
         }
         Ok(clients)
     }
+}
+
+/// The node ends if the thread fails.
+fn spawn(
+    name: String,
+    inbox: Inbox,
+    run: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<thread::JoinHandle<()>> {
+    thread::Builder::new().name(name).spawn(move || {
+        let panicked = |_| Err(io::Error::other("a thread of the clients panicked"));
+        if let Err(why) = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(panicked) {
+            inbox.post(Input::Failed(why));
+        }
+    })
+}
+
+/// Only the thread with the doors needs them.
+fn drop_capabilities() -> io::Result<()> {
+    #[cfg(linux)]
+    crate::process::drop_capabilities()?;
+    Ok(())
 }
 
 fn reading(config: &Config) -> Reading {
@@ -135,10 +161,8 @@ struct Duty {
 
 impl Thread {
     fn run(&mut self, shared: &Shared) -> io::Result<()> {
-        // Only doors need them.
-        #[cfg(linux)]
         if self.number > 0 {
-            crate::process::drop_capabilities()?;
+            drop_capabilities()?;
         }
         let (mut calls, mut deadline) = (Vec::new(), Instant::now());
         let (mut stopwatch, mut stops) = (Stopwatch::new("the clients' thread"), false);

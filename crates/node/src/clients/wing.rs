@@ -25,7 +25,7 @@ use decant_edge::{Edge, Wings};
 use mio::{Events, Poll};
 use parking_lot::{FairMutex, FairMutexGuard};
 
-use super::{Commands, EdgeCommand, Translator, pulse::Pulse};
+use super::{Commands, EdgeCommand, Translator, assistant::Line, pulse::Pulse};
 use crate::inbox::{Gathered, Inbox, Input};
 use crate::tuning::clients::BATCH_BYTES;
 
@@ -34,6 +34,7 @@ pub(super) struct Shared {
     pub(super) wings: Vec<FairMutex<Wing>>,
     pub(super) commands: Commands,
     pub(super) inbox: Inbox,
+    pub(super) line: Arc<Line>,
     /// The bytes that the loop has yet to take.
     pub(super) untaken: Arc<AtomicUsize>,
     pub(super) pulse: Pulse,
@@ -70,7 +71,7 @@ impl Harvest {
             let next = Vec::with_capacity(self.events.len());
             let events = mem::replace(&mut self.events, next);
             let gathered = Gathered::new(events, commit_at, bytes, shared.untaken.clone());
-            shared.inbox.post(Input::Clients(gathered));
+            shared.line.post(gathered);
         }
     }
 }

@@ -15,6 +15,7 @@ use decant_core::driver::{Action, Event, RestartReason};
 use decant_core::ids::{ActorId, BuildId, EffectId, NodeId};
 use decant_core::time::{Instant, Now, WallTime};
 
+use super::assistant;
 use super::disk::Reads;
 use super::watch::Watch;
 use super::{Disk, Happening, Host, Slowness, Trace, World};
@@ -287,6 +288,11 @@ impl World {
         let reading = if slowness.reads_slowly { slowness.pass.min(since) } else { 0 };
         let began =
             Now { instant: Instant(now.instant.0 - reading), wall: WallTime(now.wall.0 - reading) };
+        // An assistant may be late, so that the node finds its work undone.
+        let mut actions = match self.plan.lends_gateways && self.rng.u8(..4) > 0 {
+            true => assistant::shift(&process.node, &mut process.inbox, now.instant, &mut self.rng),
+            false => Vec::new(),
+        };
         while let Some(event) = process.inbox.pop_front() {
             self.detail(|| format!("n{host} <- {event:?}"));
             process.node.handle(began, event);
@@ -296,8 +302,14 @@ impl World {
             turns = 0;
         }
         process.node.advance(now, &mut || turns.checked_sub(1).map(|left| turns = left).is_some());
-        let actions: Vec<_> = std::iter::from_fn(|| process.node.poll_action()).collect();
-        let deadline = process.node.deadline().0.saturating_add_signed(-process.uptime);
+        actions.extend(std::iter::from_fn(|| process.node.poll_action()));
+        let mut deadline = process.node.deadline().0.saturating_add_signed(-process.uptime);
+        if self.plan.lends_gateways
+            && process.node.lend_gateway()
+            && process.node.assistant().has_dispatches()
+        {
+            deadline = time;
+        }
         let id = process.id;
         self.machines[host].process = Some(process);
         self.wake_by(host, deadline.max(time + 50));

@@ -1,6 +1,7 @@
 //! The world around the nodes. It keeps the driver's contract in `decant_core::api`, and no more.
 
 mod absences;
+mod assistant;
 mod connections;
 mod directory;
 mod disk;
