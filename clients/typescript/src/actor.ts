@@ -1,16 +1,19 @@
 // A channel to one actor, with typed calls.
 
-import { decodeBody, encodeBody } from "./body.js";
 import type { Driver, News } from "./driver.js";
-import { AnswerError, DecantError } from "./error.js";
-import type { Delivery } from "./frames.js";
+import { DecantError } from "./error.js";
+import type { Delivery, Failure } from "./frames.js";
 import { Queue } from "./queue.js";
 import { MAX_SEND_BYTES } from "./session/session.js";
+import type { Changes } from "./typed/changes.js";
+import type { Bodies } from "./typed/kind.js";
+import { Mirror } from "./typed/mirror.js";
 
 /** Describes a kind of actor. Each message is a function from its body to its answer. */
 export interface Protocol {
   messages: { [name: string]: (body: any) => unknown };
   pushes: { [name: string]: unknown };
+  view?: unknown;
 }
 
 export type Push<P extends Protocol> = {
@@ -35,6 +38,13 @@ export interface Listeners<P extends Protocol> {
    * answered just before may not be so any more. The messages after number `ran` run again by themselves.
    */
   onRewound?(ran: number): void;
+  /**
+   * Makes the channel mirror the actor's view, and gets it at first and whenever it has changed. The view
+   * is changed in place, so only read it. This needs generated types.
+   */
+  onView?(view: P["view"], changes: Changes): void;
+  /** Hears that the mirror is out of date until the next `onView`, and why. Without a listener, that is logged. */
+  onStale?(error: DecantError): void;
 }
 
 export interface SendOptions {
@@ -58,6 +68,8 @@ export interface Actor<P extends Protocol = Protocol> {
   flush(): Promise<void>;
   /** Closes the channel, and waits until all that was sent on it has run. */
   leave(): Promise<void>;
+  /** The view that `onView` got last. There is none before that, nor while the types can't read it. */
+  readonly view: P["view"] | undefined;
   /** Resolves when the channel is over, with the reason. */
   readonly closed: Promise<DecantError>;
 }
@@ -93,15 +105,23 @@ export class Channel<P extends Protocol> implements Actor<P> {
   /** The cost of each unacknowledged message, and their sum. */
   readonly #costs = new Queue<number>();
   #held = 0;
-  readonly #asks = new Map<number, Waiter<any>>();
+  readonly #asks = new Map<number, Waiter<any> & { name: string }>();
+  readonly #mirror: Mirror<P["view"]> | undefined;
   readonly #waiters = new Map<Waiter<void>, () => boolean>();
 
   constructor(
     private readonly driver: Driver,
     private readonly channel: number,
     private readonly listeners: Listeners<P>,
+    private readonly bodies: Bodies,
   ) {
     this.closed = new Promise((resolve) => (this.#resolveClosed = resolve));
+    this.#mirror = listeners.onView && bodies.view && new Mirror(bodies.view);
+    if (this.#mirror) this.#watch();
+  }
+
+  get view(): P["view"] | undefined {
+    return this.#mirror?.view;
   }
 
   tell<N extends Name<P>>(name: N, body: Body<P, N>, options?: SendOptions): number {
@@ -110,7 +130,7 @@ export class Channel<P extends Protocol> implements Actor<P> {
 
   ask<N extends Name<P>>(name: N, body: Body<P, N>, options?: SendOptions): Promise<Answer<P, N>> {
     return new Promise((resolve, reject) => {
-      this.#asks.set(this.#send("ask", name, body, options), { resolve, reject });
+      this.#asks.set(this.#send("ask", name, body, options), { name, resolve, reject });
     });
   }
 
@@ -151,6 +171,10 @@ export class Channel<P extends Protocol> implements Actor<P> {
       case "delivered":
         // The caller has had the first answer, and has been told of the rewind.
         return news.again ? undefined : this.#deliver(news.delivery);
+      case "viewed":
+        return this.#show(news.whole, news.body);
+      case "stale":
+        return this.#reportStale(news);
       case "joined":
         this.#joined = true;
         break;
@@ -180,7 +204,7 @@ export class Channel<P extends Protocol> implements Actor<P> {
     }
     if (this.#error) throw this.#error;
     if (this.#held >= MOST_HELD) throw tooLarge("too much is unacknowledged; await ready() first");
-    const body = encodeBody(value);
+    const body = this.bodies.message(name, value);
     const seq = this.driver.drive((session) =>
       session.send(this.channel, type, { name, body }, trace),
     );
@@ -196,7 +220,8 @@ export class Channel<P extends Protocol> implements Actor<P> {
     const { onPush, onRewound, onFailed } = this.listeners;
     if (delivery.type === "rewound") return onRewound?.(delivery.ran);
     if (delivery.type === "push") {
-      return onPush?.({ name: delivery.name, body: decodeBody(delivery.body) } as Push<P>);
+      const { name, body } = delivery;
+      return onPush?.({ name, body: this.bodies.push(name, body) } as Push<P>);
     }
     const ask = this.#asks.get(delivery.to);
     this.#asks.delete(delivery.to);
@@ -208,10 +233,34 @@ export class Channel<P extends Protocol> implements Actor<P> {
       return console.error(`tell number ${delivery.to} failed:`, error);
     }
     try {
-      ask?.resolve(unlessErr(decodeBody(delivery.body)));
+      ask?.resolve(this.bodies.answer(ask.name, delivery.body));
     } catch (error) {
       ask?.reject(error);
     }
+  }
+
+  #watch(): void {
+    this.driver.drive((session) => session.watch(this.channel));
+  }
+
+  #show(whole: boolean, body: Uint8Array): void {
+    if (!this.#mirror) return;
+    let changes;
+    try {
+      changes = this.#mirror.apply(whole, body);
+    } catch (error) {
+      // The same whole view would fail again, so another is asked for only once it has changed.
+      if (!whole) return this.#watch();
+      const reason = `the view doesn't fit the generated types: ${(error as Error).message}`;
+      return this.#reportStale({ code: "malformed", reason });
+    }
+    this.listeners.onView?.(this.#mirror.view, changes);
+  }
+
+  #reportStale(why: Failure): void {
+    const error = new DecantError("message", why);
+    if (this.listeners.onStale) this.listeners.onStale(error);
+    else console.error("a mirror is out of date:", error);
   }
 
   #until(isDone: () => boolean): Promise<void> {
@@ -221,12 +270,6 @@ export class Channel<P extends Protocol> implements Actor<P> {
       else this.#waiters.set({ resolve, reject }, isDone);
     });
   }
-}
-
-function unlessErr(answer: unknown): unknown {
-  const isErr = answer instanceof Object && "Err" in answer && Object.keys(answer).length === 1;
-  if (isErr) throw new AnswerError(answer.Err);
-  return answer;
 }
 
 /** The error for an ask that has run, since most closes would pass for the word that it never did. */

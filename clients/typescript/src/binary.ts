@@ -56,6 +56,10 @@ function fieldsOf(frame: ClientFrame): Field[] {
       return [0x0e, frame.channel, frame.upto, frame.bytes];
     case "piece":
       return [0x0f, Number(frame.last), frame.bytes];
+    case "watch":
+      return [0x11, frame.channel, frame.version];
+    case "seen":
+      return [0x12, frame.channel, frame.version];
     case "queued":
       return [0x10, frame.channel, frame.upto];
   }
@@ -181,6 +185,13 @@ function readFrame(input: Reader): DoorFrame {
       return { type: "again", channel: input.channel() };
     case 0x99:
       return { type: "joining", channel: input.channel(), waited: input.number() };
+    case 0x9b: {
+      const [channel, version] = [input.channel(), input.number(2 ** 53)];
+      const [whole, confirm] = [input.number(1) === 1, input.number(1) === 1];
+      return { type: "view", channel, version, whole, confirm, body: input.bytes() };
+    }
+    case 0x9c:
+      return { type: "stale", channel: input.channel(), ...input.failure() };
     case 0x97:
       return { type: "piece", last: input.number(1) === 1, bytes: input.bytes() };
     default:

@@ -1,27 +1,15 @@
 // Reads and writes MessagePack. `@msgpack/msgpack` throws on some keys of maps, which players can
 // choose, and writes a `Map` as `{}` and a `Float32Array` as its bytes.
 
-const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+import { Reader } from "./reader.js";
+import { Some, SOME_NIL } from "./some.js";
+
+export { Some };
+
 const encoder = new TextEncoder();
 
 /** The deepest nesting that a node reads. */
 const MAX_DEPTH = 64;
-
-/** The extension for a nil inside Rust's `Some`. */
-const SOME_NIL = 127;
-
-/**
- * Rust's `Some` around a value that is `null` itself, as in `Some(None)` and `Some(())`. A bare `null`
- * would be `None`. Around any other value it isn't needed, and never arrives.
- */
-export class Some<T = unknown> {
-  constructor(readonly value: T) {}
-
-  /** The form that a JSON connection has for it. */
-  toJSON(): { $some: T } {
-    return { $some: this.value };
-  }
-}
 
 /** Throws a `TypeError` for what wouldn't arrive as it is. */
 export function encodeBody(value: unknown): Uint8Array {
@@ -37,125 +25,11 @@ export function encodeBody(value: unknown): Uint8Array {
 export function decodeBody(body: Uint8Array): unknown {
   const reader = new Reader(body);
   const value = reader.value();
-  if (reader.left > 0) throw new RangeError("bytes follow a body's value");
+  reader.finish();
   return value;
 }
 
-class Reader {
-  #at = 0;
-  readonly #view: DataView;
-
-  constructor(private readonly body: Uint8Array) {
-    this.#view = new DataView(body.buffer, body.byteOffset, body.length);
-  }
-
-  get left(): number {
-    return this.body.length - this.#at;
-  }
-
-  value(): unknown {
-    const tag = this.#unsigned(1);
-    if (tag < 0x80) return tag;
-    if (tag < 0x90) return this.#map(tag - 0x80);
-    if (tag < 0xa0) return this.#array(tag - 0x90);
-    if (tag < 0xc0) return decoder.decode(this.#bytes(tag - 0xa0));
-    if (tag === 0xc0) return null;
-    if (tag === 0xc1) throw new RangeError("a body has a byte that MessagePack doesn't use");
-    if (tag < 0xc4) return tag === 0xc3;
-    if (tag < 0xc7) return this.#bytes(this.#unsigned(1 << (tag - 0xc4)));
-    if (tag < 0xca) return this.#extension(this.#unsigned(1 << (tag - 0xc7)));
-    if (tag === 0xca) return this.#view.getFloat32(this.#skip(4));
-    if (tag === 0xcb) return this.#view.getFloat64(this.#skip(8));
-    if (tag === 0xcf) return exactly(this.#view.getBigUint64(this.#skip(8)));
-    if (tag === 0xd3) return exactly(this.#view.getBigInt64(this.#skip(8)));
-    if (tag < 0xd0) return this.#unsigned(1 << (tag - 0xcc));
-    if (tag < 0xd4) return this.#signed(1 << (tag - 0xd0));
-    if (tag < 0xd9) return this.#extension(1 << (tag - 0xd4));
-    if (tag < 0xdc) return decoder.decode(this.#bytes(this.#unsigned(1 << (tag - 0xd9))));
-    if (tag < 0xde) return this.#array(this.#unsigned(2 << (tag - 0xdc)));
-    if (tag < 0xe0) return this.#map(this.#unsigned(2 << (tag - 0xde)));
-    return tag - 0x100;
-  }
-
-  /** Returns where the bytes begin. */
-  #skip(length: number): number {
-    if (length > this.left) throw new RangeError("a body ends inside a value");
-    return (this.#at += length) - length;
-  }
-
-  #bytes(length: number): Uint8Array {
-    return this.body.subarray(this.#skip(length), this.#at);
-  }
-
-  #unsigned(length: number): number {
-    const at = this.#skip(length);
-    if (length === 4) return this.#view.getUint32(at);
-    return length === 2 ? this.#view.getUint16(at) : this.#view.getUint8(at);
-  }
-
-  #signed(length: number): number {
-    const at = this.#skip(length);
-    if (length === 4) return this.#view.getInt32(at);
-    return length === 2 ? this.#view.getInt16(at) : this.#view.getInt8(at);
-  }
-
-  #extension(length: number): Some {
-    const [type, count = 0] = this.#bytes(1 + length);
-    if (type !== SOME_NIL || length !== 1 || count === 0) {
-      throw new RangeError(`a body has the MessagePack extension ${type}, which is not supported`);
-    }
-    let some = new Some<unknown>(null);
-    for (let level = 1; level < count; level++) some = new Some(some);
-    return some;
-  }
-
-  #array(count: number): unknown[] {
-    const items = [];
-    while (items.length < count) items.push(this.value());
-    return items;
-  }
-
-  #map(count: number): object {
-    const entries: [unknown, unknown][] = [];
-    while (entries.length < count) entries.push([this.value(), this.value()]);
-    const hasOnlyTexts = entries.every(([key]) => typeof key === "string");
-    // Unlike an assignment, this makes `__proto__` a key like any other.
-    return Object.fromEntries(hasOnlyTexts ? entries : keptApart(entries));
-  }
-}
-
-function exactly(integer: bigint): number | bigint {
-  return Number.isSafeInteger(Number(integer)) ? Number(integer) : integer;
-}
-
-/**
- * Keys that differ can be the same as texts, as `None` and `Some("null")` are. Then one that is no
- * text keeps its name, since a player may have chosen the other. That gets its place behind it.
- */
-function keptApart(entries: [unknown, unknown][]): [string, unknown][] {
-  const names = entries.map(([key]) => (typeof key === "string" ? key : toJson(key)));
-  const isText = (place: number) => typeof entries[place]?.[0] === "string";
-  const owners = new Map<string, number>();
-  names.forEach((name, place) => {
-    const owner = owners.get(name);
-    if (owner === undefined || (isText(owner) && !isText(place))) owners.set(name, place);
-  });
-  return names.map((name, place) => {
-    while ((owners.get(name) ?? place) !== place) name += `#${place}`;
-    return [name, entries[place]?.[1]];
-  });
-}
-
-/** Unlike `JSON.stringify`, this takes a `bigint`. */
-function toJson(value: unknown): string {
-  if (typeof value === "bigint") return String(value);
-  if (typeof value !== "object" || value === null) return JSON.stringify(value);
-  if (value instanceof Some) return toJson(value.toJSON());
-  if (Array.isArray(value)) return `[${value.map(toJson).join()}]`;
-  return `{${Object.entries(value).map(([key, it]) => `${toJson(key)}:${toJson(it)}`)}}`;
-}
-
-class Writer {
+export class Writer {
   #body = new Uint8Array(256);
   #view = new DataView(this.#body.buffer);
   #length = 0;
@@ -209,25 +83,37 @@ class Writer {
     }
   }
 
-  #map(entries: [unknown, unknown][], depth: number): void {
+  startMap(count: number, depth: number): void {
     checkDepth(depth);
-    if (entries.length < 16) this.#tagged(0x80 + entries.length);
-    else this.#twoOrFourBytes(0xde, entries.length);
+    if (count < 16) this.#tagged(0x80 + count);
+    else this.#twoOrFourBytes(0xde, count);
+  }
+
+  startList(count: number, depth: number): void {
+    checkDepth(depth);
+    if (count < 16) this.#tagged(0x90 + count);
+    else this.#twoOrFourBytes(0xdc, count);
+  }
+
+  float(value: number, bits: 32 | 64): void {
+    const at = this.#tagged(bits === 32 ? 0xca : 0xcb, 0, bits / 8);
+    if (bits === 32) this.#view.setFloat32(at, value);
+    else this.#view.setFloat64(at, value);
+  }
+
+  #map(entries: [unknown, unknown][], depth: number): void {
+    this.startMap(entries.length, depth);
     for (const entry of entries) for (const part of entry) this.value(part, depth);
   }
 
   #list(items: unknown[], depth: number): void {
-    checkDepth(depth);
-    if (items.length < 16) this.#tagged(0x90 + items.length);
-    else this.#twoOrFourBytes(0xdc, items.length);
+    this.startList(items.length, depth);
     for (const item of items) this.value(item, depth);
   }
 
   #number(value: number): void {
-    if (!Number.isSafeInteger(value) || Object.is(value, -0)) {
-      const at = this.#tagged(0xcb, 0, 8);
-      this.#view.setFloat64(at, value);
-    } else if (value < -(2 ** 31) || value >= 2 ** 32) this.#eightBytes(BigInt(value));
+    if (!Number.isSafeInteger(value) || Object.is(value, -0)) this.float(value, 64);
+    else if (value < -(2 ** 31) || value >= 2 ** 32) this.#eightBytes(BigInt(value));
     else if (value > 0xff) this.#twoOrFourBytes(0xcd, value);
     else if (value >= 0x80) this.#tagged(0xcc, value, 1);
     else if (value >= -32) this.#tagged(value);

@@ -8,6 +8,7 @@ import type { Failure } from "./frames.js";
 import { whenPageEnds } from "./page.js";
 import { DEFAULT_TIMING, type Timing } from "./session/api.js";
 import { Session } from "./session/session.js";
+import { bodiesOf, type Ref, UNTYPED } from "./typed/kind.js";
 
 /** How to reach a cluster. */
 export interface Config {
@@ -103,9 +104,12 @@ export class Client {
     return this.#status;
   }
 
-  /** Opens a channel to an actor such as `room/7`, and waits until it is admitted. */
+  /**
+   * Opens a channel to an actor, and waits until it is admitted. That is `actors.room("7")` with generated
+   * types, and `"room/7"` without.
+   */
   join<P extends Protocol = Protocol>(
-    actor: string,
+    actor: string | Ref<P>,
     listeners: Listeners<P> = {},
   ): Promise<Actor<P>> {
     return this.#open(actor, false, listeners);
@@ -113,7 +117,7 @@ export class Client {
 
   /** Like `join`, and also gets the actor's broadcasts. */
   subscribe<P extends Protocol = Protocol>(
-    actor: string,
+    actor: string | Ref<P>,
     listeners: Listeners<P>,
   ): Promise<Actor<P>> {
     return this.#open(actor, true, listeners);
@@ -145,10 +149,15 @@ export class Client {
   }
 
   async #open<P extends Protocol>(
-    actor: string,
+    to: string | Ref<P>,
     subscribe: boolean,
     listeners: Listeners<P>,
   ): Promise<Actor<P>> {
+    const [actor, bodies] =
+      typeof to === "object" ? [`${to.kind.name}/${to.key}`, bodiesOf(to.kind)] : [to, UNTYPED];
+    if (listeners.onView && !bodies.view) {
+      throw new TypeError("`onView` needs the generated types of a kind that has a view");
+    }
     // The door would close the whole connection over a bad name.
     if (
       !/^[^/]+\/.+$/.test(actor) ||
@@ -165,7 +174,7 @@ export class Client {
       throw new DecantError("session", { code: "left", reason: "the client is closing" });
     }
     const number = this.#driver.drive((session) => session.join(actor, subscribe));
-    const channel = new Channel(this.#driver, number, listeners);
+    const channel = new Channel(this.#driver, number, listeners, bodies);
     this.#channels.set(number, channel);
     await channel.joined();
     return channel;

@@ -67,6 +67,7 @@ export type ClientFrame =
   | { type: "piece"; last: boolean; bytes: Uint8Array }
   | { type: "queued"; channel: number; upto: number }
   | { type: "trace"; channel: number; parent: string }
+  | { type: "watch" | "seen"; channel: number; version: number }
   | { type: "ping" }
   | { type: "probe"; node: string }
   | { type: "renew"; token: string };
@@ -76,6 +77,11 @@ export type Delivery = { channel: number; seq: number; ack: number } & (
   | ({ type: "failed"; to: number } & Failure)
   | ({ type: "push" } & Message)
   | { type: "rewound"; ran: number }
+);
+
+export type ViewFrame = { channel: number } & (
+  | { type: "view"; version: number; whole: boolean; confirm: boolean; body: Uint8Array }
+  | ({ type: "stale" } & Failure)
 );
 
 export type DoorFrame =
@@ -89,6 +95,7 @@ export type DoorFrame =
   | { type: "busy"; millis: number }
   | { type: "skip"; channel: number; seq: number }
   | Delivery
+  | ViewFrame
   | ({ type: "closed"; channel: number; ack: number } & Failure)
   | { type: "moved"; node: string }
   | { type: "handover"; doors: string[]; pass?: string }

@@ -108,6 +108,9 @@ class Player {
         const seq = session.send(input.channel, input.type, message);
         return typeof seq === "number" || this.outputs.push({ type: "refused" });
       }
+      case "watch":
+      case "misfit":
+        return session.watch(input.channel);
       case "leave":
         return session.leave(input.channel);
       case "token":

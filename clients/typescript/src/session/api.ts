@@ -44,5 +44,8 @@ export type SessionEvent =
   /** After a rewind, an actor answers or fails some asks `again`, which have had their answers. */
   | { type: "delivered"; channel: number; delivery: Delivery; again: boolean }
   | ({ type: "closed"; channel: number; ack: number } & Failure)
+  /** The view of a watched channel if it is `whole`, and otherwise a patch to the last. */
+  | { type: "viewed"; channel: number; whole: boolean; body: Uint8Array }
+  | ({ type: "stale"; channel: number } & Failure)
   | TokenNews
   | ({ type: "failed" } & Failure);

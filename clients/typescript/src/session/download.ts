@@ -22,11 +22,12 @@ export class Download {
     return true;
   }
 
-  /** The delivery, if the pieces make one. */
+  /** The delivery or the view, if the pieces make one. */
   finish(): DoorFrame | undefined {
     try {
       const [frame, more] = decodeFrames(concat(this.pieces));
-      return frame && !more && "seq" in frame && "ack" in frame ? frame : undefined;
+      if (!frame || more) return undefined;
+      return frame.type === "view" || ("seq" in frame && "ack" in frame) ? frame : undefined;
     } catch {
       return undefined;
     }

@@ -42,7 +42,10 @@ export class Renewal {
     };
     const open = (state: ChannelState | undefined): void => {
       if (state && unopened.delete(state))
-        frames.push(this.channels.update(state, () => state.open(overlaps)));
+        frames.push(
+          this.channels.update(state, () => state.open(overlaps)),
+          ...state.watch(),
+        );
     };
     for (const earlier of this.tokens.earlier) {
       show(earlier.token, "replay");

@@ -11,6 +11,7 @@ import {
   MAX_TOKEN_BYTES,
   type Message,
   VERSION,
+  type ViewFrame,
 } from "../frames.js";
 import { Queue } from "../queue.js";
 import { type ChannelState, MESSAGE_COST } from "./channel.js";
@@ -41,7 +42,7 @@ const LONGEST_SILENCE_MS = 45_000;
 /** The most times that `patienceMs` doubles. */
 const MAX_SILENCES = 5;
 
-type ChannelFrame = Extract<DoorFrame, { channel: number }>;
+type ChannelFrame = Exclude<Extract<DoorFrame, { channel: number }>, ViewFrame>;
 
 /**
  * One client's channels, kept whole across any number of connections. After every call, a driver
@@ -124,6 +125,14 @@ export class Session {
     if (!state || this.#failed) return "closed";
     const outgoing = { type, name, body, cost: MESSAGE_COST + bytes, room: 0, trace };
     return this.#channels.update(state, () => state.push(outgoing)) ?? "closed";
+  }
+
+  /** Asks for the channel's view, which comes whole and then as patches. Call it again if a patch doesn't fit. */
+  watch(channel: number): void {
+    const state = this.#channels.get(channel);
+    if (!state) return;
+    state.view = 0;
+    this.#write(state.watch());
   }
 
   /** Closes a channel once all that was sent on it has run. */
@@ -254,6 +263,9 @@ export class Session {
       case "again":
       case "joining":
         return this.#handleUnansweredJoin(frame);
+      case "view":
+      case "stale":
+        return this.#handleView(frame);
       // A late answer, from when this connection was the spare.
       case "gone":
       case "alive":
@@ -469,8 +481,19 @@ export class Session {
   #handleUnansweredJoin(frame: Extract<DoorFrame, { type: "again" | "joining" }>): void {
     const state = this.#channels.get(frame.channel);
     if (!state || state.binding !== undefined) return;
-    if (frame.type === "again") this.#write([state.join()]);
+    if (frame.type === "again") this.#write([state.join(), ...state.watch()]);
     else state.joinWaitedMs += frame.waited;
+  }
+
+  #handleView(frame: ViewFrame): void {
+    const state = this.#channels.get(frame.channel);
+    if (state?.view === undefined) return;
+    if (frame.type === "stale") return this.events.push(frame);
+    const { channel, version, whole, body } = frame;
+    if (frame.confirm) this.#write([{ type: "seen", channel, version }]);
+    if (!whole && state.view === 0) return;
+    state.view = version;
+    this.events.push({ type: "viewed", channel, whole, body });
   }
 
   /** Messages after `most` are not taken for acknowledged. */

@@ -1,0 +1,135 @@
+// The codecs of types that have no parts.
+
+import { concat } from "../binary.js";
+import { type Codec, wrongType } from "./codec.js";
+import { misfit, Step } from "./patch.js";
+
+/** For a type whose values are read and written as they would be without one. */
+function checked(name: string, fits: (value: unknown) => boolean): Codec {
+  return {
+    isPrimitive: true,
+    read(input) {
+      const value = input.value();
+      if (!fits(value)) throw new RangeError(`${name} was expected`);
+      return value;
+    },
+    write(output, value, depth) {
+      if (!fits(value)) throw wrongType(name, value);
+      // An integer has no -0.
+      output.value(value === 0 ? 0 : value, depth);
+    },
+  };
+}
+
+function integer(name: string, least: number, most: number): Codec {
+  return checked(
+    name,
+    (it) => Number.isInteger(it) && (it as number) >= least && (it as number) <= most,
+  );
+}
+
+/** `wrap` cuts a number to the type's bits. One of 128 bits is sent as its bytes, the highest first. */
+function large(name: string, bits: 64 | 128, wrap: typeof BigInt.asIntN): Codec {
+  return {
+    isPrimitive: true,
+    read(input) {
+      const sent = input.value();
+      if (bits === 128 && sent instanceof Uint8Array && sent.length === 16) {
+        return wrap(
+          bits,
+          sent.reduce((sum, byte) => (sum << 8n) | BigInt(byte), 0n),
+        );
+      }
+      const value = Number.isSafeInteger(sent) ? BigInt(sent as number) : sent;
+      if (typeof value === "bigint" && wrap(bits, value) === value) return value;
+      throw new RangeError(`${name} was expected`);
+    },
+    write(output, value, depth) {
+      if (typeof value !== "bigint" || wrap(bits, value) !== value) {
+        throw wrongType(`a bigint that fits ${name}`, value);
+      }
+      const byte = (_: number, index: number) => Number((value >> BigInt(120 - 8 * index)) & 0xffn);
+      output.value(bits === 64 ? value : new Uint8Array(16).map(byte), depth);
+    },
+  };
+}
+
+function float(bits: 32 | 64): Codec {
+  return {
+    isPrimitive: true,
+    read(input) {
+      const value = input.value();
+      if (typeof value !== "number") throw new RangeError("a number was expected");
+      return value;
+    },
+    write(output, value) {
+      if (typeof value !== "number") throw wrongType("a number", value);
+      if (bits === 32 && isFinite(value) && !isFinite(Math.fround(value))) {
+        throw wrongType("an f32", value);
+      }
+      output.float(value, bits);
+    },
+  };
+}
+
+const bytes: Codec = {
+  ...checked("a Uint8Array", (it) => it instanceof Uint8Array),
+  isPrimitive: false,
+  resize(value: Uint8Array, step, patch) {
+    if (step !== Step.splice) throw misfit();
+    const [start, end] = patch.range(value.length);
+    const inserted = bytes.read(patch.input) as Uint8Array;
+    const spliced = concat([value.subarray(0, start), inserted, value.subarray(end)]);
+    patch.changes.touch(spliced);
+    return spliced;
+  },
+  read(input) {
+    const value = input.value();
+    if (!(value instanceof Uint8Array)) throw new RangeError("bytes were expected");
+    // A copy, or a mirror would keep the whole message that brought them.
+    const copy = new Uint8Array(value);
+    input.made?.add(copy);
+    return copy;
+  },
+};
+
+const opaque: Codec = {
+  isNullable: true,
+  read(input) {
+    const value = input.value();
+    if (value instanceof Object) input.made?.add(value);
+    return value;
+  },
+  write: (output, value, depth) => output.value(value, depth),
+};
+
+/** A struct without braces. A later release may give it fields. */
+const empty: Codec = {
+  read(input) {
+    input.skip();
+    return {};
+  },
+  write: (output, _, depth) => output.startList(0, depth + 1),
+};
+
+export const SCALARS = {
+  opaque,
+  empty,
+  bytes,
+  unit: { ...checked("null", (it) => it === null), isNullable: true },
+  bool: checked("a boolean", (it) => typeof it === "boolean"),
+  string: checked("a string", (it) => typeof it === "string"),
+  char: checked("one character", (it) => typeof it === "string" && /^.$/su.test(it)),
+  u8: integer("a u8", 0, 2 ** 8 - 1),
+  u16: integer("a u16", 0, 2 ** 16 - 1),
+  u32: integer("a u32", 0, 2 ** 32 - 1),
+  u64: large("a u64", 64, BigInt.asUintN),
+  u128: large("a u128", 128, BigInt.asUintN),
+  i8: integer("an i8", -(2 ** 7), 2 ** 7 - 1),
+  i16: integer("an i16", -(2 ** 15), 2 ** 15 - 1),
+  i32: integer("an i32", -(2 ** 31), 2 ** 31 - 1),
+  i64: large("an i64", 64, BigInt.asIntN),
+  i128: large("an i128", 128, BigInt.asIntN),
+  f32: float(32),
+  f64: float(64),
+} satisfies Record<string, Codec>;
