@@ -71,6 +71,10 @@ namespace Decant
         /// <summary>Whether 1 MiB or 1,024 messages are unacknowledged. A fast sender should then hold back.</summary>
         public bool IsBacklogged => held >= Room;
 
+        /// <summary>Its mirror's listeners, once it is watched.</summary>
+        internal Action<bool, Body> Viewed { get; set; }
+        internal Action<Code, string> Stale { get; set; }
+
         /// <summary>Whether a tell of this closed channel never ran, and no call has said so.</summary>
         internal bool OwesReport => ack < lastTell && !toldOfLoss;
 
@@ -88,6 +92,13 @@ namespace Decant
         /// <remarks>If a real-time actor answers and is then rewound, the ask runs again, and its second answer is dropped.</remarks>
         /// <exception cref="AnswerException">The handler answered with an <c>Err</c>.</exception>
         public Pending<Body> Ask(string name, object body)
+        {
+            var answer = AskForBody(name, body);
+            return answer.Then(() => answer.Result.Error == null ? answer.Result : throw new AnswerException(answer.Result.Error));
+        }
+
+        /// <summary>Gives any answer as it is, also an <c>Err</c>.</summary>
+        internal Pending<Body> AskForBody(string name, object body)
         {
             var answer = new Pending<Body>();
             try
@@ -142,8 +153,17 @@ namespace Decant
             return Until(() => Ended != null && costs.Count == 0);
         }
 
+        internal void Watch()
+        {
+            driver.CheckThread();
+            driver.Session.Watch(number);
+            driver.Flush();
+        }
+
         internal void Handle(SessionEvent.OfChannel news)
         {
+            if (news is SessionEvent.Viewed viewed) Viewed(viewed.Whole, viewed.Body);
+            if (news is SessionEvent.Stale stale) Stale(stale.Code, stale.Reason);
             if (news is SessionEvent.Delivered delivered)
             {
                 // An ask that is answered again has had its first answer, and the game has been told of the rewind.
@@ -212,12 +232,7 @@ namespace Decant
             }
             var to = ((DoorFrame.Outcome)delivery).To;
             if (asks.TryGetValue(to, out var ask)) asks.Remove(to);
-            if (delivery is DoorFrame.Answer answer)
-            {
-                var refusal = answer.Body.Error;
-                if (refusal == null) ask?.FinishWith(() => answer.Body);
-                else ask?.Finish(new AnswerException(refusal));
-            }
+            if (delivery is DoorFrame.Answer answer) ask?.FinishWith(() => answer.Body);
             if (!(delivery is DoorFrame.Failed failed)) return;
             var error = new DecantException(Scope.Message, failed.Code, failed.Reason);
             if (ask != null) ask.Finish(error);

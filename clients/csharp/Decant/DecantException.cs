@@ -64,11 +64,20 @@ namespace Decant
     }
 
     /// <summary>An ask ran, and its handler answered with Rust's <c>Err</c>. The turn counts, with all that it changed.</summary>
-    public sealed class AnswerException : Exception
+    public class AnswerException : Exception
     {
         internal AnswerException(Body error) : base("the actor answered with an error") => Error = error;
 
         /// <summary>What was inside the <c>Err</c>.</summary>
         public Body Error { get; }
+    }
+
+    /// <summary>The same from an ask with generated types.</summary>
+    public sealed class AnswerException<E> : AnswerException
+    {
+        internal AnswerException(Body error, E value) : base(error) => Value = value;
+
+        /// <summary>What was inside the <c>Err</c>, with its type.</summary>
+        public E Value { get; }
     }
 }

@@ -85,6 +85,7 @@ namespace Decant.Tests
                 case "join": session.Join((string)input["actor"], (bool)input["subscribe"]); break;
                 case "tell": Send(new ClientFrame.Tell(), input); break;
                 case "ask": Send(new ClientFrame.Ask(), input); break;
+                case "watch": case "misfit": session.Watch(Number(input, "channel")); break;
                 case "leave": session.Leave(Number(input, "channel")); break;
                 case "token":
                     var filler = new string('x', (int)Number(input, "bytes"));

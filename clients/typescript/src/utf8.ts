@@ -17,7 +17,7 @@ export function decodeText(bytes: Uint8Array, start: number, end: number): strin
     const text = codes[end - start]!;
     let all = 0;
     for (let at = start; at < end; at++) all |= text[at - start] = bytes[at]!;
-    if (all < 0x80) return fromCharCode.apply(null, text);
+    if (all < 0x80) return fromCharCode(...text);
   }
   return decoder.decode(bytes.subarray(start, end));
 }

@@ -172,6 +172,11 @@ impl Builder {
         Format::Named(index)
     }
 
+    /// What the names in its formats point to.
+    pub fn into_types(self) -> Vec<Definition> {
+        self.types
+    }
+
     /// The size in memory of the largest type within `T` that contains itself.
     pub(crate) fn largest_link<T: Data>() -> usize {
         let mut builder = Self::default();

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::Path, process::ExitCode, sync::Arc};
 use decant_core::api::game::{self as protocol, Instance, LoadError, catching};
 use decant_core::api::views::ViewKind;
 use decant_node::{App, Config};
-use decant_schema::Schema;
+use decant_schema::{Schema, clients::Interface};
 
 use crate::builtin::{desk::Desk, part::Part};
 use crate::effect::{Effects, Runner};
@@ -95,10 +95,19 @@ impl Game {
 
     /// Runs a node until it is told to stop, as the command line says: `--dev`, or `--config FILE`.
     /// With `--shapes` it only prints its shapes, and with `--check-shapes FILE` it only checks them.
+    /// With `--write-types FILE` it only writes its clients' types.
     ///
     /// It blocks the calling thread. That may be one of a Tokio runtime, as under `#[tokio::main]`.
     pub fn main(self) -> ExitCode {
-        decant_node::main(self.into())
+        decant_node::main(self.clone().into(), |backend| self.interface(backend))
+    }
+
+    /// What `--write-types` writes its files from. Only a `backend`'s have the messages for backends.
+    pub fn interface(&self, backend: bool) -> Interface {
+        Interface::new(|builder| {
+            let kinds = self.kinds.0.iter();
+            kinds.map(|(name, kind)| kind.exposed().describe(name, backend, builder)).collect()
+        })
     }
 
     /// Runs a node with this configuration file, for a game that has a command line of its own.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use decant_wire::typed;
 
+use crate::exposed::Exposed;
 use crate::game::Kinds;
 use crate::shapes::{Role, Shapes};
 use crate::state::State;
@@ -22,6 +23,7 @@ pub struct Inbox<A: Actor> {
     handlers: Vec<Handler<A>>,
     answers: Vec<(&'static str, RunAnswer<A>)>,
     pub(crate) shapes: Shapes,
+    pub(crate) exposed: Exposed,
     returns: Vec<(&'static str, RunUndelivered<A>)>,
     pub(crate) view: Option<Viewing<A>>,
     /// For Decant's own actors, the kinds that they write to.
@@ -110,6 +112,14 @@ impl<A: Actor> Inbox<A> {
         A: HasView,
     {
         self.view = Some(Viewing::new());
+        self.exposed.set_view::<A::View>();
+        self
+    }
+
+    /// Says that this actor [pushes](Context::push) or broadcasts `M`, so that its clients' generated types have it.
+    #[track_caller]
+    pub fn pushes<M: Message>(&mut self) -> &mut Self {
+        assert!(self.exposed.add_push::<M>(), "{} lists two pushes named {:?}", A::KIND, M::NAME);
         self
     }
 
@@ -123,6 +133,9 @@ impl<A: Actor> Inbox<A> {
         self.handlers.push(Handler { name: M::NAME, audience, run: run::<A, M>, check });
         self.shapes.add::<M>(Role::Message, M::NAME);
         self.shapes.add::<M::Reply>(Role::Reply, M::NAME);
+        if audience > Audience::Actors {
+            self.exposed.add_message::<M>(audience == Audience::Clients);
+        }
         self
     }
 
@@ -132,8 +145,8 @@ impl<A: Actor> Inbox<A> {
     }
 
     pub(crate) fn of_kind(game: Kinds) -> Self {
-        let (handlers, answers, returns, shapes) = Default::default();
-        let mut inbox = Self { handlers, answers, returns, shapes, view: None, game };
+        let (handlers, answers, returns, shapes, exposed) = Default::default();
+        let mut inbox = Self { handlers, answers, returns, shapes, exposed, view: None, game };
         A::register(&mut inbox);
         if let crate::Create::OnlyBy(names) = A::CREATE
             && let Some(name) = names.iter().find(|name| !inbox.takes(name))

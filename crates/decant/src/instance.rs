@@ -11,6 +11,7 @@ use decant_wire::typed;
 
 use crate::builtin::{desk::Desk, desk::Forwarded, part::Part};
 use crate::effect::Returned;
+use crate::exposed::Exposed;
 use crate::shapes::Role;
 use crate::state::State;
 use crate::{Actor, Client, Code, Context, Create, Failure, Inbox, Message, Sender, SessionId};
@@ -30,6 +31,8 @@ pub(crate) trait Kind: Send + Sync {
     fn version(&self) -> u32;
     fn type_name(&self) -> &'static str;
     fn describe(&self, schema: &mut Schema);
+
+    fn exposed(&self) -> &Exposed;
 }
 
 impl<A: Actor> Kind for Inbox<A> {
@@ -75,6 +78,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn describe(&self, schema: &mut Schema) {
         self.shapes.describe::<A>(schema);
+    }
+
+    fn exposed(&self) -> &Exposed {
+        &self.exposed
     }
 
     fn create(self: Arc<Self>) -> Box<dyn Instance> {

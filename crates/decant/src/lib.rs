@@ -43,6 +43,7 @@ mod actor;
 mod builtin;
 mod context;
 mod effect;
+mod exposed;
 mod game;
 mod inbox;
 mod instance;

@@ -24,6 +24,7 @@ mod allocator {
 }
 mod backups;
 mod checkup;
+mod client_types;
 mod clients;
 mod clock;
 mod config;
@@ -62,6 +63,7 @@ use admission::schema;
 use clap::{ArgGroup, Parser};
 use config::Mode;
 pub use config::{Config, ConfigError, ForwarderConfig};
+use decant_schema::clients::Interface;
 pub use effects::EffectRunner;
 pub use error::Error;
 pub use forwarder::forward;
@@ -98,12 +100,25 @@ struct Arguments {
     /// the `--shapes` of the last release
     #[arg(long, value_name = "FILE", group = "mode")]
     check_shapes: Option<PathBuf>,
+    /// Write the types for this game's clients into these files, which end in .ts or .cs, and exit
+    #[arg(long, value_name = "FILE", num_args = 1.., group = "mode")]
+    write_types: Vec<PathBuf>,
+    /// Also write the messages that only backends may send
+    #[arg(long, conflicts_with_all = ["config", "dev", "shapes", "check_shapes"])]
+    for_backend: bool,
 }
 
 /// Runs a node as the command line says. The exit code is 2 if the configuration is at fault.
-pub fn main(app: App) -> ExitCode {
+///
+/// `interface` gives what the game's clients see of it, or with `true` what its backends see.
+pub fn main(app: App, interface: impl FnOnce(bool) -> Interface) -> ExitCode {
     let arguments = Arguments::parse();
     let result = match (arguments.config, arguments.check_shapes) {
+        _ if !arguments.write_types.is_empty() => {
+            let interface = interface(arguments.for_backend);
+            let write = |file: &PathBuf| client_types::write(file, &interface);
+            arguments.write_types.iter().try_for_each(write).map_err(Error::from)
+        }
         _ if arguments.shapes => {
             writeln!(io::stdout(), "{}", schema::print(&app.schema, app.version))
                 .map_err(Error::from)

@@ -3,6 +3,7 @@
 //! A [`Schema`] has the [`Shape`] of each [`Part`] of one build. A cluster's [`History`] has every shape
 //! that it ever admitted, and refuses a build that would lose or misread what those wrote.
 
+pub mod clients;
 mod compare;
 mod history;
 mod schema;

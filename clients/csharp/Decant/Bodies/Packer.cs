@@ -13,6 +13,35 @@ namespace Decant.Bodies
         public const int MaxDepth = 64;
 
         readonly MemoryStream output = new MemoryStream();
+        /// <summary>So many <c>Some</c> were entered when the output had that length.</summary>
+        long somes, somesAt;
+
+        long OpenSomes => somesAt == output.Length ? somes : 0;
+
+        public byte[] ToArray() => output.ToArray();
+
+        /// <summary>Notes that the next value is inside one more <c>Some</c>, which shows only if it is nil.</summary>
+        public Packer EnterSome()
+        {
+            somes = Deeper((int)OpenSomes);
+            somesAt = output.Length;
+            return this;
+        }
+
+        public void Nil()
+        {
+            if (OpenSomes == 0) Tagged(0xc0, 0, 0);
+            else Tagged(0xd4, (ulong)((Unpacker.SomeNil << 8) + OpenSomes), 2);
+        }
+
+        /// <summary>Writes a value that is MessagePack already.</summary>
+        public void Encoded(byte[] value)
+        {
+            var isInSome = value.Length == 3 && value[0] == 0xd4 && value[1] == Unpacker.SomeNil;
+            for (var count = 0; isInSome && count < value[2]; count++) EnterSome();
+            if (isInSome || (value.Length == 1 && value[0] == 0xc0)) Nil();
+            else Raw(value);
+        }
 
         public static byte[] Pack(object value)
         {
@@ -29,7 +58,7 @@ namespace Decant.Bodies
             return false;
         }
 
-        void Value(object value, int depth)
+        public void Value(object value, int depth)
         {
             if (value == null) Tagged(0xc0, 0, 0);
             else if (value is bool flag) Tagged(flag ? 0xc3 : 0xc2, 0, 0);
@@ -61,7 +90,7 @@ namespace Decant.Bodies
         }
 
         /// <summary>A list or a map is a level even if it is empty.</summary>
-        static int Deeper(int depth) =>
+        public static int Deeper(int depth) =>
             depth < MaxDepth ? depth + 1 : throw new ArgumentException($"a body may nest {MaxDepth} levels deep at most");
 
         /// <summary>As a list it would lose them, and an actor would fill its own struct from the items by position.</summary>
@@ -72,7 +101,7 @@ namespace Decant.Bodies
             Member.Of(value.GetType()).FirstOrDefault(variant => value.Equals(variant.Get(null)))?.Name
             ?? throw new ArgumentException($"{value} is not one of the values of {value.GetType()}");
 
-        void Integer(long value)
+        public void Integer(long value)
         {
             if (value >= 0) Unsigned((ulong)value);
             else if (value >= -32) Tagged((int)value, 0, 0);
@@ -82,7 +111,7 @@ namespace Decant.Bodies
             else Tagged(0xd3, (ulong)value, 8);
         }
 
-        void Unsigned(ulong value)
+        public void Unsigned(ulong value)
         {
             if (value < 0x80) Tagged((int)value, 0, 0);
             else if (value <= byte.MaxValue) Tagged(0xcc, value, 1);
@@ -108,10 +137,15 @@ namespace Decant.Bodies
             Raw(bytes);
         }
 
+        public void StartList(int count)
+        {
+            if (count < 16) Tagged(0x90 | count, 0, 0);
+            else TwoOrFourBytes(0xdc, (ulong)count);
+        }
+
         void List(object[] items, int depth)
         {
-            if (items.Length < 16) Tagged(0x90 | items.Length, 0, 0);
-            else TwoOrFourBytes(0xdc, (ulong)items.Length);
+            StartList(items.Length);
             foreach (var item in items) Value(item, depth);
         }
 
@@ -145,7 +179,7 @@ namespace Decant.Bodies
             }
         }
 
-        void StartMap(int count)
+        public void StartMap(int count)
         {
             if (count < 16) Tagged(0x80 | count, 0, 0);
             else TwoOrFourBytes(0xde, (ulong)count);

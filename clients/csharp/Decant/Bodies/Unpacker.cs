@@ -8,7 +8,7 @@ namespace Decant.Bodies
     internal sealed class Unpacker
     {
         /// <summary>An actor's values may nest deeper than a client's. This only protects the stack.</summary>
-        const int MaxDepth = 256;
+        public const int MaxDepth = 256;
 
         /// <summary>The extension for a nil inside Rust's <c>Some</c>.</summary>
         public const int SomeNil = 127;

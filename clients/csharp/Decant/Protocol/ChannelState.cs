@@ -50,6 +50,8 @@ namespace Decant.Protocol
         public long? Binding { get; set; }
         /// <summary>For how long doors say that its join has waited.</summary>
         public long JoinWaitedMs { get; set; }
+        /// <summary>If it is watched, the version of its view that the application has, or 0.</summary>
+        public long? View { get; set; }
         public long Ack { get; private set; }
         public long Received { get; private set; }
         /// <summary>The room that its messages take in the present connection's window.</summary>

@@ -53,7 +53,7 @@ namespace Decant.Protocol
             try
             {
                 var all = FrameReader.ReadAll(bytes);
-                return all.Count == 1 ? all[0] as DoorFrame.Delivery : null;
+                return all.Count == 1 && (all[0] is DoorFrame.Delivery || all[0] is DoorFrame.View) ? all[0] : null;
             }
             catch (FormatException)
             {

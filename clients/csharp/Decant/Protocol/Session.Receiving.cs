@@ -65,7 +65,9 @@ namespace Decant.Protocol
             else if (frame is DoorFrame.Skip skip) channels.Change(state, () => state.Skip(skip.Seq));
             else if (frame is DoorFrame.Credit credit) channels.Change(state, () => state.Credit(credit.Upto));
             else if (frame is DoorFrame.Resumed) channels.Change(state, state.EndOverlap);
-            else if (frame is DoorFrame.Again && state.Binding == null) Write(state.Join());
+            else if (frame is DoorFrame.Again && state.Binding == null) WriteOpening(state, state.Join());
+            else if (frame is DoorFrame.View view) HandleView(state, view);
+            else if (frame is DoorFrame.Stale stale) HandleStale(state, stale);
             else if (frame is DoorFrame.Joining joining) state.JoinWaitedMs += joining.Waited;
             else if (frame is DoorFrame.Joined joined && state.Binding == null)
             {

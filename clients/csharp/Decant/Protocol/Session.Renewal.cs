@@ -63,7 +63,7 @@ namespace Decant.Protocol
             HangUp(now, current.Link);
         }
 
-        void Open(ChannelState state) => Write(channels.Update(state, () => state.Open(overlapping != null)));
+        void Open(ChannelState state) => WriteOpening(state, channels.Update(state, () => state.Open(overlapping != null)));
 
         void Renew(EarlierToken before, string token, Purpose purpose)
         {

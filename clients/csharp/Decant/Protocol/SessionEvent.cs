@@ -63,6 +63,19 @@ namespace Decant.Protocol
             public bool Again;
         }
 
+        public sealed class Viewed : OfChannel
+        {
+            /// <summary>Whether the body is the view, and not a patch to the last.</summary>
+            public bool Whole;
+            public Body Body;
+        }
+
+        public sealed class Stale : OfChannel
+        {
+            public Code Code;
+            public string Reason;
+        }
+
         public sealed class Closed : OfChannel
         {
             public long Ack;

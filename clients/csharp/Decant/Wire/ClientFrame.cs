@@ -116,6 +116,20 @@ namespace Decant.Wire
             public override void WriteTo(FrameWriter output) => output.Byte(0x20).Number(Channel).Text(Parent);
         }
 
+        public sealed class Watch : ClientFrame
+        {
+            public long Channel, Version;
+
+            public override void WriteTo(FrameWriter output) => output.Byte(0x11).Number(Channel).Number(Version);
+        }
+
+        public sealed class Seen : ClientFrame
+        {
+            public long Channel, Version;
+
+            public override void WriteTo(FrameWriter output) => output.Byte(0x12).Number(Channel).Number(Version);
+        }
+
         public sealed class Ping : ClientFrame
         {
             public override void WriteTo(FrameWriter output) => output.Byte(0x08);

@@ -100,6 +100,19 @@ namespace Decant.Wire
             public string Reason;
         }
 
+        public sealed class View : OfChannel
+        {
+            public long Version;
+            public bool Whole, Confirm;
+            public Body Body;
+        }
+
+        public sealed class Stale : OfChannel
+        {
+            public Code Code;
+            public string Reason;
+        }
+
         public sealed class Handover : DoorFrame
         {
             public string[] Doors;

@@ -87,6 +87,13 @@ namespace Decant.Wire
                     return new DoorFrame.Again { Channel = Small() };
                 case 0x99:
                     return new DoorFrame.Joining { Channel = Small(), Waited = Number() };
+                case 0x9b:
+                    return new DoorFrame.View
+                    {
+                        Channel = Small(), Version = Number(), Whole = Flag(), Confirm = Flag(), Body = ReadBody(),
+                    };
+                case 0x9c:
+                    return new DoorFrame.Stale { Channel = Small(), Code = ReadCode(), Reason = Text() };
                 case 0x97:
                     return new DoorFrame.Piece { Last = Flag(), Bytes = input.Bytes(Number()) };
                 default:
