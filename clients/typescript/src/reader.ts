@@ -39,7 +39,9 @@ export class Reader {
       if (this.isAtList()) left += this.listLength();
       else if (this.isAtMap()) left += 2 * this.mapLength();
       else if (tag >> 5 === 5) this.advance(1 + tag - 0xa0);
-      else this.value();
+      else if ((tag >= 0xc7 && tag <= 0xc9) || (tag >= 0xd4 && tag <= 0xd8)) {
+        this.advance(1 + this.extensionLength(this.byte()));
+      } else this.value();
     }
   }
 

@@ -6,6 +6,7 @@
 #[path = "../../../data/tests/turns/play.rs"]
 mod play;
 #[path = "../../../data/tests/turns/worlds.rs"]
+#[allow(dead_code, reason = "a client can't tell its three releases apart")]
 mod worlds;
 #[allow(clippy::enum_variant_names, reason = "its names are meant to collide")]
 mod zoo;
@@ -53,7 +54,9 @@ fn interface() -> Interface {
             messages: ["pay", "Pay", "__proto__", "new", zoo::CODE]
                 .map(|name| (name, it.of::<Pay>(), it.of::<Result<u64, String>>()))
                 .into(),
-            pushes: ["paid", "__proto__", "actor", zoo::CODE].map(|name| (name, it.of::<Pay>())).into(),
+            pushes: ["paid", "__proto__", "actor", zoo::CODE]
+                .map(|name| (name, it.of::<Pay>()))
+                .into(),
             view: Some(it.of::<All>()),
         };
         vec![kind("room"), kind("Room"), kind("on"), kind("__proto__"), kind(zoo::CODE)]
@@ -101,7 +104,8 @@ fn changes(old: Option<&All>, new: &All) -> String {
         let keys = (0..16).filter(|key| test(before.get(key), after.get(key)));
         Vec::from_iter(keys.map(|key| key.to_string())).join(",")
     };
-    let (added, removed) = (keys(|a, b| a.is_none() && b.is_some()), keys(|a, b| a.is_some() && b.is_none()));
+    let (added, removed) =
+        (keys(|a, b| a.is_none() && b.is_some()), keys(|a, b| a.is_some() && b.is_none()));
     let updated = keys(|a, b| a.is_some() && b.is_some() && a != b);
     format!("+{added} -{removed} ~{updated} {}", old.is_none_or(|it| !it.zoo.same(&new.zoo)))
 }
@@ -136,7 +140,8 @@ fn typescript_mirrors_and_sends_every_shape_and_refuses_a_wrong_call() {
     let (folder, library) = (tempfile::tempdir().unwrap(), in_checkout("clients/typescript"));
     let (folder, modules) = (folder.path(), library.join("node_modules"));
     fs::create_dir(folder.join("node_modules")).unwrap();
-    run(Command::new("ln").arg("-s").args([library, folder.join("node_modules/decant-client")])).unwrap();
+    run(Command::new("ln").arg("-s").args([library, folder.join("node_modules/decant-client")]))
+        .unwrap();
     fs::write(folder.join("game.mts"), interface().typescript()).unwrap();
     fs::write(folder.join("mirror.mts"), include_str!("mirror.mts")).unwrap();
     let options = "mirror.mts --strict --skipLibCheck --target es2022 --module nodenext --types node --typeRoots";
@@ -149,7 +154,8 @@ fn typescript_mirrors_and_sends_every_shape_and_refuses_a_wrong_call() {
 fn csharp_mirrors_and_sends_every_shape_and_refuses_a_wrong_call() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    fs::copy(in_checkout("target/csharp/Decant.dll"), folder.join("Decant.dll")).expect("`make clients` has run");
+    fs::copy(in_checkout("target/csharp/Decant.dll"), folder.join("Decant.dll"))
+        .expect("`make clients` has run");
     fs::write(folder.join("Game.cs"), interface().csharp("game")).unwrap();
     fs::write(folder.join("Mirror.cs"), include_str!("Mirror.cs")).unwrap();
     let compile = |symbol: &str| {
@@ -157,7 +163,9 @@ fn csharp_mirrors_and_sends_every_shape_and_refuses_a_wrong_call() {
         let sources = [&format!("-define:{symbol}"), "Game.cs", "Mirror.cs"];
         run(Command::new("mcs").args(options.split(' ')).args(sources).current_dir(folder))
     };
-    for (mistake, error) in [("WRONG_FIELD", "CS0117"), ("WRONG_TYPE", "CS0029"), ("WRONG_BODY", "CS1503")] {
+    for (mistake, error) in
+        [("WRONG_FIELD", "CS0117"), ("WRONG_TYPE", "CS0029"), ("WRONG_BODY", "CS1503")]
+    {
         let errors = compile(mistake).unwrap_err();
         assert!(errors.contains(error), "{errors}");
     }

@@ -33,7 +33,11 @@ enum System {
     #[data(name = "__proto__")]
     Proto(Option<u8>),
     Value(Box<System>),
-    Equals { equals: u8, value: (), to_string: String },
+    Equals {
+        equals: u8,
+        value: (),
+        to_string: String,
+    },
     Empty {},
     Blank(Blank),
 }
@@ -101,17 +105,41 @@ fn tree(r: &mut Rng, depth: u8) -> Tree {
 impl Play for Zoo {
     fn draw(r: &mut Rng, _: usize) -> Self {
         let n = (r.i128(..) >> r.u8(..128)) << (r.u8(..2) * r.u8(..128));
-        let map = |r: &mut Rng| r.choice([Map::Keyword, Map::Class, Map::Map, Map::Nameless]).unwrap();
+        let map =
+            |r: &mut Rng| r.choice([Map::Keyword, Map::Class, Map::Map, Map::Nameless]).unwrap();
         let [code, camel, a_b, codecs, constructor, digit] = [(); 6].map(|()| r.u8(..));
         let proto = Pair(any(r), any(r));
         Self {
             small: (n as _, n as _, n as _, n as _, n as _, n as _, r.bool(), r.char(..)),
-            large: (n as _, n as _, n as _, n, r.bool().then_some(Id(!n as _)), NonZero::<u16>::MAX),
-            foreign: (Duration::new(n as _, 7), [code; 4].into(), 1..code, -1..n as _, PhantomData, (digit,)),
+            large: (
+                n as _,
+                n as _,
+                n as _,
+                n,
+                r.bool().then_some(Id(!n as _)),
+                NonZero::<u16>::MAX,
+            ),
+            foreign: (
+                Duration::new(n as _, 7),
+                [code; 4].into(),
+                1..code,
+                -1..n as _,
+                PhantomData,
+                (digit,),
+            ),
             arrays: ([[any(r), any(r)]; 3], []),
-            results: (any::<Option<_>>(r).ok_or(any(r)), any::<Option<_>>(r).ok_or(Pair(any(r), CODE.into()))),
-            names: (Codecs { proto, code, camel, a_b, codecs, constructor, digit }, vec![system(r), system(r)]),
-            recursive: (tree(r, 3), (0..r.u8(..4)).fold(Chain(None), |it, _| Chain(Some(it.into())))),
+            results: (
+                any::<Option<_>>(r).ok_or(any(r)),
+                any::<Option<_>>(r).ok_or(Pair(any(r), CODE.into())),
+            ),
+            names: (
+                Codecs { proto, code, camel, a_b, codecs, constructor, digit },
+                vec![system(r), system(r)],
+            ),
+            recursive: (
+                tree(r, 3),
+                (0..r.u8(..4)).fold(Chain(None), |it, _| Chain(Some(it.into()))),
+            ),
             by_option: any(r),
             by_list: any(r),
             by_bytes: any(r),
