@@ -89,7 +89,7 @@ fn frames() -> Vec<(String, All)> {
                 _ if turn % 7 == 0 => ("whole", bytes_of(&sent)),
                 patch => ("patch", patch.unwrap_or(view::UNCHANGED.into())),
             };
-            let hex = String::from_iter(body.iter().map(|byte| format!("{byte:02x}")));
+            let hex = to_hex(&body);
             let Sent { rows, world, zoo, .. } = sent.clone();
             frames.push((format!("{sort} {hex}\n"), All { rows, world, zoo, only_in_client: 5 }));
         }
@@ -116,16 +116,29 @@ fn run(command: &mut Command) -> Result<String, String> {
     if output.status.success() { Ok(text) } else { Err(text.chars().take(3000).collect()) }
 }
 
-fn check_mirror(folder: &Path, program: &mut Command) {
+fn to_hex(bytes: &[u8]) -> String {
+    String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")))
+}
+
+fn from_hex(hex: &str) -> All {
+    let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+    codec::read(&Vec::from_iter((0..hex.len()).step_by(2).map(byte))).unwrap()
+}
+
+/// `same_nans` are the encodings that are one value in the program's language.
+fn check_mirror(folder: &Path, program: &mut Command, same_nans: &[&str]) {
     let (frames, input) = (frames(), folder.join("frames"));
     fs::write(&input, String::from_iter(frames.iter().map(|it| it.0.as_str()))).unwrap();
     let output = run(program.current_dir(folder).stdin(File::open(input).unwrap())).unwrap();
     assert_eq!(output.lines().count(), frames.len());
     for (at, (line, (_, view))) in output.lines().zip(&frames).enumerate() {
         let (hex, reported) = line.split_once(' ').unwrap();
-        let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
-        let back: All = codec::read(&Vec::from_iter((0..hex.len()).step_by(2).map(byte))).unwrap();
-        let difference = view::diff(&back, view, usize::MAX).unwrap();
+        let [back, sent] = [hex, &to_hex(&bytes_of(view))].map(|hex| {
+            from_hex(
+                &same_nans.iter().fold(hex.to_owned(), |it, nan| it.replace(nan, same_nans[0])),
+            )
+        });
+        let difference = view::diff(&back, &sent, usize::MAX).unwrap();
         assert_eq!(difference.map(|it| it.escape_ascii().to_string()), None, "frame {at}");
         assert_eq!(reported, changes(frames[..at].last().map(|it| &it.1), view), "frame {at}");
     }
@@ -147,7 +160,11 @@ fn typescript_mirrors_and_sends_every_shape_and_refuses_a_wrong_call() {
     let options = "mirror.mts --strict --skipLibCheck --target es2022 --module nodenext --types node --typeRoots";
     let mut tsc = Command::new(modules.join(".bin/tsc"));
     run(tsc.args(options.split(' ')).arg(modules.join("@types")).current_dir(folder)).unwrap();
-    check_mirror(folder, Command::new("node").arg("mirror.mjs"));
+    check_mirror(
+        folder,
+        Command::new("node").arg("mirror.mjs"),
+        &["cb7ff8000000000000", "cbfff8000000000000", "cb7ff8000000000123"],
+    );
 }
 
 #[test]
@@ -170,5 +187,5 @@ fn csharp_mirrors_and_sends_every_shape_and_refuses_a_wrong_call() {
         assert!(errors.contains(error), "{errors}");
     }
     compile("RIGHT").unwrap();
-    check_mirror(folder, Command::new("mono").arg("Decant.Tests.exe"));
+    check_mirror(folder, Command::new("mono").arg("Decant.Tests.exe"), &[]);
 }
