@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::actor::{Inspection, Report};
+use crate::actor::{Inspection, Report, Visit};
 use crate::api::backup::Part;
 use crate::api::errors::{DataError, Halt};
 use crate::api::operator::Ticket;
@@ -24,7 +24,12 @@ pub struct Job {
     run: Run,
 }
 
-type Run = Box<dyn FnOnce(&mut dyn Worker) -> JobResult + Send>;
+enum Run {
+    Visit { visit: Box<Visit>, is_prefetched: bool },
+    Other(Closure),
+}
+
+type Closure = Box<dyn FnOnce(&mut dyn Worker) -> JobResult + Send>;
 
 /// The result of a [`Job`].
 pub struct Done {
@@ -90,12 +95,40 @@ impl Job {
         (lane, expected): (Lane, Duration),
         run: impl FnOnce(&mut dyn Worker) -> JobResult + Send + 'static,
     ) -> Self {
-        Self { id, lane, expected, run: Box::new(run) }
+        Self { id, lane, expected, run: Run::Other(Box::new(run)) }
+    }
+
+    pub(crate) fn of_visit(
+        id: JobId,
+        (lane, expected): (Lane, Duration),
+        visit: Box<Visit>,
+    ) -> Self {
+        Self { id, lane, expected, run: Run::Visit { visit, is_prefetched: false } }
+    }
+
+    /// Makes it quicker to run these few jobs next on this thread. It runs none of the game's code.
+    pub fn prefetch(jobs: &mut [Self]) {
+        if matches!(jobs.first(), Some(Self { run: Run::Visit { is_prefetched: false, .. }, .. })) {
+            Visit::prefetch(jobs.iter().filter_map(|job| match &job.run {
+                Run::Visit { visit, .. } => Some(&**visit),
+                Run::Other(_) => None,
+            }));
+            for job in jobs {
+                if let Run::Visit { is_prefetched, .. } = &mut job.run {
+                    *is_prefetched = true;
+                }
+            }
+        }
     }
 
     /// Does the work on this thread.
-    pub fn run(self, worker: &mut dyn Worker) -> Done {
-        Done { id: self.id, result: (self.run)(worker) }
+    pub fn run(mut self, worker: &mut dyn Worker) -> Done {
+        Self::prefetch(std::slice::from_mut(&mut self));
+        let result = match self.run {
+            Run::Visit { mut visit, .. } => JobResult::Visit(visit.run(worker)),
+            Run::Other(run) => run(worker),
+        };
+        Done { id: self.id, result }
     }
 }
 

@@ -316,6 +316,8 @@ pub(crate) mod workers {
     pub(crate) const STACK_BYTES: usize = decant_wire::typed::STACK_BYTES;
     /// The loop may itself run a job that is expected to take less than this.
     pub(crate) const CHEAP: Duration = us(100);
+    /// It fetches the memory of so many of those at once. That fits into a core's first cache.
+    pub(crate) const PREFETCHED_JOBS: usize = 6;
     /// While jobs wait, the loop looks this often whether they need another thread.
     pub(crate) const LOOK_GAP: Duration = ms(1);
     /// This much waiting work is worth another thread, and a result waits no longer for company.

@@ -171,7 +171,8 @@ impl Actor {
 
 impl Sessions {
     pub(super) fn is_due_a_look(&self) -> bool {
-        self.meter.turnover > BYTES_BETWEEN_LOOKS + 4 * self.all.len() || self.meter.is_awaited
+        self.meter.turnover > BYTES_BETWEEN_LOOKS.0 + BYTES_BETWEEN_LOOKS.1 * self.all.len()
+            || self.meter.is_awaited
     }
 
     /// The session of this input, if it is a message that has to wait.

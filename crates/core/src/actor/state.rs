@@ -11,7 +11,7 @@ use super::turn::{Entry, StateHash, TurnResult};
 use crate::api::errors::Halt;
 use crate::api::game::{Call, Frozen, Instance, LoadError, Turn, catching};
 use crate::api::tuning::limits::{MAX_BODY_BYTES, MAX_STATE_BYTES, PANIC_CHARS};
-use crate::api::tuning::turns::SMALL_BYTES;
+use crate::api::tuning::turns::{SMALL_BYTES, USUAL_ENTRY_BYTES};
 use crate::api::work::{Admission, Caller, DROP, LOAD, SAVE, Worker};
 use crate::cache::{NODE_LINES, prefetch_parts};
 use crate::encoding::encode_into;
@@ -359,7 +359,8 @@ impl State {
     ) -> Result<(), Failure> {
         let instance = self.instance.as_mut().ok_or_else(not_loaded)?;
         let is_patch = self.is_in_step && *hash != StateHash::NONE;
-        let (mut bytes, mut is_written) = (Vec::with_capacity(self.patch_bytes / 4 * 5), false);
+        let mut bytes = Vec::with_capacity(USUAL_ENTRY_BYTES + self.patch_bytes / 4 * 5);
+        let mut is_written = false;
         let committed = runner.run(address, SAVE, || {
             let base = is_patch.then_some(self.most_bytes);
             let most_bytes = write_change(&mut **instance, base, &mut bytes)?;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::feed::Feed;
 use super::newest::Newest;
 use crate::api::tuning::actors::{REWIND_NUMBERS, SPARE_MARKS};
+use crate::cache::prefetch_parts;
 use crate::mail::delivery_weight;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -219,6 +220,11 @@ impl Unread {
     /// Where the broadcasts end that come before the own delivery at `index`.
     fn limit(&self, feed: &Feed, index: usize) -> u64 {
         self.own.get(index).map_or(self.feed_end(feed), |own| own.after.cursor)
+    }
+
+    /// [Fetches](crate::cache) what the next confirmation will free.
+    pub(super) fn prefetch_oldest(&self) {
+        self.own.front().into_iter().for_each(|own| prefetch_parts(own, 1));
     }
 
     /// Forgets the deliveries up to `received`.

@@ -82,7 +82,7 @@ impl Host {
         let room_to_linger = self.actors.room_to_linger(cx);
         let may_answer_upto = self.actors.retention.may_answer_upto(&cx.config, &self.setup);
         let slot = self.actors.enter(id, State::Visited);
-        let mut visit = Visit {
+        let mut visit = Box::new(Visit {
             setup: self.setup.clone(),
             now: cx.now,
             time: cx.clock.time(),
@@ -109,7 +109,7 @@ impl Host {
             awaits_holders: false,
             chores: Chores::default(),
             remedy: None,
-        };
+        });
         if visit.lease.is_some() {
             (visit.mail, visit.chores) = (slot.mail.take(), std::mem::take(&mut slot.chores));
             visit.remedy = slot.remedy.clone();

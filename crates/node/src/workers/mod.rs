@@ -30,7 +30,7 @@ pub(crate) use self::{
     effects::EffectWatch,
     gluttons::Gluttons,
 };
-use crate::tuning::workers::{CHEAP, LOOK_GAP};
+use crate::tuning::workers::{CHEAP, LOOK_GAP, PREFETCHED_JOBS};
 use crate::{clock::Clock, inbox::Inbox, observer::Observer};
 
 /// The event loop's handle on the workers.
@@ -95,6 +95,7 @@ impl Workers {
     }
 
     pub(crate) fn take_cheap_job(&mut self) -> Option<Job> {
+        self.cheap.as_mut_slices().0.chunks_mut(PREFETCHED_JOBS).take(1).for_each(Job::prefetch);
         self.cheap.pop_front()
     }
 

@@ -75,9 +75,11 @@ pub fn pack<M: Message>(message: &M) -> Result<crate::Message, BodyError> {
 
 /// Writes a body from or for a client: MessagePack, with named fields.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BodyError> {
-    let mut body = Vec::with_capacity(128);
+    // A body is kept until it is confirmed. To copy a small one costs less than to grow it, and leaves no room unused.
+    const SMALL_BYTES: usize = 1024;
+    let mut body = Vec::with_capacity(SMALL_BYTES);
     write(&mut body, value)?;
-    Ok(body.into())
+    Ok(if body.len() <= SMALL_BYTES { Bytes::copy_from_slice(&body) } else { body.into() })
 }
 
 /// Reads a body, and skips the fields that `T` lacks. If it needs no fields, `null` and `{}` mean the same.

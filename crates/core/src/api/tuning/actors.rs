@@ -12,9 +12,9 @@ pub(crate) const DEFERRED_ASK_BYTES: usize = 1 << 10;
 pub const LAST_FAILURES: usize = 32;
 /// Every gateway attaches again after a move. It gets at least this many sweeps for that.
 pub(crate) const SWEEPS_TO_ATTACH: u32 = 2;
-/// Looking at every session is worth it after this many bytes were delivered, and a few more for
+/// Looking at every session is worth it after this many bytes were delivered, and so many more for
 /// each session.
-pub(crate) const BYTES_BETWEEN_LOOKS: usize = 16 << 10;
+pub(crate) const BYTES_BETWEEN_LOOKS: (usize, usize) = (16 << 10, 64);
 /// The marks of replaced pushes are tidied once they are this many more than half of all.
 pub(crate) const SPARE_MARKS: usize = 16;
 /// Every actor is looked at once in a sweep, and sessions expire after so many sweeps.

@@ -16,7 +16,7 @@ use crate::api::tuning::turns::{FEW_ENTRY_BYTES, LARGE_BYTES, SHORTEST_VISIT, SL
 use crate::api::work::{JobId, Lane};
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
-use crate::jobs::JobResult;
+use crate::jobs::Job;
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -84,14 +84,12 @@ impl Scheduler {
         cx: &mut Context,
         (actor, usage): (ActorId, &Usage),
         (lane, class): (Lane, Class),
-        visit: Visit,
+        visit: Box<Visit>,
     ) {
         let (since, runs_turns) = (cx.now.instant, visit.lease.is_some());
         let least = if lane == Lane::Quick { SHORTEST_VISIT } else { SLICE };
         let place = Place { class, expected: usage.last_visit.clamp(least, SLICE) };
-        let job = cx.spawn_expecting(lane, place.expected, move |worker| {
-            JobResult::Visit(Box::new(visit.run(worker)))
-        });
+        let job = cx.spawn_job(|id| Job::of_visit(id, (lane, place.expected), visit));
         self.lanes[lane as usize].hold(place);
         self.running.insert(job, Running { actor, lane, since, runs_turns, place: Some(place) });
     }
