@@ -320,8 +320,11 @@ impl<K, V> Node<K, V> {
 impl<K: Clone, V: Clone> Node<K, V> {
     /// Returns this node's new right neighbour, if it had to split.
     fn insert(&mut self, mut at: usize, row: (K, V)) -> Option<Child<K, V>> {
-        match self {
-            Self::Leaf(rows) => insert_tightly(rows, at, row),
+        let grew_at_end = match self {
+            Self::Leaf(rows) => {
+                insert_tightly(rows, at, row);
+                at + 1 == rows.len()
+            }
             Self::Inner(children) => {
                 let index = descend(children, &mut at);
                 let child = &mut children[index];
@@ -333,9 +336,10 @@ impl<K: Clone, V: Clone> Node<K, V> {
                     child.len -= right.len;
                     insert_tightly(children, index + 1, right);
                 }
+                index + 2 >= children.len()
             }
-        }
-        self.split_if_overfull()
+        };
+        self.split_if_overfull(grew_at_end)
     }
 
     fn remove(&mut self, mut at: usize) -> (K, V) {
@@ -355,17 +359,19 @@ impl<K: Clone, V: Clone> Node<K, V> {
         }
     }
 
-    fn split_if_overfull(&mut self) -> Option<Child<K, V>> {
-        fn right_half<T>(items: &mut Vec<T>) -> Vec<T> {
-            let right = items.split_off(items.len() / 2);
+    /// A node that grows at its end keeps all that it may, or rising keys would leave every node half empty.
+    fn split_if_overfull(&mut self, grew_at_end: bool) -> Option<Child<K, V>> {
+        fn split_off<T>(items: &mut Vec<T>, kept: usize) -> Vec<T> {
+            let right = items.split_off(kept);
             items.shrink_to_fit();
             right
         }
         let (width, most) = self.fill();
         (width > most).then(|| {
+            let kept = if grew_at_end { width - most / 4 } else { width / 2 };
             Child::of(Arc::new(match self {
-                Self::Leaf(rows) => Self::Leaf(right_half(rows)),
-                Self::Inner(children) => Self::Inner(right_half(children)),
+                Self::Leaf(rows) => Self::Leaf(split_off(rows, kept)),
+                Self::Inner(children) => Self::Inner(split_off(children, kept)),
             }))
         })
     }
@@ -403,7 +409,7 @@ fn refill<K: Clone, V: Clone>(children: &mut Vec<Child<K, V>>, index: usize) {
         (Node::Inner(children), Node::Inner(more)) => children.extend(more),
         _ => unreachable!("neighbours are equally deep"),
     }
-    if let Some(right) = merged.split_if_overfull() {
+    if let Some(right) = merged.split_if_overfull(false) {
         left.len -= right.len;
         children.insert(index + 1, right);
     }
