@@ -105,7 +105,11 @@ impl Host {
                 players: self.rates.restrained.clone(),
             },
             lease: shard.map(|shard| (shard.record().generation, deadline)),
-            slice: if lane == Lane::Quick { SLICE } else { slot.usage.long_slice() },
+            slice: if lane == Lane::Quick {
+                SLICE
+            } else {
+                slot.usage.long_slice(self.scheduler.leaves_a_worker(cx, lane))
+            },
             awaits_holders: false,
             chores: Chores::default(),
             remedy: None,

@@ -26,6 +26,8 @@ pub(crate) const VISITS_TO_FALL_BEHIND: u32 = 3;
 /// The shortest and the longest slice outside the quick lane.
 pub(crate) const LONG_SLICE: (Duration, Duration) =
     (SLICE.saturating_mul(4), SLICE.saturating_mul(8));
+/// The longest while its lane has a worker to spare, so that no other actor waits for it.
+pub(crate) const LONGEST_SLICE: Duration = SLICE.saturating_mul(24);
 /// Waiting messages run as a group if their saves would otherwise take this long in all.
 pub(crate) const WORTH_A_GROUP: Duration = us(20);
 /// A group goes on for twice as long as a save takes, and at least this long. A short one finds its changes

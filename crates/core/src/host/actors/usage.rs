@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::actor::Report;
 use crate::api::tuning::turns::{
-    LONG_SLICE, SLICE, SLOW_TURN, SLOW_VISITS_TO_STOP, VISITS_TO_FALL_BEHIND,
+    LONG_SLICE, LONGEST_SLICE, SLICE, SLOW_TURN, SLOW_VISITS_TO_STOP, VISITS_TO_FALL_BEHIND,
 };
 use crate::api::work::Lane;
 
@@ -14,7 +14,8 @@ pub(in crate::host) struct Usage {
     pub(in crate::host) virtual_ends: [Duration; Lane::ALL.len()],
     pub(in crate::host) last_visit: Duration,
     pub(in crate::host) last_cpu_time: Duration,
-    /// How many visits in a row have ended with messages left.
+    /// How many visits have ended with messages left. One that leaves none lowers this to its length in slices, since
+    /// as much has come for the next meanwhile.
     visits_behind: u32,
     /// How many visits in a row have had a slow turn.
     slow_visits: u32,
@@ -44,7 +45,9 @@ impl Usage {
             (self.slow_visits, self.was_given_up) = (0, false);
         }
         let is_behind = report.actor.as_ref().is_some_and(|actor| actor.waiting() > 0);
-        self.visits_behind = if is_behind { self.visits_behind + 1 } else { 0 };
+        let slices = report.cpu_time.div_duration_f32(SLICE) as u32;
+        self.visits_behind =
+            if is_behind { self.visits_behind + 1 } else { self.visits_behind.min(slices) };
         self.cpu_this_sweep += report.cpu_time;
         self.turns_this_sweep += report.handlers;
         self.wait_this_sweep = self.wait_this_sweep.max(report.longest_wait);
@@ -65,8 +68,9 @@ impl Usage {
 
     /// Its slice outside the quick lane. That grows while it stays behind, since each trip through the event
     /// loop leaves it idle for a moment.
-    pub(in crate::host) fn long_slice(&self) -> Duration {
-        (SLICE * self.visits_behind).clamp(LONG_SLICE.0, LONG_SLICE.1)
+    pub(in crate::host) fn long_slice(&self, leaves_a_worker: bool) -> Duration {
+        let longest = if leaves_a_worker { LONGEST_SLICE } else { LONG_SLICE.1 };
+        (SLICE * self.visits_behind).clamp(LONG_SLICE.0, longest)
     }
 
     /// Whether its next visit may well be long.

@@ -45,7 +45,7 @@ pub(super) struct LaneQueue {
     pass: Duration,
     queued: u64,
     /// What the visits under way are expected to cost, and how many are background work.
-    handed_out: Duration,
+    pub(super) handed_out: Duration,
     background_visits: usize,
 }
 

@@ -143,6 +143,11 @@ impl Scheduler {
         inside.map(|(job, running)| (*job, *running))
     }
 
+    /// Whether the lane would still have a free worker with one more visit.
+    pub(super) fn leaves_a_worker(&self, cx: &Context, lane: Lane) -> bool {
+        self.lanes[lane as usize].handed_out + SLICE < SLICE * cx.config.workers as u32
+    }
+
     /// Whether results are due within a moment.
     pub(super) fn expects_results(&self) -> bool {
         self.lanes[Lane::Quick as usize].is_held()
