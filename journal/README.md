@@ -16,6 +16,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The host](host.md): one state for an actor, three owners, and no circle of imports.
 - [Saved or replayed](saved-or-replayed.md): why a state is saved after each turn by default, and what that costs. *Superseded.*
 - [Patches in place of replay](patches.md): a turn costs what it changed, and a clone gives undo, snapshots and warm moves.
+- [What a turn costs beside its handler](turn-costs.md): forms in patches, rotating shadows, prefetching a visit, and the idle time of a busy actor.
 - [One patch for several turns](groups.md): why a stage of 8,000 fell a minute behind, when turns are grouped, and what a visit costs.
 - [Where turns run](workers.md): workers, fair shares, and cheap turns on the loop's own thread.
 - [Fair overload](fair-overload.md): why some rooms starved, and putting players before background work.

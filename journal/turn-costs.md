@@ -1,0 +1,51 @@
+# What a turn costs beside its handler
+
+## The problem
+
+Two rooms of `busy-rooms` run 5,000 turns a second, each with 110 µs of handler and 328 changed records. Their players waited 7 s. In a profile such a turn took
+about 226 µs: 46 to copy leaves, 27 to write the patch, 13 in the allocator, and 30 for all else. `shooter` cost more than at b810d9e1, and the visits of `drain-one` mostly waited for memory.
+
+Figures marked *busy* are from one run on a machine with a load of 30 to 80, where two runs of one build differ by a quarter. *Loop* is a program that only changes, compares and commits such a state, with jemalloc, on the same machine.
+
+## Changes to the data model
+
+| change | its own gain |
+| --- | --- |
+| **A real-time actor rotates its shadows.** Its good state is frozen after each visit, so each next turn cloned all of its standard collections, and freed the last clone. | `shooter` on three nodes, busy: 395 → 233 µs a message. It holds one more copy of those collections. |
+| **Rows that change alike share a form** in the patch, which is format 11. | 11 → 5.9 KB a turn. `busy-rooms` on quiet cores sent 9.3 GB between nodes, and not 14.5. |
+| A tree prefetches the nodes that it is about to copy or scan. | Busy: the copy went from 46 to 39 µs. |
+| It also prefetches what their rows point to. | Loop: 17.0 → 15.5 µs for the copy. |
+| Integers are appended with their marker, and short texts are compared without a call. | Busy, with the forms: the patch went from 27 to 17 µs. |
+| A node that grows at its end splits at three quarters, and not in half. | Loop: 32 and 39 → 27 and 32 µs. |
+| A thread caches 1,024 of each smallest block, and not 200. | Loop: freeing went from 3.7 to 1.6 µs, and the copy from 12.4 to 9.8. |
+
+Three compact forms were weighed. The values of a record are 14 bytes.
+
+| form | bytes a record | verdict |
+| --- | --- | --- |
+| A table of names for each patch | 21 to 23, estimated | It costs a look-up for each field. |
+| LZ4 over the patch | about 22, estimated | It adds to the actor's core, after the long form was written. |
+| A row repeats an earlier row's patch with other values | 18 to 20 | Chosen. The writer does less than before, and the reader needs no type for it, so a fold and an older build work as they did. |
+
+## Changes to a visit
+
+A cold actor's turn missed the cache some forty times, one after another. Now a visit first fetches the actor, then all that it points to, and so on for five levels, and the loop does so for six visits at once.
+
+Most of those pointers are private to a `BTreeMap`, a `Bytes` or the game. A method of `Data` and of each runtime type could reach only some of them. So `prefetch_parts` takes every word that looks like a pointer for one. It
+never follows a guess, so a wrong one costs only time.
+
+The loop no longer walks an actor's sessions, a heap of ready actors, or the trees of shards, running jobs and tombstones for each visit. A room looks at all its sessions after 64 bytes of deliveries for each, and not 4, which took a
+tenth of the worker in `one-room`.
+
+## The idle time of a busy actor
+
+An actor stands still from the end of a visit until the loop has begun the next. With a gap *g* and a load *ρ*, its visits settle at a cycle of *g* ÷ (1 − *ρ*), and it falls behind for good if that needs more than a slice. A busy loop makes *g*
+2 ms or more, and slices ended at 8 ms, or at 1 ms whenever the mailbox had been emptied.
+
+Now the loop looks for results twice in a pass, an actor keeps the slice that it has just needed, and slices grow to 24 ms while the lane has a worker to spare.
+
+## What failed, or wasn't built
+
+- **Comparing two `BTreeMap`s in blocks,** with their rows prefetched: 7.3 → 6.0 and 6.5 µs for 220 cold records, and nothing for warm ones. Not kept. The comparison reads about 550 cache lines at 11 ns each. Only a `Map` avoids that.
+- **Comparing and freeing on another thread.** Those take 7 µs in the loop now, and each record would go through two cores' caches. A state that can't be written would also have to take back the turns behind it.
+- **A visit that takes mail and hands in entries while it runs** would end the gap. But credit, resends, snapshots and the fence all count on the actor's coming home between visits.
