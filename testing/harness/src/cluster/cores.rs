@@ -4,9 +4,11 @@
 
 use std::{
     collections::HashMap,
+    ffi::OsStr,
     fs,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    process::Command,
     thread,
 };
 
@@ -18,7 +20,7 @@ use nix::{
 };
 use rustix::process;
 
-use super::Cluster;
+use super::{Cluster, tethered};
 
 /// The cores that a pinned process shares with others, where nodes outnumber cores.
 const GROUP: usize = 4;
@@ -39,6 +41,19 @@ pub fn go_before_the_nodes() {
 /// The same for the main thread of another process.
 pub(super) fn put_before_the_nodes(pid: u32) {
     set_niceness(pid as i32, BEFORE_THE_NODES);
+}
+
+/// The command for a server that all nodes use. Its few threads would otherwise queue behind all of theirs.
+/// Without privileges, that only warns.
+pub(super) fn service(program: impl AsRef<OsStr>) -> Command {
+    let mut command = tethered("nice");
+    command.args(["-n", "-19"]).arg(program);
+    command
+}
+
+/// Whether so many nodes outnumber the cores.
+pub fn is_crowded(nodes: usize) -> bool {
+    thread::available_parallelism().is_ok_and(|cores| nodes > cores.get())
 }
 
 /// Keeps a thread, and the children that it starts, off the core that takes the interrupts of the
@@ -87,7 +102,7 @@ impl Cluster {
     /// yield to those of all nodes.
     pub fn weigh(&self, known: &mut KnownThreads) {
         let nodes = self.running();
-        if thread::available_parallelism().is_ok_and(|cores| nodes.len() <= cores.get()) {
+        if !is_crowded(nodes.len()) {
             return;
         }
         let threads = nodes.iter().filter_map(|node| self.pid(node).ok()).flat_map(threads_of);
@@ -150,7 +165,7 @@ impl KnownThreads {
         let used = || read("schedstat")?.split(' ').next()?.parse::<u64>().ok();
         let first_look = || {
             match read("comm")?.split(['-', '\n']).next()? {
-                "loop" | "clients" => return used(),
+                "loop" | "clients" | "sockets" => return used(),
                 "quick" | "slow" | "store" => set_niceness(id, FOREMOST_IN_A_NODE),
                 "bulk" => set_niceness(id, 0),
                 _ => {}

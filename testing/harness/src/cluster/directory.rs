@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use super::{
     DirectoryKind, Plan,
     network::{DIRECTORY_PEER_PORT, DIRECTORY_PORT, MEMBERS},
-    process::{Runs, Usage, log_to, tethered},
+    process::{Runs, Usage, log_to},
     retry,
     site::Site,
 };
@@ -213,10 +213,8 @@ pub fn etcd_command(member: usize, hosts: &[IpAddr], data: &Path) -> Command {
     let peer = |m: usize| format!("http://{}", SocketAddr::new(hosts[m], DIRECTORY_PEER_PORT));
     let all: Vec<_> = (0..hosts.len()).map(|m| format!("etcd{m}={}", peer(m))).collect();
     let (name, url) = (format!("etcd{member}"), &etcd_endpoints(hosts)[member]);
-    // On machines of its own it wouldn't queue for the nodes' cores. Unprivileged, this only warns.
-    let mut command = tethered("nice");
+    let mut command = super::cores::service("etcd");
     command
-        .args(["-n", "-10", "etcd"])
         .args(["--name", &name, "--initial-cluster", &all.join(",")])
         .args(["--listen-client-urls", url, "--advertise-client-urls", url])
         .args(["--listen-peer-urls", &peer(member)])

@@ -52,7 +52,7 @@ use self::{
     site::Site,
 };
 pub use self::{
-    cores::{KnownThreads, go_before_the_nodes},
+    cores::{KnownThreads, go_before_the_nodes, is_crowded},
     directory::{Directory, etcd_command, etcd_endpoints},
     disk::{Disk, DiskImage, data_root, is_memory, used_bytes},
     front::Forwarder,

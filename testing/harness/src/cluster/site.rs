@@ -55,10 +55,13 @@ impl Site {
         let _ = cores::avoid_disk_interrupts(launcher.thread, &scratch.path, plan.nodes);
         let logs = plan.keep_logs.clone().unwrap_or_else(|| scratch.path.join("logs"));
         fs::create_dir_all(&logs).with_context(|| format!("making {}", logs.display()))?;
-        let outside = network.outside.clone();
+        let (outside, is_crowded) = (network.outside.clone(), cores::is_crowded(plan.nodes));
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
-            .on_thread_start(move || outside.enter().expect("we made this namespace"))
+            .on_thread_start(move || {
+                outside.enter().expect("we made this namespace");
+                is_crowded.then(cores::go_before_the_nodes);
+            })
             .enable_all()
             .build()?;
         let (tasks, runtime) = (runtime.handle().clone(), Some(runtime));

@@ -23,7 +23,7 @@ use toml::{Table, toml};
 use super::{
     delay::DelayingProxy,
     disk,
-    process::{Runs, Usage, log_to, tethered},
+    process::{Runs, Usage, log_to},
     retry,
     site::Site,
 };
@@ -232,7 +232,7 @@ impl Store {
 
 impl Server {
     fn command(&self) -> Result<Command> {
-        let mut command = tethered(find_server()?);
+        let mut command = super::cores::service(find_server()?);
         command
             .args(["-logtostderr", "server", "-s3", "-dir=.", "-master.telemetry=false"])
             .arg(format!("-ip={}", self.address.ip()))
