@@ -4,6 +4,7 @@
 //! are small rows in one array, and what such a pass needs is in the row.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::records::MemberRecord;
 use crate::api::config::Identity;
@@ -13,7 +14,7 @@ use crate::ids::NodeId;
 /// A node that the directory lists.
 #[derive(Debug)]
 pub(crate) struct Member {
-    pub(crate) record: Box<MemberRecord>,
+    pub(crate) record: Arc<MemberRecord>,
     pub(crate) standing: Standing,
     pub(crate) health: Health,
     // The rest is copied from the record.
@@ -108,7 +109,7 @@ impl Members {
     }
 
     /// Adds a member, or replaces it.
-    pub(super) fn set(&mut self, record: MemberRecord, standing: Standing, health: Health) {
+    pub(super) fn set(&mut self, record: Arc<MemberRecord>, standing: Standing, health: Health) {
         let (identity, next_zone) = (&record.identity, ZoneId(self.zones.len() as u32));
         let member = Member {
             id: identity.id,
@@ -117,7 +118,7 @@ impl Members {
             takes_doors: identity.takes_doors,
             cores: identity.cores as u32,
             zone: *self.zones.entry(identity.zone.clone()).or_insert(next_zone),
-            record: Box::new(record),
+            record,
             standing,
             health,
         };
@@ -182,14 +183,14 @@ mod tests {
                 vec![SegmentRecord { number: 0, replicas: Vec::new() }; random.usize(..2)];
             let health = [Health::Well, Health::Sick, Health::Emptying][random.usize(..3)];
             let record = MemberRecord { segments, ..MemberRecord::first(identity) };
-            members.set(record, standings[random.usize(..4)], health);
+            members.set(record.into(), standings[random.usize(..4)], health);
             members.remove(NodeId(random.u64(..16)));
 
             let mut fresh = Members::default();
             members
                 .all()
                 .iter()
-                .for_each(|it| fresh.set(*it.record.clone(), it.standing, it.health));
+                .for_each(|it| fresh.set(it.record.clone(), it.standing, it.health));
             assert_eq!(members.totals(), fresh.totals());
             let active = members.all().iter().filter(|it| it.takes_actors());
             assert_eq!(members.totals().active, active.count());

@@ -4,6 +4,7 @@
 //! targets and to see what has happened, but makes each decision with a conditional write.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use decant_wire::Address;
 use rustc_hash::FxHashMap;
@@ -89,7 +90,7 @@ impl View {
     pub(crate) fn apply(&mut self, entries: impl IntoIterator<Item = Entry>) -> Changes {
         self.updates += 1;
         let mut changes = Changes::default();
-        let mut touched = BTreeSet::new();
+        let (mut touched, mut rewritten) = (BTreeSet::new(), BTreeSet::new());
         for (key, value) in entries {
             if let Some(first) = key.strip_prefix(records::SHARD) {
                 let record = parse(value.as_deref());
@@ -110,8 +111,9 @@ impl View {
             if key == records::FOUNDED {
                 self.address_key = parse(value.as_deref()).unwrap_or(self.address_key);
             }
-            let id = key.strip_prefix(records::MEMBER).or(key.strip_prefix(records::STANDING));
-            touched.extend(id.and_then(|id| id.parse::<NodeId>().ok()));
+            let node_after = |prefix| key.strip_prefix(prefix)?.parse::<NodeId>().ok();
+            rewritten.extend(node_after(records::MEMBER));
+            touched.extend(node_after(records::STANDING));
             if key.starts_with(LIVE) {
                 touched.extend(self.value::<NodeId>(&key));
             }
@@ -120,15 +122,20 @@ impl View {
                 None => self.values.remove(&key),
             };
         }
-        changes.members = !touched.is_empty();
-        touched.into_iter().for_each(|id| self.refresh_member(id, &mut changes));
+        for &id in touched.union(&rewritten) {
+            let record = match rewritten.contains(&id) {
+                true => self.read_member(id),
+                false => self.member(id).map(|it| it.record.clone()),
+            };
+            self.refresh_member(id, record, &mut changes);
+        }
         self.totals = self.members.totals();
         changes
     }
 
-    fn refresh_member(&mut self, id: NodeId, changes: &mut Changes) {
+    /// Reads a member's record that has changed, and notes who keeps its log now.
+    fn read_member(&mut self, id: NodeId) -> Option<Arc<MemberRecord>> {
         let old = self.members.get(id);
-        let known = old.is_some();
         let record = self.value::<MemberRecord>(&records::member_key(id));
         for name in old.iter().flat_map(|it| keepers(&it.record)) {
             if self.writers.get_mut(name).is_some_and(|it| it.remove(&id) && it.is_empty()) {
@@ -138,6 +145,17 @@ impl View {
         for name in record.iter().flat_map(keepers) {
             self.writers.entry(name.into()).or_default().insert(id);
         }
+        record.map(Arc::new)
+    }
+
+    fn refresh_member(
+        &mut self,
+        id: NodeId,
+        record: Option<Arc<MemberRecord>>,
+        changes: &mut Changes,
+    ) {
+        let known = self.member(id).is_some();
+        changes.members = true;
         match self.value(&format!("{}{id}", records::STANDING)) {
             Some(standing) => self.standings.insert(id, standing),
             None => self.standings.remove(&id),

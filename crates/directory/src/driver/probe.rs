@@ -20,6 +20,8 @@ const INTERVAL: Duration = Duration::from_millis(400);
 const INTERVAL_WITHOUT_A_WATCH: Duration = Duration::from_millis(1200);
 const LEAST_INTERVAL: Duration = Duration::from_millis(20);
 const ALARM_INTERVAL: Duration = Duration::from_secs(2);
+/// Such a node looks at once when a write of its own fails, too.
+const ALARM_INTERVAL_WITHOUT_A_WATCH: Duration = Duration::from_secs(10);
 const WRITE_DEADLINE: Duration = Duration::from_secs(1);
 
 pub(super) async fn run<S: Store>(
@@ -73,7 +75,9 @@ struct Alarm {
 impl Alarm {
     async fn check<S: Store>(&mut self, store: &S, shared: &Shared) -> Option<String> {
         let suspect = self.raised.is_some() || lock(&shared.failures).are_recent();
-        if suspect || self.checked.is_none_or(|at| at.elapsed() >= ALARM_INTERVAL) {
+        let watches = shared.gathering.borrow().is_some();
+        let interval = if watches { ALARM_INTERVAL } else { ALARM_INTERVAL_WITHOUT_A_WATCH };
+        if suspect || self.checked.is_none_or(|at| at.elapsed() >= interval) {
             (self.raised, self.checked) = (store.alarm().await, Some(Instant::now()));
         }
         self.raised.clone()
