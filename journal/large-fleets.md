@@ -1,0 +1,46 @@
+# What a large fleet costs each node, and the lab
+
+## The problem
+
+At 4043d134, on 32 quiet cores, `rolling-50` had a main number of 52 s, where b810d9e1 had 1.2 s. `fleet-200` had no report after 480 s, and `fleet-1000` had never ended.
+
+## The hot rooms, again
+
+14 nodes on five cores showed the collapse of `rolling-50`: only the players of the room with 5,000 messages a second waited, and its node recorded that turns waited for a worker.
+A worker is five to seven steps nicer than its node's loop, and the lab made busy loops up to nine steps less nice. So a worker had a twentieth of the weight of any of them.
+No machine of its own does that to a node.
+
+The lab now gives workers and the disk's threads the greatest weight that it gives a loop, once, when it first sees them. An [earlier try](two-hundred-nodes.md#the-hot-rooms-starve-on-the-labs-machine) weighed
+them by their last second, which is too late for a room that moves. In that small run the main number fell from 2,687 to 277 ms, one run each on a busy machine. This changes the lab and not the runtime.
+
+The S3 server, the backend and the operator had no priority at all. Behind 1,000 starting nodes the server answered so late that new nodes gave up, which they do after 5 s.
+
+## Work that grew with the number of nodes
+
+`decant-sim scale 1000 --doors 0` runs all nodes' protocol on one thread, so `perf` shows this without a large machine.
+
+| part, in CPU seconds on a busy machine | before | with the first five rows below |
+| --- | --- | --- |
+| the founding | 70 | 38 |
+| five idle seconds | 16.0 | 4.7 |
+
+The changes were measured together. A share is of the profile before them.
+
+| what each node did | now |
+| --- | --- |
+| It summed all members up at each change, and counted them in each tick. Such walks over a tree of large records were over a quarter of the profile. | Totals follow each change, and members are rows of 32 bytes in one array. |
+| It sent a list of all living nodes for each pong whose sum differed, which is every pong while members change. | It does so once its view has stood still for 300 ms, and only to a neighbour that is ahead. |
+| It listed all nodes' proofs of the store every 30 s, at the same moment as all others, and asked the witnesses again in each tick. | Only the five witnesses list. The others delete the keys that they know of. |
+| As a coordinator it asked 32 random nodes for their loads each second, and so opened 32 links. | It asks those that a drain would. |
+| It replaced a draining replica by any node that it had a link to, and a moment later by the right one. | It waits for that link, unless the replica is dead or slow. |
+| It read a member's whole record again when only the standing had changed, and copied a tree of all members for its actors. | It keeps the record, and the actors share an array. |
+| It replaced a file once a second while the directory changed, with two syncs. | It writes one sector over the old one. |
+| It made a P-384 key for each dial, which no peer used. That is the library's default. | X25519 comes first, whose key is part of the post-quantum one. |
+
+**Not built: fewer pings and renewals.** An idle node sends 13 pings and 13 pongs a second, and syncs 7.5 empty batches. In a profile of 99 nodes, those and the wake-ups for them are most of its time.
+Fewer would make a failover slower.
+
+## What the simulator showed
+
+A zone that falls silent while a quarter of the fleet drains can take two timeouts to be given up. A watcher stops watching when its drain closes its log, and the next one counts the silence anew.
+To keep the old watch would help only until that node is switched off, so it was left. A zone whose machines refuse dials is not affected.
