@@ -3,7 +3,7 @@
 export PATH := $(CURDIR)/target/tools/bin:$(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
 .PHONY: build check test clients networks packages dependencies simulate mutants audit demo
-.PHONY: kubernetes chart-lint python-lint
+.PHONY: kubernetes chart-lint python-lint lint-pages
 .PHONY: lint formatting clippy rustdoc mutant-patches build-tools lab-tools test-tools
 
 # Link-time optimization generates a whole node anew for each program, so this builds only these two.
@@ -18,7 +18,17 @@ test: test-tools
 	@scripts/test
 
 # The TypeScript and C# clients, with their tests. Each is built only if its sources have changed.
-clients: clients/typescript/dist/built target/csharp/Decant.Tests.exe
+clients: clients/typescript/dist/built target/csharp/Decant.Tests.exe examples/arcade/web/dist/built
+
+# The demo's page, with its copy of the library.
+examples/arcade/web/dist/built: clients/typescript/dist/built $(wildcard examples/arcade/web/*.*)
+	clients/typescript/node_modules/.bin/tsc --project examples/arcade/web
+	cp -R clients/typescript/dist/src/. $(@D)/decant-client
+	touch $@
+
+lint-pages:
+	clients/typescript/node_modules/.bin/eslint --config clients/typescript/eslint.pages.js \
+		$(addprefix examples/arcade/web/,board.ts main.ts) $(addprefix crates/admin/dashboard/,tail.js top.js)
 
 clients/typescript/dist/built: $(shell find $(addprefix clients/typescript/,src test *.json))
 	cd clients/typescript && npm run -s build
@@ -55,7 +65,9 @@ python-lint:
 	$(tools)/python/bin/ruff check
 	$(python) -m mypy
 
-demo: build-tools
+demo:
+	@scripts/install-tools demo
+	$(MAKE) examples/arcade/web/dist/built
 	cargo run --release --locked --package arcade --example demo
 
 simulate: build-tools

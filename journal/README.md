@@ -79,6 +79,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The tempo, and a node's path](tempo.md): committing by load, TLS records, sharing sockets among threads, and why the loop is the limit.
 - [Commits, wake-ups and the bytes between nodes](links.md): what a beat costs, and why the log is not compressed by default.
 - [Failing closed](failing-closed.md): the token in force, strict reading of saved bytes, and the last small changes to values.
+- [Generated clients](generated-clients.md): descriptions in place of generated logic, mirrors that change in place, and a quicker reader.
 - [Exact values](exact-values.md): 64-bit ids, NaN and `Some(None)` in each library and in JSON, and C#'s own awaitable.
 - [Credit](credit.md): paying for output before it is queued, and where a backlog waits. *Partly superseded.*
 - [Flow control](flow-control.md): windows, credit and retention, in place of guessing who is slow.

@@ -27,6 +27,13 @@ export class Reader {
   value(): unknown {
     const tag = this.byte();
     if (tag < 0x80) return tag;
+    if (tag === 0xcd) return this.unsigned(2);
+    if (tag === 0xca) return this.float();
+    return this.other(tag);
+  }
+
+  /** It is apart from `value`, so that an engine can inline the commonest numbers. */
+  private other(tag: number): unknown {
     if (tag < 0x90) return this.map(tag - 0x80);
     if (tag < 0xa0) return this.list(tag - 0x90);
     if (tag < 0xc0) return decodeText(this.body, this.advance(tag - 0xa0), this.at);
@@ -64,7 +71,9 @@ export class Reader {
   listLength(): number {
     if (!this.isAtList()) throw new RangeError("a list was expected");
     const tag = this.byte();
-    return tag < 0xa0 ? tag - 0x90 : this.unsigned(2 << (tag - 0xdc));
+    const count = tag < 0xa0 ? tag - 0x90 : this.unsigned(2 << (tag - 0xdc));
+    if (this.at + count > this.body.length) throw endsEarly();
+    return count;
   }
 
   mapLength(): number {
@@ -110,9 +119,6 @@ export class Reader {
       case 0xc5:
       case 0xc6:
         return this.body.subarray(this.advance(this.unsigned(1 << (tag - 0xc4))), this.at);
-      case 0xca:
-        scratch.setInt32(0, this.word());
-        return scratch.getFloat32(0);
       case 0xcb:
         scratch.setInt32(0, this.word());
         scratch.setInt32(4, this.word());
@@ -161,6 +167,11 @@ export class Reader {
 
   private byte(): number {
     return this.body[this.advance(1)]!;
+  }
+
+  private float(): number {
+    scratch.setInt32(0, this.word(), true);
+    return scratch.getFloat32(0, true);
   }
 
   /** Four bytes, with a sign. */

@@ -47,6 +47,7 @@ impl Actor for Lobby {
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Say>().internal::<Enqueue>().internal::<WaitedEnough>();
+        inbox.pushes::<Waiting>().pushes::<chat::Said>();
     }
 }
 

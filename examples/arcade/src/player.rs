@@ -74,6 +74,7 @@ impl Actor for Player {
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<GetProfile>().public::<Play>().internal::<Matched>().internal::<Award>();
+        inbox.pushes::<Matched>().pushes::<Profile>();
     }
 
     fn admit(&self, address: &Address, client: &Client) -> Result<(), String> {

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use decant::{
-    Actor, Address, Asker, Client, Context, Failure, Handle, HandleAnswer, HandleLater, Inbox, Ref,
+    Actor, Address, Asker, Client, Context, Failure, Handle, HandleAnswer, HandleLater, HasView, Inbox, Ref,
     SessionId, data, message,
 };
 
-use crate::chat::{self, Say};
+use crate::chat::{self, Said, Say};
 use crate::player::{Award, GetProfile, Profile};
 use crate::{At, Player};
 
@@ -76,6 +76,17 @@ pub struct Position {
     pub score: u64,
     pub away: bool,
     pub at: At,
+}
+
+/// The room's view, which the game's page mirrors.
+#[data]
+#[derive(Debug)]
+pub struct Scene {
+    pub width: u8,
+    pub height: u8,
+    pub players: BTreeMap<Ref<Player>, Piece>,
+    pub coins: BTreeSet<Cell>,
+    pub seconds_left: u32,
 }
 
 /// Asks for the [`Board`].
@@ -162,7 +173,9 @@ impl Actor for Room {
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Step>().public::<Look>().public::<Say>().internal::<Second>();
-        inbox.public::<Career>().answer::<GetProfile>();
+        inbox.public::<Career>().answer::<GetProfile>().view();
+        inbox.pushes::<Board>().pushes::<Stepped>().pushes::<Taken>().pushes::<Left>();
+        inbox.pushes::<Tick>().pushes::<Over>().pushes::<Said>();
     }
 
     fn on_start(&mut self, cx: &mut Context<Self>) {
@@ -206,6 +219,25 @@ impl Actor for Room {
         } else {
             self.bench.extend(self.pieces.remove_entry(&player));
             cx.broadcast(&Left { player });
+        }
+    }
+}
+
+impl HasView for Room {
+    type Group = ();
+    type View = Scene;
+    // A step should show in the next frame.
+    const PERIOD: Duration = Duration::from_millis(16);
+
+    fn group(&self, _: SessionId, _: &Client) {}
+
+    fn view(&self, (): &()) -> Scene {
+        Scene {
+            width: WIDTH,
+            height: HEIGHT,
+            players: self.pieces.clone(),
+            coins: self.coins.clone(),
+            seconds_left: self.seconds_left,
         }
     }
 }

@@ -52,18 +52,18 @@ export class OptionCodec implements Codec {
   }
 }
 
-/** A list, or with a `length` an array or a tuple. */
+/** A list has one codec for all its items. A tuple has a `length`, and a codec for each. */
 export class ListCodec implements Codec<unknown[]> {
   constructor(
-    private readonly codecAt: (index: number) => Codec,
+    private readonly codecs: Codec[],
     private readonly length?: number,
   ) {}
 
   read(input: Reader): unknown[] {
     const count = input.listLength();
     if (count !== (this.length ?? count)) throw new RangeError(`${this.#name} was expected`);
-    const items: unknown[] = [];
-    for (let index = 0; index < count; index++) items.push(this.codecAt(index).read(input));
+    const items = new Array<unknown>(count);
+    for (let index = 0; index < count; index++) items[index] = this.codecAt(index).read(input);
     input.made?.add(items);
     return items;
   }
@@ -96,6 +96,10 @@ export class ListCodec implements Codec<unknown[]> {
     if (items.length !== (this.length ?? items.length)) throw misfit();
     patch.changes.touch(items);
     return items;
+  }
+
+  private codecAt(index: number): Codec {
+    return this.codecs[this.length === undefined ? 0 : index % this.length]!;
   }
 
   get #name(): string {

@@ -14,7 +14,7 @@ export type Format =
   | keyof typeof SCALARS
   | number
   | { option: Format }
-  | { list: Format; length?: number }
+  | { list: Format }
   | { set: Format }
   | { tuple: Format[] }
   | { map: [key: Format, value: Format] }
@@ -119,14 +119,8 @@ class TypedBodies implements Bodies {
     if ("option" in format) return new OptionCodec(of(format.option));
     if ("set" in format) return new SetCodec(of(format.set));
     if ("map" in format) return new MapCodec(of(format.map[0]), of(format.map[1]));
-    if ("list" in format) {
-      const item = of(format.list);
-      return new ListCodec(() => item, format.length);
-    }
-    if ("tuple" in format) {
-      const items = format.tuple.map(of);
-      return new ListCodec((index) => items[index]!, items.length);
-    }
+    if ("list" in format) return new ListCodec([of(format.list)]);
+    if ("tuple" in format) return new ListCodec(format.tuple.map(of), format.tuple.length);
     if ("enum" in format) {
       const contents = (part?: Format) => (part === undefined ? undefined : of(part));
       return new EnumCodec(format.enum.map(([name, part]) => new Member(name, contents(part))));

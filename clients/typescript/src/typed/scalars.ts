@@ -1,6 +1,8 @@
 // The codecs of types that have no parts.
 
 import { concat } from "../binary.js";
+import type { Writer } from "../body.js";
+import type { Reader } from "../reader.js";
 import { type Codec, wrongType } from "./codec.js";
 import { misfit, Step } from "./patch.js";
 
@@ -15,17 +17,36 @@ function checked(name: string, fits: (value: unknown) => boolean): Codec {
     },
     write(output, value, depth) {
       if (!fits(value)) throw wrongType(name, value);
-      // An integer has no -0.
-      output.value(value === 0 ? 0 : value, depth);
+      output.value(value, depth);
     },
   };
 }
 
-function integer(name: string, least: number, most: number): Codec {
-  return checked(
-    name,
-    (it) => Number.isInteger(it) && (it as number) >= least && (it as number) <= most,
-  );
+/** One of up to 32 bits. It is a class, since engines inline its `read` into a list's loop. */
+class Integer implements Codec {
+  readonly isPrimitive = true;
+
+  constructor(
+    private readonly name: string,
+    private readonly least: number,
+    private readonly most: number,
+  ) {}
+
+  read(input: Reader): number {
+    const value = input.value();
+    if (!this.fits(value)) throw new RangeError(`${this.name} was expected`);
+    return value;
+  }
+
+  write(output: Writer, value: unknown, depth: number): void {
+    if (!this.fits(value)) throw wrongType(this.name, value);
+    // An integer has no -0.
+    output.value(value || 0, depth);
+  }
+
+  private fits(it: unknown): it is number {
+    return typeof it === "number" && it >= this.least && it <= this.most && it === Math.floor(it);
+  }
 }
 
 /** `wrap` cuts a number to the type's bits. One of 128 bits is sent as its bytes, the highest first. */
@@ -120,14 +141,14 @@ export const SCALARS = {
   bool: checked("a boolean", (it) => typeof it === "boolean"),
   string: checked("a string", (it) => typeof it === "string"),
   char: checked("one character", (it) => typeof it === "string" && /^.$/su.test(it)),
-  u8: integer("a u8", 0, 2 ** 8 - 1),
-  u16: integer("a u16", 0, 2 ** 16 - 1),
-  u32: integer("a u32", 0, 2 ** 32 - 1),
+  u8: new Integer("a u8", 0, 2 ** 8 - 1),
+  u16: new Integer("a u16", 0, 2 ** 16 - 1),
+  u32: new Integer("a u32", 0, 2 ** 32 - 1),
   u64: large("a u64", 64, BigInt.asUintN),
   u128: large("a u128", 128, BigInt.asUintN),
-  i8: integer("an i8", -(2 ** 7), 2 ** 7 - 1),
-  i16: integer("an i16", -(2 ** 15), 2 ** 15 - 1),
-  i32: integer("an i32", -(2 ** 31), 2 ** 31 - 1),
+  i8: new Integer("an i8", -(2 ** 7), 2 ** 7 - 1),
+  i16: new Integer("an i16", -(2 ** 15), 2 ** 15 - 1),
+  i32: new Integer("an i32", -(2 ** 31), 2 ** 31 - 1),
   i64: large("an i64", 64, BigInt.asIntN),
   i128: large("an i128", 128, BigInt.asIntN),
   f32: float(32),
