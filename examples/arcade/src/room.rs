@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use decant::{
-    Actor, Address, Asker, Client, Context, Failure, Handle, HandleAnswer, HandleLater, HasView, Inbox, Ref,
-    SessionId, data, message,
+    Actor, Address, Asker, Client, Context, Failure, Handle, HandleAnswer, HandleLater, HasView,
+    Inbox, Ref, SessionId, data, message,
 };
 
 use crate::chat::{self, Said, Say};

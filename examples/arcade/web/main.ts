@@ -34,6 +34,7 @@ const board = new Board(subjectOf(token));
 let client: Client | undefined;
 let room: Actor<Room> | undefined;
 let isConnected = false;
+let knownHandovers = 0;
 /** The time that the next tick must show, if none is lost or repeated. */
 let nextTick: number | undefined;
 
@@ -57,8 +58,9 @@ function showWinner({ scores }: Over): void {
   banner(coins ? `${verdict} with ${coins}.` : "Time is up.");
 }
 
-function onStatus({ node }: Status): void {
-  if (node && !isConnected) panel.count("sockets");
+function onStatus({ node, handovers }: Status): void {
+  if (node && (!isConnected || handovers > knownHandovers)) panel.count("sockets");
+  knownHandovers = handovers;
   isConnected = Boolean(node);
   if (node) panel.showPlace("connection", node);
   else panel.forgetConnection();

@@ -11,6 +11,8 @@ export interface Codec<T = unknown> {
   readonly isNullable?: boolean;
   /** Throws a `RangeError` if the bytes have another type. */
   read(input: Reader): T;
+  /** Reads so many values, more quickly than a loop that all codecs share. */
+  readMany?(input: Reader, count: number): T[];
   /** Throws a `TypeError` if the value has another type. `depth` counts the lists and maps around it. */
   write(output: Writer, value: unknown, depth: number): void;
   /** Reads the name, key or index of a part from `keys`, and has the patch go on in that part. */

@@ -62,8 +62,11 @@ export class ListCodec implements Codec<unknown[]> {
   read(input: Reader): unknown[] {
     const count = input.listLength();
     if (count !== (this.length ?? count)) throw new RangeError(`${this.#name} was expected`);
-    const items = new Array<unknown>(count);
-    for (let index = 0; index < count; index++) items[index] = this.codecAt(index).read(input);
+    let items = this.length === undefined ? this.codecAt(0).readMany?.(input, count) : undefined;
+    if (!items) {
+      items = new Array<unknown>(count);
+      for (let index = 0; index < count; index++) items[index] = this.codecAt(index).read(input);
+    }
     input.made?.add(items);
     return items;
   }

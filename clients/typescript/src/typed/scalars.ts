@@ -44,6 +44,12 @@ class Integer implements Codec {
     output.value(value || 0, depth);
   }
 
+  readMany(input: Reader, count: number): number[] {
+    const items = new Array<number>(count);
+    for (let index = 0; index < count; index++) items[index] = this.read(input);
+    return items;
+  }
+
   private fits(it: unknown): it is number {
     return typeof it === "number" && it >= this.least && it <= this.most && it === Math.floor(it);
   }

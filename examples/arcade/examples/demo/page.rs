@@ -33,7 +33,10 @@ pub(crate) fn serve(cluster: &Cluster) -> Result<SocketAddr> {
 
 async fn file(uri: Uri) -> Result<impl IntoResponse, StatusCode> {
     let name = if uri.path() == "/" { "index.html" } else { &uri.path()[1..] };
-    let kind = match name.rsplit_once('.').filter(|_| name.split('/').all(|it| !matches!(it, "" | ".."))) {
+    let kind = match name
+        .rsplit_once('.')
+        .filter(|_| name.split('/').all(|it| !matches!(it, "" | "..")))
+    {
         Some((_, "html")) => "text/html",
         Some((_, "css")) => "text/css",
         Some((_, "js")) => "text/javascript",

@@ -13,6 +13,7 @@ mod silence;
 mod slow_links;
 mod talk;
 mod views;
+mod watchers;
 
 use std::process::Command;
 

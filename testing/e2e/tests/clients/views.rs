@@ -9,8 +9,10 @@ use decant_e2e::skirmish::{Look, Run, Scene, Sight, Skirmish};
 use decant_harness::cluster::{Cluster, DirectoryKind, Disk, NetworkKind, Plan};
 use decant_harness::{eventually, stage::Line};
 
+use crate::watchers::Watchers;
+
 /// A client that checks the checksum of each value that its mirror takes.
-trait Watcher {
+pub(crate) trait Watcher {
     fn mirror(&mut self) -> Result<Sight>;
 }
 
@@ -60,13 +62,16 @@ struct Room {
 }
 
 impl Room {
-    fn open<A>(cluster: &Cluster, room: &Ref<A>) -> Result<Self> {
+    fn open<A: Actor>(cluster: &Cluster, room: &Ref<A>, programs: &Watchers) -> Result<Self> {
         let referee = cluster.backend(room)?;
         referee.ask(Scene { units: 300, groups: 2, is_eventful: true, hangs_for: None })?;
         referee.ask(Run(true))?;
         let mut watchers = Vec::<(_, Box<dyn Watcher>)>::new();
         for name in ["rust0", "rust1", "rust2", "rust3"] {
             watchers.push((name.into(), Box::new(RustWatcher::start(cluster, name, room)?)));
+        }
+        for name in ["ts0", "ts1", "cs0", "cs1"] {
+            watchers.push((name.into(), Box::new(programs.start(cluster, name, A::KIND)?)));
         }
         Ok(Self { referee, watchers })
     }
@@ -96,7 +101,9 @@ fn plan() -> Plan {
 fn mirrors_stay_right(plan: Plan) -> Result<()> {
     let cluster = Cluster::start(Plan { nodes: 4, ..plan })?;
     let (skirmish, siege) = (Skirmish::<true>::at(1), Skirmish::<false>::at(1));
-    let mut rooms = [Room::open(&cluster, &skirmish)?, Room::open(&cluster, &siege)?];
+    let programs = &Watchers::build()?;
+    let mut rooms =
+        [Room::open(&cluster, &skirmish, programs)?, Room::open(&cluster, &siege, programs)?];
     let mut compare = |after: &str| rooms.iter_mut().try_for_each(|room| room.compare(after));
     let replace = |node: &str, game| {
         cluster.drain(node)?;
