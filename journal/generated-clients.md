@@ -23,6 +23,7 @@ A list of 10,000 numbers was the hard case:
 | the first version | 1.04 | 3.1 |
 | the commonest numbers in a function small enough to inline, and lists made at their length | 0.70 | 2.1 |
 | a class for integers in place of closures | 0.67 | 1.6 |
+| a loop of their own for lists of integers | 0.69 | 0.98 |
 
 ## What the tests found
 

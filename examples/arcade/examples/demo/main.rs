@@ -26,7 +26,7 @@ fn main() -> Result<ExitCode> {
     let plan = Plan { directory: DirectoryKind::Embedded, ..Plan::of_this_program() };
     let mut options = Options::new(plan);
     let cluster = run::start_cluster(&workload, &options)?;
-    // The page is a plain WebSocket, which can't be handed over. Without doors it stays on n1.
+    // The page can reach only the one address that is exposed to it. Without doors that stays on n1.
     options.spared = (!cluster.moves_sockets()).then(|| "n1".into());
 
     let (game, dashboard) = (page::serve(&cluster)?, cluster.expose(cluster.admin_address("n1"))?);
