@@ -29,10 +29,10 @@ pub(crate) struct Mailboxes {
 }
 
 impl Mailboxes {
-    pub(super) fn new(of_threads: Vec<Queue<Call>>, beat: Beat) -> Self {
+    pub(super) fn new(of_threads: Vec<Queue<Call>>, least_threads: usize, beat: Beat) -> Self {
         Self {
             of_wings: of_threads.iter().map(|_| Mutex::default()).collect(),
-            spread: Spread::new(of_threads.len()),
+            spread: Spread::new(least_threads, of_threads.len()),
             of_threads,
             beat: Mutex::new(beat),
         }

@@ -133,6 +133,11 @@ impl Meters {
         }
     }
 
+    /// Such look-ups in a row overlap their misses of the cache.
+    pub(super) fn prefetch(&self, id: ConnectionId) {
+        std::hint::black_box(self.meters.get(&id).map(|it| (it.payer, it.paid_at)));
+    }
+
     /// Counts what a connection sent. If its subject is in debt now, returns for how long.
     pub(super) fn charge(
         &mut self,

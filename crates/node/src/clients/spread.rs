@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use crate::tuning::clients::{BUSY_THREAD, COUNTED_FOR, THREADS_WORTH_AN_ASSISTANT};
 
 pub(super) struct Spread {
-    /// Both are powers of two, so each thread attends as many wings.
+    /// These are powers of two, so each thread attends as many wings.
+    least: usize,
     threads: AtomicUsize,
     wings: usize,
     /// Since when the threads' passes are added up, and their sum.
@@ -21,9 +22,15 @@ pub(super) struct Spread {
 }
 
 impl Spread {
-    pub(super) fn new(wings: usize) -> Self {
+    pub(super) fn new(least: usize, wings: usize) -> Self {
         assert!(wings.is_power_of_two(), "{wings} wings can't be spread evenly");
-        Self { threads: 1.into(), wings, counted: Mutex::new((Instant::now(), Duration::ZERO)) }
+        let least = least.min(wings).next_power_of_two();
+        Self {
+            least,
+            threads: least.into(),
+            wings,
+            counted: Mutex::new((Instant::now(), Duration::ZERO)),
+        }
     }
 
     pub(super) fn threads(&self) -> usize {
@@ -52,7 +59,7 @@ impl Spread {
         // Half as many are then well below the mark, so one step doesn't call for the step back.
         let threads = match busy {
             BUSY_THREAD.. => self.wings.min(before * 2),
-            _ if busy < BUSY_THREAD / 3.0 => before.div_ceil(2),
+            _ if busy < BUSY_THREAD / 3.0 => self.least.max(before / 2),
             _ => before,
         };
         self.threads.swap(threads, Relaxed) != threads
@@ -65,7 +72,7 @@ mod tests {
 
     #[test]
     fn the_threads_follow_the_work_and_stay_as_they_are_while_that_does() {
-        let (spread, mut now) = (Spread::new(8), Instant::now());
+        let (spread, mut now) = (Spread::new(0, 8), Instant::now());
         spread.counted.lock().0 = now;
         let mut after = |cores: f64| {
             now += COUNTED_FOR;

@@ -50,8 +50,9 @@ impl ClientThreads {
             if cfg!(linux) { settings.workers.min(MOST_WINGS).next_power_of_two() } else { 1 };
         let sleepers: Vec<_> = (0..wings).map(|_| Sleeper::new()).collect::<io::Result<_>>()?;
         let queues = sleepers.iter().map(|it| it.queue.clone()).collect();
-        let beat = reading(config).beat;
-        Ok(Self { sleepers, commands: Arc::new(Mailboxes::new(queues, beat)) })
+        let (least, beat) =
+            (config.protocol.least_socket_threads.unwrap_or(1), reading(config).beat);
+        Ok(Self { sleepers, commands: Arc::new(Mailboxes::new(queues, least, beat)) })
     }
 
     /// Where the first wing registers its sockets, with [`SOCKET_TOKENS`].
@@ -232,7 +233,9 @@ impl Thread {
         if may_read {
             wings.iter_mut().for_each(|wing| wing.read(shared, &mut self.harvest));
         }
-        self.harvest.post(shared, self.reading.take_cut());
+        // The loop must not rest until the cut while other threads still read for it.
+        let cut = self.reading.take_cut().filter(|_| shared.commands.spread.threads() == 1);
+        self.harvest.post(shared, cut);
         let now = stopwatch.lap("read");
         for mut wing in wings {
             wing.translator.flush(now);

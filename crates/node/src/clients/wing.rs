@@ -85,6 +85,7 @@ impl Wing {
     pub(super) fn look(&mut self, ready: &mut Events) -> io::Result<usize> {
         let Some(poll) = &mut self.poll else { return Ok(0) };
         poll.poll(ready, Some(Duration::ZERO))?;
+        ready.iter().for_each(|event| self.translator.edge.prefetch(event));
         Ok(ready.iter().map(|event| self.translator.edge.note(event)).count())
     }
 
@@ -153,6 +154,7 @@ impl Wing {
         let size = |it: &Harvest| it.bytes + size_of_val(&it.events[..]);
         let most = size(harvest) + BATCH_BYTES / shared.wings.len();
         let others = &mut Lender { shared, lent: None };
+        self.translator.prefetch_meters();
         while let Some(bytes) = self.translator.poll(others, |event| harvest.events.push(event)) {
             harvest.bytes += bytes;
             if size(harvest) > most {

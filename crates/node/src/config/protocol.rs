@@ -16,6 +16,9 @@ pub(crate) struct Protocol {
     /// Off by default, for the reasons at [`Config::compress_log`].
     compress_log: Option<bool>,
     read_lead_us: Option<u64>,
+    /// Lets a test reach a busy node's threads without the load. It is off by default because each thread
+    /// adds wake-ups to every commit. See `journal/cores.md`.
+    pub(crate) least_socket_threads: Option<usize>,
     /// Has an idle node sleep until the next multiple of this time, which saves wake-ups. On 200
     /// nodes a message cost 324, 296 and 295 µs with 16, 8 and 4 steps in a commit interval; the
     /// gain against no steps wasn't recorded. It is off by default because it adds delay, and comes

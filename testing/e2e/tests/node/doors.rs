@@ -95,6 +95,30 @@ fn a_client_whose_socket_is_given_back_hears_of_no_move_until_it_has_moved() {
     assert_ne!(holder.unwrap(), "n1");
 }
 
+#[test]
+fn nodes_that_use_all_their_threads_keep_every_order_through_an_undone_move_and_two_drains() {
+    let settings = ["protocol.hold_points=true", "cores=8", "protocol.least_socket_threads=8"];
+    let cluster = Cluster::start(Plan { nodes: 6, ..Plan::new(GAME) }.with(&settings)).unwrap();
+    if cluster.skips_without_root() {
+        return;
+    }
+    let crowd = crowd_at(&cluster, &doors_of(&cluster, "n1"), 60);
+    let door = doors_of(&cluster, "n1").remove(0).address;
+    let Parked { target, .. } = park_first_batch(&cluster);
+    cluster.kill(&target).unwrap();
+    eventually("the move is undone", || {
+        cluster.log("n1").contains("the target is dead").then_some(())
+    });
+    cluster.unpark().unwrap();
+    cluster.drain("n1").unwrap();
+    cluster.switch_off("n1", Disk::Empty).unwrap();
+    let mut doors = cluster.overview().unwrap().doors.into_iter();
+    let heir = doors.find(|it| it.address == door).unwrap().owner.unwrap();
+    cluster.drain(&heir).unwrap();
+    cluster.switch_off(&heir, Disk::Empty).unwrap();
+    crowd.finish_undisturbed().unwrap();
+}
+
 /// Their subjects fall into all wings. Those that log in while their door moves stay in the first until they go.
 #[test]
 fn players_of_all_wings_are_given_back_and_moved_with_those_that_log_in_meanwhile() {
