@@ -154,10 +154,12 @@ pub(crate) mod clients {
     pub(crate) const BATCH_BYTES: usize = UNTAKEN_BYTES / 4;
     /// The event loop's commands for the clients' thread travel in lists of at most this many.
     pub(crate) const COMMANDS_PER_BUNDLE: usize = 256;
-    /// A node has a wing for each core, but no more than its one event loop can keep busy.
+    /// A node has a wing for each core beside its event loop's, but no more than that one loop can keep busy.
     pub(crate) const MOST_WINGS: usize = 8;
     /// The wings get more threads once those that they have work for this part of their time.
     pub(crate) const BUSY_THREAD: f64 = 0.5;
+    /// This much of each pass doesn't count. Short passes hold nobody up, and more threads would only make more.
+    pub(crate) const SHORT_PASS: Duration = us(100);
     /// So many commands for one wing at once, as from a broadcast, go to its own thread in any case.
     pub(crate) const COMMANDS_WORTH_A_THREAD: usize = 24;
     /// Once the sockets keep this many threads busy, the gateway's routine work gets a thread too.

@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::tuning::clients::{BUSY_THREAD, COUNTED_FOR, THREADS_WORTH_AN_ASSISTANT};
+use crate::tuning::clients::{BUSY_THREAD, COUNTED_FOR, SHORT_PASS, THREADS_WORTH_AN_ASSISTANT};
 
 pub(super) struct Spread {
     /// These are powers of two, so each thread attends as many wings.
@@ -49,7 +49,7 @@ impl Spread {
     /// Returns whether the spread has changed.
     pub(super) fn note_pass(&self, took: Duration, now: Instant) -> bool {
         let mut counted = self.counted.lock();
-        counted.1 += took;
+        counted.1 += took.saturating_sub(SHORT_PASS);
         let (span, before) = (now.saturating_duration_since(counted.0), self.threads());
         if span < COUNTED_FOR {
             return false;
@@ -82,5 +82,7 @@ mod tests {
         assert_eq!([0.4, 0.6, 0.6, 0.4].map(&mut after), [1, 2, 2, 2]);
         assert_eq!([2.0, 4.0, 8.0].map(&mut after), [4, 8, 8]);
         assert_eq!([1.0, 1.0, 0.0, 0.0, 0.0].map(&mut after), [4, 4, 2, 1, 1]);
+        let many_short_passes = (1..10_000).map(|count| now + SHORT_PASS * count);
+        assert!(!many_short_passes.into_iter().any(|end| spread.note_pass(SHORT_PASS, end)));
     }
 }

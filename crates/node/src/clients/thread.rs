@@ -46,8 +46,8 @@ pub(crate) struct ClientThreads {
 impl ClientThreads {
     pub(crate) fn new(config: &Config) -> io::Result<Self> {
         let settings = config.settings();
-        let wings =
-            if cfg!(linux) { settings.workers.min(MOST_WINGS).next_power_of_two() } else { 1 };
+        let cores = if cfg!(linux) { settings.workers.saturating_sub(1) } else { 1 };
+        let wings = cores.min(MOST_WINGS).next_power_of_two();
         let sleepers: Vec<_> = (0..wings).map(|_| Sleeper::new()).collect::<io::Result<_>>()?;
         let queues = sleepers.iter().map(|it| it.queue.clone()).collect();
         let (least, beat) =
