@@ -23,8 +23,8 @@ So a light node pays a fifth of a core for 0.9 ms, and a loaded one pays nothing
 **A wrong guess:** that the beat was most of `drain-one`'s median. Its loop takes 77% of a core, a commit takes 2 ms because it waits for three such loops, and a shorter
 interval only adds to that queue.
 
-**What failed:** letting a node's own batch wait for its peers', to share a sync ([the patch](attempts/shared-sync.patch)). It gave 7.0 ms and 180 µs, against 6.8 and 182.
-Waiting for all three batches at 1 ms gave 5.3 ms against 6.8, at the same CPU. That is worth trying again on a quiet machine.
+**What failed:** letting a node's own batch wait for its peers', to share a sync. It gave 7.0 ms and 180 µs, against 6.8 and 182.
+Waiting for all three batches at 1 ms gave 5.3 ms against 6.8, at the same CPU. That [was kept later](links.md).
 
 ## TLS records
 

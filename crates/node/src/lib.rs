@@ -50,6 +50,7 @@ mod shutdown;
 mod sleeper;
 mod stalls;
 mod start;
+mod syncs;
 mod tuning;
 mod workers;
 

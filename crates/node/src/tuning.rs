@@ -301,6 +301,10 @@ pub(crate) mod event_loop {
     /// What peers send this shortly before the next commit waits for it anyway, so it is read in
     /// one pass.
     pub(crate) const REST_BEFORE_COMMIT: Duration = ms(1);
+    /// A peer's batch waits for others to share its sync for one such part of the commit interval at most.
+    pub(crate) const SYNC_WAIT_PARTS: u32 = 5;
+    /// The node's own may wait longer, since its commit needs a round trip anyway.
+    pub(crate) const OWN_SYNC_WAIT_PARTS: u32 = 2;
     /// How many ready sockets it takes from the kernel at once.
     pub(crate) const EVENTS_PER_LOOK: usize = 1024;
     /// The sentinel looks once in a commit interval, but not more often than this. A job holds the
