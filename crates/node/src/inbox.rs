@@ -38,23 +38,16 @@ pub(crate) enum Input {
 /// What clients did in one pass.
 pub(crate) struct Gathered {
     pub(crate) events: Vec<Event>,
-    /// The commit that they were read for. Until then the event loop has nothing better to do.
-    pub(crate) commit_at: Option<Instant>,
     bytes: usize,
     untaken: Arc<AtomicUsize>,
 }
 
 impl Gathered {
     /// Counts its size in `untaken` until it is dropped.
-    pub(crate) fn new(
-        events: Vec<Event>,
-        commit_at: Option<Instant>,
-        message_bytes: usize,
-        untaken: Arc<AtomicUsize>,
-    ) -> Self {
+    pub(crate) fn new(events: Vec<Event>, message_bytes: usize, untaken: Arc<AtomicUsize>) -> Self {
         let bytes = message_bytes + mem::size_of_val(&events[..]);
         untaken.fetch_add(bytes, Relaxed);
-        Self { events, commit_at, bytes, untaken }
+        Self { events, bytes, untaken }
     }
 }
 

@@ -199,13 +199,14 @@ pub(crate) mod peers {
 
     use super::{ms, secs};
 
-    /// What one link may write in one pass, so that bulk doesn't hold up the rest of the loop.
+    /// What one link may write before a pass's turns, and again after them, so that bulk doesn't hold up the
+    /// rest of the loop.
     pub(crate) const WRITE_BYTES_PER_PASS: usize = 256 << 10;
     /// Once this much waits to be written, here and again in the kernel, mail waits behind all
     /// else.
     pub(crate) const SHORT_QUEUE_BYTES: usize = 128 << 10;
     /// What one link may read in one pass, so that bulk doesn't starve small messages on the
-    /// others. It is more than a link writes in one, so that queues form at the sender, where there
+    /// others. It is all that a link writes in one, so that queues form at the sender, where there
     /// are lanes.
     pub(crate) const READ_BYTES_PER_PASS: usize = 2 * WRITE_BYTES_PER_PASS;
     /// A pass that begins this long after the one before reads all that has come, while there is room.
@@ -298,9 +299,9 @@ pub(crate) mod event_loop {
     pub(crate) const OWN_JOBS_TIME: Duration = us(400);
     /// It makes a pass this often even if nothing is due.
     pub(crate) const LONGEST_SLEEP: Duration = secs(1);
-    /// What peers send this shortly before the next commit waits for it anyway, so it is read in
-    /// one pass.
-    pub(crate) const REST_BEFORE_COMMIT: Duration = ms(1);
+    /// An alarm that would ring this much too early is set anew.
+    #[cfg(linux)]
+    pub(crate) const ALARM_SLACK: Duration = us(50);
     /// A peer's batch waits for others to share its sync for one such part of the commit interval at most.
     pub(crate) const SYNC_WAIT_PARTS: u32 = 5;
     /// The node's own may wait longer, since its commit needs a round trip anyway.

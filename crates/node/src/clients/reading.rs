@@ -18,8 +18,6 @@ pub(super) struct Reading {
     lead: Duration,
     /// When they are next read, while reading is aligned with commits.
     next: Option<Instant>,
-    /// The cut that the last read was for.
-    cut: Option<Instant>,
     counted: (Instant, usize),
     off_until: Instant,
 }
@@ -27,7 +25,7 @@ pub(super) struct Reading {
 impl Reading {
     pub(super) fn new(interval: Duration, lead: Duration) -> Self {
         let (now, beat) = (Instant::now(), Beat { interval, has_real_time: false });
-        Self { beat, lead, next: None, cut: None, counted: (now, 0), off_until: now }
+        Self { beat, lead, next: None, counted: (now, 0), off_until: now }
     }
 
     /// Reads clients as soon as they send for a while, because sockets are moving and their packets
@@ -41,11 +39,6 @@ impl Reading {
         self.next
     }
 
-    /// The cut that the sockets were just read for.
-    pub(super) fn take_cut(&mut self) -> Option<Instant> {
-        self.cut.take()
-    }
-
     /// Notes a look that found this many sockets ready.
     pub(super) fn note(&mut self, sockets: usize, now: Instant, wall: WallTime) {
         let Beat { interval, has_real_time } = self.beat;
@@ -54,8 +47,6 @@ impl Reading {
             && now >= self.off_until
             && !lead.is_zero()
             && !has_real_time;
-        let to_cut = wall.until_multiple_of(interval);
-        self.cut = (is_aligned && to_cut <= lead).then(|| now + to_cut);
         self.next = is_aligned.then(|| now + (wall + lead).until_multiple_of(interval));
     }
 

@@ -233,9 +233,7 @@ impl Thread {
         if may_read {
             wings.iter_mut().for_each(|wing| wing.read(shared, &mut self.harvest));
         }
-        // The loop must not rest until the cut while other threads still read for it.
-        let cut = self.reading.take_cut().filter(|_| shared.commands.spread.threads() == 1);
-        self.harvest.post(shared, cut);
+        self.harvest.post(shared);
         let now = stopwatch.lap("read");
         for mut wing in wings {
             wing.translator.flush(now);

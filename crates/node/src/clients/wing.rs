@@ -64,13 +64,13 @@ pub(super) struct Harvest {
 }
 
 impl Harvest {
-    pub(super) fn post(&mut self, shared: &Shared, commit_at: Option<Instant>) {
+    pub(super) fn post(&mut self, shared: &Shared) {
         let bytes = mem::take(&mut self.bytes);
         if !self.events.is_empty() {
             // The next pass likely has as many.
             let next = Vec::with_capacity(self.events.len());
             let events = mem::replace(&mut self.events, next);
-            let gathered = Gathered::new(events, commit_at, bytes, shared.untaken.clone());
+            let gathered = Gathered::new(events, bytes, shared.untaken.clone());
             shared.line.post(gathered);
         }
     }
@@ -183,7 +183,7 @@ impl Lender<'_> {
 
     fn give_back(&mut self) {
         let Some((wing, mut harvest)) = self.lent.take() else { return };
-        harvest.post(self.shared, None);
+        harvest.post(self.shared);
         let number = wing.number;
         drop(wing);
         self.shared.commands.call_attendant(number);

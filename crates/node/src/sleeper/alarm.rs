@@ -12,6 +12,8 @@ use rustix::time::{
     timerfd_settime,
 };
 
+use crate::tuning::event_loop::ALARM_SLACK;
+
 /// Wakes the loop to the microsecond. The timeout of `epoll_wait` is rounded up to a millisecond,
 /// which is as long as a whole commit interval.
 pub(super) struct Alarm {
@@ -27,10 +29,11 @@ impl Alarm {
         Ok(Self { timer, set_for: None })
     }
 
-    /// Makes sure of a wake-up at `deadline` or before. An earlier one is left as it is: setting
-    /// the timer costs a system call on every pass, and waking in vain only now and then.
+    /// Makes sure of a wake-up at `deadline` or before. An earlier one is put off, since waking in vain
+    /// costs ten times as much as setting the timer.
     pub(super) fn ring_by(&mut self, deadline: Instant, now: Instant) -> io::Result<()> {
-        if self.set_for.is_some_and(|set_for| now < set_for && set_for <= deadline) {
+        let will_do = |at| now < at && (at..=at + ALARM_SLACK).contains(&deadline);
+        if self.set_for.is_some_and(will_do) {
             return Ok(());
         }
         // Zero would switch the timer off.
