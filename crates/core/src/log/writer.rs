@@ -15,7 +15,9 @@ use super::record::{Pieces, Record};
 use super::replication::Leader;
 use crate::api::disk::{DiskRequest, Room};
 use crate::api::operator::Notice;
-use crate::api::tuning::log::{BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, UNCOMMITTED_BYTES};
+use crate::api::tuning::log::{
+    BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, QUIET_INTERVALS, UNCOMMITTED_BYTES,
+};
 use crate::context::Context;
 use crate::encoding::{encode_into, take_stored};
 use crate::ids::{Generation, Index, NodeId, SegmentId};
@@ -295,7 +297,7 @@ impl Log {
     }
 
     /// Whether it is time for a batch. Nodes cut theirs on the same multiples of the wall clock, so
-    /// that one sync serves all three logs on a disk. A log that has cut none for a whole interval has
+    /// that one sync serves all three logs on a disk. A log that has cut none for several intervals has
     /// nothing to gain by waiting.
     fn is_due(&mut self, cx: &mut Context, more_coming: bool) -> bool {
         let (interval, renewal) = (cx.beat().interval, self.lease.renew_at());
@@ -310,7 +312,8 @@ impl Log {
         let grace = cx.config.tuning.log.longest_grace.min(interval / 3);
         let since_commit = interval.saturating_sub(to_commit);
         let since_cut = cx.now.instant.since(self.proposed_at);
-        let is_time = since_cut > interval || (since_commit < grace && since_cut > since_commit);
+        let is_quiet = since_cut > interval * QUIET_INTERVALS;
+        let is_time = is_quiet || (since_commit < grace && since_cut > since_commit);
         let due =
             *self.due.get_or_insert(if is_time { cx.now.instant } else { cx.after(to_commit) });
         // Turns that are ready now would otherwise wait for a whole interval.

@@ -43,6 +43,8 @@ variable! {
 /// A node commits less often while its event loop takes more than this share of a core, and more often
 /// below half of that.
 pub(crate) const BUSY_LOOP: f64 = 0.6;
+/// A log that has cut no batch for this many intervals doesn't wait for the beat.
+pub(crate) const QUIET_INTERVALS: u32 = 4;
 /// For this long after a real-time input, a node leaves no socket unread until its next commit.
 pub(crate) const REAL_TIME_LINGERS: Duration = secs(5);
 /// A log takes only half of its lease if this many slow commits fit in that.
