@@ -78,6 +78,8 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Grants on the wire](client-grants.md): what the libraries do with windows and credit, a token's place among the messages, and permits by bytes.
 - [The tempo, and a node's path](tempo.md): committing by load, TLS records, sharing sockets among threads, and why the loop is the limit.
 - [Commits, wake-ups and the bytes between nodes](links.md): what a beat costs, shared syncs, huge pages again, and why the log is not compressed by default.
+- [A node on many cores](cores.md): wings of sockets, prefetching, and a gateway that is lent, in place of a loop for each core.
+- [Commits, wake-ups and the bytes between nodes](links.md): what a beat costs, and why the log is not compressed by default.
 - [Failing closed](failing-closed.md): the token in force, strict reading of saved bytes, and the last small changes to values.
 - [Generated clients](generated-clients.md): descriptions in place of generated logic, mirrors that change in place, and a quicker reader.
 - [Exact values](exact-values.md): 64-bit ids, NaN and `Some(None)` in each library and in JSON, and C#'s own awaitable.

@@ -1,0 +1,42 @@
+# A node on many cores
+
+**The problem.** `one-node` had a p99 of 33 ms at 64,000 messages a second, with its event loop at 81% of a core. `big-nodes` saturated its loops and failed.
+The plan was a machine with a share-nothing loop for each core.
+
+Every figure is **one short run**. *Quiet* ones had 32 virtual cores to themselves. *Busy* ones shared those with compilers, so only their CPU times say much.
+
+## What the first profile changed
+
+At 62,000 a second a message cost 77 µs: 30 on workers, 18 on the sockets' helpers, 16 on the loop and 11 on the clients' thread. 200,000 a second on eight cores
+allows 40 µs in all, and 5 on any one thread. That had three consequences.
+
+- **Loops alone would have needed 15 cores.** The cost had to fall too.
+- **Three quarters of the loop were misses of the cache.** With 640 clients in place of 16,000, at the same rate, it took 4 µs (busy).
+- **The clients' thread was a limit as well, and a brittle one.** It waited for its helpers at each step. On a busy machine the median was 2.4 s while that thread was half idle.
+
+## The options
+
+| option | |
+| --- | --- |
+| A gateway and a host for each core | **Not built.** The pools of credit, the limits of a subject and the windows of a drain are the node's, and handoffs, checkpoints and backups each see one host and one log. All would need a protocol between loops. So there is no measured comparison with it. |
+| Helpers for each step ([the patch](attempts/helpers-for-players.patch)) | Replaced. Its threads were switched in 50,000 times a second at 64,000 messages, and one thread still touched every message. Handshakes still use it. |
+| A thread for each wing, always | Not built. `drain-one` has two messages for each wing and commit, which wouldn't pay for two wake-ups. |
+| Wings that any thread may serve | Built. |
+| Fetching the memory of 32 events together | Built. |
+| One gateway, lent to a second thread | Built. It keeps every limit exact, and the simulator runs it in a third of its seeds. |
+
+## Each step
+
+RESULTS
+
+## Wrong guesses
+
+- **That a thread which is half busy needs company.** Real-time input makes 5,000 short passes a second, which only merge as they get more. A second thread took `shooter` from 208 to 233 µs a message,
+  and its median from 1.9 to 2.4 ms (quiet). Now the first 100 µs of a pass don't count.
+- **That events must shrink.** By their fields' sizes, boxing letters would take one only from 304 to about 240 bytes, so that wasn't tried. But the queues of actions and of local mail walked round rings that one burst had made
+  large. They now begin again when they are empty. Its gain wasn't measured apart from the prefetching.
+
+## What is left
+
+The host, the log and the links share the loop. The assistant stops for each login, join, close and tick, so a node with very many of those gains little from it.
+The simulator has no wings: their order with the doors is tested on real clusters only, with `protocol.least_socket_threads`.
