@@ -27,12 +27,28 @@ allows 40 µs in all, and 5 on any one thread. That had three consequences.
 
 ## Each step
 
-RESULTS
+Other changes to the host and the links landed between these runs, so each row has some of their gain too.
+
+| `one-node` | a second | median, p99 | CPU a message | cores of the loop |
+| --- | --- | --- | --- | --- |
+| before (quiet) | 64,000 | 11, 33 ms | 80 µs | 0.81 |
+| | 96,000 | 37, 64 ms | 64 µs | |
+| with prefetching (quiet) | 64,000 | 7.5, 20 ms | 78 µs | 0.89 |
+| | 128,000 | 62, 110 ms | 51 µs | 0.97 |
+| and wings (a calm minute of a busy machine) | 128,000 | 13, 29 ms | 60 µs | 1.00 |
+| (quiet) | 200,000 | a p99 of 1.5 s | | 0.93 |
+| and the assistant (quiet) | 200,000 | 21, 39 ms | 60 µs | 0.99, and 0.82 for the assistant |
+
+The loop runs cheap turns with any time that it has, so it is always near a whole core. The last row takes 12 cores and not 8: 5.6 for sockets and 4.6 for turns.
+
+`big-nodes` had failed with 154 reconnects when it had only the prefetching. With all three it passed twice, with drains of 10.7 and 10.8 s. But its main numbers were 13.7 and 9.5 s,
+and its median was over 110 ms before the drain.
 
 ## Wrong guesses
 
 - **That a thread which is half busy needs company.** Real-time input makes 5,000 short passes a second, which only merge as they get more. A second thread took `shooter` from 208 to 233 µs a message,
   and its median from 1.9 to 2.4 ms (quiet). Now the first 100 µs of a pass don't count.
+- **That a pass's length shows its work.** On a machine short of cores, a node whose sockets took 0.08 cores spread them over four threads or more. Now the threads' CPU time must be high too.
 - **That events must shrink.** By their fields' sizes, boxing letters would take one only from 304 to about 240 bytes, so that wasn't tried. But the queues of actions and of local mail walked round rings that one burst had made
   large. They now begin again when they are empty. Its gain wasn't measured apart from the prefetching.
 

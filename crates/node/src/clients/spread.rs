@@ -17,8 +17,20 @@ pub(super) struct Spread {
     least: usize,
     threads: AtomicUsize,
     wings: usize,
-    /// Since when the threads' passes are added up, and their sum.
-    counted: Mutex<(Instant, Duration)>,
+    counted: Mutex<Counted>,
+}
+
+/// What all threads have done since a moment.
+struct Counted {
+    since: Instant,
+    long_passes: Duration,
+    cpu: Duration,
+}
+
+impl Counted {
+    fn new(since: Instant) -> Self {
+        Self { since, long_passes: Duration::ZERO, cpu: Duration::ZERO }
+    }
 }
 
 impl Spread {
@@ -29,7 +41,7 @@ impl Spread {
             least,
             threads: least.into(),
             wings,
-            counted: Mutex::new((Instant::now(), Duration::ZERO)),
+            counted: Mutex::new(Counted::new(Instant::now())),
         }
     }
 
@@ -46,16 +58,18 @@ impl Spread {
         wing % self.threads()
     }
 
-    /// Returns whether the spread has changed.
-    pub(super) fn note_pass(&self, took: Duration, now: Instant) -> bool {
+    /// Returns whether the spread has changed. A pass that only waited for a core doesn't count, since more
+    /// threads would wait too, and for each other.
+    pub(super) fn note_pass(&self, took: Duration, cpu: Duration, now: Instant) -> bool {
         let mut counted = self.counted.lock();
-        counted.1 += took.saturating_sub(SHORT_PASS);
-        let (span, before) = (now.saturating_duration_since(counted.0), self.threads());
+        counted.long_passes += took.saturating_sub(SHORT_PASS);
+        counted.cpu += cpu;
+        let (span, before) = (now.saturating_duration_since(counted.since), self.threads());
         if span < COUNTED_FOR {
             return false;
         }
-        let busy = counted.1.div_duration_f64(span) / before as f64;
-        *counted = (now, Duration::ZERO);
+        let busy = counted.long_passes.min(counted.cpu).div_duration_f64(span) / before as f64;
+        *counted = Counted::new(now);
         // Half as many are then well below the mark, so one step doesn't call for the step back.
         let threads = match busy {
             BUSY_THREAD.. => self.wings.min(before * 2),
@@ -73,16 +87,18 @@ mod tests {
     #[test]
     fn the_threads_follow_the_work_and_stay_as_they_are_while_that_does() {
         let (spread, mut now) = (Spread::new(0, 8), Instant::now());
-        spread.counted.lock().0 = now;
+        spread.counted.lock().since = now;
         let mut after = |cores: f64| {
             now += COUNTED_FOR;
-            spread.note_pass(COUNTED_FOR.mul_f64(cores), now);
+            spread.note_pass(COUNTED_FOR * 8, COUNTED_FOR.mul_f64(cores), now);
             spread.threads()
         };
         assert_eq!([0.4, 0.6, 0.6, 0.4].map(&mut after), [1, 2, 2, 2]);
         assert_eq!([2.0, 4.0, 8.0].map(&mut after), [4, 8, 8]);
         assert_eq!([1.0, 1.0, 0.0, 0.0, 0.0].map(&mut after), [4, 4, 2, 1, 1]);
         let many_short_passes = (1..10_000).map(|count| now + SHORT_PASS * count);
-        assert!(!many_short_passes.into_iter().any(|end| spread.note_pass(SHORT_PASS, end)));
+        assert!(
+            !many_short_passes.into_iter().any(|end| spread.note_pass(SHORT_PASS, SHORT_PASS, end))
+        );
     }
 }

@@ -180,9 +180,10 @@ impl Thread {
             }
             let may_read = shared.untaken.load(Relaxed) < UNTAKEN_BYTES;
             let end = self.serve(shared, may_read, now, &mut stopwatch);
+            let cpu = stopwatch.take_cpu_time().unwrap_or_default();
             if stops {
                 return Ok(());
-            } else if shared.commands.spread.note_pass(end - now, end) {
+            } else if shared.commands.spread.note_pass(end - now, cpu, end) {
                 shared.commands.call_all(Call::Respread);
             } else if !may_read {
                 thread::sleep(UNTAKEN_WAIT);
