@@ -78,9 +78,14 @@ pub(crate) struct Clients {
 impl Clients {
     /// Begins a pass of the event loop, before that looks into its inbox.
     pub(crate) fn begin_pass(&self) {
-        if self.commands.spread.is_worth_an_assistant() {
+        if self.are_busy() {
             self.line.prepare();
         }
+    }
+
+    /// Whether the loop should leave to other threads all that it can.
+    pub(crate) fn are_busy(&self) -> bool {
+        self.commands.spread.is_worth_an_assistant()
     }
 
     pub(crate) fn command(&mut self, command: EdgeCommand) {
@@ -94,7 +99,7 @@ impl Clients {
         }
         self.pulse.beat(now);
         self.outboxes.leave();
-        let is_lent = self.commands.spread.is_worth_an_assistant() && node.lend_gateway();
+        let is_lent = self.are_busy() && node.lend_gateway();
         if !is_lent {
             node.recall_gateway();
         }
