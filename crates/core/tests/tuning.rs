@@ -13,7 +13,7 @@ const TABLES: &[(&str, &str)] = &[("src", "api/tuning"), ("../node/src", "tuning
 const NO_TUNING: &[(&str, &[&str])] = &[
     ("actor/inspection.rs", &["ADDRESS_BYTES"]),
     ("actor/interruption.rs", &["AWAY_FOR_GOOD"]),
-    ("actor/views/showing.rs", &["VERSIONS"]),
+    ("actor/views/maker.rs", &["VERSIONS"]),
     ("api/disk.rs", &["LOG_FORMAT", "READ_FORMATS"]),
     ("api/front.rs", &["MAX_DOORS", "PREFIX"]),
     ("ids.rs", &["MOST_PARTS"]),

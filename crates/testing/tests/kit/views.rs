@@ -1,5 +1,6 @@
 //! What clients are shown of their actors.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -9,6 +10,10 @@ use decant::{
 use decant_testing::{Session, World};
 
 const PERIOD: Duration = Duration::from_millis(100);
+/// A view that has failed is tried again after this time.
+const RETRY: Duration = Duration::from_secs(1);
+
+thread_local!(static VIEWS_MADE: Cell<u32> = const { Cell::new(0) });
 
 /// Each team sees its own units. The team with the number 13 can't be shown while it has any.
 #[data]
@@ -74,6 +79,7 @@ impl<const REAL_TIME: bool> HasView for Field<REAL_TIME> {
     }
 
     fn view(&self, team: &u8) -> Sight {
+        VIEWS_MADE.set(VIEWS_MADE.get() + 1);
         let own = self.units.iter().filter(|(_, unit)| unit.0 == *team);
         let units = BTreeMap::from_iter(own.map(|(id, unit)| (*id, unit.1)));
         assert!(*team != 13 || units.is_empty(), "a secret reason");
@@ -193,7 +199,7 @@ fn a_view_that_panics_is_stale_only_for_its_group_and_only_while_it_does() {
     assert_mirrors(world, ann, 0);
 
     world.ask(&eve, Order::Place { unit: 500, team: 0, at: 0 }).unwrap();
-    world.advance(PERIOD);
+    world.advance(RETRY);
     assert_mirrors(world, &eve, 13);
     assert_eq!(world.view_traffic(&eve).wholes, 1);
 }
@@ -204,8 +210,24 @@ fn a_view_over_the_limit_is_stale_and_closes_nobody() {
     let ann = watch::<false>(world, "ann", 0);
     for (bytes, code) in [(5 << 20, Some(Code::TooLarge)), (1 << 20, None)] {
         world.ask(&ann, Order::Terrain(bytes)).unwrap();
-        world.advance(PERIOD);
+        world.advance(RETRY);
         assert_eq!(world.view(&ann).err().map(|why| why.code), code);
     }
     assert_mirrors(world, &ann, 0);
+}
+
+#[test]
+fn a_large_change_to_many_groups_views_is_written_a_part_at_a_time() {
+    let world = &mut World::new(game::<false>());
+    let all = Vec::from_iter((20..80).map(|it| watch::<false>(world, &format!("p{it}"), it)));
+    let served =
+        |world: &World| all.iter().filter(|it| world.view_traffic(it).bytes > 1 << 20).count();
+    world.advance(PERIOD);
+    VIEWS_MADE.set(0);
+    world.ask(&all[0], Order::Terrain(1 << 20)).unwrap();
+    world.advance(PERIOD);
+    assert!((16..30).contains(&VIEWS_MADE.get()), "{}", VIEWS_MADE.get());
+    world.advance(Duration::from_secs(6));
+    assert_eq!(served(world), all.len());
+    assert_mirrors(world, &all[59], 79);
 }

@@ -7,7 +7,8 @@ use decant::{Actor, Code, Ref};
 use decant_client::{Error, Row};
 use decant_e2e::skirmish::{Look, Run, Scene, Sight, Skirmish};
 use decant_harness::cluster::{Cluster, DirectoryKind, Disk, NetworkKind, Plan};
-use decant_harness::{eventually, stage::Line};
+use decant_harness::{eventually, raw::CHANNEL, raw::RawClient, stage::Line};
+use decant_wire::{ClientFrame, DoorFrame, json};
 
 use crate::watchers::Watchers;
 
@@ -161,5 +162,35 @@ fn a_kind_without_a_view_says_so() -> Result<()> {
         matches!(&refusal, Some(Error::Stale(why)) if why.code == Code::Unknown),
         "{refusal:?}"
     );
+    Ok(())
+}
+
+#[test]
+fn a_client_that_confirms_nothing_is_sent_a_window_of_views_and_later_one_patch() -> Result<()> {
+    let (directory, network) = (DirectoryKind::Embedded, NetworkKind::Loopback);
+    let cluster = Cluster::start(Plan { nodes: 1, directory, network, ..plan() })?;
+    let referee = cluster.backend(&Skirmish::<true>::at(1))?;
+    referee.ask(Scene { units: 300, groups: 1, ..Scene::default() })?;
+    let client = &mut RawClient::resumable(&cluster, "slow", 1)?;
+    client.join("skirmish/1")?;
+    client.send(&ClientFrame::Watch { channel: CHANNEL, version: 0 });
+    client.wait_for(|it| matches!(it, DoorFrame::View { whole: true, .. }).then_some(()))?;
+    referee.ask(Run(true))?;
+    let look = || referee.ask(Look(String::new()));
+    eventually(|| (look()?.tick >= 100).then_some(()).context("it has yet to get that far"))?;
+    referee.ask(Run(false))?;
+
+    let (last, mut ticks) = (look()?.tick, Vec::new());
+    while ticks.last() != Some(&last) {
+        let DoorFrame::View { version, whole, confirm, body, .. } = client.wait_for(Some)? else {
+            continue;
+        };
+        ensure!(!whole, "it got a second whole view");
+        let patch: serde_json::Value = json::encode_body(&body).parse()?;
+        ticks.push(patch[0][1]["tick"].as_u64().context("no tick")? as u32);
+        confirm.then(|| client.send(&ClientFrame::Seen { channel: CHANNEL, version }));
+    }
+    // Each patch has about 1 KB.
+    assert!(ticks.len() <= 64, "{ticks:?}");
     Ok(())
 }

@@ -9,6 +9,7 @@
 //! A move takes the history along ([`moving`]).
 
 mod history;
+mod maker;
 mod moving;
 mod showing;
 
@@ -81,15 +82,15 @@ enum Flow {
     CatchingUp(Version),
     /// It was last sent this.
     Following(Arc<Made>),
-    /// It has this version, and was told that its view can't be made.
-    Stale(Version),
+    /// It has this version, and was told that its view can't be made. The last try was at this count of changes.
+    Stale { version: Version, as_of: u64, tried_at: WallTime },
 }
 
 impl Flow {
     fn version(&self) -> Option<Version> {
         match self {
             Self::Paused => None,
-            Self::CatchingUp(version) | Self::Stale(version) => Some(*version),
+            Self::CatchingUp(version) | Self::Stale { version, .. } => Some(*version),
             Self::Following(made) => Some(made.version),
         }
     }

@@ -1,53 +1,37 @@
-//! One showing: making the groups' views, and sending each client what it lacks of its own.
+//! When an actor has a showing, and which of its clients are sent what in it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
-use decant_data::patch::view::UNCHANGED;
 use decant_wire::{Code, Failure};
 
-use super::history::{Account, Record};
-use super::{Flow, Group, Made, Views, Watcher};
+use super::maker::Maker;
+use super::{Flow, Views, Watcher};
 use crate::actor::run::Run;
+use crate::actor::session::Session;
 use crate::actor::sessions::Sessions;
 use crate::actor::{Actor, Setup};
-use crate::api::game::{Client, Instance, catching, no_such_actor};
+use crate::api::game::{catching, no_such_actor};
 use crate::api::tuning::liveness::TICK;
-use crate::api::tuning::views::{CATCH_UP_BURST, CATCH_UP_RATE, TIME_FOR_HISTORY};
-use crate::api::views::{Difference, LoadView, View};
+use crate::api::tuning::views::{
+    CATCH_UP_BURST, CATCH_UP_RATE, RETRY_STALE_EVERY, SHOWING_BYTES, TIME_FOR_HISTORY,
+};
 use crate::api::work::{Caller, VIEW};
-use crate::ids::SessionId;
+use crate::ids::{NodeId, SessionId};
 use crate::mail::views::{Version, ViewNews};
 use crate::mail::{Dispatch, News, Outgoing};
 use crate::time::WallTime;
 
-/// JavaScript's numbers are exact up to here.
-const VERSIONS: u64 = 1 << 53;
-
-/// What brings a client from one version to another.
-#[derive(Clone)]
-enum Step {
-    Same,
-    Patch(Bytes),
-    Whole,
-}
-
-/// Makes each view and each patch once, however many clients get it.
-struct Maker<'a> {
-    instance: &'a dyn Instance,
-    load: LoadView,
-    account: Arc<Account>,
-    random: &'a mut fastrand::Rng,
-    changes: u64,
-    groups: BTreeMap<Vec<u8>, Group>,
-    /// The bytes of the last client's group.
-    group: Vec<u8>,
-    /// By the old version and the new one.
-    steps: BTreeMap<(Version, Version), Step>,
-    /// How many bytes it has written whole, or read back.
-    work: usize,
+struct Showing<'a> {
+    setup: &'a Setup,
+    now: WallTime,
+    /// If not, it is only for the clients that catch up.
+    is_for_all: bool,
+    /// Or why no view at all can be made.
+    maker: Result<Maker<'a>, Failure>,
+    /// Each change goes once to each node. The key is its base and version, and whether it is whole.
+    changes: BTreeMap<(NodeId, Version, Version, bool), Dispatch>,
+    out: &'a mut Vec<Outgoing>,
 }
 
 impl Actor {
@@ -68,25 +52,16 @@ impl Actor {
             }
             _ if !self.runtime.started => Err(no_such_actor()),
             (_, Err(why), _) => Err(why),
-            (Some(kind), Ok(true), Some(instance)) => Ok(Maker {
-                instance,
-                load: kind.load,
-                account: views.account.clone(),
-                random: &mut run.random,
-                changes: views.changes,
-                groups: std::mem::take(&mut views.groups),
-                group: Vec::new(),
-                steps: BTreeMap::new(),
-                work: 0,
-            }),
+            (Some(kind), Ok(true), Some(instance)) => {
+                Ok(Maker::new(views, (kind, instance), &mut run.random))
+            }
             _ => return views.put_off(run.time + TICK),
         };
+        let (now, changes, out) = (run.time, BTreeMap::new(), &mut run.report.outputs);
+        let showing = Showing { setup, now, is_for_all, maker, changes, out };
         run.runner.worker.enter(address, VIEW);
-        let audience = (setup, &self.runtime.sessions);
         // The game's types may panic when they are dropped.
-        let shown = catching(|| {
-            views.show(maker, audience, (run.time, is_for_all), &mut run.report.outputs);
-        });
+        let shown = catching(|| views.show(showing, &self.runtime.sessions));
         run.runner.worker.leave();
         if shown.is_err() || views.watchers.is_empty() {
             self.retire_views();
@@ -118,184 +93,106 @@ impl Views {
         (self.due, self.catch_up_at) = (until, self.catch_up_at.map(|_| until));
     }
 
-    fn show(
-        &mut self,
-        mut maker: Result<Maker, Failure>,
-        (setup, sessions): (&Setup, &Sessions),
-        (now, is_for_all): (WallTime, bool),
-        out: &mut Vec<Outgoing>,
-    ) {
-        let (mut dispatches, mut gone) = (BTreeMap::new(), Vec::new());
-        // Whoever found the actor in debt goes first now, so that none waits for ever.
-        let (first, mut later) = (self.first_in_line, BTreeMap::new());
-        first.into_iter().for_each(|first| later = self.watchers.split_off(&first));
-        (self.first_in_line, self.catch_up_at) = (None, None);
-        let history_by = *self.awaits_history_until.get_or_insert(now + TIME_FOR_HISTORY);
-        for (&id, watcher) in later.iter_mut().chain(&mut self.watchers) {
+    fn show(&mut self, mut showing: Showing, sessions: &Sessions) {
+        // Whoever was first to wait in the last showing goes first now, so that none waits for ever.
+        let (mut watchers, mut gone) = (std::mem::take(&mut self.watchers), Vec::new());
+        let mut later =
+            self.first_in_line.take().map(|it| watchers.split_off(&it)).unwrap_or_default();
+        self.catch_up_at = None;
+        self.awaits_history_until.get_or_insert(showing.now + TIME_FOR_HISTORY);
+        for (&id, watcher) in later.iter_mut().chain(&mut watchers) {
             let session =
                 sessions.get(id).filter(|it| it.is_open() && it.binding == watcher.binding);
-            let Some(session) = session else {
-                gone.push(id);
-                continue;
-            };
-            let Some(base) = watcher.flow.version() else { continue };
-            let is_catching_up = matches!(watcher.flow, Flow::CatchingUp(_));
-            if session.away.is_some() || session.is_revoked(setup) {
+            gone.extend(session.is_none().then_some(id));
+            let Some((session, base)) = session.zip(watcher.flow.version()) else { continue };
+            let is_absent = session.away.is_some() || session.is_revoked(showing.setup);
+            let work = showing.work();
+            if is_absent || work > SHOWING_BYTES {
                 watcher.flow = Flow::CatchingUp(base);
-                continue;
-            } else if is_catching_up && now < history_by && watcher.lacks_history_of(base) {
-                self.catch_up_at.get_or_insert(history_by);
-                continue;
-            } else if is_catching_up && self.in_debt_until > now + CATCH_UP_BURST {
-                self.first_in_line.get_or_insert(id);
-                self.catch_up_at = Some(now + self.in_debt_until.since(now + CATCH_UP_BURST));
-                continue;
-            } else if !is_catching_up && !is_for_all {
-                continue;
             }
-            let next = maker.as_mut().map_err(|why| why.clone()).and_then(|maker| {
-                let next = maker.next_for((id, &session.client), watcher, base);
-                let work = std::mem::take(&mut maker.work) as u64 * u64::from(is_catching_up);
-                let cost = Duration::from_micros(work * 1_000_000 / CATCH_UP_RATE);
-                self.in_debt_until = self.in_debt_until.max(now) + cost;
-                next
-            });
-            let (node, receipt) = (session.holder.node, watcher.receipt(id));
-            match next {
-                Ok(None) => {}
-                Ok(Some((made, is_whole, body))) => {
-                    let version = made.version;
-                    let news = News::View(ViewNews::Change { base, version, is_whole, body });
-                    let dispatch = dispatches.entry((base, version, node, is_whole));
-                    dispatch.or_insert(Dispatch { to: Vec::new(), news }).to.push(receipt);
-                    made.record.iter().for_each(|record| watcher.trail.push(record));
-                    watcher.flow = Flow::Following(made);
-                }
-                Err(_) if matches!(watcher.flow, Flow::Stale(_)) => {}
-                Err(mut why) => {
-                    if why.code == Code::Panicked && !setup.shows_panics && !session.client.backend
-                    {
-                        why.reason = "the view panicked".into();
+            match self.time_for(watcher, &showing).filter(|_| !is_absent) {
+                None => {}
+                Some(time) if time > showing.now => {
+                    self.catch_up_at = Some(self.catch_up_at.map_or(time, |it| it.min(time)));
+                    if self.in_debt_until > showing.now + CATCH_UP_BURST {
+                        self.first_in_line.get_or_insert(id);
                     }
-                    out.push(Outgoing::news(node, receipt, News::View(ViewNews::Stale(why))));
-                    watcher.flow = Flow::Stale(base);
+                }
+                Some(_) => {
+                    let pays = !matches!(watcher.flow, Flow::Following(_));
+                    showing.serve((id, session), (watcher, base), self.changes);
+                    let bytes = (showing.work() - work) as u64 * u64::from(pays);
+                    let cost = Duration::from_micros(bytes * 1_000_000 / CATCH_UP_RATE);
+                    self.in_debt_until = self.in_debt_until.max(showing.now) + cost;
                 }
             }
         }
-        self.watchers.append(&mut later);
-        gone.iter().for_each(|id| _ = self.watchers.remove(id));
-        out.extend(
-            dispatches.into_iter().map(|(key, dispatch)| Outgoing::ToGateway(key.2, dispatch)),
-        );
-        self.groups = maker.map(|it| it.groups).unwrap_or_default();
-        if is_for_all {
+        watchers.append(&mut later);
+        gone.iter().for_each(|id| _ = watchers.remove(id));
+        (self.watchers, self.groups) =
+            (watchers, showing.maker.map(|it| it.groups).unwrap_or_default());
+        showing
+            .out
+            .extend(showing.changes.into_iter().map(|(key, it)| Outgoing::ToGateway(key.0, it)));
+        if showing.is_for_all {
             self.shown_changes = self.changes;
             self.groups.retain(|_, group| group.as_of == self.changes);
         }
     }
+
+    /// From when on this client is to be served, unless it waits for the next showing for all.
+    fn time_for(&self, watcher: &Watcher, showing: &Showing) -> Option<WallTime> {
+        let out_of_debt = showing.now + self.in_debt_until.since(showing.now + CATCH_UP_BURST);
+        match watcher.flow {
+            Flow::Paused => None,
+            Flow::Following(_) => showing.is_for_all.then_some(showing.now),
+            Flow::CatchingUp(base) if watcher.lacks_history_of(base) => {
+                self.awaits_history_until.max(Some(out_of_debt))
+            }
+            Flow::CatchingUp(_) => Some(out_of_debt),
+            Flow::Stale { as_of, tried_at, .. } => {
+                (as_of < self.changes).then(|| out_of_debt.max(tried_at + RETRY_STALE_EVERY))
+            }
+        }
+    }
 }
 
-impl Maker<'_> {
-    /// The client's view, whether it gets that whole, and its body, unless there is nothing to send.
-    fn next_for(
+impl Showing<'_> {
+    fn work(&self) -> usize {
+        self.maker.as_ref().map_or(0, |it| it.work)
+    }
+
+    /// Sends a client what it lacks, if it has the version `base`.
+    fn serve(
         &mut self,
-        (id, client): (SessionId, &Client),
-        watcher: &Watcher,
-        base: Version,
-    ) -> Result<Option<(Arc<Made>, bool, Bytes)>, Failure> {
-        self.group.clear();
-        catching(|| self.instance.group(id, client, &mut self.group)).map_err(panicked)?;
-        let new = self.view_of_group()?;
-        let step = match &watcher.flow {
-            Flow::Following(old) => match self.step(base, &new, |_| diff(&new, &*old.value)) {
-                Step::Same => return Ok(None),
-                step => step,
-            },
-            _ if base == new.version => Step::Same,
-            _ => match watcher.trail.find(base) {
-                Some(old) => self.step(base, &new, |maker| maker.diff_from_record(&new, old)),
-                None => Step::Whole,
-            },
-        };
-        let (is_whole, body) = match step {
-            Step::Same => (false, Bytes::from_static(UNCHANGED)),
-            Step::Patch(patch) => (false, patch),
-            Step::Whole => (true, self.whole(&new)?),
-        };
-        Ok(Some((new, is_whole, body)))
-    }
-
-    fn step(&mut self, base: Version, new: &Made, make: impl FnOnce(&mut Self) -> Step) -> Step {
-        if base == new.version {
-            return Step::Same;
-        } else if let Some(known) = self.steps.get(&(base, new.version)) {
-            return known.clone();
-        }
-        let step = make(self);
-        self.steps.entry((base, new.version)).or_insert(step).clone()
-    }
-
-    fn diff_from_record(&mut self, new: &Made, old: &Arc<Record>) -> Step {
-        let mut bodies = Vec::from_iter(old.backwards().map(|it| &it.body[..]));
-        bodies.reverse();
-        self.work += old.chain_bytes;
-        (self.load)(bodies[0], &bodies[1..]).map_or(Step::Whole, |old| diff(new, &*old))
-    }
-
-    fn whole(&mut self, made: &Made) -> Result<Bytes, Failure> {
-        let write = || match made.value.whole() {
-            Ok(whole) => {
-                self.work += whole.len();
-                Ok(whole.into_boxed_slice().into())
+        (id, session): (SessionId, &Session),
+        (watcher, base): (&mut Watcher, Version),
+        as_of: u64,
+    ) {
+        let (node, receipt) = (session.holder.node, watcher.receipt(id));
+        let maker = self.maker.as_mut().map_err(|why| why.clone());
+        match maker.and_then(|it| it.next_for((id, &session.client), watcher, base)) {
+            Ok(None) => {}
+            Ok(Some((made, is_whole, body))) => {
+                let version = made.version;
+                let news = News::View(ViewNews::Change { base, version, is_whole, body });
+                let dispatch = self.changes.entry((node, base, version, is_whole));
+                dispatch.or_insert(Dispatch { to: Vec::new(), news }).to.push(receipt);
+                made.record.iter().for_each(|record| watcher.trail.push(record));
+                watcher.flow = Flow::Following(made);
             }
-            Err(why) => Err(Failure::new(Code::TooLarge, format!("the view can't be sent: {why}"))),
-        };
-        made.whole.get_or_init(write).clone()
-    }
-
-    fn view_of_group(&mut self) -> Result<Arc<Made>, Failure> {
-        let last = match self.groups.get(&self.group) {
-            Some(group) if group.as_of == self.changes => return group.view.clone(),
-            last => last.and_then(|it| it.view.clone().ok()),
-        };
-        let view = catching(|| self.make(last)).map_err(panicked).flatten();
-        self.groups.insert(self.group.clone(), Group { view: view.clone(), as_of: self.changes });
-        view
-    }
-
-    /// Makes the group's view, which keeps its version if it is the same as the `last`.
-    fn make(&mut self, last: Option<Arc<Made>>) -> Result<Arc<Made>, Failure> {
-        let value = self.instance.view(&self.group).ok_or_else(no_such_actor)?;
-        let version = Version(self.random.u64(1..VERSIONS));
-        let mut made = Made { version, value, record: None, whole: OnceLock::new() };
-        let mut link = None;
-        if let Some(last) = last {
-            match self.step(last.version, &made, |_| diff(&made, &*last.value)) {
-                Step::Same => return Ok(last),
-                Step::Patch(patch) => {
-                    link = last.record.clone().filter(|it| it.may_be_followed()).zip(Some(patch));
+            Err(mut why) => {
+                if why.code == Code::Panicked && !self.setup.shows_panics && !session.client.backend
+                {
+                    why.reason = "the view panicked".into();
                 }
-                Step::Whole => {}
+                // None of the game's code has run for an actor that is yet to be created.
+                let tried_at = if self.maker.is_ok() { self.now } else { WallTime::default() };
+                let stale = Flow::Stale { version: base, as_of, tried_at };
+                if !matches!(std::mem::replace(&mut watcher.flow, stale), Flow::Stale { .. }) {
+                    self.out.push(Outgoing::news(node, receipt, News::View(ViewNews::Stale(why))));
+                }
             }
         }
-        if let Some((before, patch)) = link {
-            made.record = self.account.record(Some(before), (version, patch));
-        } else if self.account.has_room() {
-            let whole = self.whole(&made)?;
-            made.record = self.account.record(None, (version, whole));
-        }
-        Ok(Arc::new(made))
     }
-}
-
-fn diff(new: &Made, old: &dyn View) -> Step {
-    match new.value.difference(old) {
-        Difference::None => Step::Same,
-        Difference::Patch(patch) => Step::Patch(patch.into_boxed_slice().into()),
-        Difference::TooGreat => Step::Whole,
-    }
-}
-
-fn panicked(message: String) -> Failure {
-    Failure::new(Code::Panicked, message)
 }

@@ -23,7 +23,11 @@ pub(crate) const CARRIED_BYTES: usize = super::limits::MAX_BODY_BYTES;
 /// That message is mail, which the rest of the move may overtake. A client with a version from before the
 /// actor's arrival waits so long for it, and so does one after a crash.
 pub(crate) const TIME_FOR_HISTORY: Duration = ms(250);
-/// How many bytes of views an actor writes whole or reads back in a second, for clients that have joined or
+/// A view that has failed is tried again no sooner, since each try may log a panic for each group.
+pub(crate) const RETRY_STALE_EVERY: Duration = ms(1000);
+/// Once a showing has written so much, as when a large part changes in many groups' views, the other clients catch up.
+pub(crate) const SHOWING_BYTES: usize = 16 << 20;
+/// How many bytes of views an actor writes or reads back in a second, for clients that have joined or
 /// fallen behind. That takes about a tenth of a core.
 pub(crate) const CATCH_UP_RATE: u64 = 16 << 20;
 /// It may use the bytes of so much time at once.
