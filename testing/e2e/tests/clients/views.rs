@@ -194,3 +194,35 @@ fn a_client_that_confirms_nothing_is_sent_a_window_of_views_and_later_one_patch(
     assert!(ticks.len() <= 64, "{ticks:?}");
     Ok(())
 }
+
+#[test]
+fn a_plain_client_follows_a_view_with_the_code_of_the_protocols_page() -> Result<()> {
+    let (directory, network) = (DirectoryKind::Embedded, NetworkKind::Loopback);
+    let cluster = Cluster::start(Plan { nodes: 1, directory, network, ..plan() })?;
+    let referee = cluster.backend(&Skirmish::<false>::at(1))?;
+    referee.ask(Scene { units: 300, groups: 2, is_eventful: true, hangs_for: None })?;
+    let client = &mut RawClient::joined(&cluster, "n1", "siege/1");
+    client.socket.send(r#"{"type": "watch", "channel": 1}"#.into())?;
+    referee.ask(Run(true))?;
+    let look = || referee.ask(Look(String::new()));
+    eventually(|| (look()?.tick >= 30).then_some(()).context("it has yet to change sides"))?;
+    referee.ask(Run(false))?;
+
+    let page = include_str!("../../../../docs/client-protocol.md");
+    let mut script = page.split("```js").find(|it| it.starts_with("\nfunction apply"));
+    script = script.and_then(|it| it.split("```").next());
+    let follow =
+        page.lines().find(|it| it.starts_with("if (frame.type")).context("no such line")?;
+    let (mut script, view) = (format!("{}let mirror, frame;", script.context("no code")?), look()?);
+    while !script.contains(&format!(r#""tick":{}"#, view.tick)) {
+        let frame = client.socket.read()?;
+        ensure!(frame.is_text(), "the node has fallen silent, and pings");
+        script += &format!("frame = {frame}; {follow}\n");
+    }
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, script + "console.log(JSON.stringify(mirror));")?;
+    let output = std::process::Command::new("node").arg(file.path()).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(serde_json::from_slice::<Sight>(&output.stdout)?, view);
+    Ok(())
+}
