@@ -19,7 +19,7 @@ use super::turn::{Input, TurnRecord};
 use crate::api::game::Output;
 use crate::api::tuning::credit::{BOOKKEEPING_BYTES, DELIVERIES_PER_VISIT};
 use crate::api::tuning::mail::OVERHEAD_BYTES;
-use crate::api::tuning::turns::{SHORT_GROUP, WORTH_A_GROUP};
+use crate::api::tuning::turns::{GROUP_PATCH_BYTES, GROUP_TIME, WORTH_A_GROUP};
 use crate::api::work::{Admission, Caller, DROP};
 use crate::encoding::encoded_len;
 use crate::ids::SessionId;
@@ -29,19 +29,24 @@ use crate::time::Instant;
 pub(super) struct Grouping {
     /// About how long one takes.
     save_time: Duration,
+    /// How long its next group may go on in any case.
+    least_time: Duration,
     /// The size of its next group at most. An undo lowers that, and each save raises it again.
     most_turns: usize,
 }
 
 impl Default for Grouping {
     fn default() -> Self {
-        Self { save_time: Duration::ZERO, most_turns: usize::MAX }
+        Self { save_time: Duration::ZERO, least_time: GROUP_TIME.0, most_turns: usize::MAX }
     }
 }
 
 impl Grouping {
-    /// The time rises only by steps, since one slow save may only have had to wait for a core.
-    fn note_save(&mut self, took: Duration) {
+    /// A save's time rises only by steps, since one slow save may only have had to wait for a core.
+    fn note_save(&mut self, took: Duration, patch_bytes: usize) {
+        let time =
+            if patch_bytes < GROUP_PATCH_BYTES { self.least_time * 2 } else { self.least_time / 2 };
+        self.least_time = time.clamp(GROUP_TIME.0, GROUP_TIME.1);
         self.save_time = took.min(4 * self.save_time + Duration::from_micros(1));
     }
 }
@@ -110,7 +115,8 @@ impl Actor {
     /// Runs an input, and until then those that may follow it in its group.
     pub(super) fn run_group(&mut self, run: &mut Run, first: Input, until: Instant) {
         let (mut group, mut next) = (Group::default(), Some(first));
-        let until = until.min(run.lap_began + SHORT_GROUP.max(2 * self.grouping.save_time));
+        let until =
+            until.min(run.lap_began + self.grouping.least_time.max(2 * self.grouping.save_time));
         while let Some(input) = next.take() {
             self.run_turn(run, input).into_iter().for_each(|ran| group.add(ran));
             if self.may_go_on(run, &group) && run.lap() < until {
@@ -120,7 +126,9 @@ impl Actor {
         let count = group.turns.len();
         let began = (self.mailbox.len() > 0).then(|| run.runner.worker.now());
         let saved = self.save(run, &mut group);
-        began.into_iter().for_each(|it| self.grouping.note_save(run.runner.worker.now().since(it)));
+        if let Some(began) = began {
+            self.grouping.note_save(run.runner.worker.now().since(began), self.state.patch_bytes);
+        }
         self.grouping.most_turns = saved.err().unwrap_or(self.grouping.most_turns.max(2 * count));
         if saved.is_err() && count > 1 {
             return self.put_back(group);

@@ -30,9 +30,10 @@ pub(crate) const LONG_SLICE: (Duration, Duration) =
 pub(crate) const LONGEST_SLICE: Duration = SLICE.saturating_mul(24);
 /// Waiting messages run as a group if their saves would otherwise take this long in all.
 pub(crate) const WORTH_A_GROUP: Duration = us(20);
-/// A group goes on for twice as long as a save takes, and at least this long. A short one finds its changes
-/// while they are still in the cache.
-pub(crate) const SHORT_GROUP: Duration = us(100);
+/// A group goes on for twice as long as a save takes, and at least for a time between these.
+pub(crate) const GROUP_TIME: (Duration, Duration) = (us(100), us(400));
+/// That time grows while patches are smaller than this, since their changes are then still found in the cache.
+pub(crate) const GROUP_PATCH_BYTES: usize = 8 << 10;
 /// A turn that takes longer than this counts as slow.
 pub(crate) const SLOW_TURN: Duration = SLICE.saturating_mul(2);
 /// One slow turn may only mean that its thread had to wait for a core, so a move stops an actor
