@@ -37,6 +37,9 @@ never follows a guess, so a wrong one costs only time.
 The loop no longer walks an actor's sessions, a heap of ready actors, or the trees of shards, running jobs and tombstones for each visit. A room looks at all its sessions after 64 bytes of deliveries for each, and not 4, which took a
 tenth of the worker in `one-room`.
 
+Each visit also changed the counts of two `Arc`s that all workers share, from the loop and from its worker. Now they go back to the loop with the report. And the loop wakes one worker, which wakes the others. In `one-node` at 200,000 a
+second, handing visits out had taken 8% of the loop, and waking threads 10%. Groups whose patches are small may last 400 µs, and not 100, since `one-room` spent 12% of its worker on its map of members. These three were made from profiles, and not timed alone.
+
 ## The idle time of a busy actor
 
 An actor stands still from the end of a visit until the loop has begun the next. With a gap *g* and a load *ρ*, its visits settle at a cycle of *g* ÷ (1 − *ρ*), and it falls behind for good if that needs more than a slice. A busy loop makes *g*

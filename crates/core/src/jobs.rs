@@ -125,7 +125,7 @@ impl Job {
     pub fn run(mut self, worker: &mut dyn Worker) -> Done {
         Self::prefetch(std::slice::from_mut(&mut self));
         let result = match self.run {
-            Run::Visit { mut visit, .. } => JobResult::Visit(visit.run(worker)),
+            Run::Visit { visit, .. } => JobResult::Visit(visit.run(worker)),
             Run::Other(run) => run(worker),
         };
         Done { id: self.id, result }

@@ -83,7 +83,7 @@ impl Host {
         let may_answer_upto = self.actors.retention.may_answer_upto(&cx.config, &self.setup);
         let slot = self.actors.enter(id, State::Visited);
         let mut visit = Box::new(Visit {
-            setup: self.setup.clone(),
+            setup: Some(self.setup.clone()),
             now: cx.now,
             time: cx.clock.time(),
             seed: cx.random.u64(..),

@@ -48,6 +48,8 @@ struct State {
     asleep: Vec<std::thread::Thread>,
     /// How many more have been told to wake.
     called: usize,
+    /// Those of them that the next worker is to wake. The loop wakes only one, since each takes it a system call.
+    to_wake: Vec<std::thread::Thread>,
     spawned: usize,
 }
 
@@ -101,13 +103,15 @@ impl Pool {
         let needed = needed.max(usize::from(now - oldest.min(now) > 2 * WORTH_A_WAKE));
         let needed = needed.min(self.cores.saturating_sub(working));
         let still_asleep = state.asleep.len().saturating_sub(needed);
-        let woken = state.asleep.split_off(still_asleep);
+        let mut woken = state.asleep.split_off(still_asleep);
         state.called += woken.len();
         let new = state.spawned..state.spawned + needed - woken.len();
         state.busy.extend(new.clone().map(|number| (number, None)));
         state.spawned = new.end;
+        let first = woken.pop();
+        state.to_wake.append(&mut woken);
         drop(state);
-        woken.iter().rev().for_each(std::thread::Thread::unpark);
+        first.iter().for_each(std::thread::Thread::unpark);
         new.into_iter().try_for_each(|number| thread::spawn(self.clone(), number))?;
         Ok(true)
     }
@@ -146,6 +150,11 @@ impl Pool {
             }
         }
         loop {
+            while let Some(other) = state.to_wake.pop() {
+                drop(state);
+                other.unpark();
+                state = self.lock();
+            }
             if let Some((queued_at, job)) = state.jobs.pop_front() {
                 let now = Instant::now();
                 state.queued -= job.expected;
