@@ -147,7 +147,7 @@ impl Driver {
         }
     }
 
-    fn say(&mut self, connection: ConnectionId, event: ClientEvent) {
+    pub(crate) fn say(&mut self, connection: ConnectionId, event: ClientEvent) {
         if matches!(event, ClientEvent::Closed) {
             self.connections.remove(&connection);
         }

@@ -44,3 +44,51 @@ impl Mirror {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use decant::{Actor, Client, Game, HasView, Inbox, SessionId, data};
+    use decant_core::api::client::{ClientEvent, Grant};
+
+    use crate::World;
+
+    /// It shows each client its own claims.
+    #[data]
+    #[derive(Default)]
+    struct Hall;
+
+    impl Actor for Hall {
+        const KIND: &str = "hall";
+
+        fn register(inbox: &mut Inbox<Self>) {
+            inbox.view();
+        }
+    }
+
+    impl HasView for Hall {
+        type Group = String;
+        type View = String;
+
+        fn group(&self, _: SessionId, client: &Client) -> String {
+            client.claims.clone()
+        }
+
+        fn view(&self, claims: &String) -> String {
+            claims.clone()
+        }
+    }
+
+    #[test]
+    fn a_renewal_with_other_claims_changes_the_view_though_no_turn_runs() {
+        let mut world = World::new(Game::new(1).actor::<Hall>());
+        let ann = world.join(&Hall::at("h"), "ann").unwrap();
+        world.view(&ann).unwrap();
+        for claims in [r#"{"role":"referee"}"#, r#"{"role":"guest"}"#] {
+            let grant = Grant { claims: claims.into(), ..Grant::unrestricted("ann".into()) };
+            let driver = world.driver.get_mut();
+            driver.say(driver.connection_of(ann.player).unwrap(), ClientEvent::Renewal(Ok(grant)));
+            world.advance(2 * Hall::PERIOD);
+            assert_eq!(world.view(&ann).unwrap(), claims);
+        }
+    }
+}
