@@ -135,6 +135,9 @@ impl Connection {
         let (written, flow) = (version, Flow::Behind { price: 0 });
         match &mut state.mirror {
             Some(mirror) if version == Version::default() => {
+                // Each ask would put a whole view on the link between the nodes, with no room reserved for it.
+                let has_asked = mirror.written == version && mirror.flow == Flow::Asking;
+                let flow = if has_asked { mirror.flow } else { flow };
                 (mirror.written, mirror.flow, mirror.is_stale) = (written, flow, false);
             }
             // Patches for a later version may be on their way to the client.

@@ -1,4 +1,4 @@
-//! Which channels attach at once after a handoff.
+//! When channels attach again.
 
 use std::time::Duration;
 
@@ -56,4 +56,13 @@ fn an_announcement_makes_the_idle_channels_attach() {
     it.gateway.reroute_within(&mut it.cx, Range::ALL, SPAN);
     it.gateway.answer_announcement(&mut it.cx, ROUTE.owner, Round(1));
     assert_eq!(attaches_after(it, 0), 4);
+}
+
+#[test]
+fn a_whole_view_that_is_on_its_way_is_not_asked_for_again() {
+    let it = &mut idle();
+    for _ in 0..100 {
+        it.handle(ClientEvent::Frame(ClientFrame::Watch { channel: Channel(1), version: 0 }));
+    }
+    assert_eq!(attaches_after(it, 0), 1);
 }
