@@ -81,6 +81,8 @@ pub(crate) struct Pace {
     is_draining: bool,
     /// The time over which a drain spreads its data, since its clients take longer anyway.
     time_for_data: Duration,
+    /// The most time that a drain plans for anything, whatever its deadline. It has one only under overload.
+    pub(crate) longest_time: Duration,
     /// How many ticks have passed since the pace last delayed work that somebody waits for.
     idle_ticks: u32,
     pub(crate) copied_bytes: u64,
@@ -101,6 +103,7 @@ impl Pace {
             is_timed: false,
             is_draining: false,
             time_for_data: Duration::ZERO,
+            longest_time: Duration::MAX,
             copied_bytes: 0,
             idle_ticks: u32::MAX,
         }
@@ -174,11 +177,11 @@ impl Pace {
         let is_timed =
             deadline.and_then(|it| it.time_left(now)).is_some_and(|left| !left.is_zero());
         let hurried = drain.filter(|it| it.is_overloaded);
-        let longest =
+        self.longest_time =
             hurried.map_or(Duration::MAX, |it| OVERLOADED_DRAIN * it.drains.max(1) as u32);
         for (work, left) in all {
             let time = deadline.and_then(|it| it.time_for(&config.tuning, work, now));
-            let time = time.map(|time| time.min(longest));
+            let time = time.map(|time| time.min(self.longest_time));
             let bucket = &mut self.buckets[work as usize];
             // Nothing drives the clients of a node that stays.
             let is_driven = work == Work::Bytes || drain.is_some();
@@ -207,7 +210,8 @@ impl Pace {
             self.time_for_data = for_clients * DATA_PERCENT_OF_CLIENTS / 100;
         }
         self.is_draining = drain.is_some();
-        let spread = if self.is_draining { self.time_for_data } else { Duration::ZERO };
+        let has_leisure = self.is_draining && hurried.is_none();
+        let spread = if has_leisure { self.time_for_data } else { Duration::ZERO };
         // What a drain has moved already is still part of its work.
         shards.top =
             shards.top.max(share.max(LEAST_SHARE) / spread.max(QUICKEST_DRAIN).as_secs_f64());
@@ -286,6 +290,24 @@ mod tests {
             pace.rate(Work::Clients, Urgency::Awaited) as u32
         };
         assert_eq!([5400, 12_000].map(rate), [1600, 3000]);
+    }
+
+    #[test]
+    fn data_is_spread_over_most_of_the_time_of_the_clients_unless_the_node_is_overloaded() {
+        let (config, pressure, now) = (Config::default(), Pressure::default(), Instant(0));
+        let times_ms = |(clients, is_overloaded)| {
+            let (mut pace, bytes, share) = (Pace::new(&config), config.bulk_bytes_per_second, 0.1);
+            let drain = one_of(1, Deadline::by_default(&config.tuning, now));
+            for _ in 0..FIRST_HALVINGS {
+                let drain = drain.map(|it| PacedDrain { is_overloaded, ..it });
+                pace.plan((&config, &pressure), Holdings { bytes, share, clients }, drain, now);
+            }
+            [(Work::Bytes, bytes as f64), (Work::Shards, share)].map(|(work, all)| {
+                (1000.0 * all / pace.rate(work, Urgency::Awaited)).round() as u32
+            })
+        };
+        let cases = [(0, false), (4800, false), (4800, true)];
+        assert_eq!(cases.map(times_ms), [[1000; 2], [2100; 2], [1000; 2]]);
     }
 
     #[test]
