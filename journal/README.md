@@ -78,6 +78,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Access](access.md): what strangers and subjects may cost, tokens that expire, and OIDC. *Partly superseded.*
 - [Grants on the wire](client-grants.md): what the libraries do with windows and credit, a token's place among the messages, and permits by bytes.
 - [The tempo, and a node's path](tempo.md): committing by load, TLS records, sharing sockets among threads, and why the loop is the limit.
+- [A drain's worst waits](worst-waits.md): why an overloaded drain cut clients off, and what sets the main number of a healthy one.
 - [Commits, wake-ups and the bytes between nodes](links.md): what a beat costs, shared syncs, huge pages again, and why the log is not compressed by default.
 - [A node on many cores](cores.md): wings of sockets, prefetching, and a gateway that is lent, in place of a loop for each core.
 - [Commits, wake-ups and the bytes between nodes](links.md): what a beat costs, and why the log is not compressed by default.
