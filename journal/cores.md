@@ -38,16 +38,20 @@ Other changes to the host and the links landed between these runs, so each row h
 | and wings (a calm minute of a busy machine) | 128,000 | 13, 29 ms | 60 µs | 1.00 |
 | (quiet) | 200,000 | a p99 of 1.5 s | | 0.93 |
 | and the assistant (quiet) | 200,000 | 21, 39 ms | 60 µs | 0.99, and 0.82 for the assistant |
+| (quiet, a later build) | 200,000 | 19, 34 ms | 59 µs | 0.98, and 0.82 |
+| | 160,000 | 13, 30 ms | | |
 
-The loop runs cheap turns with any time that it has, so it is always near a whole core. The last row takes 12 cores and not 8: 5.6 for sockets and 4.6 for turns.
+In these runs the loop ran cheap turns with any time that it had, so it was always near a whole core. A busy loop now leaves those to the workers, which wasn't timed by itself.
+200,000 a second take 12 cores and not 8: 5.6 for sockets and 4.6 for turns.
 
-`big-nodes` had failed with 154 reconnects when it had only the prefetching. With all three it passed twice, with drains of 10.7 and 10.8 s. But its main numbers were 13.7 and 9.5 s,
-and its median was over 110 ms before the drain.
+`big-nodes` had failed with 154 reconnects when it had only the prefetching. With all three it passed three times, with drains of 10.7, 10.8 and 12.2 s. But its main numbers were 13.7, 9.5 and 19 s,
+and its median was 113 to 154 ms before the drain. The one loop that was sampled, in the drain, took only two thirds of a core. So the queue may be at the disk that all nodes share, at
+the links' budgets for a pass, or at another node's loop. Which it is isn't known.
 
 ## Wrong guesses
 
 - **That a thread which is half busy needs company.** Real-time input makes 5,000 short passes a second, which only merge as they get more. A second thread took `shooter` from 208 to 233 µs a message,
-  and its median from 1.9 to 2.4 ms (quiet). Now the first 100 µs of a pass don't count.
+  and its median from 1.9 to 2.4 ms (quiet). Now the first 100 µs of a pass don't count, and it is back at 207 µs and 1.9 ms.
 - **That a pass's length shows its work.** On a machine short of cores, a node whose sockets took 0.08 cores spread them over four threads or more. Now the threads' CPU time must be high too.
 - **That events must shrink.** By their fields' sizes, boxing letters would take one only from 304 to about 240 bytes, so that wasn't tried. But the queues of actions and of local mail walked round rings that one burst had made
   large. They now begin again when they are empty. Its gain wasn't measured apart from the prefetching.
