@@ -40,6 +40,27 @@ The changes were measured together. A share is of the profile before them.
 **Not built: fewer pings and renewals.** An idle node sends 13 pings and 13 pongs a second, and syncs 7.5 empty batches. In a profile of 99 nodes, those and the wake-ups for them are most of its time.
 Fewer would make a failover slower.
 
+## On 32 quiet cores
+
+Each row is one run, with a folder as the store unless it says otherwise. **Neither `fleet-200` nor `fleet-1000` meets its goals.**
+
+| workload | commit | result |
+| --- | --- | --- |
+| `fleet-200`, with 100,000 sleeping players, a warm-up of 6 s and its events closer together | cf78d128 | It passed every check. The main number was 13.8 s, the slowest drain took 34 s, and etcd's reader had a p99 of 16 ms when quiet and 91 ms in the drains. The machine was 88% busy before them. The generators lagged by 43 ms, so these times are no figures. |
+| `fleet-1000`, on disk | e381b4aa | **Cut off** after 350 s, before its traffic. |
+| `fleet-1000`, with the S3 server | before that had a priority | **Cut short** in its start, since a node gave the store up. |
+| `fleet-1000`, in memory | cf78d128 | **Failed**, and cut off. It started in 9.7 s, and `decant status` took 0.46 and 0.24 s. The median node used 1.9% of a core. 74 dead nodes were never recovered. |
+| the same | just after 5ab8719c | **Failed**, and cut off. It started in 23 s, the status took 0.81 and 0.37 s, and the median node used 2.1%. 55 dead nodes were never recovered. |
+
+**The long last stages of `fleet-1000` do hide unanswered messages.** The last run shows why. The quiet fleet takes 80 to 86% of the machine, and the quarter's drains take the rest. They missed their 15 s, so the lab killed
+those nodes and destroyed their disks, in all three zones. Each of the 55 said that too few replicas of its log answer, and so its actors stayed stopped, as they must. That run also had 32,647 threads,
+where the machine allows 32,768. A node has about 21, and we take the folder store's threads for the rest.
+
+So a quiet node must cost about half as much before this workload can pass on one such machine.
+
+**What didn't help `fleet-200` enough.** With its traffic on a tenth of its clients, a message cost 343 µs. Without address randomization that was 327, with four steps in a beat 314, and with pinned nodes 328.
+Those are single runs of 4 s, and none was kept. The profile is flat, and mostly waits for memory.
+
 ## What the simulator showed
 
 A zone that falls silent while a quarter of the fleet drains can take two timeouts to be given up. A watcher stops watching when its drain closes its log, and the next one counts the silence anew.
