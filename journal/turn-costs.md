@@ -27,6 +27,8 @@ Three compact forms were weighed. The values of a record are 14 bytes.
 | LZ4 over the patch | about 22, estimated | It adds to the actor's core, after the long form was written. |
 | A row repeats an earlier row's patch with other values | 18 to 20 | Chosen. The writer does less than before, and the reader needs no type for it, so a fold and an older build work as they did. |
 
+Fresh seeds of the damaged patches found one flaw in the reader of forms: a standard map took a form that was a removal, which no writer makes, and a `Map` refused it. Both refuse it now, and 28,000 more seeds passed.
+
 ## Changes to a visit
 
 A cold actor's turn missed the cache some forty times, one after another. Now a visit first fetches the actor, then all that it points to, and so on for five levels, and the loop does so for six visits at once.

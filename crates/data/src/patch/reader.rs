@@ -137,6 +137,7 @@ impl<'a> Reader<'a> {
     fn row(&mut self, forms: &mut Forms<'a>, read: impl FnOnce(&mut Self) -> Result) -> Result {
         let is_in_form = self.values.is_some();
         match self.rest.split_first().filter(|_| !is_in_form) {
+            Some((&FORM, [REMOVE, ..])) => return Err(malformed()),
             Some((&FORM, form)) => {
                 forms.push(form);
                 self.rest = form;

@@ -143,3 +143,22 @@ fn rows_with_more_scalars_than_a_form_holds_are_told_apart() {
     patch::apply(&mut follower, &bytes).unwrap();
     assert!(follower.same(&live));
 }
+
+#[test]
+fn a_state_that_is_frozen_after_each_turn_is_not_cloned_for_the_next() {
+    let mut state =
+        decant_data::Shadowed::new(Vec::from_iter((0..1000).map(|it| (it, "name".to_owned()))));
+    let mut frozen = state.freeze();
+    let mut play = |turns: usize| {
+        for turn in 0..turns {
+            state.live[turn].0 += 1;
+            state.keep(usize::MAX).unwrap();
+            if turn % 10 == 9 {
+                state.commit();
+            }
+            drop(std::mem::replace(&mut frozen, state.freeze()));
+        }
+    };
+    play(20);
+    assert_eq!(allocation_counter::measure(|| play(100)).count_total, 0);
+}

@@ -74,6 +74,13 @@ fn a_damaged_patch_or_snapshot_is_refused_or_means_the_same_to_every_reader() {
 }
 
 #[test]
+fn a_removal_is_no_form() {
+    let map = std::collections::BTreeMap::from([(7_u8, 0_u8)]);
+    assert!(patch::apply(&mut map.clone(), b"\x01\x07\x05\xc1").is_ok());
+    assert!(patch::apply(&mut map.clone(), b"\x01\x07\x09\x05\xc1").is_err());
+}
+
+#[test]
 fn a_patch_that_nests_too_deeply_is_refused_within_the_stack() {
     #[data]
     struct Nest(List<Nest>);
