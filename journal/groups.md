@@ -45,6 +45,8 @@ In a loop of its own, a turn's 328 records take 9 µs to copy, 8 to compare and 
 - **Naming a record's fields once** would bring a record from 33 bytes to 19, or to 24 in a form that nests and is simple to read. The values alone are 14. It
   would add a stored form for good, and work on the actor's own core.
 
+[Rows do name their fields once now](turn-costs.md).
+
 ## The path of a visit
 
 These are from a profile of `drain-one` on two nodes, in which visits took 31 of 109 µs a message, mostly in cache misses. None was timed alone in a cluster.

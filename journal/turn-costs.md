@@ -49,6 +49,22 @@ An actor stands still from the end of a visit until the loop has begun the next.
 
 Now the loop looks for results twice in a pass, an actor keeps the slice that it has just needed, and slices grow to 24 ms while the lane has a worker to spare.
 
+## On quiet cores
+
+One run each, on 32 cores, with all that had changed elsewhere by then. The last two runs of `busy-rooms` were cut to 26 s, with both drains, and those of `one-room` to 5 s.
+
+| after | `busy-rooms`: main number; quiet p99 | `one-room` at 120,000 a second: median; p99 |
+| --- | --- | --- |
+| nothing | 7.1 s | |
+| shadows, forms, and the tree's prefetching | 7.1 s; 1.4 s | |
+| the loop's shorter path | 3.9 s, in a run half as long; 1.0 s | 19 ms; 35 ms |
+| longer slices and groups, fuller nodes, larger caches, and a visit's prefetching | 146 ms; 38 ms | 5.8 ms; 14 ms |
+
+So it was a wrong guess that cheaper records alone would do. The goal of 40 ms is still missed, and the worst delays are 72 ms even without a drain. What the move adds to those was not traced.
+
+The visit's prefetching shows no gain in `drain-one`, which cost 165 to 197 µs a message before and after. In a busy profile the misses had only gathered in one place. That loop pays mostly for its passes, and not for its messages.
+In `shooter`, 14% of a node still compares the rooms' `BTreeMap`s with their shadows.
+
 ## What failed, or wasn't built
 
 - **Comparing two `BTreeMap`s in blocks,** with their rows prefetched: 7.3 → 6.0 and 6.5 µs for 220 cold records, and nothing for warm ones. On a fragmented heap it gained nothing at all: 9 to 11 µs for 220
