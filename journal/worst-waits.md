@@ -29,11 +29,31 @@ Counting both doors against the target's room would only have refused the second
 So most main numbers are set in the ten seconds after the drain. Inside it, a shard takes 0.7 ms from its fence to its claim, and etcd then takes 3.5 to 4.3 ms.
 A batch of sockets is frozen for 2 to 3 ms. Before the drain, the main number's counterpart was 18 ms.
 
-- **All shards left in the first second of four,** while the sockets took the rest. Now shards and their bytes are spread over 70% of the clients' time.
+- **All shards left in the first second of four,** while the sockets took the rest. We tried spreading shards and their bytes over 70% of the clients' time.
 - **Every channel attached the moment that a shard opened.** That is some 600 attaches and a visit to every actor, ahead of the few players who had waited.
   Now the channels that wait for nothing attach over half a second. That is done only after a plain handoff, and only for channels whose holder the log knows.
 - **At the switch-off, every node looked at all of its sessions in one pass,** for those that the gone node had held. It now does that a little in each pass.
   We found this by reading, as the one walk over all actors that a node's end sets off.
+
+## What the first two gained: nothing
+
+One run of `drain-one` for each row, with three drains of the hot room's node, and all disks in memory.
+
+| idle attaches | shards | main number, ms | worst wait inside each drain, ms |
+| --- | --- | --- | --- |
+| at once | in 1 s | 23 | 27, 25, 30 |
+| spread | in 1 s | 22 | 26, 23, 33 |
+| at once | spread | 41 | 32, 28, 20 |
+| spread | spread | 31 | 19, 32, 30 |
+
+So our guess that these bursts set the worst waits was wrong. Spreading the shards is now only [a patch](attempts/spread-shards.patch). The spread attaches stay
+for rooms with thousands of listeners, whose attaches all go to one actor, but no run has shown a gain there yet.
+
+The stalled syncs aren't the machine's own: eight bare writers that synced 1,000 times a second each never waited over 3 ms in 20 s. So something in a run
+causes them. The S3 server on the same disk, and the making and deleting of the log's files, are the suspects.
+
+An overloaded drain's moves also waited over 5 s for their targets to catch up, though it plans for 6 s in all. They now wait for an eighth of that plan. Neither this
+nor the slower walk at a switch-off has been timed.
 
 ## Not built
 

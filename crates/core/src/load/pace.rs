@@ -10,9 +10,8 @@ use std::time::Duration;
 use super::{Deadline, Pressure};
 use crate::api::config::Config;
 use crate::api::tuning::pace::{
-    BURST_BYTES, DATA_PERCENT_OF_CLIENTS, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LEAST_SHARE,
-    LONGEST_COPY, MOST_HALVINGS, OVERLOADED_DRAIN, QUICKEST_CLIENTS, QUICKEST_DRAIN,
-    ROUTINE_HALVINGS, SPEED_UP_TOGETHER,
+    BURST_BYTES, FIRST_HALVINGS, LEAST_BYTES_PER_SECOND, LEAST_SHARE, LONGEST_COPY, MOST_HALVINGS,
+    OVERLOADED_DRAIN, QUICKEST_CLIENTS, QUICKEST_DRAIN, ROUTINE_HALVINGS, SPEED_UP_TOGETHER,
 };
 use crate::time::Instant;
 
@@ -79,8 +78,6 @@ pub(crate) struct Pace {
     /// Whether the floors were last set for a deadline that was still ahead.
     is_timed: bool,
     is_draining: bool,
-    /// The time over which a drain spreads its data, since its clients take longer anyway.
-    time_for_data: Duration,
     /// The most time that a drain plans for anything, whatever its deadline. It has one only under overload.
     pub(crate) longest_time: Duration,
     /// How many ticks have passed since the pace last delayed work that somebody waits for.
@@ -102,7 +99,6 @@ impl Pace {
             sharers: 1.0,
             is_timed: false,
             is_draining: false,
-            time_for_data: Duration::ZERO,
             longest_time: Duration::MAX,
             copied_bytes: 0,
             idle_ticks: u32::MAX,
@@ -204,20 +200,11 @@ impl Pace {
             *shards = Bucket::default();
         } else if !self.is_draining {
             // The share may have shrunk since the tick before the drain.
-            (shards.top, bytes.top) = (0.0, 0.0);
-            // Data that left long before the clients would load its targets, and end the drain no sooner.
-            let for_clients = Duration::from_secs_f64(left.clients as f64 / clients.top);
-            self.time_for_data = for_clients * DATA_PERCENT_OF_CLIENTS / 100;
+            shards.top = 0.0;
         }
         self.is_draining = drain.is_some();
-        let has_leisure = self.is_draining && hurried.is_none();
-        let spread = if has_leisure { self.time_for_data } else { Duration::ZERO };
         // What a drain has moved already is still part of its work.
-        shards.top =
-            shards.top.max(share.max(LEAST_SHARE) / spread.max(QUICKEST_DRAIN).as_secs_f64());
-        let (most, enough) =
-            (config.bulk_bytes_per_second as f64, left.bytes.max(1) as f64 / spread.as_secs_f64());
-        bytes.top = bytes.top.max(enough).clamp(most / f64::from(1 << FIRST_HALVINGS), most);
+        shards.top = shards.top.max(share.max(LEAST_SHARE) / QUICKEST_DRAIN.as_secs_f64());
         self.sharers = drain.map_or(1.0, |it| self.next_sharers(it, pressure));
         self.follow(pressure, drain.is_some());
     }
@@ -290,24 +277,6 @@ mod tests {
             pace.rate(Work::Clients, Urgency::Awaited) as u32
         };
         assert_eq!([5400, 12_000].map(rate), [1600, 3000]);
-    }
-
-    #[test]
-    fn data_is_spread_over_most_of_the_time_of_the_clients_unless_the_node_is_overloaded() {
-        let (config, pressure, now) = (Config::default(), Pressure::default(), Instant(0));
-        let times_ms = |(clients, is_overloaded)| {
-            let (mut pace, bytes, share) = (Pace::new(&config), config.bulk_bytes_per_second, 0.1);
-            let drain = one_of(1, Deadline::by_default(&config.tuning, now));
-            for _ in 0..FIRST_HALVINGS {
-                let drain = drain.map(|it| PacedDrain { is_overloaded, ..it });
-                pace.plan((&config, &pressure), Holdings { bytes, share, clients }, drain, now);
-            }
-            [(Work::Bytes, bytes as f64), (Work::Shards, share)].map(|(work, all)| {
-                (1000.0 * all / pace.rate(work, Urgency::Awaited)).round() as u32
-            })
-        };
-        let cases = [(0, false), (4800, false), (4800, true)];
-        assert_eq!(cases.map(times_ms), [[1000; 2], [2100; 2], [1000; 2]]);
     }
 
     #[test]

@@ -33,8 +33,6 @@ pub(crate) const LONGEST_COPY: Duration = secs(12);
 pub(crate) const QUICKEST_DRAIN: Duration = secs(1);
 /// A node that has very many clients has a top pace at which they leave in this time.
 pub(crate) const QUICKEST_CLIENTS: Duration = secs(4);
-/// A drain's data leaves no faster than in this many percent of the time that its clients take.
-pub(crate) const DATA_PERCENT_OF_CLIENTS: u32 = 70;
 /// An overloaded node plans its drain for this time, times the number of drains.
 pub(crate) const OVERLOADED_DRAIN: Duration = secs(6);
 /// A node counts as having this share at least, since that of a single actor's shard is next to
