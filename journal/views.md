@@ -34,6 +34,8 @@ Mail can be overtaken by the fence and the claim. That cost a whole view in 25 o
 fence would put its bytes into every player's pause. Instead a client with an unknown version waits up to 250 ms for it, after which none of the 600 had a whole view.
 The price is that mirrors come back 250 ms later after a crash.
 
+At first only each actor's history had a bound, so 100 rooms with 2 MB of terrain would have put 200 MB on a link at once. A shard's now has 16 MiB. What that much does to the delay in a drain is not measured.
+
 ## The patch
 
 These are bytes for a moved unit with two `f32`, and keys below 300. Only the last was built.

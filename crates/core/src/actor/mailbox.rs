@@ -604,8 +604,7 @@ impl Actor {
         let Mailbox { postponed, from_clients, from_within, .. } = &self.mailbox;
         let queued = postponed.values().chain([from_clients, from_within]).flat_map(|it| &it.all);
         let envelope = move |(via, mail)| Envelope { to, via, generation, mail };
-        let views = self.views.iter().flat_map(|it| it.carry()).map(|it| Mail::Views(it.into()));
-        views.map(move |mail| (me, mail)).chain(queued.filter_map(as_mail)).map(envelope)
+        queued.filter_map(as_mail).map(envelope)
     }
 }
 

@@ -231,3 +231,16 @@ fn a_large_change_to_many_groups_views_is_written_a_part_at_a_time() {
     assert_eq!(served(world), all.len());
     assert_mirrors(world, &all[59], 79);
 }
+
+#[test]
+fn a_view_that_is_too_large_to_take_along_comes_whole_after_a_drain() {
+    let world = &mut World::new(game::<false>());
+    let all = [20, 21].map(|it| watch::<false>(world, &format!("p{it}"), it));
+    world.ask(&all[0], Order::Terrain(3 << 20)).unwrap();
+    world.advance(10 * PERIOD);
+    world.move_to(game::<false>()).unwrap();
+    world.advance(10 * PERIOD);
+    assert_eq!(all.iter().map(|it| world.view_traffic(it).wholes).sum::<u64>(), 3);
+    assert_mirrors(world, &all[0], 20);
+    assert_mirrors(world, &all[1], 21);
+}

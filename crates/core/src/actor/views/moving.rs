@@ -1,6 +1,6 @@
 //! Takes the history of views to an actor's next owner, so that a move costs no whole view.
 //!
-//! It goes with the actor's waiting mail. If it is lost or very late, clients only get whole views.
+//! It goes behind the shard's waiting mail. If it is lost or very late, clients only get whole views.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use super::{Flow, Views};
 use crate::actor::{Actor, Setup};
 use crate::api::tuning::mail::OVERHEAD_BYTES;
 use crate::api::tuning::views::CARRIED_BYTES;
+use crate::mail::Mail;
 use crate::mail::views::{Carried, CarriedWatcher, Version};
 use crate::time::WallTime;
 
@@ -20,7 +21,8 @@ struct Chains<'a> {
     lasts: Vec<&'a Arc<Record>>,
     /// Their indices, by the version of their whole view.
     indices: BTreeMap<Version, usize>,
-    bytes: usize,
+    /// How many more bytes they may have.
+    room: usize,
 }
 
 impl<'a> Chains<'a> {
@@ -29,7 +31,7 @@ impl<'a> Chains<'a> {
         let name = record.backwards().last()?.version;
         let known = self.indices.get(&name).map(|index| self.lasts[*index].chain_bytes);
         let more = record.chain_bytes.saturating_sub(known.unwrap_or(0));
-        self.bytes = Some(self.bytes + more + OVERHEAD_BYTES).filter(|it| *it <= CARRIED_BYTES)?;
+        self.room = self.room.checked_sub(more + OVERHEAD_BYTES)?;
         let index = *self.indices.entry(name).or_insert(self.lasts.len());
         match known {
             None => self.lasts.push(record),
@@ -41,9 +43,8 @@ impl<'a> Chains<'a> {
 }
 
 impl Views {
-    /// It runs none of the game's code.
-    pub(in crate::actor) fn carry(&self) -> Option<Carried> {
-        let (mut chains, mut watchers) = (Chains::default(), Vec::new());
+    fn carry(&self, room: usize) -> Option<Carried> {
+        let (mut chains, mut watchers) = (Chains { room, ..Chains::default() }, Vec::new());
         for (&session, watcher) in &self.watchers {
             let stretches = watcher.trail.stretches();
             let trail =
@@ -76,6 +77,13 @@ impl Views {
 }
 
 impl Actor {
+    /// As much of its history as there is `room` for, which it takes from that. It runs none of the game's code.
+    pub(crate) fn carry_views(&self, room: &mut usize) -> Option<Mail> {
+        let carried = self.views.as_ref()?.carry(CARRIED_BYTES.min(*room))?;
+        *room = room.saturating_sub(carried.weight());
+        Some(Mail::Views(carried.into()))
+    }
+
     /// Goes on with the views that the last owner has sent.
     pub(in crate::actor) fn adopt_views(&mut self, setup: &Setup, carried: Carried) {
         let mut chains = None;

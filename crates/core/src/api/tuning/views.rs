@@ -20,7 +20,9 @@ pub(crate) const HISTORY_BYTES: usize = 64 << 20;
 pub(crate) const HISTORY_PARTS: usize = 16;
 /// How much of that goes along with a moving actor, in one message.
 pub(crate) const CARRIED_BYTES: usize = super::limits::MAX_BODY_BYTES;
-/// That message is mail, which the rest of the move may overtake. A client with a version from before the
+/// And with all actors of a shard. Nothing paces it, and later mail to the same node waits behind it.
+pub(crate) const CARRIED_BY_A_SHARD: usize = 16 << 20;
+/// A history goes as mail, which the rest of the move may overtake. A client with a version from before the
 /// actor's arrival waits so long for it, and so does one after a crash.
 pub(crate) const TIME_FOR_HISTORY: Duration = ms(250);
 /// A view that has failed is tried again no sooner, since each try may log a panic for each group.
