@@ -26,8 +26,12 @@ Two turns of `drain-one` with the same switches gave 5.51 and 5.53 ms. CPU is a 
 | as it was, on a beat of 2 ms | 2.10 | 3.5 | 44 | 3,100 |
 | all of it, on a beat of 2 ms | 2.18 | 3.5 | 39 | 1,900 |
 
-So a busy node answers a ninth sooner at the same cost, and a light one costs a seventh less. A node's own batch may wait longer for company than in these runs. That is meant for zones
-that are far apart, and was not measured there.
+So a busy node answers a ninth sooner at the same cost, and on a given beat a light one costs a seventh less. A node's own batch may wait longer for company than in these runs. That is
+meant for zones that are far apart, and was not measured there.
+
+**Without the switches the gains were smaller,** in one run each. `drain-one` had a median of 5.2 ms at 174 µs. `light` had 1.5 ms at 644 µs, against 662 before. By their 5,000 wake-ups
+of the disk's thread, its nodes seem to spend the gain on a beat of 0.5 ms, which buys little: 1.36 ms against 1.45. `commit_halvings = 1` should give the 510 µs above, and is probably
+the better default.
 
 ### What failed
 
@@ -63,6 +67,9 @@ after. With `thp:always` its loops took 0.76 of a core, against 0.78.
 
 A commit needs about fifteen wake-ups on each node, from a client's socket to its answer. At 500 commits a second that is a fifth of a core, or all that the goal of 200 µs allows a
 light node. Only fewer threads would lower that. `Node::advance`, which looks at every part in each pass, is 5% of a light node, so it was left alone.
+
+`big-nodes` has commits of 100 ms with no thread saturated. One guess is the disk's bandwidth, since zeroing spare files doubles the bytes of a growing log.
+[A patch](attempts/no-zeros-under-load.patch) zeroes none while frames are large. It passes the store's tests, but was not timed, and so not taken.
 
 ## The bytes between nodes
 
