@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::channel::{ChannelState, Stage};
 use super::connection::line_up;
+use super::download::Download;
 use super::output::Price;
 use super::{Connection, Shared, send};
 use crate::api::tuning::views::{CONFIRM_VIEWS_BYTES, VIEW_WINDOW_BYTES};
@@ -33,6 +34,9 @@ pub(super) struct Mirror {
     /// The room for the answer to an ask.
     #[serde(skip)]
     reserved: usize,
+    /// Whether the view, and not the deliveries, got the last room that its channel had to catch up.
+    #[serde(skip)]
+    had_last_room: bool,
     flow: Flow,
 }
 
@@ -103,8 +107,9 @@ impl ChannelState {
 
     /// Gives this room to its view if that waits for some, and returns whether it does. The next attach then
     /// asks to catch up.
-    pub(super) fn reserve_for_view(&mut self, room: usize) -> bool {
-        let waits = self.price_of_view().is_some();
+    pub(super) fn reserve_for_view(&mut self, cx: &Context, room: usize) -> bool {
+        let waits = self.price_of_view(cx).is_some();
+        self.mirror.iter_mut().for_each(|it| it.had_last_room = waits);
         if let Some(mirror) = self.mirror.as_mut().filter(|_| waits) {
             (mirror.flow, mirror.reserved) = (Flow::Asking, mirror.reserved + room);
         }
@@ -117,11 +122,16 @@ impl ChannelState {
     }
 
     /// The room that its view needs to catch up, if that lacks nothing else.
-    pub(super) fn price_of_view(&self) -> Option<usize> {
+    ///
+    /// A view can be behind for ever, so it takes turns with the deliveries. A large one may wait long for
+    /// its room, and always lets them pass.
+    pub(super) fn price_of_view(&self, cx: &Context) -> Option<usize> {
         let mirror = self.mirror.as_ref().filter(|it| it.has_room())?;
         let Flow::Behind { price } = mirror.flow else { return None };
         let is_open = self.is_opened && !self.is_closed && matches!(self.stage, Stage::Bound(_));
-        is_open.then_some(price)
+        let gives_way = matches!(self.download, Download::Behind { .. })
+            && (mirror.had_last_room || price > cx.config.tuning.credit.unwritten_bytes.0);
+        (is_open && !gives_way).then_some(price)
     }
 
     pub(super) fn awaits_view(&self) -> bool {

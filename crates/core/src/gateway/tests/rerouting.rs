@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use super::*;
 use crate::gateway::channel::Stage;
+use crate::gateway::download::Download;
+use crate::mail::views::{Version, ViewNews};
 
 const SPAN: Duration = Duration::from_millis(400);
 
@@ -65,4 +67,24 @@ fn a_whole_view_that_is_on_its_way_is_not_asked_for_again() {
         it.handle(ClientEvent::Frame(ClientFrame::Watch { channel: Channel(1), version: 0 }));
     }
     assert_eq!(attaches_after(it, 0), 1);
+}
+
+#[test]
+fn a_view_that_is_behind_again_leaves_the_next_room_to_the_deliveries() {
+    let (it, channel) = (&mut idle(), Channel(1));
+    it.handle(ClientEvent::Frame(ClientFrame::Watch { channel, version: 0 }));
+    let session = it.connection().session.with_channel(channel);
+    // The first change fills the connection's room, and the second finds none.
+    for (base, bytes) in [(0, it.cx.config.tuning.credit.unwritten_bytes.1), (1, 1)] {
+        let (base, version, body) = (Version(base), Version(base + 1), vec![0; bytes].into());
+        let news = News::View(ViewNews::Change { base, version, is_whole: true, body });
+        let to = vec![Receipt::of_refusal(session, Binding(1), 0)];
+        it.gateway.handle_dispatch(&mut it.cx, Dispatch { to, news });
+    }
+    let channels = &mut it.gateway.connections.get_mut(&Cramped::ID).unwrap().channels;
+    channels.get_mut(&channel).unwrap().download = Download::Behind { price: 1 };
+    it.handle(ClientEvent::Frame(ClientFrame::Seen { channel, version: 1 }));
+    it.handle(ClientEvent::Written);
+    let download = it.connection().channels[&channel].download;
+    assert!(matches!(download, Download::Attaching { reserved: 1.., .. }), "{download:?}");
 }
