@@ -37,7 +37,7 @@ impl Interface {
             let mut format = types[index].format.clone();
             match format {
                 Format::Restricted(..) => simplify(&mut format, &mut types),
-                _ => parts(&mut format).into_iter().for_each(|it| simplify(it, &mut types)),
+                _ => members(&mut format).into_iter().for_each(|it| simplify(it, &mut types)),
             }
             types[index].format = format;
         }
@@ -75,6 +75,7 @@ impl Interface {
             && let [ok, error] = &variants[..]
             && (ok.name == "Ok" && error.name == "Err")
             && let (Some(ok), Some(error)) = (&ok.format, &error.format)
+            && ![ok, error].iter().any(|it| matches!(it, Format::Struct(_)))
         {
             return (ok, Some(error));
         }
@@ -100,6 +101,16 @@ fn simplify(format: &mut Format, types: &mut Vec<Definition>) {
         *format = Format::Named(known.unwrap_or(types.len()));
         types.extend(known.is_none().then_some(definition));
     }
+}
+
+/// The parts of a definition. A variant has a class already, so its fields need none of their own.
+fn members(format: &mut Format) -> Vec<&mut Format> {
+    let is_enum = matches!(format, Format::Enum(_));
+    let members = parts(format).into_iter().flat_map(|part| match part {
+        Format::Struct(_) if is_enum => parts(part),
+        _ => vec![part],
+    });
+    members.collect()
 }
 
 fn parts(format: &mut Format) -> Vec<&mut Format> {

@@ -10,6 +10,8 @@ static class Program
         var room = Game.RoomActor.Subscribe(client, "7");
         room.OnPaid += paid => Console.WriteLine(paid.Coins);
         room.Watch().Changed += (view, changes) => Sorted(changes.Added(view.Rows));
+        // A variant has its fields itself.
+        Console.WriteLine(new Game.System.Equals2 { ToString2 = "text" });
 #if WRONG_FIELD
         room.TellPay(new Game.Pay { Gems = 1 });
 #elif WRONG_TYPE
