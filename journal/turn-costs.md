@@ -59,8 +59,10 @@ One run each, on 32 cores, with all that had changed elsewhere by then. The last
 | shadows, forms, and the tree's prefetching | 7.1 s; 1.4 s | |
 | the loop's shorter path | 3.9 s, in a run half as long; 1.0 s | 19 ms; 35 ms |
 | longer slices and groups, fuller nodes, larger caches, and a visit's prefetching | 146 ms; 38 ms | 5.8 ms; 14 ms |
+| all changes, with `busy-rooms` whole, on a host that took 1 to 3 cores away | 4.3 s; 1.4 s | a p99 of 31 ms |
 
 So it was a wrong guess that cheaper records alone would do. The goal of 40 ms is still missed, and the worst delays are 72 ms even without a drain. What the move adds to those was not traced.
+The last row suggests that such a room has little to spare. It also differs in its length and its commit, and no whole run on a quiet host has told those apart.
 
 The visit's prefetching shows no gain in `drain-one`, which cost 165 to 197 µs a message before and after. In a busy profile the misses had only gathered in one place. That loop pays mostly for its passes, and not for its messages.
 In `shooter`, 14% of a node still compares the rooms' `BTreeMap`s with their shadows.
