@@ -51,6 +51,8 @@ Each row is one run, with a folder as the store unless it says otherwise. **Neit
 | `fleet-1000`, with the S3 server | before that had a priority | **Cut short** in its start, since a node gave the store up. |
 | `fleet-1000`, in memory | cf78d128 | **Failed**, and cut off. It started in 9.7 s, and `decant status` took 0.46 and 0.24 s. The median node used 1.9% of a core. 74 dead nodes were never recovered. |
 | the same | just after 5ab8719c | **Failed**, and cut off. It started in 23 s, the status took 0.81 and 0.37 s, and the median node used 2.1%. 55 dead nodes were never recovered. |
+| `quarter-200`, on a noisy host | just after 8daf2545 | The main number was 63 ms, and the drains took 3.3 s. etcd sent 125,500 watch events, which **misses** 100,000, and its reader had 36 ms in the drains. The start took 8.9 s, where 1bf12256 had 2.1. |
+| `cold-start-400`, at its full load on that host | the same | It passed, and started in 22.5 s with 1.45 million watch events, where 1bf12256 had 5.8 s and 313,000. We did not find out why these starts were slower. |
 
 **The long last stages of `fleet-1000` do hide unanswered messages.** The last run shows why. The quiet fleet takes 80 to 86% of the machine, and the quarter's drains take the rest. They missed their 15 s, so the lab killed
 those nodes and destroyed their disks, in all three zones. Each of the 55 said that too few replicas of its log answer, and so its actors stayed stopped, as they must. That run also had 32,647 threads,
