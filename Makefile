@@ -29,7 +29,8 @@ examples/arcade/web/dist/built: clients/typescript/dist/built $(wildcard example
 lint-pages:
 	clients/typescript/node_modules/.bin/eslint --config clients/typescript/eslint.pages.js \
 		$(addprefix examples/arcade/web/,board.ts main.ts) $(addprefix crates/admin/dashboard/,tail.js top.js) \
-		crates/schema/tests/clients/mirror.mts testing/e2e/tests/clients/watchers/watcher.mts
+		crates/schema/tests/clients/mirror.mts testing/e2e/tests/clients/watchers/watcher.mts \
+		testing/peers/colyseus/views.js
 
 clients/typescript/dist/built: $(shell find $(addprefix clients/typescript/,src test *.json))
 	cd clients/typescript && npm run -s build

@@ -45,8 +45,10 @@ In these runs the loop ran cheap turns with any time that it had, so it was alwa
 200,000 a second take 12 cores and not 8: 5.6 for sockets and 4.6 for turns.
 
 `big-nodes` had failed with 154 reconnects when it had only the prefetching. With all three it passed three times, with drains of 10.7, 10.8 and 12.2 s. But its main numbers were 13.7, 9.5 and 19 s,
-and its median was 113 to 154 ms before the drain. The one loop that was sampled, in the drain, took only two thirds of a core. So the queue may be at the disk that all nodes share, at
-the links' budgets for a pass, or at another node's loop. Which it is isn't known.
+and its median was 113 to 154 ms before the drain. The one loop that was sampled, in the drain, took only two thirds of a core. The guesses were the disk that all nodes share, and the
+links' budgets for a pass. Six runs without a drain, on a host that was short of cores, speak against both. The median was 516 ms with all files in memory, and 138 and 168 ms with sixteen times the budgets.
+In each, a node's loop ran for about 60% of the time and waited for a core for 25 to 30%, and its workers waited longer than they ran, while a quarter of the machine was idle. At half the load the median was still 31 ms.
+So threads wait behind each other on some cores. Why the scheduler leaves others idle isn't known.
 
 ## Wrong guesses
 

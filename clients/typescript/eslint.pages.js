@@ -4,5 +4,12 @@ import { defineConfig } from "eslint/config";
 import library from "./eslint.config.js";
 
 export default defineConfig(library, {
-  languageOptions: { globals: { document: "readonly", setTimeout: "readonly" } },
+  languageOptions: {
+    globals: {
+      console: "readonly",
+      document: "readonly",
+      performance: "readonly",
+      setTimeout: "readonly",
+    },
+  },
 });

@@ -30,6 +30,13 @@ test("a client's frames are written as in frames.json", () => {
     assert.deepEqual(encodeFrame(packed(frame)), bytes(hex));
 });
 
+test("the protocol's example applies the patches of patches.json", () => {
+  const [example] = read("../../docs/client-protocol.md").match(/^function apply\(.*?^}/ms)!;
+  const apply = new Function(`return ${example}`)();
+  for (const { name, before, patch, after } of JSON.parse(read("patches.json")))
+    assert.deepEqual(apply(before.json, patch.json), after.json, name);
+});
+
 test("a door's frames are read as in frames.json, many from one message", () => {
   const message = bytes(frames.door.map(({ hex }: Line) => hex).join(""));
   assert.deepEqual(
