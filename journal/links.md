@@ -68,8 +68,17 @@ after. With `thp:always` its loops took 0.76 of a core, against 0.78.
 A commit needs about fifteen wake-ups on each node, from a client's socket to its answer. At 500 commits a second that is a fifth of a core, or all that the goal of 200 µs allows a
 light node. Only fewer threads would lower that. `Node::advance`, which looks at every part in each pass, is 5% of a light node, so it was left alone.
 
-`big-nodes` has commits of 100 ms with no thread saturated. One guess is the disk's bandwidth, since zeroing spare files doubles the bytes of a growing log.
-[A patch](attempts/no-zeros-under-load.patch) zeroes none while frames are large. It passes the store's tests, but was not timed, and so not taken.
+**Another wrong guess:** that `big-nodes` has commits of 100 ms because zeroing spare files doubles the disk's bytes. It was no quicker with its logs in memory.
+
+## Copies of a burst
+
+Two attacks failed their limit of 100 MB of growth on a loaded machine. They did so without the allocator's thread caches too. Sampling page faults with their stacks showed who took the memory.
+
+| a node's growth, MB | 2,500 tells in each message | pushes whose keys never repeat |
+| --- | --- | --- |
+| as it was | 76 to 113 in 8 runs | 66 to 135 in 17 |
+| a full wing posts its own events; a batch is cut without a copy; buffers are reserved for a whole frame | 72 to 90 in 8 | 46 to 109 in 21 |
+| + each wing looks at the loop's backlog before it reads; large visits wait once a batch has 1 MB | 57 to 71 in 8 | 46 to 86 in 21 |
 
 ## The bytes between nodes
 

@@ -26,7 +26,11 @@ impl postcard::ser_flavors::Flavor for Appending<'_> {
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match *bytes {
             [byte] => self.0.push(byte),
-            _ => self.0.extend_from_slice(bytes),
+            _ => {
+                // After an exact fit of megabytes, the next field would have them all copied.
+                self.0.reserve(bytes.len() + bytes.len() / 64);
+                self.0.extend_from_slice(bytes);
+            }
         }
         Ok(())
     }

@@ -45,7 +45,7 @@ pub(crate) struct Gathered {
 impl Gathered {
     /// Counts its size in `untaken` until it is dropped.
     pub(crate) fn new(events: Vec<Event>, message_bytes: usize, untaken: Arc<AtomicUsize>) -> Self {
-        let bytes = message_bytes + mem::size_of_val(&events[..]);
+        let bytes = message_bytes + events.capacity() * size_of::<Event>();
         untaken.fetch_add(bytes, Relaxed);
         Self { events, bytes, untaken }
     }

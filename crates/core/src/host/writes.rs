@@ -109,7 +109,7 @@ impl Host {
         let pieces = Pieces::new(id, payload, bytes.clone().into());
         let mut write = Write { number: self.writes.begun, payload, bytes, pieces, then };
         // A busy actor would stand idle while the entries of each visit waited for the next batch.
-        let is_visit = matches!(write.then, Then::Report(_)) && log.has_room();
+        let is_visit = matches!(write.then, Then::Report(_)) && log.has_room_for_large_visits();
         if write.bytes.len() > if is_visit { LARGE_BYTES } else { PIECE_BYTES } {
             return self.writes.queue.push_back(write);
         }

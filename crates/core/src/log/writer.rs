@@ -16,7 +16,7 @@ use super::replication::Leader;
 use crate::api::disk::{DiskRequest, Room};
 use crate::api::operator::Notice;
 use crate::api::tuning::log::{
-    BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, QUIET_INTERVALS, UNCOMMITTED_BYTES,
+    BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, QUIET_INTERVALS, UNCOMMITTED_BYTES, VISITS_BATCH_BYTES,
 };
 use crate::context::Context;
 use crate::encoding::{encode_into, take_stored};
@@ -117,6 +117,10 @@ impl Log {
     pub(crate) fn has_room(&self) -> bool {
         let in_flight: usize = self.in_flight.iter().map(|it| it.batch.len()).sum();
         in_flight + self.open.len() < UNCOMMITTED_BYTES
+    }
+
+    pub(crate) fn has_room_for_large_visits(&self) -> bool {
+        self.open.len() < VISITS_BATCH_BYTES && self.has_room()
     }
 
     pub(crate) fn has_room_for_bulk(&self) -> bool {
@@ -335,11 +339,11 @@ impl Log {
         let Some(segment) = &mut self.segment else { return };
         (self.proposed, self.proposed_at) = (self.proposed.next(), cx.now.instant);
         (self.wanted, self.due) = (false, None);
-        let batch = Bytes::copy_from_slice(&self.open);
+        // The next batch is likely about as large, unless this one is a burst.
+        let next = Vec::with_capacity((self.open.len() * 2).min(BULK_BATCH_BYTES));
+        let batch = Bytes::from(std::mem::replace(&mut self.open, next).into_boxed_slice());
         self.bytes += batch.len() as u64;
         cx.counters.logged_bytes += batch.len() as u64;
-        self.open.clear();
-        self.open.shrink_to(1 << 20);
         let lease_until = self.lease.ask(cx, batch.is_empty());
         let proposal = Proposal { index: self.proposed, batch, sent: cx.now.instant, lease_until };
         segment.lease_until = lease_until;

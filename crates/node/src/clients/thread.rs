@@ -4,7 +4,7 @@ use std::{
     io, mem,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -22,9 +22,7 @@ use super::{
     reading::Reading,
     wing::{Harvest, Shared, Wing},
 };
-use crate::tuning::clients::{
-    LONGEST_SLEEP, MOST_WINGS, THREADS_WORTH_AN_ASSISTANT, UNTAKEN_BYTES, UNTAKEN_WAIT,
-};
+use crate::tuning::clients::{LONGEST_SLEEP, MOST_WINGS, THREADS_WORTH_AN_ASSISTANT, UNTAKEN_WAIT};
 use crate::tuning::event_loop::EVENTS_PER_LOOK;
 use crate::{
     clock::Clock,
@@ -178,7 +176,7 @@ impl Thread {
                     Call::Stop => stops = true,
                 }
             }
-            let may_read = shared.untaken.load(Relaxed) < UNTAKEN_BYTES;
+            let may_read = shared.has_room();
             let end = self.serve(shared, may_read, now, &mut stopwatch);
             let cpu = stopwatch.take_cpu_time().unwrap_or_default();
             if stops {
@@ -232,7 +230,11 @@ impl Thread {
             self.reading.suspend(now);
         }
         if may_read {
-            wings.iter_mut().for_each(|wing| wing.read(shared, &mut self.harvest));
+            // The first wings may use up the room, so any may be first.
+            fastrand::shuffle(&mut wings);
+            for wing in wings.iter_mut().take_while(|_| shared.has_room()) {
+                wing.read(shared, &mut self.harvest);
+            }
         }
         self.harvest.post(shared);
         let now = stopwatch.lap("read");

@@ -27,7 +27,10 @@ use parking_lot::{FairMutex, FairMutexGuard};
 
 use super::{Commands, EdgeCommand, Translator, assistant::Line, pulse::Pulse};
 use crate::inbox::{Gathered, Inbox, Input};
-use crate::tuning::clients::BATCH_BYTES;
+use crate::tuning::{
+    clients::{BATCH_BYTES, UNTAKEN_BYTES},
+    event_loop::EVENTS_PER_LOOK,
+};
 
 /// What the threads share. Whoever locks several wings begins with the lowest.
 pub(super) struct Shared {
@@ -41,6 +44,13 @@ pub(super) struct Shared {
     pub(super) ack_delay: Duration,
     /// How many of the doors' actions are done.
     pub(super) door_actions: AtomicU64,
+}
+
+impl Shared {
+    /// Whether the loop is near enough for sockets to be read.
+    pub(super) fn has_room(&self) -> bool {
+        self.untaken.load(SeqCst) < UNTAKEN_BYTES
+    }
 }
 
 pub(super) struct Wing {
@@ -67,8 +77,8 @@ impl Harvest {
     pub(super) fn post(&mut self, shared: &Shared) {
         let bytes = mem::take(&mut self.bytes);
         if !self.events.is_empty() {
-            // The next pass likely has as many.
-            let next = Vec::with_capacity(self.events.len());
+            // The next pass likely has as many, unless these are a burst.
+            let next = Vec::with_capacity(self.events.len().min(EVENTS_PER_LOOK));
             let events = mem::replace(&mut self.events, next);
             let gathered = Gathered::new(events, bytes, shared.untaken.clone());
             shared.line.post(gathered);
@@ -160,6 +170,10 @@ impl Wing {
             if size(harvest) > most {
                 self.translator.edge.read_no_more();
             }
+        }
+        // One message may have thousands of frames. A list for those of all wings would double again and again.
+        if size(harvest) > most {
+            harvest.post(shared);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::tuning::peers::{KEEP_BYTES, MAX_FRAME_BYTES};
+use crate::tuning::peers::{KEEP_BYTES, MAX_FRAME_BYTES, READ_BYTES_PER_PASS};
 
 const HEADER_BYTES: usize = 4;
 
@@ -62,7 +62,11 @@ impl Frames {
         };
         let length = u32::from_le_bytes(*header) as usize;
         check_length(length, limit)?;
-        let Some(body) = rest.get(..length) else { return Ok(None) };
+        let Some(body) = rest.get(..length) else {
+            // Growing with each read would copy a large frame again and again.
+            self.buffer.reserve(length - rest.len() + length.min(READ_BYTES_PER_PASS));
+            return Ok(None);
+        };
         let value = postcard::from_bytes(body)
             .map_err(|why| invalid(format!("a frame can't be decoded: {why}")))?;
         self.consume(HEADER_BYTES + length);
