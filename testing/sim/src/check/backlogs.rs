@@ -43,10 +43,15 @@ pub(crate) fn check_backlogs(history: &History, all: &[ChannelLog], config: &Con
         let Some(turns) = seen.get(&channel.actor) else { continue };
         let (Some((own, of_actor)), _) = peaks(turns, all, channel) else { continue };
         let failed = all.iter().filter(|it| it.actor == channel.actor).map(failures).sum::<usize>();
-        // One node may have had all actors, and one player all their sessions.
+        // One node may have had all actors.
         let of_all = || seen.values().map(|it| peaks(it, all, channel).1).sum::<usize>();
+        let of_player = all.iter().filter(|it| it.player == channel.player).filter_map(|it| {
+            let (of_session, of_actor) = peaks(seen.get(&it.actor)?, all, it);
+            Some(of_session.map_or(of_actor, |(own, _)| own))
+        });
         let is_founded = of_actor + failed * FAILURE_BYTES > most
-            || of_all() > pool.min(most + config.quota_bytes())
+            || of_player.sum::<usize>() > most + config.quota_bytes()
+            || of_all() > pool
             || (fetched(channel) > 0 && all.iter().map(fetched).sum::<usize>() > pool);
         ensure!(is_founded, Undisturbed, "{channel} was too slow, with {own} bytes unconfirmed");
     }
