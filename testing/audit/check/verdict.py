@@ -55,6 +55,15 @@ def judge_files(paths, damages=()):
     return summary
 
 
+def stalled_between(stalls: list[tuple[float, float]], start: float, end: float) -> float:
+    """For how many of those seconds any process of the load was stalled. Each stall is its end and its length."""
+    seconds = 0.0
+    for began, ended in sorted((at - length, min(at, end)) for at, length in stalls):
+        seconds += max(0, ended - max(began, start))
+        start = max(start, ended)
+    return seconds
+
+
 def judge_bounds(summary, episode):
     """Each bound holds for a stretch of time. Only the part of a wait that lies within it counts."""
     worst = 0
@@ -69,6 +78,7 @@ def judge_bounds(summary, episode):
         worst = max(worst, longest)
         if longest > bound["seconds"]:
             text = f"{wait.what}, by way of {wait.nodes}, waited {longest:.2f} s where {bound['seconds']} s is promised"
+            text += f", and the load itself was stalled for {stalled_between(summary.stalls, wait.start, wait.end):.1f} s meanwhile"
             summary.findings.add("late", max(wait.start, bound["start"]), text)
     episode["worst_bounded_wait_s"] = round(worst, 3)
 
