@@ -4,8 +4,10 @@ Each ledger has a witness, a resuming client that subscribes before anything hap
 """
 
 import asyncio
+import contextlib
 import json
 import logging
+import os
 import random
 import time
 from dataclasses import dataclass
@@ -266,6 +268,9 @@ class World:
 
 
 def drive(plan, started, stop, steady_at):
+    # Clients stand for other machines, which wouldn't queue for the nodes' cores.
+    with contextlib.suppress(PermissionError):
+        os.nice(-10)
     # It warns of every write to a connection that has just broken.
     logging.getLogger("asyncio").setLevel(logging.ERROR)
     world = plan.world()
