@@ -78,8 +78,9 @@ def judge_bounds(summary, episode):
         worst = max(worst, longest)
         if longest > bound["seconds"]:
             text = f"{wait.what}, by way of {wait.nodes}, waited {longest:.2f} s where {bound['seconds']} s is promised"
-            text += f", and the load itself was stalled for {stalled_between(summary.stalls, wait.start, wait.end):.1f} s meanwhile"
-            summary.findings.add("late", max(wait.start, bound["start"]), text)
+            since = max(wait.start, bound["start"])
+            text += f", and the load itself was stalled for {stalled_between(summary.stalls, since, since + longest):.1f} s of that"
+            summary.findings.add("late", since, text)
     episode["worst_bounded_wait_s"] = round(worst, 3)
 
 
