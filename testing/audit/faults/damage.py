@@ -48,11 +48,11 @@ def put_back(stage, originals, spoiled_at=None):
     stage.sleep(LOST_FOR_S)
 
 
-def kill_for_indexes(stage):
-    """Kills a node, and returns the keys of its index, newest first: its recovery will read them in 1.5 s."""
+def freeze_for_indexes(stage):
+    """Freezes the first node, and returns the keys of its index, newest first. After a kill, its recovery may read them at once."""
     node = stage.nodes[0]
     identity = stage.identities()[node]
-    stage.kill(node)
+    stage.pause(node)
     keys = [key for key in stage.cluster.store.objects() if re.search(f"/{identity}-.*-0$", key)]
     return sorted(keys, key=lambda key: -int(key.split("-")[-2]))
 
@@ -60,15 +60,17 @@ def kill_for_indexes(stage):
 def one_index(stage):
     """Either copy of each of a dead node's indexes is spoiled for good, and nobody waits for that."""
     stage.promise(NODE_LOST_S)
-    spoil(stage, [key + stage.random.choice(["", "-copy"]) for key in kill_for_indexes(stage)])
+    spoil(stage, [key + stage.random.choice(["", "-copy"]) for key in freeze_for_indexes(stage)])
+    stage.kill(stage.nodes[0])
     stage.sleep(LOST_FOR_S)
 
 
 def both_indexes(stage):
     """The recovery names what it lacks, outlasts many rounds of garbage collection, and goes on once one copy is back."""
     stage.promise(None)
-    keys = kill_for_indexes(stage)
+    keys = freeze_for_indexes(stage)
     originals = spoil(stage, [key + copy for key in keys for copy in ("", "-copy")])
+    stage.kill(stage.nodes[0])
     stage.sleep(2 * LOST_FOR_S)
     code, text = stage.cluster.command("status", timeout_s=20)
     if code != 6 or not any(key.rpartition("/")[2] in text for key in keys):
