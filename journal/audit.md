@@ -739,3 +739,92 @@ The `services:` episodes made 10,323 calls and 73 jobs. `backlog:saved` waited 0
 68. **Letters ran 13.6 s after their receiver had gone on, where 5 s are allowed.** In `damage:packs` the receiver's node had died while half of the objects were spoiled. Letters from three nodes ran within about 3.5 s of its return.
     Those from the fourth ran after 6.7, 9.8 and 13.6 s, each once and in order. The run's clients never stalled for a second, so we don't blame the machine. We guess at the pace of 160 resends a second,
     which the guarantees allow for if over 640 senders wait, but nobody counted the senders. Now [an actor that goes on calls for its letters](bug-letters-waited-for-an-actor-that-had-gone-on.md).
+
+## After threads and views
+
+Somebody who wrote none of the runtime repeated the audit and the recorder, with fresh seeds, on a shared machine of 32 cores with the disks in memory. All 202 episodes were played at 30696137, and again at cc82aa47,
+divided among runs side by side. 0f80fe01 adds a change to the log's batches and the wings, and had only 12 of them. Nodes had `cores = 4`. The audit sent 900 messages a second, with 3,000 actors a node. Seeds 481781 and 126579 had the full load, and 116391 the full rate.
+
+So light a load needs only one thread for sockets. So *threads* is 4 where `least_socket_threads` was, and *random* where a patched build drew their number about three times a second, which also lends and recalls the gateway.
+The recorder gained views with a digest, and groups that change every 50 turns. Its JSON and Rust clients mirrored them, and from seed 64648 on TypeScript and C# did too. That run also had `compress_log`.
+Its checker noticed all 13 planted errors, two of them in mirrors.
+
+These are all the runs. Except by a salvage, none lost, repeated or reordered an acknowledged message, and none showed two owners or a wrong mirror. The *stopped* ones were ended to free the machine, and have no verdict.
+
+| commit | seed | what | threads | turns | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30696137 | 658543 | the recorder: kill, drain, moves, pause, kill in drain, term | random | 38,168 | 96 to 135 | passed |
+| 30696137 | 710930 | the audit, 17 episodes, with `damage:packs` | default | 555,250 | 95 to 151 | **failed** (69) |
+| 30696137 | 837866 | the audit, 17 episodes | random | 471,690 | 96 to 151 | **failed** (69) |
+| 30696137 | 470763 | the audit, 17 episodes | default | 478,775 | 95 to 151 | **failed** (69) |
+| 30696137 | 270193 | the audit, 17 episodes | random | 608,994 | 95 to 158 | **failed** (69) |
+| 30696137 | 344013 | the recorder: storm, phase, twice, release, release deaths, bad return, restart all, etcd lost | random | 91,303 | 95 to 143 | passed |
+| 30696137 | 746834 | the audit, 17 episodes | default | 609,076 | 95 to 200 | **failed** (69) |
+| 30696137 | 879020 | the audit, 17 episodes | random | 731,336 | 100 to 200 | **failed** (69) |
+| 30696137 | 452545 | the audit, 17 episodes | default | 463,732 | 100 to 200 | **failed** (69) |
+| 30696137 | 436318 | the recorder: kill, pause, cut, kill in drain, after drain, drain, outage, term, moves | random | 86,183 | 118 to 200 | passed |
+| 30696137 | 487695 | the audit, 17 episodes | random | 464,280 | 147 to 200 | **failed** (69) |
+| 30696137 | 184178 | the recorder: storm, drain, phase, twice, moves, kill, backup | random | 78,597 | 150 to 181 | passed |
+| 30696137 | 611966 | the audit, 17 episodes | default | 451,616 | 146 to 176 | **failed** (69) |
+| 30696137 | 133314 | the audit, 17 episodes | random | 642,383 | 146 to 176 | **failed** (69, 70) |
+| 30696137 | 39061 | the recorder: old in turn, bad alone, pause all, safe then two, roll | random | 87,185 | 146 to 176 | passed |
+| 30696137 | 28412 | the audit, 16 episodes | default | 583,338 | 105 to 176 | passed |
+| 30696137 | 520248 | the audit, 16 episodes | random | 764,113 | 96 to 176 | passed |
+| 54fb3577 | 84799 | the recorder: kill, pause, cut, kill in drain, kill in drain cut, after drain, drain, cancel, outage, moves, door outage, term | random | 101,140 | 96 to 173 | passed |
+| 54fb3577 | 64648 | the recorder: kill, drain, moves, cancel, kill in drain, term, phase | random | 57,423 | 105 to 173 | passed |
+| 54fb3577 | 828836 | the audit, 17 episodes, with `damage:packs` | default | 744,460 | 96 to 281 | passed |
+| 54fb3577 | 967962 | the audit, 17 episodes | random | 629,768 | 96 to 220 | passed |
+| 54fb3577 | 481584 | the audit | default |  | 96 to 207 | stopped |
+| 54fb3577 | 481781 | the audit, 6 episodes, with `damage:packs` | default | 721,163 | 96 to 207 | passed |
+| 54fb3577 | 19668 | the audit | random |  | 97 to 207 | stopped |
+| 54fb3577 | 970128 | the recorder: starved of, shrink, pause all | random | 60,349 | 130 to 207 | passed |
+| 54fb3577 | 591311 | the recorder: hang, barred, abort, unreadable, store away | random |  | 202 to 206 | stopped |
+| 54fb3577 | 538960 | the recorder: hang, barred, abort, unreadable, store away | random | 69,697 | 165 to 355 | **failed** (71) |
+| 39469ce2 | 890706 | the audit, 17 episodes, with `damage:packs` | random | 728,415 | 115 to 422 | **failed** (69) |
+| 39469ce2 | 9171 | the recorder: drain, cancel, moves, roll | random | 50,831 | 115 to 358 | **failed** (69) |
+| 39469ce2 | 33507 | the audit, 17 episodes | random | 851,825 | 119 to 422 | **failed** (73) |
+| 39469ce2 | 683344 | the audit, 17 episodes | random | 696,057 | 119 to 422 | **failed** (69) |
+| 39469ce2 | 828087 | the audit, 17 episodes | random | 1,120,140 | 127 to 422 | passed |
+| 39469ce2 | 301396 | the audit | random |  | 142 to 422 | stopped |
+| 39469ce2 | 791444 | the audit, 17 episodes | random | 727,555 | 142 to 422 | passed |
+| 39469ce2 | 842891 | the recorder: long dead, long | random | 60,061 | 351 to 422 | passed |
+| 39469ce2 | 48116 | the recorder: storm, phase, twice, release, release deaths, bad return, restart all, etcd lost | random |  | 312 to 362 | stopped |
+| 39469ce2 | 424827 | the audit | random |  | 312 to 323 | stopped |
+| 39469ce2 | 31310 | the audit | random |  | 312 to 314 | stopped |
+| 39469ce2 | 116391 | the audit, 6 episodes | default | 133,767 | 57 to 112 | passed |
+| cc82aa47 | 265038 | the recorder: kill, pause, cut, kill in drain, kill in drain cut, after drain, drain, cancel, outage, moves, door outage, term | 4 | 68,858 | 65 to 181 | **failed** (72) |
+| cc82aa47 | 531166 | the recorder: drain, cancel, moves, roll | default | 50,402 | 65 to 181 | **failed** (69) |
+| cc82aa47 | 594519 | the audit, 34 episodes, with `damage:packs` | default | 1,512,292 | 65 to 234 | **failed** (69) |
+| cc82aa47 | 728648 | the audit, 34 episodes | 4 | 1,757,082 | 28 to 234 | **failed** (74) |
+| cc82aa47 | 554706 | the audit, 34 episodes | default | 1,553,364 | 28 to 234 | **failed** (75) |
+| cc82aa47 | 973137 | the audit, 34 episodes | 4 | 1,220,736 | 72 to 234 | **failed** (73) |
+| cc82aa47 | 568567 | the audit, 33 episodes | default | 1,345,463 | 87 to 234 | **failed** (69) |
+| cc82aa47 | 508839 | the audit, 33 episodes | 4 | 1,225,109 | 103 to 234 | passed |
+| cc82aa47 | 94269 | the recorder: kill, pause, cut, kill in drain, after drain, drain, outage, term, moves | default | 59,333 | 174 to 212 | **failed** (72) |
+| cc82aa47 | 864973 | the recorder: storm, phase, twice, release, release deaths, bad return, restart all, etcd lost | 4 | 75,883 | 174 to 212 | passed |
+| cc82aa47 | 286298 | the recorder: old in turn, bad alone, pause all, safe then two, roll | default | 81,257 | 180 to 234 | passed |
+| cc82aa47 | 451111 | the recorder: storm, drain, phase, twice, moves, kill, backup | 4 | 72,499 | 132 to 234 | **failed** (73) |
+| 0f80fe01 | 558657 | the audit | 4 |  | 122 to 122 | stopped |
+| 0f80fe01 | 779181 | the recorder: kill, pause, cut, kill in drain, kill in drain cut, after drain, drain, cancel, outage, moves, door outage, term | 4 |  | 122 to 122 | stopped |
+| 0f80fe01 | 190264 | the audit, 4 episodes | 4 | 26,224 | 31 to 47 | passed |
+| 0f80fe01 | 126579 | the audit, 11 episodes, with `damage:packs` | 4 | 514,414 | 29 to 41 | **failed** (76) |
+| 0f80fe01 | 312059 | the recorder: drain, phase, moves, kill | 4 | 63,794 | 18 to 34 | passed |
+
+`damage:packs` kept its bounds in every run, two of them at the full load, so finding 68 has not shown again.
+
+69. **Many waits were over their bounds, mostly while the checker's own clients were starved.** Those that the verdicts list were up to 9.2 s where 2 s are allowed, and up to 8.1 s where 5 s are. We traced some 25, and in nearly all the client's process stalled
+    as it dialled. The verdict now says for how long. From seed 28412 on, the audit's clients ran at a higher priority than its nodes, and each run had a scheduling group of its own. Four waits of that sort were then late, by up to 0.3 s.
+    In 9171 and 531166 the recorder's silent client came back late by its own record, and was reported so. None of this shows that the bounds hold on a quiet machine.
+70. **`damage:both_indexes` saw no problem in the status. The audit was wrong.** A crashed node's recovery had read its index after 0.1 s, before that was spoiled. So `damage:one_index` could pass untested, too.
+    Both now freeze the node, spoil the index, and then kill it. A second reader found this, and the priority of 69, as strict as before.
+71. **A join was closed as `expired`,** just after its actor's node had died with half of the objects hidden. That fits [a join in doubt](../docs/client-protocol.md#joins-in-doubt) at a halted actor, for which the recorder
+    makes no exception. Its Rust driver keeps no reason, so that is not proved. The join never ran.
+72. **Three messages seemed acknowledged, and had not run. The recorder was wrong,** as in 65, but for C#. The record shows that each was asked after its channel had closed, and failed at once. The driver took the next `Flush` for its ack. It now reports them as unsent.
+73. **Busy actors fell far behind on a contended machine.** `backlog` waited 7.9 and 14.4 s where 2 s are allowed, and the recorder's bursts up to 15.3 s, with one late absence. All three had four threads, always or at times,
+    and came after 39469ce2, by which such a node leaves all turns to its workers. Those have a lower priority, and the clients had a higher one. At loads under 50, `backlog` took 0.32 to 0.42 s four times with four threads, and the bursts 0.27 s.
+    With the default threads it took 0.5 to 1.1 s, at loads of 57 and more. We have not separated the commit from the load. This is open.
+74. **A client waited 12.1 s after its node was switched off.** The cluster had just started, and the node was declared dead only after 6.7 s, as one with slow pongs may be. It was back under its name 0.2 s later.
+    The client's next probe got `alive`, and it waited 3 s more. The guarantees allow each step in an overload. But a probe names only the node, so a quick restart hides a death from it.
+75. **A plain client gave up after 8 s of silence,** in `starved:drain`. Its node had 0.056 cores, and was safe after 47.5 s. The known issues on starved nodes don't name this. This is open.
+76. **An effect's result came 5.01 s after a death, on a quiet machine.** In `sockets:kill_source` its actor had moved away just before the node died. The new owner waited [its full 5 s](effects-in-moves.md) for the result,
+    although that node was declared dead after 1.6 s. It then ran the effect with the same key, and the result came once. That wait should end with the death. It is now a known issue.
