@@ -153,3 +153,11 @@ At about 8daf2545 the host took 1.2 to 2.8 cores away throughout. An empty cell 
 | | cf78d128 | 13,789 | 144; 656 | 407 | Drains took up to 34 s, and the move's main number was 17,179. |
 
 `fleet-1000` ran four times, and **never passed**. [The large fleets' entry](large-fleets.md#on-32-quiet-cores) has those runs, and four of `fleet-200` on a tenth of its clients.
+
+Three more runs were of 11f2fda5, which copies bursts less often. All passed their checks. The host was short of cores, so they don't show whether that change costs anything.
+
+| workload | main number, ms | quiet median; p99, ms | CPU, µs | seconds that the cores waited for the host |
+| --- | --- | --- | --- | --- |
+| `release` | 303 | 8.9; 57 | 206 | 454 |
+| | 61 | 6.5; 16 | 205 | 80 |
+| `busy-rooms` | 2,982 | 7.8; 653 | 500 | 129 |
