@@ -27,8 +27,8 @@ After one account the honest player's input ran. After a thousand the code was c
 
 **What it found.**
 
-- [Two bad pointers at once ended a process for good](bug-two-faults-at-once.md). Mended.
+- [Two bad pointers at once ended a process for good](bugs/two-faults-at-once.md). Mended.
 - A thousand accounts hold up an effect for minutes, since only four of a name take a step at once: `known_issue_many_accounts_whose_effects_hang_hold_up_no_other_players`.
   Nothing tells an honest effect from theirs before it has run, so a wider ration would only shorten the wait, at the price of more threads that spin.
-- Reading for the attack found that [a ban ended a bar](bug-a-ban-ended-a-bar.md), and that [a siege barred slow effects](bug-a-siege-barred-slow-effects.md). Both were mended before these runs.
+- Reading for the attack found that [a ban ended a bar](bugs/a-ban-ended-a-bar.md), and that [a siege barred slow effects](bugs/a-siege-barred-slow-effects.md). Both were mended before these runs.
   A ban of the one account after its letters, timers or effects cost no further thread and no restart.

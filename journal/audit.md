@@ -386,7 +386,7 @@ That was known. At 5cbd266 only presence was played again, and those took 4.5 an
 32. **A dead node's actors waited 6.7 s, until the store was back, since the next on the ring lacked it.** That bug was known, and e147043 has mended it.
 33. **Three asks seemed acknowledged, and never ran. The recorder was wrong.** They were made on a channel whose end the TypeScript library had already reported, and it refused each at once. The recorder took the later `leave`
     for their acknowledgement. It now counts an ask as never sent if it is refused after that report, as it did for tells and for Rust.
-34. **Presence is noticed late at a starved node,** after up to 6.2 s and once after 16, where 4 to 5 are promised. The guarantees say that no bound on time holds in overload, but the check was left as it is. It has been [mended](bug-a-starved-node-noticed-silence-late.md) since.
+34. **Presence is noticed late at a starved node,** after up to 6.2 s and once after 16, where 4 to 5 are promised. The guarantees say that no bound on time holds in overload, but the check was left as it is. It has been [mended](bugs/a-starved-node-noticed-silence-late.md) since.
 35. **Two of the recorder's checks failed around hung turns, and both look too narrow.** `on_back` came 5 s late, at an actor that a hung turn held for just that time. And two plain clients whose turns hung
     were closed as rewound, and not failed as `halted`, when a node was killed. Promise 20 asks for that if it was their matches' node, which was not looked up. Neither check was changed, and the run was not repeated.
 
@@ -439,7 +439,7 @@ The lab drained one of four nodes, with 11,850 actors and 5,043 streams, in 9.3 
 these cores, beside another run. Its drain took 86.7 s, and the run was stopped after 200 s with no verdict. The two rows that need 200 nodes were not checked.
 
 36. **A starved node wasn't safe after 90 s.** It had 0.052 cores and 16,758 actors, which was more than its share. Three doors began to leave after 4 s, and were still there. Ten moves were called off because "the target doesn't answer",
-    though only the source was slow, and one shard was fenced for 33 s. The drain ended within 2 s of the limit's end. Four more such drains, in young clusters, took 19 to 29 s. It has been [mended](bug-a-starved-node-kept-its-doors.md).
+    though only the source was slow, and one shard was fenced for 33 s. The drain ended within 2 s of the limit's end. Four more such drains, in young clusters, took 19 to 29 s. It has been [mended](bugs/a-starved-node-kept-its-doors.md).
 37. **A login waited 4.15 s in `crowd:cancel`. The load was too slow.** That episode began 4 s after `restart_all`, while the clients were still dialling. All four processes of the load
     reported stalls for five seconds on end, and their clients connected in bursts, by process and not by node. Now the next episode waits while the load is stalled.
 38. **A wild match went back at a starved node "though nothing was done". The check looks too narrow.** The node logged a panic and warned of the rewind, as promise 20 asks. The only such message still open
@@ -478,8 +478,8 @@ In the recorder's failed runs, `on_away` came late or not at all while a node wa
 a listener was away for 1.3 s just after its socket had left a paused node. One message counted as acknowledged and never ran, which the tester lays to the recorder: its ask had failed visibly, and the next flush succeeded.
 
 The last run had no control, so we don't know whether the resets matter. We suspect that pings wait behind mail again once the mail that is put off has reached its bound. Mail may also be put off for 7.5 s,
-while a new owner waits 5 s for attaches. The causes turned out to be [handshakes that took too long](bug-a-starved-node-could-not-link-again.md) and [packets that waited in a door's move](bug-away-while-a-door-moved.md).
-The second suspicion was [a bug of its own](bug-away-behind-late-mail.md).
+while a new owner waits 5 s for attaches. The causes turned out to be [handshakes that took too long](bugs/a-starved-node-could-not-link-again.md) and [packets that waited in a door's move](bugs/away-while-a-door-moved.md).
+The second suspicion was [a bug of its own](bugs/away-behind-late-mail.md).
 
 ## Against the frozen list, at 4636cde
 
@@ -519,7 +519,7 @@ Not checked: the two rows that need 200 nodes, and a drain with 5,000 streams.
 
 43. **After one stall of their path, the libraries are slow to leave a node that dies.** HAProxy was paused for 4 s, and 10 s later the client's node was switched off. An ask waited 7.1 to 7.2 s in each library,
     and 2.0 s without the pause. In 47561, after pauses of 15, 6 and 2 s, two clients waited 13.3 s. A library waits twice its slowest pong of the last 30 s before it asks the cluster, however many quick answers came since.
-    The guarantees had come to allow that after repeated silences of the node, but not after one, and the frozen list doesn't allow it at all. 3389a99a mended [most of it](bug-a-stall-slowed-the-next-failover.md).
+    The guarantees had come to allow that after repeated silences of the node, but not after one, and the frozen list doesn't allow it at all. 3389a99a mended [most of it](bugs/a-stall-slowed-the-next-failover.md).
 44. **A backup warned of 10 of a node's 16 halted actors,** and didn't say that there were more. Since a306ff8d it counts them, which was not played here. The first form of that case also had running actors of a `REPLAY` kind that weren't deterministic. The backup replays
     those, so it warned of them, and they were halted after the restore. Such a game breaks an assumption, so the case now leaves them out.
 45. **Two failures were the recorder's own.** A client that had stopped reading just before its node died noticed the break 7 s later, in a calm episode. And the C# library had refused an ask at once, on a closed channel,
@@ -575,7 +575,7 @@ of its move died in an outage. A timer of 40 s fired within 10 s, when all nodes
     At d4db379a 2 of 1,008 were early, by 0.2 s.
 51. **Five failures were the recorder's own.** In 104127 its tokens lasted 200 s, so a node whose clock was 30 minutes ahead denied 236 joins. In 104622 it couldn't look up the id of an actor that the salvage had lost altogether, so 4 of 19 lost answers
     weren't compared with the named ranges. In 106621 the TypeScript library refused four asks at once on a channel that the actor had ended, and they never ran; its code for that is `left`, which misleads. In 116175 four asks that had run
-    [failed as `ended`](bug-an-ask-that-ran-got-its-channels-error.md) when the game closed their channels, which is new and right. So did 25 in 129610.
+    [failed as `ended`](bugs/an-ask-that-ran-got-its-channels-error.md) when the game closed their channels, which is new and right. So did 25 in 129610.
 
 At 3f011b9, with clients that keep joining on old connections, seed 3998122338 passed 21 episodes. Seed 128248914, without doors, failed once with a wait of 5.33 s where 5 s are promised, while a build shared its cores.
 It passed when it was run alone, with 3.58 s. That the build was the cause is not proven.
@@ -614,10 +614,10 @@ It had no error in 80,484 messages, and its longest wait was 2.3 s. Only clients
 
 52. **A starved node again gave no status for 10 s,** as in 48. It had 0.041 cores, and its log shows that it had just begun to empty itself.
 53. **One of six nodes emptied itself, though all were starved alike.** Each had 0.214 cores. That node's syncs took 52 ms against its neighbours' 2, which on a disk in memory can only be its lack of CPU time.
-    It was well again after 30 s, and kept its id and its connections. This showed once. Its [likely cause](bug-one-of-six-starved-nodes-emptied-itself.md) is mended.
+    It was well again after 30 s, and kept its id and its connections. This showed once. Its [likely cause](bugs/one-of-six-starved-nodes-emptied-itself.md) is mended.
 54. **A starved node was declared dead, and 107 clients resumed.** It had gone from full speed to 0.019 cores 2.6 s before, and nothing was lost. Two more runs with that quota passed. At d6dc2fb7 the same case gave the node 0.042 cores.
     We infer that it was silent for 1.5 s before any slow pong had earned it patience. The guarantees allow that, and the frozen list doesn't.
-55. **`directory recover` refused an old case, in which all nodes die together with etcd.** That is [the cost of a fix](bug-a-node-that-died-with-etcd-was-believed.md). The case holds if the command names them with `--without`, and also if the nodes outlive etcd by 5 s.
+55. **`directory recover` refused an old case, in which all nodes die together with etcd.** That is [the cost of a fix](bugs/a-node-that-died-with-etcd-was-believed.md). The case holds if the command names them with `--without`, and also if the nodes outlive etcd by 5 s.
 56. **Four messages seemed to run twice after a salvage. The recorder was wrong.** The salvage had taken back the end of an actor's life, so the game archived that life twice, and both copies begin with the very same turns.
     The checker allowed that for letters only. It now does for messages too, if the turn has the same hash and is older than the loss, and the record then passes.
 
@@ -738,7 +738,7 @@ The `services:` episodes made 10,323 calls and 73 jobs. `backlog:saved` waited 0
     so the next had no room, and said so. All other checks of that run held.
 68. **Letters ran 13.6 s after their receiver had gone on, where 5 s are allowed.** In `damage:packs` the receiver's node had died while half of the objects were spoiled. Letters from three nodes ran within about 3.5 s of its return.
     Those from the fourth ran after 6.7, 9.8 and 13.6 s, each once and in order. The run's clients never stalled for a second, so we don't blame the machine. We guess at the pace of 160 resends a second,
-    which the guarantees allow for if over 640 senders wait, but nobody counted the senders. Now [an actor that goes on calls for its letters](bug-letters-waited-for-an-actor-that-had-gone-on.md).
+    which the guarantees allow for if over 640 senders wait, but nobody counted the senders. Now [an actor that goes on calls for its letters](bugs/letters-waited-for-an-actor-that-had-gone-on.md).
 
 ## After threads and views
 

@@ -49,7 +49,7 @@ An image that is handed on after a restore or a salvage ends with one entry, `In
 - **Repeating timers** skip the firings that they missed. A room that ticks at 20 Hz would otherwise owe 1.7 million after a day.
 
 For a salvage from the store alone, each index now begins with a copy of its `Checkpoint` record, which names the earlier indexes and the
-shards. An index counted only if the store had every object that it names, since it may have been uploaded before them. [That was too strict.](bug-one-lost-object-cost-a-salvage-its-checkpoint.md)
+shards. An index counted only if the store had every object that it names, since it may have been uploaded before them. [That was too strict.](bugs/one-lost-object-cost-a-salvage-its-checkpoint.md)
 
 ## What the tests catch
 

@@ -7,9 +7,9 @@ In the harmless run a promise demands that it goes on by itself.
 
 | the harmful run | the harmless run that looks the same | the promise that forbids waiting |
 | --- | --- | --- |
-| [Machines are copied](bug-clone-takes-the-name.md), and the originals run on without anything that the copies reach | All machines lost power at the moment of the copy | 7: a restart of everything loses nothing and needs nobody. By 6, the originals go on without the directory. |
+| [Machines are copied](bugs/clone-takes-the-name.md), and the originals run on without anything that the copies reach | All machines lost power at the moment of the copy | 7: a restart of everything loses nothing and needs nobody. By 6, the originals go on without the directory. |
 | A whole cluster is copied with its etcd, and both use one store | The cluster was moved to other machines | 7 |
-| [Most nodes restart on a copy of the store](bug-the-only-witness.md) that has every object which a running node knows of | They restart on the real store, and the rest can't reach it | 8 and 19: one node without the store stops no other |
+| [Most nodes restart on a copy of the store](bugs/the-only-witness.md) that has every object which a running node knows of | They restart on the real store, and the rest can't reach it | 8 and 19: one node without the store stops no other |
 | [A log's disks go back together](old-disks.md), to after its last checkpoint | They lost power at that earlier moment | 7 |
 
 Hardware doesn't tell the runs apart: a disk or a pod may rightly come back on another machine, and a restored machine can have its old serial number. A fresh secret doesn't either, since it is copied too.

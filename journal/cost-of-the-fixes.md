@@ -3,7 +3,7 @@
 *The checks that cost this are gone, with replay. See [a closed data model](closed-data.md).*
 
 These runs were made in turn with d22bcac, on a quiet machine of 32 virtual cores. `drain-one` had `--snapshots folder`. All passed every check,
-with no reconnect. Each has [the fixes](mended.md) up to its commit.
+with no reconnect. Each has [the fixes](bugs/README.md) up to its commit.
 
 | workload | commit | main number, ms | drain, s | largest node, MB | CPU time of the whole run, s |
 | --- | --- | --- | --- | --- | --- |
@@ -13,9 +13,9 @@ with no reconnect. Each has [the fixes](mended.md) up to its commit.
 | | d413130 | 20.8, 30.2, 69.2 | 2.5, 2.6, 3.1 | 1,281, 1,290, 1,350 | 1,343, 1,394, 1,331 |
 
 By the medians, `drain-one` takes 2% more CPU time and its players wait 3 ms longer. `heavy-state` is within the spread of its runs. Neither
-workload has large saved states of many small records, whose saves now [take up to 14 times as long](bug-values-that-do-not-come-back.md).
+workload has large saved states of many small records, whose saves now [take up to 14 times as long](bugs/values-that-do-not-come-back.md).
 
-Those are from before [replayed states were checked](bug-a-replay-was-not-checked.md). The following runs of `drain-one` have that, and the many smaller fixes that came with it.
+Those are from before [replayed states were checked](bugs/a-replay-was-not-checked.md). The following runs of `drain-one` have that, and the many smaller fixes that came with it.
 
 | commit | main number, ms | quiet p99, ms | drain, s | CPU for a message, µs | memory of a node, MB |
 | --- | --- | --- | --- | --- | --- |
@@ -37,7 +37,7 @@ So with all fixes a message costs 76% more CPU time, and players wait about twic
 | d22bcac | passed | 29, 27, 39 | 12, 12, 11 | 2.5, 2.5, 2.6 | 2.4, 2.5, 2.5 | 264, 259, 269 |
 | 92e7962 | passed | 6,064, 3,299, 3,078 | 847, 763, 810 | 12.5, 6.6, 6.6 | 7.9, 6.9, 8.0 | 1,076, 1,107, 1,106 |
 
-The failures were [a bug in the check](bug-one-untagged-enum-slowed-every-check.md). With that mended, a message still costs four times the CPU time, and the nodes take 23 cores where they took 5. Players wait for seconds in the
+The failures were [a bug in the check](bugs/one-untagged-enum-slowed-every-check.md). With that mended, a message still costs four times the CPU time, and the nodes take 23 cores where they took 5. Players wait for seconds in the
 drain, and for longer after the kill than the 5 s that [promise 8](../docs/guarantees.md) gives. Keep busy states small.
 
 The following runs were each alone on a machine of 32 virtual cores, which they nearly fill, with `--snapshots folder`. All passed every check, and no client reconnected.

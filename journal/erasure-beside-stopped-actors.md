@@ -1,7 +1,7 @@
 # Erasure beside a stopped actor
 
-**The problem.** Data is erased by saving the living anew, and deleting the old object. [An actor whose bytes are damaged](bug-deleted-data-stays-in-a-damaged-object.md) can't be saved anew,
-and kept its deleted neighbours in the store. [A halted actor](bug-a-next-life-kept-deleted-data.md) got no snapshot, and kept its own earlier life.
+**The problem.** Data is erased by saving the living anew, and deleting the old object. [An actor whose bytes are damaged](bugs/deleted-data-stays-in-a-damaged-object.md) can't be saved anew,
+and kept its deleted neighbours in the store. [A halted actor](bugs/a-next-life-kept-deleted-data.md) got no snapshot, and kept its own earlier life.
 
 **A damaged object is blanked.** Once its garbage is due, and only actors that can't be loaded point into it, the collector writes it again under its own key, with zeros in place of all else.
 That also covers the sound objects of an actor whose other object is missing or unreadable.

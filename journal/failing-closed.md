@@ -27,7 +27,7 @@ the value is written again. If those bytes differ, it is read again, and must ha
 
 ## Values
 
-- **Half of a surrogate pair** throws in the libraries. In JSON it must not [close the connection](bug-a-cut-emoji-closed-a-connection.md), so the door passes on a body that no handler takes, and only that message fails.
+- **Half of a surrogate pair** throws in the libraries. In JSON it must not [close the connection](bugs/a-cut-emoji-closed-a-connection.md), so the door passes on a body that no handler takes, and only that message fails.
   In an actor's name it had made two names one.
 - **-0** goes as a float, and a node reads a client's as 0 where it wants an integer.
 - **A flow label** can't be seen by a writer, since serde hands over only the text. A check of each value would cost every turn, so `SocketAddr` doesn't compile.

@@ -17,7 +17,7 @@ A kind sets `REAL_TIME`, and `actor/real_time.rs` has the steps. Only what a cli
 | What does a save log? | One change of the state, and the whole runtime state. If that is larger than the turns, it logs those, as a saved actor would. | The runtime state has the counters and timers, and only the deliveries that no client has confirmed. Either way, no other node replays a turn. |
 | How does a new owner know that turns may be lost? | The log says that the actor *runs ahead*, and that is committed before anything leaves early. | A move, a stop, a sleep or an idle spell logs that it has caught up, and then nothing is rewound. |
 | How does a client know? | `rewound` is a delivery, numbered at a multiple of 2^32. | It is kept and resent like any other, and comes before all later ones. What a frozen node still sends has a lower number, and is dropped as a repeat. So no frame needed an epoch. |
-| What undoes a panic? | The unsaved turns are replayed in memory. | Otherwise one bad message would rewind everybody. If the replay differs, the node warns and rewinds. The actor is then saved after each turn for 2 s, so that the same message only fails, and from then on [before each letter or result](bug-a-slow-result-rewound-for-ever.md). |
+| What undoes a panic? | The unsaved turns are replayed in memory. | Otherwise one bad message would rewind everybody. If the replay differs, the node warns and rewinds. The actor is then saved after each turn for 2 s, so that the same message only fails, and from then on [before each letter or result](bugs/a-slow-result-rewound-for-ever.md). |
 
 ## What it gains
 

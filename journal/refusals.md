@@ -34,7 +34,7 @@ each other 193 times in 30 s.
 A node that finds its own last run, at its own address, asks nothing. Any other waits up to a second for an answer. If the answer is late, the
 newcomer wins, and the loser asks in turn and exits. So the two stop taking turns as soon as one answer comes in time.
 
-*A clone has the same address too, so a node now [goes by its folder's place](bug-clone-takes-the-name.md).*
+*A clone has the same address too, so a node now [goes by its folder's place](bugs/clone-takes-the-name.md).*
 
 ## "Problems none"
 

@@ -131,8 +131,8 @@ Half of these seeds have no other fault but orders and perhaps crashes. Without 
 
 | seeds | cause |
 | --- | --- |
-| 8 | [A node without the store couldn't empty itself](bug-one-place-for-two-sick-nodes.md), since one with a slow disk had, or too few were well. |
-| 1 | [Restarted nodes wait for the last proven one](bug-the-only-witness.md). That was mended later. |
+| 8 | [A node without the store couldn't empty itself](bugs/one-place-for-two-sick-nodes.md), since one with a slow disk had, or too few were well. |
+| 1 | [Restarted nodes wait for the last proven one](bugs/the-only-witness.md). That was mended later. |
 | 2 | The judge. With disks of 250 ms and credit for one message, a backlog passed steadily and took over 90 s. It now demands an acknowledgement in every 90 s, until all have come. |
 
 A cut or a node without the store always has a spare node beside it, since a drain may wait if a log reaches no substitute replica.
@@ -141,8 +141,8 @@ A cut or a node without the store always has a spare node beside it, since a dra
 
 One harsh fault used to excuse every later `on_away`. Now something must have befallen that very client, or a machine that has had one of its sockets, and the excuse is
 spent once the actor has acknowledged a later message of that channel (`world/absences.rs`). Slow nodes, disks, the store and the deaths of other nodes excuse nothing.
-That found a false report after a recovery, in seed 402, one [after a discarded visit](bug-attach-in-a-discarded-visit.md), and one
-[after a cancelled drain](bug-cancelled-handover-looked-like-a-drop.md). A plain client doesn't know its session, so the excuse of any plain client of that actor counts for it.
+That found a false report after a recovery, in seed 402, one [after a discarded visit](bugs/attach-in-a-discarded-visit.md), and one
+[after a cancelled drain](bugs/cancelled-handover-looked-like-a-drop.md). A plain client doesn't know its session, so the excuse of any plain client of that actor counts for it.
 
 ## Second reading of those changes
 
@@ -162,8 +162,8 @@ Someone who wrote none of them read the lasting faults, the judge of absences, t
 
 The seeds draw long tails, slow disks, lasting cuts, one node without the store, failed and slow reads, and a stall after "safe".
 They lacked one node that loses the directory for good, and now draw that too, until the node stops or is given up. In 1,109 seeds with lasting faults, that and the new draws found
-[a writer that kept dead replicas](bug-a-writer-without-the-directory-kept-dead-replicas.md), [a recovery that waited for one node](bug-a-recovery-waited-for-the-last-of-a-build.md), and
-[a claim that won unheard](bug-a-recovered-shard-was-claimed-unheard.md). None failed once those were mended.
+[a writer that kept dead replicas](bugs/a-writer-without-the-directory-kept-dead-replicas.md), [a recovery that waited for one node](bugs/a-recovery-waited-for-the-last-of-a-build.md), and
+[a claim that won unheard](bugs/a-recovered-shard-was-claimed-unheard.md). None failed once those were mended.
 
 ### Of that reader's own changes, and of two stories of clients
 

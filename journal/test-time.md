@@ -64,7 +64,7 @@ The entries above blamed a busy machine. Running each unsteady test hundreds of 
 | a drain was refused for want of nodes | The order came before the view showed a new node. | A node reads the directory afresh before it refuses. |
 | any test that orders a move | A neighbour's writes held up etcd's syncs for a second, and the move was rightly aborted. | Tests run etcd without syncs. The lab and the audit still sync. |
 
-**Open then, and [mended since](bug-bars-waited-for-the-directory.md).** Of three runs in a row in a fresh clone, on 32 cores, the first two passed in 10 and 11 minutes. The third took 13 on a slower host, and one of its 1,003 tests failed:
+**Open then, and [mended since](bugs/bars-waited-for-the-directory.md).** Of three runs in a row in a fresh clone, on 32 cores, the first two passed in 10 and 11 minutes. The third took 13 on a slower host, and one of its 1,003 tests failed:
 `a_thousand_accounts_that_send_a_message_that_hangs_are_all_barred_and_restart_no_node`. The node reached `MOST_ABANDONED_BY_PLAYERS`, its last resort, and so stopped that handler for all players.
 Three other nodes had found the directory unreachable 5 s before. Why so many turns were admitted is not known, and neither the system nor the test has been changed.
 

@@ -74,7 +74,7 @@ pub(crate) struct Recover {
     // It gets a directory back when no node has all of the last transactions. The gain wasn't
     // measured. It is off by default because such a transaction can end up half applied. Pass it
     // only once every node that can be reached has been asked. See
-    // `journal/bug-an-outlived-directory-was-recovered.md`.
+    // `journal/bugs/an-outlived-directory-was-recovered.md`.
     /// Go on though some transactions are known only in part
     #[arg(long)]
     accept_incomplete: bool,

@@ -88,7 +88,7 @@ pub struct Config {
     /// Keeps an operator's drain through a kill or a reboot, so that "safe to switch off" stays
     /// true. When five drained nodes came back active and were then removed, 190 of 800 actors lost
     /// a write. Turn it off only where each start is a wish to have the node back, as in a test
-    /// rig. See `journal/bug-drained-node-comes-back.md`.
+    /// rig. See `journal/bugs/drained-node-comes-back.md`.
     #[serde(default = "on")]
     pub(crate) supervised: bool,
     /// How long after SIGTERM the node may be killed.

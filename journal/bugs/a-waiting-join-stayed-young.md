@@ -1,0 +1,27 @@
+# A join that waited stayed young, and ran `on_join` again
+
+**How it showed.** The second reader of [the fix of late joins](a-late-join-was-admitted-again.md) suspended a client while a `joining` lay in its socket, and killed its door. The client woke, took its join for new,
+and `on_join` ran again after `on_leave`. That fix's author saw by reading that a door repeats a join however old it is. A story then showed it: the directory is out, so that nobody is declared dead, and a door is
+cut off or paused just after its join was admitted. When it is back, the actor has forgotten the session. That needs no library.
+
+**The cause.** A library dated `joining` by when it read it. And a door took any wait for one in which the actor doesn't run, though it may only have been out of touch. The simulator's judge allowed a second `on_join`.
+
+**The fix.** A join has one age, which its client and its doors hand on. At a door it grows while that is stopped, or has no way to the actor's node and no word from the directory that this is dead. A door sends no copy that
+is older than `session_timeout`, and closes the channel as `expired`. `joining` says how much time didn't count, and the client takes that off. So it no longer matters when the frame is read, and the guarantees assume nothing of proxies.
+
+**What failed.** At first any doubt of the link counted. But each resend raises one, so a door with many waiting joins was always in doubt, and closed them while only the object store was out. Three of 2,000
+seeds showed that. Now a doubt counts once no way has answered for a second.
+
+**What was given up on paper.** To count all of the wait would need no `joining`, but would close each join whose actor is down for two minutes. To let the actor judge needs a record of what it has forgotten, which
+outlasts the actor, and a comparison of two nodes' clocks.
+
+**The tests.** `a joining that was read late does not make a join young` in `resuming.script` was an expected failure. The stories are in `scenes/late_joins.rs`, and the gateway's tests in `late_joins.rs`. The judge now
+refuses a second `on_join` of a session in one life of an actor.
+
+**What is left.** A door that is paused for minutes, with a monotonic clock that leaves that out, can't know. The guarantees say so.
+And a join that its door leaves unread, for want of room, ages with nobody to say that it waits. The simulator's seed 40103266 showed that, with and without this fix: the join lay 7.6 s in a socket, with a timeout of 4 s, and was
+`expired` after a handover. Only the old door could vouch that it has read no copy, and that needs another frame. The judge still refuses such a close, so about one seed in 20,000 fails. It is a known issue
+(`known_issue_a_join_that_lies_unread_outlasts_a_change_of_connection`).
+
+**The cost.** `joining` has a new field, and a socket that moves takes its joins' ages along, so the client protocol and the peer protocol change. If the actor's node and the directory are both gone for two minutes,
+a join is closed as `expired`, where it used to wait. Each change of connection adds up to 15 s to the age of a join that waits, so eight or more of them close it. Messages take the same path as before.

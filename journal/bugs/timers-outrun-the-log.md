@@ -1,0 +1,25 @@
+# What a player's timers broadcast is held to no rate
+
+This is a known issue.
+
+**How it showed.** In [an attack on memory](../attack-on-memory.md), a tester had a thousand accounts' timers broadcast 100 KB a second each. Since [checkpoints were mended](checkpoints-restarted-large-turns.md) the drain ends.
+But a node grew by 630 to 800 MB, and shards stayed fenced for up to 13 s.
+
+**Cause.** A player who is sent more than its rate has its own messages wait, and so what they push is logged no faster. A timer's turn waits for no such debt, and all that it broadcasts is logged.
+
+**Tests.** In `known_issue_what_a_players_timers_broadcast_is_logged_no_faster_than_its_rates_allow` one player sets thirty timers. Its node logs 1.8 MB in five seconds, where its rates of bytes, in and out
+together, allow 0.7. `what_a_players_messages_push_is_logged_no_faster_than_its_rates_allow` asks for as many bytes by messages, and 0.36 MB are logged.
+
+These replace a test of the whole attack on real nodes, which no ordinary run included. It was run once in its final form, and was stopped with no verdict when it had written some 16 GB. So no test shows the growth
+or the pauses, or that such a drain ends.
+
+**Why it stays.** No fix was built, and none in sight is both small and safe.
+
+- A timer's turn could be charged to the player who set it off, and wait while that one is in debt. That would pass the story. But it wouldn't stop the attack, in which each account stays at a tenth of its rate.
+  And a room's clock would be slowed for everybody by the debts of the player who happened to wind it.
+- The attack needs a bound for the whole node: timers wait while too much waits for the log. That makes honest timers late too, unless the node knows whose bytes those are.
+- Letting a fenced shard's writes go first would shorten the pauses, and not the growth.
+
+**An attempt.** The first of those was then built. What a player's timers push and broadcast counted against its rate of bytes at their node, and its timers were parked while it was in debt.
+The story still failed, with 1.1 MB logged in place of 1.8, since a debt shows only after a visit and the node allows what two gateways do. And in a second story a player with forty loud timers stopped
+the clock that it had wound, for the other member of its room, for over five seconds. That needs no bug in the game, so it is worse than what it mends. It was taken out.
