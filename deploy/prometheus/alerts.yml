@@ -1,4 +1,4 @@
-# Each summary names a section of docs/runbook.md.
+# Each summary names a section that docs/runbook.md links to.
 groups:
   - name: decant
     rules:
