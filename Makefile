@@ -3,7 +3,7 @@
 export PATH := $(CURDIR)/target/tools/bin:$(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
 .PHONY: build check test clients networks packages dependencies simulate mutants audit demo
-.PHONY: kubernetes chart-lint python-lint lint-pages
+.PHONY: kubernetes chart-lint python-lint lint-pages links
 .PHONY: lint formatting clippy rustdoc mutant-patches build-tools lab-tools test-tools
 
 # Link-time optimization generates a whole node anew for each program, so this builds only these two.
@@ -66,6 +66,9 @@ python-lint:
 	$(tools)/python/bin/ruff format --check
 	$(tools)/python/bin/ruff check
 	$(python) -m mypy
+
+links:
+	python3 testing/links.py
 
 demo:
 	@scripts/install-tools demo

@@ -67,7 +67,7 @@ A replayed kind runs each turn twice, and the results are compared. That misses 
 always if the handler keeps only seconds or days. Waiting between the runs mends only the first. A shifted clock would miss a comparison
 with a far deadline. So the kit notices the reading itself: it points the test program's link to `clock_gettime` at a function that takes note
 (`crates/testing/src/clock.rs`). A symbol of our own would have done that in every real node too. This needs Linux and a program that is linked
-dynamically; elsewhere the kit waits a millisecond. [The example's `clippy.toml`](../examples/arcade/clippy.toml) also covers handlers that no test reaches.
+dynamically; elsewhere the kit waits a millisecond. The example's `clippy.toml` also covers handlers that no test reaches.
 
 These times are from before [each save was read back](bugs/values-that-do-not-come-back.md). A save now also costs a load.
 And `REPLAY` now [takes effect only for a large state](bugs/small-states-were-replayed.md), and [that state is checked](bugs/a-replay-was-not-checked.md) before each acknowledgement.

@@ -20,7 +20,7 @@ Old nodes skipped the field, and 22 of 1,000 actors lost acknowledged values in 
 | **A tracer that probes one path at a time** | Chosen. It builds no whole value, so a part that can't be traced hides nothing beside it. It is 700 lines, in `crates/schema/src/trace`. |
 
 A type that looks at its values to decide how to read them is *opaque*. Refusing such types would refuse ordinary games. So a value that was read is
-written again, and [what is then missing or changed](bugs/the-check-for-losses-guessed.md) was lost. Such a state doesn't load, and such a letter or timer is [parked](../docs/runbook.md#parked-inputs).
+written again, and [what is then missing or changed](bugs/the-check-for-losses-guessed.md) was lost. Such a state doesn't load, and such a letter or timer is [parked](../docs/runbook/parked-inputs.md).
 
 ## Whom a build is checked against
 

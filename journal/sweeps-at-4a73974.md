@@ -9,7 +9,7 @@ Four sweeps of 10,000 seeds began at 50000000, 51000000, 52000000 and 53000000. 
 | 51009078 | The judge reported a dropped spare, though the connection stayed. |
 | 52008323 | A join that lay unread expired at a change of connection. |
 
-Each is among the README's [known issues](../README.md#known-issues), with an expected failure.
+Each is among the README's [known issues](../docs/known-issues.md), with an expected failure.
 
 A second reader went over the changes that earlier failures had made to the simulator. All mended a test that was wrong. Two leave it slightly less strict: the judge excuses the hang-up of a newer link beside an
 older one that isn't read, and the simulated operator uncordons the last node without asking why it was cordoned.

@@ -1,7 +1,7 @@
 # Mended bugs
 
 Each entry says how the bug showed, what caused it, how it was mended, which test shows it and what the fix costs. What is left of a bug is in
-its entry, and among the [known issues](../../README.md#known-issues).
+its entry, and among the [known issues](../../docs/known-issues.md).
 
 - [A `migrate` ran again under turns that were acknowledged](migrate-ran-again.md)
 - [A backup in an outage of the store never ended, and blocked drains](backup-in-an-outage.md)

@@ -23,7 +23,7 @@ is unknown, so the name is kept beside the type.
 field or retires it. A parked letter goes back to its sender after an hour. No format changed, and nothing is slower.
 
 **Second reading.** The diff and every place that reads a letter, a timer, an answer, a `Then` or an effect were read, and all go through the check.
-One way round it was found and mended: retiring a field of a map's key merged the entries (see `bug-a-set-merged-the-elements-of-a-list.md`). The
+One way round it was found and mended: retiring a field of a map's key merged the entries (see `a-set-merged-the-elements-of-a-list.md`). The
 replaced test demanded the old guess, so its successor is the stricter one.
 
 **Without the fix.** The cluster test had been changed since it was last seen to fail. So the old guess was put back into today's code, with nothing else. The test then fails, since

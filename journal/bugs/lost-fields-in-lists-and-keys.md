@@ -24,4 +24,4 @@ changed its position. No format changed.
 
 **Second reading.** All lists counted as the same value. So a sword's `runes: [7]` was lost unseen if a shield gained an empty `runes` by default. A
 list is now compared by its length and its elements, in any order, and `a_lost_list_is_noticed_though_another_element_has_gained_one_of_that_name`
-failed before. Lists that only became shorter were not noticed either; see `bug-a-set-merged-the-elements-of-a-list.md`.
+failed before. Lists that only became shorter were not noticed either; see `a-set-merged-the-elements-of-a-list.md`.
