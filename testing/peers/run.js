@@ -1,108 +1,160 @@
-// One run of one system: `node run.js SYSTEM FOLDER DISKS`. It needs namespaces of its own, which `compare` gives it.
+// One run of one system: `node run.js SYSTEM LOAD FOLDER DISKS`. LOAD is the messages a second at which a node is
+// removed and another killed, or `top` to find the top rate. It needs namespaces of its own, which `compare` gives it.
 
+// @ts-check
 import assert from "node:assert";
 import fs from "node:fs";
 import os from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
-import { errors, felt, timeline } from "./rig/figures.js";
-import { hammer, play, Player, sayGoodbye } from "./rig/load.js";
-import { lock, Machines, prioritize } from "./rig/machines.js";
+import { added, felt, sum } from "./rig/figures.js";
+import { Generators } from "./rig/generators.ts";
+import { now } from "./rig/load.js";
+import { Machines, prioritize, SERVER_CORES } from "./rig/machines.js";
+
+/** @import { Span } from "./rig/generator.ts" */
 
 const NODES = 5;
-const SCALE = Number(process.env.SCALE ?? 1);
-const PROBES = { count: 50, rate: 2 * SCALE, probe: true };
-const OTHERS = { count: 450 * SCALE, rate: 0.1 };
-const WARMERS = { count: 100, warmer: true };
+const [PROBES, OTHERS, WARMERS] = [100, 4900, 400];
+const PROBE_RATE = 5;
+/** A system carries a rate if its p99 stays under this. */
+const CARRIED_P99_MS = 250;
 
-const [system, folder, disks] = process.argv.slice(2);
+const [system, load, folder, disks] = process.argv.slice(2);
 const { start, WARM_UP } = await import(`./${system}/cluster.js`);
+assert(load === "top" || Number(load) > PROBES * PROBE_RATE, `a load is "top" or above ${PROBES * PROBE_RATE}`);
 fs.mkdirSync(folder, { recursive: true });
-const watchdog = setTimeout(() => assert.fail(`the run is stuck; its logs are in ${folder}`), 600_000);
+setTimeout(() => assert.fail(`the run is stuck; its logs are in ${folder}`), 800_000);
 
 const machines = new Machines(disks, folder);
 const nodes = machines.nodes(NODES + WARM_UP.removals);
-/** Has `connect(player)`, which returns the player's `ask`, and `remove(node)`, which ends the node's process. */
+const generators = new Generators(system, os.availableParallelism());
+/** Has `access`, with which players reach it, and `remove(node)`, which ends the node's process. */
 const cluster = await step("starting", () => start(machines, nodes));
+await generators.all("reach", cluster.access);
 
-const warmers = await join(WARMERS, 10_000);
-await step("warming up", () => hammer(warmers, WARM_UP.messages));
-const players = [...(await join(PROBES, 0)), ...(await join(OTHERS, PROBES.count))];
-while (nodes.length > NODES) await step("rehearsing a removal", () => Promise.all([hammer(warmers, 5000), remove()]));
-clearTimeout(watchdog);
-if (process.env.LOCK) await step("waiting for the lock", () => lock(process.env.LOCK));
-setTimeout(() => assert.fail(`the run is stuck; its logs are in ${folder}`), 200_000);
+await generators.all("join", "warmer", PROBES + OTHERS, WARMERS);
 prioritize();
-const stop = play(players);
-// Long enough for every player to send once.
-await sleep(10_000);
+await step("warming up", () => generators.all("warm", WARM_UP.messages));
+await step("joining", () => generators.all("join", "probe", 0, PROBES));
+await generators.all("join", "other", PROBES, OTHERS);
+while (nodes.length > NODES) {
+  await step("rehearsing a removal", () => Promise.all([generators.all("warm", 20_000), remove()]));
+}
+// Every player sends once, which wakes the actors that the rehearsal stopped.
+await generators.all("stop");
+prioritize();
 
-const machineBefore = machineTicks();
-const cpuBefore = machines.cpuSeconds();
-const quiet = await span("quiet", () => sleep(10_000));
-const cpuAfter = machines.cpuSeconds();
-const removal = await span("removing a node", remove);
-const afterRemoval = await span("watching", () => sleep(10_000));
-await sleep(1000);
-const kill = await span("killing a node", () => Promise.all([nodes.pop().stop("SIGKILL"), sleep(25_000)]));
-const machineAfter = machineTicks();
-stop();
-await sayGoodbye(players);
-
+const ticksBefore = machineTicks();
+const figures = load === "top" ? await findTopRate() : await removeAndKill(Number(load));
+const ticksAfter = machineTicks();
 const result = {
   system,
-  ...errors([...warmers, ...players]),
-  messages: [...warmers, ...players].reduce((sum, player) => sum + player.messages.length, 0),
-  quiet: felt(players, quiet),
-  removal: {
-    seconds: (removal.to - removal.from) / 1000,
-    ...felt(players, { from: removal.from, to: afterRemoval.to }),
-  },
-  kill: felt(players, kill),
-  cpu_us: {},
-  machine: { load: os.loadavg()[0], steal_percent: percent("steal"), iowait_percent: percent("iowait") },
-  timeline: {
-    removal: timeline(players, { from: removal.from - 2000, to: afterRemoval.to }),
-    kill: timeline(players, { from: kill.from - 2000, to: kill.to }),
-  },
+  load,
+  commit: process.env.COMMIT,
+  ...added(await generators.all("errors")),
+  ...figures,
+  machine: `${SERVER_CORES} of ${os.cpus().length} cores (${os.cpus()[0].model})`,
+  steal_percent: (100 * (ticksAfter.steal - ticksBefore.steal)) / (ticksAfter.all - ticksBefore.all),
 };
-for (const role in cpuAfter) result.cpu_us[role] = (1e6 * (cpuAfter[role] - cpuBefore[role])) / result.quiet.messages;
-const rounded = (_, value) => (typeof value === "number" ? Number(value.toFixed(1)) : value);
-fs.writeFileSync(`${folder}/result.json`, `${JSON.stringify(result, rounded)}\n`);
+const line = JSON.stringify(result, (_, value) => (typeof value === "number" ? Number(value.toPrecision(4)) : value));
+fs.writeFileSync(`${folder}/result.json`, `${line}\n`);
 process.exit(0);
 
+/** Lets every player send as fast as answers come. Then lowers that rate, now on schedule, until it is carried. */
+async function findTopRate() {
+  const sending = generators.all("flatOut", now() + 10_000);
+  await sleep(4000);
+  const flatOut = await span("flat out", () => sleep(6000));
+  await sending;
+  const flatOutRate = (await feltIn(flatOut)).answers_per_s;
+  for (let rate = 0.9 * flatOutRate; rate > PROBES * PROBE_RATE; rate *= 0.85) {
+    await play(rate);
+    await sleep(1000);
+    const tried = await span(`trying ${rate.toFixed(0)} a second`, () => sleep(5000));
+    await generators.all("stop");
+    const { p50_ms, p99_ms } = await feltIn(tried);
+    console.error(`  a median of ${p50_ms.toFixed(1)} ms, and a p99 of ${p99_ms.toFixed(0)}`);
+    if (p99_ms < CARRIED_P99_MS) {
+      return { flat_out: { rate: flatOutRate, cores: flatOut.cores }, carried: { rate, p50_ms, p99_ms } };
+    }
+  }
+  assert.fail("no rate was carried");
+}
+
+/** @param {number} rate */
+async function removeAndKill(rate) {
+  await play(rate);
+  await sleep(3000);
+  const quiet = await span("quiet", () => sleep(10_000));
+  const removal = await span("removing a node", remove);
+  const watched = await span("watching", () => sleep(10_000));
+  await sleep(1000);
+  const kill = await span("killing a node", async () => {
+    await Promise.all([youngest().stop("SIGKILL"), sleep(cluster.watchKillMs)]);
+  });
+  await generators.all("stop");
+
+  const timelines = await generators.all("timeline", { from: quiet.from, to: kill.to });
+  const worst = timelines[0].map((_, slot) => Math.max(...timelines.map((timeline) => timeline[slot])));
+  fs.writeFileSync(`${folder}/timeline.json`, JSON.stringify(worst));
+  const { answers_per_s, p50_ms, p99_ms, main_ms, lag_ms } = await feltIn(quiet);
+  const [removed, killed] = [await feltIn({ from: removal.from, to: watched.to }), await feltIn(kill)];
+  return {
+    quiet: { answers_per_s, p50_ms, p99_ms, main_ms, lag_ms, cores: quiet.cores },
+    removal: {
+      seconds: (removal.to - removal.from) / 1000,
+      main_ms: removed.main_ms,
+      worst_ms: removed.worst_ms,
+      reconnects: removed.reconnects,
+    },
+    kill: { worst_ms: killed.worst_ms, reconnects: killed.reconnects },
+  };
+}
+
+/** @param {number} rate The messages a second of all players together. */
+function play(rate) {
+  return generators.all("play", now() + 50, { probe: PROBE_RATE, other: (rate - PROBES * PROBE_RATE) / OTHERS });
+}
+
+/** @param {Span} span */
+async function feltIn(span) {
+  return felt(await generators.all("sample", span));
+}
+
 /** The youngest node always goes, and the peers' clusters are coordinated by their oldest. */
+function youngest() {
+  return nodes.splice(-1)[0];
+}
+
 async function remove() {
-  const node = nodes.pop();
+  const node = youngest();
+  await generators.all("avoid", node.address);
   await cluster.remove(node);
   await node.unplug();
 }
 
-/** Players join a hundred at a time, so that no queue of connections overflows. */
-async function join({ count, ...fields }, firstId) {
-  const joined = [];
-  while (joined.length < count) {
-    const ids = Array.from({ length: Math.min(100, count - joined.length) }, (_, nth) => firstId + joined.length + nth);
-    joined.push(...(await Promise.all(ids.map((id) => Player.join(cluster, id, fields)))));
-  }
-  return joined;
-}
-
+/** @type {<T>(name: string, work: () => T) => T} */
 function step(name, work) {
   console.error(`${system}, ${(performance.now() / 1000).toFixed(0)} s: ${name}`);
   return work();
 }
 
+/**
+ * Returns when some work began and ended, and the cores that each role used meanwhile.
+ * @param {string} name
+ * @param {() => Promise<unknown>} work
+ */
 async function span(name, work) {
-  const from = performance.now();
+  /** @returns {Promise<Record<string, number>>} */
+  const cpuSeconds = async () => ({ ...machines.cpuSeconds(), players: sum(await generators.all("cpuSeconds")) });
+  const [from, before] = [now(), await cpuSeconds()];
   await step(name, work);
-  return { from, to: performance.now() };
+  const [to, after] = [now(), await cpuSeconds()];
+  const cores = Object.keys(after).map((role) => [role, (1000 * (after[role] - before[role])) / (to - from)]);
+  return { from, to, cores: Object.fromEntries(cores) };
 }
 
 function machineTicks() {
   const ticks = fs.readFileSync("/proc/stat", "utf8").split(/\s+/, 9).slice(1).map(Number);
-  return { all: ticks.reduce((sum, count) => sum + count), iowait: ticks[4], steal: ticks[7] };
-}
-
-function percent(kind) {
-  return (100 * (machineAfter[kind] - machineBefore[kind])) / (machineAfter.all - machineBefore.all);
+  return { all: sum(ticks), steal: ticks[7] };
 }

@@ -7,7 +7,7 @@ import { startStore } from "../rig/store.js";
 
 const PROGRAMS = `${REPOSITORY}/target/release`;
 
-export const WARM_UP = { messages: 4000, removals: 0 };
+export const WARM_UP = { messages: 100_000, removals: 0 };
 
 export async function start(machines, nodes) {
   const credentials = `${machines.disks}/credentials`;
@@ -42,8 +42,22 @@ export async function start(machines, nodes) {
     const answers = await Promise.all(nodes.map((node) => fetch(`http://${node.address}:7480/readyz`)));
     return answers.every((answer) => answer.ok) && decant("status");
   });
-  const token = (await decant("token", "players", "counter/*", "--backend")).trim();
 
+  return {
+    access: { credentials, doors },
+    watchKillMs: 10_000,
+
+    async remove(node) {
+      await decant("drain", node.name);
+      await node.stop("SIGKILL");
+    },
+  };
+}
+
+export async function clientsOf({ credentials, doors }, generator) {
+  // A subject may have only so many connections, so each generator is one of its own.
+  const grant = [`players-${generator}`, "counter/*", "--backend", "--credentials", credentials];
+  const token = (await command(`${PROGRAMS}/decant`, "token", ...grant)).trim();
   return {
     async connect(player) {
       const client = await Client.connect({
@@ -55,10 +69,8 @@ export async function start(machines, nodes) {
       return (message) => actor.ask("add", message);
     },
 
-    async remove(node) {
-      await decant("drain", node.name);
-      await node.stop("SIGKILL");
-    },
+    /** A node's doors leave it with their connections, so players avoid nothing. */
+    avoid() {},
   };
 }
 

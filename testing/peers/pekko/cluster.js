@@ -2,37 +2,39 @@
 
 import fs from "node:fs";
 import { HttpClients } from "../rig/http.js";
-import { command, until } from "../rig/machines.js";
+import { command, SERVER_CORES, until } from "../rig/machines.js";
 
 const BUILD = `${import.meta.dirname}/target`;
 const AS_POSTGRES = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"];
 
 /** A JVM is slow until it has compiled the code for a message, and for a handoff. */
-export const WARM_UP = { messages: 170_000, removals: 1 };
+export const WARM_UP = { messages: 400_000, removals: 1 };
 
 export async function start(machines, nodes) {
   const database = await startPostgres(machines);
   for (const node of nodes) {
     node.start(
       ...["env", `ADDRESS=${node.address}`, `SEED=${nodes[0].address}`, `NODES=${nodes.length}`],
-      ...[`DATABASE=${database.address}`, "java", "-Xms1g", "-Xmx1g", "-XX:+AlwaysPreTouch", "-Xlog:gc"],
+      ...[`DATABASE=${database.address}`, `THREADS=${process.env.THREADS ?? Math.max(2, Math.ceil(SERVER_CORES / 4))}`],
+      ...["java", "-Xms2g", "-Xmx2g", "-XX:+AlwaysPreTouch", "-Xlog:gc"],
       ...["-cp", `${BUILD}/classes:${BUILD}/dependency/*`, "Node"],
     );
   }
   // Shards go to the nodes that have registered, so the first player must wait for them all.
   const isUp = (node) => fs.readFileSync(node.log, "utf8").includes("Node is up");
   await until("the nodes to join", () => nodes.every(isUp));
-  const clients = await HttpClients.of(nodes, 8080);
 
   return {
-    connect: (player) => clients.connect(player, () => ({ path: `/${player.warmer ? "warm-up-" : ""}${player.id}` })),
+    access: nodes.map((node) => node.address),
+    watchKillMs: 25_000,
 
     /** SIGTERM runs Pekko's coordinated shutdown, which hands the shards off and leaves the cluster. */
-    async remove(node) {
-      clients.avoid(node);
-      await node.stop("SIGTERM");
-    },
+    remove: (node) => node.stop("SIGTERM"),
   };
+}
+
+export function clientsOf(addresses) {
+  return HttpClients.of(addresses, 8080, ({ id, role }) => ({ path: `/${role === "warmer" ? "warm-up-" : ""}${id}` }));
 }
 
 async function startPostgres(machines) {

@@ -9,7 +9,7 @@ import { startStore } from "../rig/store.js";
 const program = (name) =>
   `${import.meta.dirname}/../node_modules/@restatedev/${name}-linux-${process.arch}/bin/${name}`;
 
-export const WARM_UP = { messages: 4000, removals: 0 };
+export const WARM_UP = { messages: 10_000, removals: 0 };
 
 export async function start(machines, nodes) {
   const service = machines.add("service", "service");
@@ -50,19 +50,14 @@ export async function start(machines, nodes) {
     const headers = { "content-type": "application/json" };
     return (await fetch(`http://${nodes[0].address}:9070/deployments`, { method: "POST", headers, body })).ok;
   });
-  const clients = await HttpClients.of(nodes, 8080);
 
   return {
-    connect: (player) =>
-      clients.connect(player, ({ seq }) => ({
-        path: `/restate/call/counter/${player.id}/add`,
-        headers: { "idempotency-key": `${player.id}-${seq}` },
-      })),
+    access: nodes.map((node) => node.address),
+    watchKillMs: 10_000,
 
     /** The steps of "Removing Nodes & Shrinking Clusters" on that page. */
     async remove(node) {
       const id = node.name.toUpperCase();
-      clients.avoid(node);
       await control("nodes", "set-storage-state", "--nodes", id, "--storage-state", "read-only");
       await control("nodes", "set-worker-state", "--nodes", id, "--worker-state", "draining");
       await control("metadata-server", "remove-node", id);
@@ -78,4 +73,11 @@ export async function start(machines, nodes) {
       await until("the node's entry to go", () => control("nodes", "remove", "--nodes", id));
     },
   };
+}
+
+export function clientsOf(addresses) {
+  return HttpClients.of(addresses, 8080, ({ id }, { seq }) => ({
+    path: `/restate/call/counter/${id}/add`,
+    headers: { "idempotency-key": `${id}-${seq}` },
+  }));
 }

@@ -1,9 +1,10 @@
 // The virtual object that Restate calls. It counts its messages and keeps the last one's text.
 
 import cluster from "node:cluster";
+import os from "node:os";
 import * as restate from "@restatedev/restate-sdk";
 
-const PROCESSES = 3;
+const PROCESSES = Math.ceil(os.availableParallelism() / 3);
 
 const counter = restate.object({
   name: "counter",

@@ -1,5 +1,12 @@
 // Turns the players' records into figures, by the same rules for every system.
 
+export const sum = (values) => values.reduce((total, value) => total + value, 0);
+
+/** Adds up records of counts, key by key. */
+export function added(records) {
+  return Object.fromEntries(Object.keys(records[0]).map((key) => [key, sum(records.map((record) => record[key]))]));
+}
+
 export function quantile(values, share) {
   const sorted = Float64Array.from(values).sort();
   return sorted[Math.max(0, Math.ceil(share * sorted.length) - 1)];
@@ -24,21 +31,36 @@ export function errors(players) {
   return found;
 }
 
-/** What the players felt between two times. A delay counts if any part of it lies between them. */
-export function felt(players, { from, to }) {
-  const inside = ({ due, answered = Infinity }) => due < to && answered > from;
-  const delays = (player) => player.messages.filter(inside).map(({ due, answered = Infinity }) => answered - due);
-  const all = players.flatMap(delays);
-  const probesWorst = players.filter((player) => player.probe).map((player) => Math.max(...delays(player)));
-  const lags = players.flatMap((player) => player.messages.filter(inside).map(({ due, sent }) => sent - due));
+/** What some of the players saw between two times. A delay counts if any part of it lies between them. */
+export function sample(players, { from, to }) {
+  const found = { delays: [], lags: [], probesWorst: [], answers_per_s: 0, reconnects: 0 };
+  for (const { messages, connections, role } of players) {
+    let worst = 0;
+    for (const { due, sent, answered = Infinity } of messages) {
+      if (due >= to || answered <= from) continue;
+      worst = Math.max(worst, answered - due);
+      found.delays.push(answered - due);
+      found.lags.push(sent - due);
+      if (answered <= to) found.answers_per_s += 1000 / (to - from);
+    }
+    if (role === "probe") found.probesWorst.push(worst);
+    if (connections.some((time) => from <= time && time < to)) found.reconnects++;
+  }
+  return found;
+}
+
+/** The figures of all players, from the samples of one span of time. */
+export function felt(samples) {
+  const all = (key) => samples.flatMap((found) => found[key]);
+  const delays = all("delays");
   return {
-    messages: all.length,
-    p50_ms: quantile(all, 0.5),
-    p99_ms: quantile(all, 0.99),
-    worst_ms: quantile(all, 1),
-    main_ms: quantile(probesWorst, 0.99),
-    reconnects: players.filter((player) => player.connections.some((time) => from <= time && time < to)).length,
-    generator_lag_ms: quantile(lags, 1),
+    answers_per_s: sum(all("answers_per_s")),
+    p50_ms: quantile(delays, 0.5),
+    p99_ms: quantile(delays, 0.99),
+    worst_ms: quantile(delays, 1),
+    main_ms: quantile(all("probesWorst"), 0.99),
+    reconnects: sum(all("reconnects")),
+    lag_ms: quantile(all("lags"), 0.5),
   };
 }
 

@@ -12,39 +12,40 @@ export class HttpClients {
   #nodes;
 
   /** Waits until every node listens. */
-  static async of(nodes, port) {
-    for (const { name, address } of nodes) {
-      await until(`${name} to listen`, async () => {
+  static async of(addresses, port, request) {
+    for (const address of addresses) {
+      await until(`${address} to listen`, async () => {
         const socket = net.connect(port, address);
         await once(socket, "connect");
         socket.end();
       });
     }
-    return new HttpClients(nodes, port);
+    return new HttpClients(addresses, port, request);
   }
 
-  constructor(nodes, port) {
-    this.#nodes = [...nodes];
-    this.port = port;
+  /** `request` gives the path and headers of a player's message. */
+  constructor(addresses, port, request) {
+    this.#nodes = addresses;
+    Object.assign(this, { port, request });
   }
 
   /** Sends no further request to a node, as a load balancer would before the node's removal. */
-  avoid(node) {
-    this.#nodes = this.#nodes.filter((other) => other !== node);
+  avoid(address) {
+    this.#nodes = this.#nodes.filter((other) => other !== address);
   }
 
   /**
-   * Returns a player's `ask`. `request` gives a message's path and headers. Neither peer orders requests that
-   * overlap, so a message waits for the answer to the one before it, and that wait is part of its delay.
+   * Returns a player's `ask`. Neither peer orders requests that overlap, so a message waits for the answer to the one
+   * before it, and that wait is part of its delay.
    */
-  connect(player, request) {
+  connect(player) {
     const agent = new http.Agent({ keepAlive: true, maxSockets: 1 });
     let node;
     const send = async (message) => {
       for (let attempt = 0; ; attempt++) {
         if (attempt > 0 || !this.#nodes.includes(node)) node = this.#pick(player.id + attempt);
         try {
-          return await post({ agent, host: node.address, port: this.port, ...request(message) }, message, player);
+          return await post({ agent, host: node, port: this.port, ...this.request(player, message) }, message, player);
         } catch (error) {
           if (error.code === "ECONNREFUSED") this.avoid(node);
           await sleep(RETRY_MS);

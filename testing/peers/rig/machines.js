@@ -10,6 +10,10 @@ import { promisify } from "node:util";
 
 export const REPOSITORY = path.resolve(import.meta.dirname, "../../..");
 
+/** The servers share these cores, and the players have the others. */
+const CORES = process.env.SERVER_CORES;
+export const SERVER_CORES = Number(execSync(`taskset -c ${CORES} nproc`));
+
 /** Runs a command to its end without holding the players up, and returns what it printed. */
 export async function command(program, ...args) {
   return (await promisify(execFile)(program, args.map(String))).stdout;
@@ -38,11 +42,6 @@ export function prioritize() {
   for (const pid of fs.readdirSync("/proc").filter(Number)) {
     fs.writeFile(`/proc/${pid}/autogroup`, String(os.getPriority()), () => {});
   }
-}
-
-/** Locks a file until the run ends. */
-export async function lock(file) {
-  await once(spawn("flock", [file, "sh", "-c", "echo; exec sleep infinity"]).stdout, "data");
 }
 
 export class Machines {
@@ -84,7 +83,8 @@ export class Machines {
 
 class Machine {
   constructor(name, role, address, { disks, logs }) {
-    Object.assign(this, { name, role, address, disk: `${disks}/${name}`, log: `${logs}/${name}.log` });
+    this.address = address;
+    Object.assign(this, { name, role, disk: `${disks}/${name}`, log: `${logs}/${name}.log` });
     fs.mkdirSync(this.disk);
     execSync(`set -e; ip netns add ${name}; ip link add ${name} type veth peer name eth0 netns ${name}
       ip link set ${name} master hub up; ip -n ${name} address add ${address}/16 dev eth0
@@ -101,7 +101,7 @@ class Machine {
   start(...words) {
     const log = fs.openSync(this.log, "a");
     const options = { cwd: this.disk, stdio: ["ignore", log, log] };
-    this.process = spawn("nsenter", [`--net=/run/netns/${this.name}`, ...words], options);
+    this.process = spawn("taskset", ["-c", CORES, "nsenter", `--net=/run/netns/${this.name}`, ...words], options);
     this.process.on("exit", (code) => {
       if (!this.process.killed) throw new Error(`${this.name} exited by itself with ${code}; see ${this.log}`);
     });

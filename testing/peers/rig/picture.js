@@ -11,7 +11,7 @@ export function picture(panels) {
   return `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 ${width} ${height}" width="${width}" font-family="sans-serif" font-size="13" fill="#222">
 <rect width="${width}" height="${height}" fill="white"/>
 ${panels.map(panel).join("\n")}
-<text x="20" y="${height - 14}" fill="#666">Shorter is better. A bar is the median of the runs, and a dot is one run. Each system had the same load and the same cores.</text>
+<text x="20" y="${height - 14}" fill="#666">A bar is the median of the runs, and a dot is one run. Each system had the same players and the same cores.</text>
 </svg>
 `;
 }

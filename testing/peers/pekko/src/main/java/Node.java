@@ -13,7 +13,9 @@ import org.apache.pekko.http.javadsl.model.HttpResponse;
 /** A node that hosts entities and takes players' requests, as `POST /ENTITY`. SIGTERM makes it leave the cluster. */
 public final class Node {
   /** Short, because a message that a handoff drops waits this long for its retry. */
-  private static final Duration ASK_TIMEOUT = Duration.ofMillis(200);
+  private static final long FIRST_TIMEOUT_MS = 200;
+
+  private static final long LONGEST_TIMEOUT_MS = 1600;
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -40,15 +42,17 @@ public final class Node {
     return request
         .entity()
         .toStrict(5000, system)
-        .thenCompose(body -> ask(entity, parse(body.getData().toArray())))
+        .thenCompose(body -> ask(entity, parse(body.getData().toArray()), 0))
         .thenApply(count -> HttpResponse.create().withEntity(count.toString()));
   }
 
-  private CompletionStage<Long> ask(String entity, Message message) {
+  /** Timeouts grow, since a cluster that is slower than a fixed timeout would answer nothing but retries. */
+  private CompletionStage<Long> ask(String entity, Message message, long waitedMs) {
+    Duration timeout = Duration.ofMillis(Math.min(Math.max(FIRST_TIMEOUT_MS, waitedMs), LONGEST_TIMEOUT_MS));
     return sharding
         .entityRefFor(Counter.KEY, entity)
-        .<Long>ask(replyTo -> new Counter.Add(message.seq, message.text, replyTo), ASK_TIMEOUT)
-        .exceptionallyCompose(timeout -> ask(entity, message));
+        .<Long>ask(replyTo -> new Counter.Add(message.seq, message.text, replyTo), timeout)
+        .exceptionallyCompose(late -> ask(entity, message, waitedMs + timeout.toMillis()));
   }
 
   private static Message parse(byte[] body) {
