@@ -2,8 +2,8 @@
 # Debian machine lacks and then installs it. See scripts/install-tools and CONTRIBUTING.md.
 export PATH := $(CURDIR)/target/tools/bin:$(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
-.PHONY: build check test clients networks packages dependencies simulate mutants audit demo
 .PHONY: kubernetes chart-lint python-lint lint-pages links
+.PHONY: build check test clients networks packages dependencies simulate mutants audit demo figures
 .PHONY: lint formatting clippy rustdoc mutant-patches build-tools lab-tools test-tools
 
 # Link-time optimization generates a whole node anew for each program, so this builds only these two.
@@ -30,7 +30,9 @@ lint-pages:
 	clients/typescript/node_modules/.bin/eslint --config clients/typescript/eslint.pages.js \
 		$(addprefix examples/arcade/web/,board.ts main.ts) $(addprefix crates/admin/dashboard/,tail.js top.js) \
 		crates/schema/tests/clients/mirror.mts testing/e2e/tests/clients/watchers/watcher.mts \
-		testing/peers/colyseus/views.js
+		$(addprefix testing/peers/,colyseus/views.js report.ts rig/generator.ts rig/generators.ts)
+	clients/typescript/node_modules/.bin/tsc --project testing/peers
+	node --test testing/peers/rig/figures.test.js
 
 clients/typescript/dist/built: $(shell find $(addprefix clients/typescript/,src test *.json))
 	cd clients/typescript && npm run -s build
@@ -74,6 +76,10 @@ demo:
 	@scripts/install-tools demo
 	$(MAKE) examples/arcade/web/dist/built
 	cargo run --release --locked --package arcade --example demo
+
+# Writes the tables of docs/benchmarks.md, also if a run fails. `FIGURES="drain-one --runs 1"` chooses less.
+figures: build
+	target/release/decant-lab figures run $(FIGURES); ran=$$?; target/release/decant-lab figures write && exit $$ran
 
 simulate: build-tools
 	cargo run --release --locked -p decant-sim -- sweep 100000

@@ -101,7 +101,9 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 **What it costs**
 
 - [Benchmarks of the first design](first-design-benchmarks.md): every run from before the object store and the workers, and which commits were compared since. *Superseded.*
-- [Runs of the fleet](runs-of-the-fleet.md): each run behind the current figures, up to 1,000 nodes, with those that failed or were cut off.
+- [Earlier benchmarks](earlier-benchmarks.md): the figures up to 6cfe74cc, with machines in trouble, HAProxy and a slower machine. *Superseded.*
+- [Figures that a command writes](figures.md): why the tables are generated, and when a goal counts as met.
+- [Runs of the fleet](runs-of-the-fleet.md): each run behind the figures of 6cfe74cc, up to 1,000 nodes, with those that failed or were cut off.
 - [Large fleets](large-fleets.md): hot rooms that the lab starved, and the work of each node that grew with their number.
 - [The floor](floor.md): what a message costs without Decant, and our ratio to that.
 - [Top rates](throughput.md): one room, eight nodes, and a drain beside Pekko. *Partly superseded.*

@@ -3,7 +3,7 @@
 **Problem.** A release build took five minutes on 32 cores. By cargo's timings, all libraries were done after a third of that. The rest was thin
 link-time optimization of 14 programs, seven of which hold a whole node.
 
-**What we did.** `make build` makes only `decant` and `decant-lab`, and dependencies carry no line tables. [Benchmarks](../docs/benchmarks.md#current-figures)
+**What we did.** `make build` makes only `decant` and `decant-lab`, and dependencies carry no line tables. [Benchmarks](earlier-benchmarks.md#at-6cfe74cc)
 has the times. The two changes were not timed apart. For tests, CI builds without line tables, five programs without tests are no longer linked as tests too, and the
 test kit's nine programs are one.
 

@@ -66,4 +66,4 @@ One of those four runs had a reconnect. A client at a moving door heard nothing 
   each pair on one VM, it gave 8,229, 6,742, 7,089, 6,284 and 6,092 answers a second against 6,468, 6,738, 5,579, 6,278 and 6,055. But its drains took 51, 44, 45, 46 and 62 s against 44, 43, 50, 45 and 45.
   That is no clear gain, so it is [an attempt](attempts/steering-by-time.patch).
 
-[Benchmarks](../docs/benchmarks.md#machines-in-trouble) has the figures of each workload.
+[Benchmarks](earlier-benchmarks.md#machines-in-trouble) has the figures of each workload.

@@ -30,7 +30,7 @@ Timed in turn, on seeds 8100 to 8102. These are all the runs of that comparison.
 | the main number before the drain, ms | | 132, 221, 64 | 15.0, 21.2, 13.0 |
 | CPU for a message, µs | 60 | 132, 138, 133 | **139, 130, 135** |
 
-![A later run, whose main number was 16.1 ms](../docs/drain.svg)
+![A later run, whose main number was 16.1 ms](drain.svg)
 
 - The drain no longer shows against the quiet figure. It takes longer, on purpose. Later runs alone gave 16.1 ms at 925f7ee,
   and 14.6 and 13.0 at e725baa.
@@ -115,7 +115,7 @@ The machine is two thirds busy before any drain, and all logs share its disk, so
 | directory reads' p99 in drains, and quiet, ms | twice | **1,359**, 3.4 | **61**, 4.2 | **1,403**, 3.9 | 5.3, 7.3 |
 | redirects for a move | 2 | 1 | 1 | 1 | |
 
-![fleet-200, seed 8004](../docs/fleet-200.svg)
+![fleet-200, seed 8004](fleet-200.svg)
 
 The drains have about five cores to spend. They slow down as commits do, so a slower machine misses the 25 s before it drops a client.
 
@@ -130,7 +130,7 @@ The drains have about five cores to spend. They slow down as commits do, so a sl
 | directory reads' p99 in drains, and quiet, ms | twice | **20**, 3.3 | 3.7, 3.7 | **79**, 5.4 | **35**, 7.3 | **46**, 6.7 | **34**, 2.8 | **20**, 3.5 |
 | redirects for a move | 2 | 1 | | 1 | 1 | 1 | 1 | 1 |
 
-![rolling-50, the second run at e725baa](../docs/rolling-50.svg)
+![rolling-50, the second run at e725baa](rolling-50.svg)
 
 The three runs of over a second are those in which the host took cores away: the machine has few to spare. [Rolls](rolls.md)
 has what shortened the drains, timed in turn, and a run that lost nine cores and collapsed.
@@ -196,7 +196,7 @@ design's drain took 3.8 s, with a main number of 2.7 s; that workload cuts off a
 The present design drains and recovers much faster when there is much state. It is no faster on the light load of `drain-one`, and there it
 costs more CPU and adds about 1 ms to the quiet p99.
 
-They also ran in turn on [a slower machine](../docs/benchmarks.md#on-a-slower-machine). **The light workloads are slower than in the first design.**
+They also ran in turn on [a slower machine](earlier-benchmarks.md#on-a-slower-machine). **The light workloads are slower than in the first design.**
 That cost bought states that no clock or release can change, and drains that don't grow with the state.
 
 | workload | figure | first design | present design |

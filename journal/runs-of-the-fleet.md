@@ -1,6 +1,6 @@
 # Runs of the fleet
 
-These are the runs behind the [current figures](../docs/benchmarks.md#current-figures), with those that failed, were cut off or have been superseded.
+These are the runs behind the [figures of 6cfe74cc](earlier-benchmarks.md#at-6cfe74cc), with those that failed, were cut off or have been superseded.
 All had a machine of 32 virtual cores (AMD EPYC) to themselves, on a shared host, and each workload's own seed. Two pairs ran in turn on the same machine: 71aa5b0e with d0ba0a42,
 and [4043d134 with 6cfe74cc](#4043d134-and-6cfe74cc-in-turn). The first three sections end at d0ba0a42.
 

@@ -41,7 +41,7 @@ target. We see no way to 75 ms that doesn't need the game to save or load in par
 for two slow visits changed nothing: 188 ms. Then we printed the slowest messages. Single rooms had waited up to 537 ms, some of them on other nodes and one before
 the drain, while no pause was over 41 ms. Our explanation is that the scheduler charged each visit its wall time, and with a hundred backlogs in a lane a virtual millisecond lasts about
 25 real ones. So a quiet room whose thread had waited 20 ms for a core would go to the back for half a second. An actor can now save up 32 ms that it did not use. A unit test
-shows the order, but **the gain is not measured**: [the runs after it](../docs/benchmarks.md#on-a-slower-machine) were on a slower machine. There the main number was 257 to 579 ms, and slow actors
+shows the order, but **the gain is not measured**: [the runs after it](earlier-benchmarks.md#on-a-slower-machine) were on a slower machine. There the main number was 257 to 579 ms, and slow actors
 waited up to 377 ms at the first stop, so our first guess may hold on such a machine.
 
 **What we broke on the way.**

@@ -3,12 +3,13 @@
 //!
 //! The harness starts and breaks the clusters. [`run`] plays a [`workload`] on one: the
 //! clients of `load` talk to the actors of `game`, `check` judges what they saw, and [`report`]
-//! sums it up. [`floor`] times the same traffic without Decant.
+//! sums it up. [`floor`] times the same traffic without Decant. [`figures`] writes the benchmarks.
 //! [`distributed`] plays a workload across separate machines, and [`push`] loads a cluster that
 //! something else has started.
 
 mod check;
 pub mod distributed;
+pub mod figures;
 pub mod floor;
 mod game;
 mod load;

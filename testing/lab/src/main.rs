@@ -12,6 +12,7 @@ use clap::{Args, Parser};
 use decant_harness::cluster::{self, DirectoryKind, NetworkKind, Plan, StoreKind};
 use decant_lab::{
     distributed::{self, Layout, OutsideFault, Part, Setup},
+    figures,
     floor::{self, Comparison},
     push,
     report::{Report, WindowReport},
@@ -103,6 +104,8 @@ enum Command {
     },
     /// Loads a cluster that runs elsewhere, checks every answer, and prints the result as JSON.
     Push(push::Options),
+    /// Runs the timed workloads, or writes their results into the page of benchmarks.
+    Figures(figures::Options),
 }
 
 #[derive(Args)]
@@ -210,6 +213,7 @@ fn carry_out(command: Command) -> Result<bool> {
             compare(&file, Duration::from_secs(seconds), &common, &local)
         }
         Command::Soak { minutes, print, common, local } => soak(minutes, print, &common, &local),
+        Command::Figures(options) => figures::carry_out(&options),
         Command::Push(options) => {
             let outcome = push::run(&options)?;
             println!("{}", serde_json::to_string_pretty(&outcome)?);

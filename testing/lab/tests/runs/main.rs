@@ -1,6 +1,7 @@
 //! The lab itself, on real clusters: its keys and events, its report, its teeth and its cleaning
 //! up.
 
+mod figures;
 mod machines;
 mod real_time;
 mod troubles;

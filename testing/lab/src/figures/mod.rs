@@ -1,0 +1,67 @@
+//! `decant-lab figures`: runs the timed workloads, and writes the tables of `docs/benchmarks.md`.
+//!
+//! The `catalog` says what runs, with which goals. The `runner` turns each run's report into a
+//! `line` of results, by way of each `measure`. The `page` is made from those lines alone, so it
+//! can be written on another machine.
+
+mod catalog;
+mod line;
+mod measure;
+mod page;
+mod runner;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+
+use self::catalog::Catalog;
+
+/// The arguments of `decant-lab figures`. The default paths suit the root of a checkout.
+#[derive(Debug, Args)]
+pub struct Options {
+    #[command(subcommand)]
+    step: Step,
+    /// Lists the benchmarks, with their flags and goals.
+    #[arg(long, global = true, default_value = "testing/figures/benchmarks.toml")]
+    catalog: PathBuf,
+    /// Has one line for each run.
+    #[arg(long, global = true, default_value = "testing/figures/results.txt")]
+    results: PathBuf,
+}
+
+#[derive(Debug, Subcommand)]
+enum Step {
+    /// Runs benchmarks. Prints a line for each run, and adds it to the results.
+    Run(runner::Options),
+    /// Writes the results into a page, between its markers.
+    Write {
+        /// The page.
+        #[arg(default_value = "docs/benchmarks.md")]
+        page: PathBuf,
+    },
+}
+
+/// Returns whether all the runs that it made have passed.
+pub fn carry_out(options: &Options) -> Result<bool> {
+    let catalog = read(&options.catalog, Catalog::parse)?;
+    match &options.step {
+        Step::Run(run) => runner::run(&catalog, run, &options.results),
+        Step::Write { page } => {
+            let lines = read(&options.results, line::parse_all)?;
+            let text = read(page, |text| page::fill(text, &catalog, &lines))?;
+            fs::write(page, text).with_context(|| format!("writing {}", page.display()))?;
+            Ok(true)
+        }
+    }
+}
+
+fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T>) -> Result<T> {
+    let parsed = fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
+    parsed.with_context(|| path.display().to_string())
+}
