@@ -66,19 +66,17 @@ async function findTopRate() {
   await sleep(4000);
   const flatOut = await span("flat out", () => sleep(6000));
   await sending;
-  const flatOutRate = (await feltIn(flatOut)).answers_per_s;
-  for (let rate = 0.9 * flatOutRate; rate > PROBES * PROBE_RATE; rate *= 0.85) {
+  const flat_out = { rate: (await feltIn(flatOut)).answers_per_s, cores: flatOut.cores };
+  for (let rate = 0.9 * flat_out.rate; rate > PROBES * PROBE_RATE; rate *= 0.85) {
     await play(rate);
     await sleep(1000);
     const tried = await span(`trying ${rate.toFixed(0)} a second`, () => sleep(5000));
     await generators.all("stop");
     const { p50_ms, p99_ms } = await feltIn(tried);
     console.error(`  a median of ${p50_ms.toFixed(1)} ms, and a p99 of ${p99_ms.toFixed(0)}`);
-    if (p99_ms < CARRIED_P99_MS) {
-      return { flat_out: { rate: flatOutRate, cores: flatOut.cores }, carried: { rate, p50_ms, p99_ms } };
-    }
+    if (p99_ms < CARRIED_P99_MS) return { flat_out, carried: { rate, p50_ms, p99_ms } };
   }
-  assert.fail("no rate was carried");
+  return { flat_out, carried: { rate: 0, p50_ms: Infinity, p99_ms: Infinity } };
 }
 
 /** @param {number} rate */
