@@ -12,7 +12,7 @@ use crate::api::tuning::placement::IN_VAIN_TO_NAME;
 use crate::cluster::door_record::{DoorRecord, is_gone};
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::load::Cargo;
+use crate::load::{Cargo, Deadline, Work};
 use crate::peer::Traffic;
 use crate::peer::door::DoorMessage;
 use crate::placer;
@@ -29,9 +29,12 @@ fn takers(cx: &Context) -> Vec<NodeId> {
     placer::takers(cx, Cargo::Door, |it| it.takes_doors).iter().map(|it| it.id()).collect()
 }
 
-/// Whether this node's doors find no taker. Among many nodes, the first is tried again before the last has failed.
+/// Whether this node's doors find no taker. One failure of each node may be a passing fault, so they are tried
+/// again if the deadline leaves time for that.
 pub(super) fn offers_in_vain(cx: &Context) -> bool {
-    have_all_failed(cx) || cx.peers.in_vain_for(Cargo::Door) >= IN_VAIN_TO_NAME
+    let time_left = |it: Deadline| it.time_for(&cx.config.tuning, Work::Clients, cx.now.instant);
+    let can_try_again = cx.drain_deadline.and_then(time_left) > Some(Cargo::Door.passed_over_for());
+    (have_all_failed(cx) && !can_try_again) || cx.peers.in_vain_for(Cargo::Door) >= IN_VAIN_TO_NAME
 }
 
 /// Whether every node that should have doors has lately failed to take one.

@@ -216,6 +216,40 @@ fn clients_hand_over_if_no_node_takes_their_door() {
     });
 }
 
+#[test]
+fn sockets_move_though_every_node_has_failed_once_to_take_a_door() {
+    tell_with(with_doors, |world| {
+        world.place(SAVED, 0)?;
+        for _ in 0..50 {
+            let player = world.add_player(false);
+            world.try_to_sit(player, SAVED)?;
+        }
+        world.run_for(SECOND)?;
+        ensure!(world.status(1)?.connections > 0, Progress, "nobody is at the door");
+        (0..5).for_each(|host| world.refuse_sockets_at(host));
+        let dials = world.dials();
+        world.order_drain(1, Command::Drain);
+        world.run_for(2 * SECOND)?;
+        world.take_sockets_again();
+        world.until_safe(1, 30 * SECOND)?;
+        ensure!(world.dials() == dials, Undisturbed, "a client was handed over");
+        Ok(())
+    });
+}
+
+#[test]
+fn players_log_in_while_every_node_drains() {
+    tell(|world| {
+        world.place(SAVED, 0)?;
+        (0..5).for_each(|host| world.order_drain(host, Command::Drain));
+        world.run_for(5 * SECOND)?;
+        let seat = world.sit(SAVED)?;
+        world.ask(seat, Deed::Nothing)?;
+        (0..5).for_each(|host| world.order(host, Command::Uncordon));
+        Ok(())
+    });
+}
+
 /// Returns how many players at all doors get no answer within ten seconds.
 fn dial_every_door(world: &mut World) -> Result<usize, Violation> {
     let sit = |_| {
