@@ -4,11 +4,16 @@
 //! the excuse is spent once the actor has acknowledged a message that was sent afterwards.
 
 use decant_core::ids::SessionId;
-use decant_wire::Address;
+use decant_wire::{Address, Code};
 
 use super::{Host, World};
 use crate::agenda::Micros;
 use crate::check::ChannelLog;
+
+/// A copy of such a join may still be admitted, and that session then has no client.
+fn is_expired_join(channel: &ChannelLog) -> bool {
+    channel.closed == Some(Code::Expired) && channel.acknowledged == 0 && channel.heard.is_empty()
+}
 
 impl World {
     pub(super) fn note_unheard(&mut self, hosts: [Host; 2], until: Micros) {
@@ -22,7 +27,9 @@ impl World {
         let channels = self.players.logs.iter().filter(|it| it.actor == *actor);
         let named =
             Some(session).filter(|_| channels.clone().any(|it| it.session == Some(session)));
-        channels.filter(|it| it.session == named).any(|it| self.has_an_excuse(it))
+        channels
+            .filter(|it| it.session == named)
+            .any(|it| self.has_an_excuse(it) || is_expired_join(it))
     }
 
     fn has_an_excuse(&self, &ChannelLog { player, present_at, .. }: &ChannelLog) -> bool {
