@@ -13,7 +13,7 @@ use tokio::{
 
 /// Chromium takes its commands on descriptor 3, and answers on 4.
 const LAUNCH: &str = r#"exec chromium --headless --no-sandbox --remote-debugging-pipe \
-    --disable-background-networking --host-resolver-rules='MAP * ~NOTFOUND, EXCLUDE 127.0.0.1' \
+    --disable-background-networking --host-resolver-rules='MAP * ~NOTFOUND, EXCLUDE 127.*' \
     --user-data-dir="$0" 3<&0 4>&1 >/dev/null 2>&1"#;
 
 pub(crate) struct Browser {

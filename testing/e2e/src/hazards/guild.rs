@@ -32,11 +32,16 @@ pub struct Letters {
 pub struct Say(pub Vec<(Ref<Member>, usize)>);
 message!(Say, "say" => Outbox);
 
+/// The same by `tell`, so all get their letters or none does.
+#[data]
+pub struct Award(pub Vec<(Ref<Member>, usize)>);
+message!(Award, "award" => Outbox);
+
 impl Actor for Guild {
     const KIND: &str = "guild";
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Say>().undelivered::<Prompt>();
+        inbox.public::<Say>().public::<Award>().undelivered::<Prompt>();
     }
 }
 
@@ -54,6 +59,17 @@ impl Handle<Say> for Guild {
             let is_sent = cx.try_tell(&member, letter).is_ok();
             letters.sent += u64::from(is_sent);
             letters.refused += u64::from(!is_sent);
+        }
+        self.letters.clone()
+    }
+}
+
+impl Handle<Award> for Guild {
+    fn handle(&mut self, award: Award, cx: &mut Context<Self>) -> Outbox {
+        for (member, bytes) in award.0 {
+            let letters = self.letters.entry(member.key().into()).or_default();
+            letters.sent += 1;
+            cx.tell(&member, Prompt::Hear { number: letters.sent, text: "x".repeat(bytes) });
         }
         self.letters.clone()
     }

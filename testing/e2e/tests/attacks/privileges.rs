@@ -1,15 +1,15 @@
 //! Somebody has the monitoring's token, another account on a node's machine, or a hole in the game.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+use std::{fs, io::Write, os::unix::fs::PermissionsExt, path::Path, time::Instant};
 
 use anyhow::{Result, ensure};
 use decant_admin::{AdminToken, BanRequest, Client, ClientError};
 use decant_core::api::operator::Command;
 use decant_credentials::file;
-use decant_harness::{check, eventually, raw::RawClient, say_skipped};
+use decant_harness::{check, crowd::Crowd, eventually, raw::RawClient, say_skipped};
 
 use crate::{
-    command::{Exits, decant},
+    command::{Exits, decant, has},
     siege::{Siege, TARGET},
     support::start,
 };
@@ -90,6 +90,81 @@ fn a_named_token_opens_only_its_scope_is_logged_and_ends_with_its_file() -> Resu
     fs::remove_file(path("maria.lopez.support.token"))?;
     comes_to([[401; 4], expected[1], expected[2]])?;
     siege.end()
+}
+
+#[test]
+fn named_tokens_keep_their_scopes_through_a_drain_and_a_kill() -> Result<()> {
+    let cluster = start(&[])?;
+    let (crowd, path) =
+        (Crowd::start(&cluster)?, |name| cluster.credentials_dir().join(format!("{name}.token")));
+    RawClient::joined(&cluster, "n1", "counter/1").ask("add")?;
+    cluster.move_actor(&"counter/1".parse()?, "n2", Default::default())?;
+    let [maria, ci, prometheus] = ["maria.support", "ci.deploy", "prometheus.read"].map(|name| {
+        let mut own_copy = tempfile::NamedTempFile::new()?;
+        write!(own_copy, "{name}-{}", "x".repeat(16))?;
+        fs::copy(&own_copy, path(name)).map(|_| own_copy)
+    });
+    let (maria, ci, prometheus) = (&maria?, &ci?, &prometheus?);
+    let run = |token: &tempfile::NamedTempFile, node: &str, line: &str, code| {
+        let mut command = decant(&cluster, line);
+        command.env("DECANT_ADMIN", cluster.admin_address(node).to_string());
+        command.env("DECANT_ADMIN_TOKEN_FILE", token.path()).exits_with(code)
+    };
+    let scopes_hold_at = |node: &str| {
+        eventually(|| run(maria, node, "actor show counter/1", 0))?;
+        eventually(|| run(prometheus, node, "top", 0))?;
+        [(maria, "drain n4"), (prometheus, "drain n4"), (ci, "actor show counter/1")]
+            .into_iter()
+            .try_for_each(|(token, line)| has(&run(token, node, line, 4)?, "scope"))
+    };
+    scopes_hold_at("n1")?;
+
+    has(&run(ci, "n1", "drain n2", 0)?, "safe to switch off")?;
+    scopes_hold_at("n2")?;
+    run(ci, "n2", "uncordon n2", 0)?;
+    eventually(|| {
+        let log = cluster.log("n2") + &cluster.log("n4");
+        let says = |name, deed| log.lines().any(|it| it.contains(name) && it.contains(deed));
+        check!(says("\"ci\"", "Drain") && says("maria", "refused"), "{log}")
+    })?;
+
+    cluster.kill("n3")?;
+    cluster.restart("n3")?;
+    cluster.wait_settled()?;
+    scopes_hold_at("n3")?;
+
+    // A token that is revoked while a node is down doesn't come back with it.
+    cluster.kill("n3")?;
+    fs::remove_file(path("ci.deploy"))?;
+    cluster.restart("n3")?;
+    cluster.wait_settled()?;
+    has(&run(ci, "n3", "drain n4", 4)?, "token")?;
+    ensure!(cluster.status("n4")?.drain.is_none(), "a refused drain has begun");
+    crowd.finish().map(drop)
+}
+
+#[test]
+#[ignore = "it only prints times"]
+fn times_of_named_tokens() -> Result<()> {
+    let cluster = start(&[])?;
+    let (address, ca) = (cluster.admin_address("n1").to_string(), &cluster.credentials().ca);
+    for count in [1, 2000] {
+        for number in 1..=count {
+            let file = cluster.credentials_dir().join(format!("{number:04}.read.token"));
+            fs::write(file, format!("{number:032}"))?;
+        }
+        let token = AdminToken::new(format!("{count:032}"))?;
+        let (last, began) = (Client::new(&address, token, Some(ca.as_bytes()))?, Instant::now());
+        let ask = || anyhow::Ok(cluster.tasks().block_on(last.status()).map(drop)?);
+        eventually(ask)?;
+        let accepted = began.elapsed();
+        (0..1000).try_for_each(|_| ask())?;
+        let request = (began.elapsed() - accepted) / 1000;
+        println!(
+            "{count} tokens: the last counts after {accepted:.1?}, a request takes {request:.1?}"
+        );
+    }
+    Ok(())
 }
 
 /// Fails if other users may use anything in the folder, and returns how many files it has.

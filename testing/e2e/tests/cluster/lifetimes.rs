@@ -1,8 +1,12 @@
 //! Timers, effects, sessions and actors themselves, from their start to their end.
 
-use std::{fs, thread::sleep, time::Duration};
+use std::{
+    fs,
+    thread::sleep,
+    time::{Duration, UNIX_EPOCH},
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use decant::{Actor, Code};
 use decant_e2e::puppet::{Chore, Order, Puppet};
 use decant_harness::cluster::{Disk, Plan};
@@ -86,6 +90,47 @@ fn a_tick_that_skips_counts_each_period_once_through_a_drain_and_a_crash() -> Re
     let (periods, span) = (marks.len() as u64 - 1 + missed, marks[marks.len() - 1] - marks[0]);
     assert!([span, span - 1].map(|ms| ms / PERIOD_MS).contains(&periods), "{missed} and {marks:?}");
     assert!(marks.windows(3).all(|it| it[2] - it[0] >= PERIOD_MS), "it caught up: {marks:?}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "it only prints times"]
+fn times_of_ticks_after_a_stall() -> Result<()> {
+    const PERIOD_MS: u64 = 50;
+    let orders = [
+        ("skip", Order::Tick(PERIOD_MS)),
+        ("catch up", Order::Every(PERIOD_MS, Order::Mark.into())),
+    ];
+    for (clocks, stall) in [(10, Duration::from_secs(1)), (1000, Duration::from_secs(60))] {
+        for (choice, order) in &orders {
+            let stage = Stage::start(plan(1, &["protocol.replicas=1"]))?;
+            let client = stage.connect("backend", true)?;
+            let lines = (0..clocks).map(|it| Line::join(stage.tasks(), &client, &Puppet::at(it)));
+            let lines = lines.collect::<Result<Vec<_>>>()?;
+            lines.iter().try_for_each(|line| line.ask(order.clone()).map(drop))?;
+            stage.kill("n1")?;
+            sleep(stall);
+            let restart = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+            stage.restart("n1")?;
+            stage.wait_settled()?;
+            sleep(Duration::from_secs(10));
+
+            let (mut resumed, mut on_beat, mut firings) = (u64::MAX, 0, 0);
+            for line in &lines {
+                let Puppet { marks, missed, .. } = line.ask(Order::Cancel)?;
+                let first = marks.partition_point(|mark| *mark < restart);
+                let due = |it: usize| marks[0] + (it as u64 + missed) * PERIOD_MS;
+                let last = (first..marks.len()).find(|it| marks[*it] <= due(*it) + PERIOD_MS);
+                let last = last.context("a clock is still behind")?;
+                (resumed, on_beat) = (resumed.min(marks[first]), on_beat.max(marks[last]));
+                firings += last - first + 1;
+            }
+            let ms = on_beat - resumed;
+            println!(
+                "{clocks} clocks that {choice}, down for {stall:?}: on their beat after {firings} firings in {ms} ms"
+            );
+        }
+    }
     Ok(())
 }
 

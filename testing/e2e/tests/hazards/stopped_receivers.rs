@@ -3,14 +3,16 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use decant::Ref;
-use decant_e2e::hazards::guild::{Guild, Letters, Member, Profile, Prompt, Say};
+use anyhow::{Context, Result, bail, ensure};
+use decant::{Code, Ref};
+use decant_client::Error;
+use decant_e2e::hazards::guild::{Award, Guild, Letters, Member, Profile, Prompt, Say};
 use decant_harness::{
     check,
     cluster::{Cluster, Disk},
     eventually,
     ledger::Account,
+    stage::Line,
 };
 
 use crate::{
@@ -85,6 +87,74 @@ fn a_guild_serves_on_while_a_member_is_halted_and_no_letter_is_dropped() -> Resu
     await_heard(&stage, &halted, letters.sent + 1)?;
     await_no_problems(&stage)?;
     check_restarts(&stage, 1)
+}
+
+/// Repeats the award until its turn fails. Returns how often it succeeded.
+fn award_until_refused(line: &Line, award: &Award) -> Result<u64> {
+    for given in 0..MOST_LETTERS {
+        let Err(why) = line.ask(award.clone()) else { continue };
+        return match why.downcast()? {
+            Error::Failed { why, .. } if why.code == Code::Panicked => Ok(given),
+            other => Err(other.into()),
+        };
+    }
+    bail!("no award was refused")
+}
+
+#[test]
+fn a_tell_to_a_backlogged_member_undoes_its_turn_through_drains_and_kills() -> Result<()> {
+    let stage = start(5)?;
+    let (guild, halted) = (actor_on::<Guild>(&stage, "n1")?, actor_on(&stage, "n2")?);
+    let well: Ref<Member> = actor_on(&stage, "n3")?;
+    halt(&stage, &halted)?;
+    // The letter to the member that is well comes first, so a refusal must take it back.
+    let award = Award(vec![(well.clone(), 100), (halted.clone(), LETTER_BYTES)]);
+    let line = stage.backend(&guild)?;
+    let mut given = award_until_refused(&line, &award)?;
+    ensure!(given > 0, "the first award was refused");
+    eventually(|| {
+        let words = [guild.address().as_str(), "award", "can't be sent", halted.address().as_str()];
+        let log = stage.log("n1");
+        check!(log.lines().any(|line| words.iter().all(|it| line.contains(it))), "{log}")
+    })?;
+
+    for node in ["n1", "n2"] {
+        stage.drain(node)?;
+        given += award_until_refused(&line, &award)?;
+        decant(&stage, &format!("uncordon {node}")).exits_with(0)?;
+    }
+    stage.crash_owner(&guild)?;
+    given += award_until_refused(&line, &award)?;
+    stage.crash_owner(&halted)?;
+    given += award_until_refused(&line, &award)?;
+
+    fs::remove_file(curse_of(&stage, &halted))?;
+    decant(&stage, &format!("actor resume {}", halted.address())).exits_with(0)?;
+    await_heard(&stage, &halted, given)?;
+    let outbox = eventually(|| line.ask(award.clone()))?;
+    for member in [&well, &halted] {
+        assert_eq!(outbox[member.key()], Letters { sent: given + 1, ..Letters::default() });
+        await_heard(&stage, member, given + 1)?;
+    }
+    check_restarts(&stage, 2)
+}
+
+#[test]
+#[ignore = "it only prints times"]
+fn times_of_refused_tells() -> Result<()> {
+    let stage = start(3)?;
+    let (guild, halted) = (actor_on::<Guild>(&stage, "n1")?, actor_on(&stage, "n2")?);
+    halt(&stage, &halted)?;
+    let line = stage.backend(&guild)?;
+    award_until_refused(&line, &Award(vec![(halted.clone(), LETTER_BYTES)]))?;
+    for others in [1, 10_000] {
+        let members = (0..others).map(|it| <Member as decant::Actor>::at(format!("other-{it}")));
+        let award = Award(members.chain([halted.clone()]).map(|it| (it, 100)).collect());
+        let began = Instant::now();
+        (0..100).try_for_each(|_| line.refusal(award.clone()).map(drop))?;
+        println!("a refused tell that takes {others} others back: {:.1?}", began.elapsed() / 100);
+    }
+    Ok(())
 }
 
 #[test]

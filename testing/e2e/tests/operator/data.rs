@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fs, process::Command, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
+use decant_core::api::jobs::JOBS;
 use decant_e2e::gifts::{Hero, Ring, Wish};
 use decant_harness::{check, cluster::Cluster, eventually, stage::Stage};
 use league::{Board, Credit, Player, Rank, Score, Top};
@@ -189,7 +190,10 @@ fn one_actor_is_restored_from_a_backup_with_its_timers() -> Result<()> {
 
     let restore = |actor| decant(cluster, &format!("actor restore {actor} --from {backup}"));
     has(&restore("hero/eve").exits_with(2)?, "has no hero/eve")?;
-    restore("hero/ann").exits_with(0)?;
+    let (owner, restoring) = (cluster.location(&ann)?.node, restore("hero/ann").spawn()?);
+    cluster.drain(&owner)?;
+    restoring.exits_with(0)?;
+    decant(cluster, &format!("uncordon {owner}")).exits_with(0)?;
     cluster.crash_owner(&ann)?;
     let rings = eventually(|| peek(cluster, &ann))?.rings;
     await_diary(cluster, &ann, |diary| diary.given == 1 && diary.rings > rings)?;
@@ -198,7 +202,7 @@ fn one_actor_is_restored_from_a_backup_with_its_timers() -> Result<()> {
 
 #[test]
 fn a_job_runs_on_its_schedule_until_it_is_cancelled_and_bad_orders_say_why() -> Result<()> {
-    let cluster = &Stage::start(league(3))?;
+    let cluster = &Stage::start(league(4))?;
     import(cluster, "", [0, 1, 2].map(line_of).concat())?.exits_with(0)?;
     let job = |line: &str| decant(cluster, &format!("job {line}"));
     for (order, words) in [
@@ -218,6 +222,17 @@ fn a_job_runs_on_its_schedule_until_it_is_cancelled_and_bad_orders_say_why() -> 
 
     has(&job("start often player new_day --every 1s").exits_with(0)?, "the next run is at")?;
     eventually(|| check!(days(cluster)?.iter().all(|days| *days >= 2), "it hasn't run twice"))?;
+    let schedules = [format!("{JOBS}/all").parse()?];
+    let owner = || anyhow::Ok(cluster.locate(&schedules)?.remove(0).node);
+    let drained = owner()?;
+    cluster.drain(&drained)?;
+    let killed = owner()?;
+    cluster.kill(&killed)?;
+    cluster.restart(&killed)?;
+    eventually(|| decant(cluster, &format!("uncordon {drained}")).exits_with(0))?;
+    cluster.wait_settled()?;
+    let before = days(cluster)?.into_iter().max().context("no players")?;
+    eventually(|| check!(days(cluster)?.iter().all(|days| *days > before + 1), "it has stopped"))?;
     let runs = job("cancel often --json").json(0)?["runs"].as_u64().context("no runs")?;
     std::thread::sleep(std::time::Duration::from_secs(2));
     ensure!(days(cluster)?.iter().all(|days| (runs - 1..=runs).contains(days)), "it ran on");
@@ -273,5 +288,12 @@ fn times_of_bulk_work() -> Result<()> {
         crate::calls::post(cluster, &token, "player/7/credit", &key, "{\"gems\":0}")
             .map(|_| String::new())
     };
-    time("1,000 calls by HTTP", &mut || (0..1000).map(&mut call).collect())
+    time("1,000 calls by HTTP", &mut || (0..1000).map(&mut call).collect())?;
+    let large = json!({ "name": "x".repeat(900_000) }).to_string();
+    let mut call = |number| {
+        let key = format!("Idempotency-Key: large-{number}\r\n");
+        let answer = crate::calls::post(cluster, &token, "player/7/register", &key, &large)?;
+        check!(answer.0 == 200, "{answer:?}").map(|()| String::new())
+    };
+    time("100 calls by HTTP of 900 KB", &mut || (0..100).map(&mut call).collect())
 }

@@ -2,6 +2,9 @@
 
 mod actors;
 mod backups;
+#[path = "../../../../crates/admin/tests/admin/browser.rs"]
+#[allow(dead_code, reason = "the dashboard's own tests use the rest")]
+mod browser;
 mod calls;
 mod command;
 mod daily;

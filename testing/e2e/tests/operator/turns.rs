@@ -12,14 +12,17 @@ use decant::{Actor, Code};
 use decant_e2e::booths::{Booth, Charged, Count, Dawdle, Order, Stock, Trip};
 use decant_harness::{
     PATIENCE, check,
-    cluster::{Cluster, Plan},
+    cluster::{Cluster, NetworkKind, Plan},
     eventually,
     raw::RawClient,
     stage::Stage,
 };
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::command::{Exits, decant, has};
+use crate::{
+    browser::Browser,
+    command::{Exits, decant, has},
+};
 
 const HOSTILE: &str = "\"} 1\n{\"level\":\"ERROR\"} \u{1b}[2J";
 
@@ -129,6 +132,51 @@ fn top_ranks_actors_and_handlers_through_a_drain_and_a_kill() -> Result<()> {
     is_ranked()?;
     stage.crash_owner(&slow)?;
     is_ranked()
+}
+
+#[test]
+fn metrics_the_log_and_the_dashboard_follow_an_actor_through_a_drain_and_a_kill() -> Result<()> {
+    let plan = Plan { nodes: 5, network: NetworkKind::Loopback, ..plan() };
+    let (stage, booth) = (Stage::start(plan.with(&["log.format=json"]))?, Booth::at("slow"));
+    let (ann, token) = (stage.player("ann", &booth)?, &stage.credentials().admin_token);
+    // The page is served by the node that is drained, and so not by the one that is killed.
+    let first = stage.location(&booth)?.node;
+    let url = format!("https://{}/#token={token}", stage.admin_address(&first));
+    let mut page = stage.tasks().block_on(async {
+        let mut page = Browser::open("about:blank").await;
+        page.call("Security.setIgnoreCertificateErrors", json!({ "ignore": true })).await;
+        page.call("Page.navigate", json!({ "url": url })).await;
+        page
+    });
+    let mut shows_at_its_node = || {
+        let node = stage.location(&booth)?.node;
+        ann.ask(Dawdle(150))?;
+        eventually(|| {
+            let metrics = stage.admin_get(&node, "/metrics", token)?;
+            let turns = sum(&metrics, r#"turn_seconds_count{kind="booth",message="dawdle"}"#);
+            check!(turns == 1.0, "{node} has counted {turns} turns")?;
+            let names_it =
+                |line: &str| line.contains("a turn was slow") && line.contains("booth/slow");
+            check!(stage.log(&node).lines().any(names_it), "{node} has logged no slow turn")
+        })?;
+        eventually(|| {
+            ann.ask(Dawdle(50))?;
+            let top =
+                stage.tasks().block_on(page.evaluate("document.querySelector('#top').innerText"));
+            has(&top.to_string(), &format!("booth/slow on {node}"))?;
+            has(&top.to_string(), "booth dawdle")
+        })
+    };
+    shows_at_its_node()?;
+    stage.drain(&first)?;
+    shows_at_its_node()?;
+    stage.crash_owner(&booth)?;
+    shows_at_its_node()?;
+    stage.tasks().block_on(async {
+        page.photograph("dashboard-real", "light").await;
+        page.close().await;
+    });
+    Ok(())
 }
 
 #[test]
