@@ -126,6 +126,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Separate machines](separate-machines.md): power loss, skewed clocks, growth and a roll, on real networks. *Partly superseded.*
 - [Other games](other-games.md): first tries of thirteen unfamiliar workloads, moves that never ended, and clients that gave up. *Partly superseded.*
 - [Long runs](long-runs.md): the sizes of the checks, and the hours of random faults.
+- [The tests of lost data, run at the release](losses-then-and-now.md): which test fails without which fix, and how.
 - [Mended bugs](bugs/README.md): an entry for each bug that a search of the whole system found.
 - [Bugs](bugs.md): what the fault tests found, each with its regression test. *Partly superseded.*
 
