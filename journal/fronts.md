@@ -51,6 +51,14 @@ balancer that pins flows, is caught as a forwarder catches a slow cloud: the mac
 - `nft` 1.0.6 can't list two tables in one script.
 - The first tests hung whenever a forwarder went. Their clients ran on the router, and had taken their source address from that forwarder's cable.
 
+## Checked by someone else
+
+The steps of [the operator's page](../docs/fronts.md) were followed with its own commands and files, in nine network namespaces, and with a folder in place of the bucket. `decant doctor` found no fault,
+before and after the holder's restart and a drain.
+
+In one further run, etcd was killed and the holder lost power while a door's sockets were frozen in a drain. The node wasn't called safe until etcd was back, and no stock client lost its connection.
+That took over a minute, so it is not among the tests.
+
 ## Measured
 
 The lab drained one of four nodes under 3,000 players, three times each in turn, with a development build on a machine that other work overloaded.

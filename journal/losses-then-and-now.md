@@ -44,6 +44,7 @@ The cases that found the losses ran at 06a217cc, on real processes with default 
 | --- | --- | --- |
 | A room broadcasts 5,000 lines a second, and its players' path is silent for 4 s | 12 of 12 were closed | 0 of 12, and none lacks a line |
 | The same for 8 s | 4 of 4 | 0 of 4 |
+| Their node is drained, killed or switched off, or the room's is switched off | None was closed | 0 of 16; the drain's run reached only 2,100 lines a second |
 | TypeScript gets an id of 64 bits, and sends it back | Another player's id | The same id |
 | Ten asks for 1 MB each, at actors of one node | One or two answers were lost | All came, also at 20 Mbit/s |
 | A state after a drain, a sleep and another message's panic | It had changed | It is the same |

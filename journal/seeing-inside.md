@@ -23,6 +23,22 @@ Only the options that were taken were built and measured. The others were turned
   It now ends however the transfer does.
 - With 200 ms between requests to the collector, tracing each of 100,000 tells dropped 1,548 spans in one run of two. The pause is now 100 ms.
 
+## The share of a whole message
+
+A release build of 06a217cc ran `one-node`, cut to 1,000 players and 12,500 messages a second. That has one replica and the cheapest messages, so the share is at its largest.
+Beside it ran the same build [without the metering](attempts/unmetered.patch). A sample of `perf` counted as metering if any of its frames, inlined or not, was in one of the metering's files.
+
+| | with | without |
+| --- | --- | --- |
+| the metering's share of the node's samples, % | 1.23, 1.02, 1.04 | 0.05, 0.06, 0.03 |
+| CPU for a message, µs | 47, 62, 40 | 46, 51, 42 |
+
+So it takes about 1%. The machine was busy, and the second row varies far too much to show that.
+
+In two runs with more players than that machine could serve, the share was 2.3 and 2.5%. About half of it was the search of a channel's long queue for the asks to time. The acknowledgement
+makes the same search just after, so the first of the two pays for the cache misses: in the table's runs, the second had 6 to 8 samples with the metering, and 24 to 59 without.
+Without that search the overloaded runs have 1.4 and 1.2%.
+
 ## Not known
 
-The cost inside the protocol wasn't measured by itself: mail is 16 bytes larger in memory and 2 on a link, and an ask is timed at its gateway. Nor was the cost to the build.
+The samples leave out that mail is 16 bytes larger in memory and 2 on a link. The cost to the build wasn't measured.
