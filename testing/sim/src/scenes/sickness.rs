@@ -8,7 +8,7 @@ use decant_core::api::operator::{Command, Health, NodeStatus};
 
 use super::stage::{SAVED, Seat, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
-use crate::check::{Verdict, Violation, ensure};
+use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::Deed;
 use crate::world::{Host, Slowness, World};
 use crate::{Fault, Plan};
@@ -389,10 +389,25 @@ fn an_operator_can_keep_a_sick_node_or_drain_it_for_good() {
 }
 
 #[test]
+fn a_slow_nodes_idle_client_is_not_taken_for_away() {
+    tell_with(without_self_emptying, |world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit_at(0, SAVED)?;
+        world.machines[0].slowness =
+            Slowness { until: Micros::MAX, pass: 300 * MILLISECOND, ..Slowness::default() };
+        world.run_for(200 * SECOND)?;
+        let was_away = world.has_run(|it| matches!(it, Input::Away(_)));
+        ensure!(!was_away, Undisturbed, "a connected client was taken for away");
+        world.mend(0);
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+#[test]
 fn a_node_is_not_given_up_however_long_its_silences_become() {
     fn story(world: &mut World, worsen: fn(&mut Slowness, Micros)) -> Verdict {
         world.machines[0].slowness.until = Micros::MAX;
-        for step in 1..=16 {
+        for step in 1..=24 {
             worsen(&mut world.machines[0].slowness, step * 200 * MILLISECOND);
             world.run_for(2 * SECOND)?;
         }
@@ -473,7 +488,7 @@ fn a_starved_node_empties_itself_sooner_than_a_drain_is_planned() {
             Ok((world.holdings(0)[1] > 0).then(String::new))
         })?;
         let took = world.now() - began;
-        ensure!(took < 25 * SECOND, Progress, "it took {took} us");
+        ensure!(took < 11 * SECOND, Progress, "it took {took} us");
         Ok(())
     });
 }
