@@ -29,12 +29,15 @@ fn takers(cx: &Context) -> Vec<NodeId> {
     placer::takers(cx, Cargo::Door, |it| it.takes_doors).iter().map(|it| it.id()).collect()
 }
 
-/// Whether this node's doors find no taker. One failure of each node may be a passing fault, so they are tried
+/// Whether this node's doors find no taker. Failures may come of a passing fault, so the nodes are tried
 /// again if the deadline leaves time for that.
 pub(super) fn offers_in_vain(cx: &Context) -> bool {
+    let (in_vain, round) = (cx.peers.in_vain_for(Cargo::Door), Cargo::Door.passed_over_for());
     let time_left = |it: Deadline| it.time_for(&cx.config.tuning, Work::Clients, cx.now.instant);
-    let can_try_again = cx.drain_deadline.and_then(time_left) > Some(Cargo::Door.passed_over_for());
-    (have_all_failed(cx) && !can_try_again) || cx.peers.in_vain_for(Cargo::Door) >= IN_VAIN_TO_NAME
+    match cx.drain_deadline.and_then(time_left) > Some(round) {
+        true => in_vain >= round,
+        false => in_vain >= IN_VAIN_TO_NAME || have_all_failed(cx),
+    }
 }
 
 /// Whether every node that should have doors has lately failed to take one.
