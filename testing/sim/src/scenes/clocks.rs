@@ -449,6 +449,25 @@ fn no_timer_is_late_because_the_clocks_were_mended_as_its_sleepers_node_died() {
     });
 }
 
+/// The collector has no round meanwhile, and the actor no turn, so nothing stored tells the new node the time.
+#[test]
+fn a_new_node_learns_the_time_from_its_neighbours() {
+    let rarely = |plan: &mut crate::Plan| plan.config.garbage_interval *= 100;
+    tell_with(rarely, |world| {
+        world.run_for(10 * SECOND)?;
+        expect_timer_on_time(world, |world| {
+            world.run_for(8 * SECOND)?;
+            let new = world.add_machine();
+            set_all_clocks(world, -700);
+            world.start(new);
+            world.run_for(4 * SECOND)?;
+            world.place(SAVED, new)
+        })?;
+        set_all_clocks(world, 0);
+        Ok(())
+    });
+}
+
 /// It knows only from its neighbours what the time has been.
 #[test]
 fn nor_is_one_if_its_new_node_has_started_since() {
