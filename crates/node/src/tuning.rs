@@ -211,8 +211,11 @@ pub(crate) mod peers {
     pub(crate) const READ_BYTES_PER_PASS: usize = 2 * WRITE_BYTES_PER_PASS;
     /// A pass that begins this long after the one before reads all that has come, while there is room.
     pub(crate) const LATE_PASS: Duration = ms(200);
-    /// How much mail of all links may wait for a pass that has time for it.
+    /// How much mail of all links may wait for a pass that has time for it, where memory is ample. The links'
+    /// credit comes from this pool.
     pub(crate) const MOST_PUT_OFF_BYTES: usize = 32 << 20;
+    /// No link is granted more than one part in this many of it.
+    pub(crate) const LINKS_TO_FILL_POOL: usize = 8;
     /// The largest message between nodes.
     pub(crate) const MAX_FRAME_BYTES: usize = 64 << 20;
     /// An emptied buffer that is larger than this is freed, since a node has hundreds of links.

@@ -250,7 +250,7 @@ impl Config {
 
 impl Config {
     /// The size on this node of a pool that has `full` bytes where memory is ample.
-    pub(crate) fn pool_bytes(&self, full: usize) -> usize {
+    pub fn pool_bytes(&self, full: usize) -> usize {
         let memory = self.memory_bytes.min(MEMORY_FOR_FULL_POOLS);
         (full as u128 * u128::from(memory)).div_ceil(MEMORY_FOR_FULL_POOLS.into()) as usize
     }

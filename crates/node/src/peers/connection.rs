@@ -8,16 +8,14 @@ use std::{
 
 use decant_core::ids::NodeId;
 use mio::{event::Event, net::TcpStream};
-use serde::Serialize;
 
 use super::{
-    Lane, Patience,
+    Cargo, Lane, Patience,
+    credit::{Frame, Grant},
     frames::{Frames, invalid},
     slow_lane::SlowLane,
 };
-use crate::tuning::peers::{
-    SHORT_QUEUE_BYTES, SLOW_LINK_BYTES, STALLED_LINK, WRITE_BYTES_PER_PASS,
-};
+use crate::tuning::peers::{SHORT_QUEUE_BYTES, STALLED_LINK, WRITE_BYTES_PER_PASS};
 
 #[cfg(linux)]
 fn tune(socket: &TcpStream, patience: Patience) -> io::Result<()> {
@@ -47,8 +45,10 @@ pub(super) struct Connection {
     pub(super) since: Instant,
     pub(super) input: Frames,
     pub(super) output: Frames,
-    /// Mail that joins `output` when that is short again.
+    /// Mail that joins `output` when that is short again, and the other side has granted credit.
     pub(super) slow_lane: SlowLane,
+    lacks_credit_since: Option<Instant>,
+    grant: Grant,
     /// What is left of the mail that was there at the last look, and when that was.
     old_mail: (usize, Instant),
     between_looks: Duration,
@@ -82,6 +82,8 @@ impl Connection {
             input: Frames::default(),
             output: Frames::default(),
             slow_lane: SlowLane::default(),
+            lacks_credit_since: None,
+            grant: Grant::default(),
             old_mail: (0, now),
             between_looks: patience.between_looks,
             wrote_at: None,
@@ -122,25 +124,38 @@ impl Connection {
         self.connected |= event.is_writable() && !self.closing;
     }
 
-    pub(super) fn queue(&mut self, lane: Lane, message: &impl Serialize) -> io::Result<()> {
-        let is_short =
-            self.slow_lane.bytes.all == 0 && self.output.bytes().len() < SHORT_QUEUE_BYTES;
-        match is_short || matches!(lane, Lane::Fast) {
-            true => self.output.push(message),
-            false => self.slow_lane.push(lane, message),
+    pub(super) fn queue(&mut self, lane: Lane, message: &impl Cargo) -> io::Result<()> {
+        if matches!(lane, Lane::Fast) {
+            return self.output.push(&Frame::Free(message)).map(drop);
         }
+        let extra = message.bytes_beyond_frame();
+        let frame = Frame::Mail(extra as u32, message);
+        let is_short = !self.has_backlog() && self.output.bytes().len() < SHORT_QUEUE_BYTES;
+        if !is_short || !self.slow_lane.credit.is_left() {
+            return self.slow_lane.push(lane, &frame, extra);
+        }
+        self.slow_lane.credit.spent += (self.output.push(&frame)? + extra) as u64;
+        Ok(())
+    }
+
+    /// Grants a `window` beyond the mail that was handled, which has grown by this `cost`. Returns whether
+    /// that has queued a frame.
+    pub(super) fn grant(&mut self, cost: usize, window: usize) -> bool {
+        let Some(limit) = self.grant.slide(cost, window) else { return false };
+        self.output.push(&Frame::<()>::Limit(limit)).expect("it is small");
+        true
     }
 
     pub(super) fn queued_bytes(&self) -> usize {
         self.output.bytes().len() + self.slow_lane.bytes.all
     }
 
-    pub(super) fn has_much_mail(&self) -> bool {
-        self.slow_lane.bytes.all > SLOW_LINK_BYTES
+    pub(super) fn has_backlog(&self) -> bool {
+        self.slow_lane.bytes.all > 0
     }
 
     pub(super) fn is_stalled(&self, now: Instant) -> bool {
-        now > self.wrote_at.unwrap_or(self.since) + STALLED_LINK
+        now > self.lacks_credit_since.or(self.wrote_at).unwrap_or(self.since) + STALLED_LINK
     }
 
     /// Someone dialled us, and has sent nothing that we could answer.
@@ -174,7 +189,8 @@ impl Connection {
 
     fn can_write(&self) -> bool {
         let records = self.tls.as_ref().is_some_and(|tls| tls.wants_write());
-        self.writable && (records || self.queued_bytes() > 0)
+        let has_mail = self.has_backlog() && self.slow_lane.credit.is_left();
+        self.writable && (records || has_mail || !self.output.bytes().is_empty())
     }
 
     /// Reads once, at most as much as `scratch` holds, into `input`.
@@ -219,6 +235,8 @@ impl Connection {
             (0, _) => self.old_mail = (self.slow_lane.bytes.all, now),
             _ => return Err(invalid("its mail has waited for too long")),
         }
+        self.lacks_credit_since =
+            self.slow_lane.lacks_credit().then(|| self.lacks_credit_since.unwrap_or(now));
         let mut written = 0;
         while self.can_write() && written < WRITE_BYTES_PER_PASS {
             match self.write_once() {

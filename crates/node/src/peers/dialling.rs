@@ -157,6 +157,7 @@ impl<M: Cargo> Peers<M> {
         (link.connection, link.serial, link.failures) = (Some(token), hello.serial, 0);
         self.shaking_hands.retain(|&other| other != token);
         self.intake.push(PeerEvent::Up(node), 0);
+        self.has_new_link = true;
         Ok(())
     }
 

@@ -38,8 +38,8 @@ impl Frames {
         }
     }
 
-    /// Adds a frame, or fails and adds nothing.
-    pub(super) fn push(&mut self, value: &impl Serialize) -> io::Result<()> {
+    /// Adds a frame and returns its bytes, or fails and adds nothing.
+    pub(super) fn push(&mut self, value: &impl Serialize) -> io::Result<usize> {
         let start = self.buffer.len();
         self.buffer.extend_from_slice(&[0; HEADER_BYTES]);
         decant_core::api::encode_into(&mut self.buffer, value);
@@ -51,7 +51,7 @@ impl Frames {
             }
             Err(_) => self.buffer.truncate(start),
         }
-        result
+        result.map(|()| HEADER_BYTES + length)
     }
 
     /// Takes the first frame, if it is whole. One over `limit` fails as soon as its length is

@@ -2,33 +2,47 @@
 //!
 //! A sender lets other messages overtake mail, but only in its own queue. A node that is behind has its
 //! queues in its sockets, where a commit or an answer in a move would wait behind seconds of mail. So
-//! such a node reads on, and puts off the mail for which a pass has no time.
+//! such a node reads on, and puts off the mail for which a pass has no time. Only mail that has left here
+//! earns its link new [credit](super::credit).
 
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
-use super::PeerEvent;
-use crate::tuning::peers::MOST_PUT_OFF_BYTES;
+use mio::Token;
 
-/// Each event comes with the memory that it takes, roughly. It is boxed, or a flood of small ones would
-/// take that memory twice, as it goes from one queue to the other.
-pub(super) struct Intake<M> {
-    fresh: VecDeque<(Box<PeerEvent<M>>, usize)>,
-    /// Each with the time from which it may wait no longer.
-    put_off: VecDeque<(Box<PeerEvent<M>>, usize, Instant)>,
+use super::PeerEvent;
+
+struct Entry<M> {
+    /// It is boxed, or a flood of small ones would take their memory twice, as they go from one queue to the other.
+    event: Box<PeerEvent<M>>,
+    /// The memory that it takes, roughly.
     bytes: usize,
+    /// The connection whose credit has paid for that.
+    payer: Option<Token>,
+}
+
+pub(super) struct Intake<M> {
+    fresh: VecDeque<Entry<M>>,
+    /// Each with the time from which it may wait no longer.
+    put_off: VecDeque<(Entry<M>, Instant)>,
+    bytes: usize,
+    pub(super) pool_bytes: usize,
+    /// The cost of the mail that has left, and that its connections are yet to grant again.
+    pub(super) handled: Vec<(Token, usize)>,
     patience: Duration,
     pass_began: Instant,
 }
 
 impl<M> Intake<M> {
-    pub(super) fn new(patience: Duration, now: Instant) -> Self {
+    pub(super) fn new(pool_bytes: usize, patience: Duration, now: Instant) -> Self {
         Self {
             fresh: VecDeque::new(),
             put_off: VecDeque::new(),
             bytes: 0,
+            pool_bytes,
+            handled: Vec::new(),
             patience,
             pass_began: now,
         }
@@ -40,8 +54,11 @@ impl<M> Intake<M> {
     }
 
     pub(super) fn push(&mut self, event: PeerEvent<M>, bytes: usize) {
-        let bytes = bytes + size_of_val(&event);
-        self.fresh.push_back((Box::new(event), bytes));
+        self.push_paid(event, bytes, None);
+    }
+
+    pub(super) fn push_paid(&mut self, event: PeerEvent<M>, bytes: usize, payer: Option<Token>) {
+        self.fresh.push_back(Entry { event: Box::new(event), bytes, payer });
         self.bytes += bytes;
     }
 
@@ -54,35 +71,40 @@ impl<M> Intake<M> {
         self.put_off.front().map(|(.., due)| self.pass_began + self.patience - *due)
     }
 
-    /// Whether it holds too much, or mail that is too old. A letter that came very late could run twice.
+    /// Whether it holds too much, since each link may overdraw its credit by a message, or mail that is too
+    /// old. A letter that came very late could run twice.
     pub(super) fn is_full(&self) -> bool {
-        self.bytes > MOST_PUT_OFF_BYTES
+        self.bytes > self.pool_bytes
             || self.put_off.front().is_some_and(|(.., due)| *due <= self.pass_began)
     }
 
     /// The oldest event. Without time, and while there is room for the rest, the oldest that is no mail.
     pub(super) fn pop(&mut self, has_time: bool, is_mail: fn(&M) -> bool) -> Option<PeerEvent<M>> {
-        let (event, bytes) = if has_time || self.is_full() {
-            let oldest = self.put_off.pop_front().map(|(event, bytes, _)| (event, bytes));
+        let Entry { event, bytes, payer } = if has_time || self.is_full() {
+            let oldest = self.put_off.pop_front().map(|(entry, _)| entry);
             oldest.or_else(|| self.fresh.pop_front())?
         } else {
             self.overtake_mail(is_mail)?
         };
         self.bytes -= bytes;
+        match (payer, self.handled.last_mut()) {
+            (Some(payer), Some((last, cost))) if payer == *last => *cost += bytes,
+            _ => self.handled.extend(payer.map(|it| (it, bytes))),
+        }
         Some(*event)
     }
 
-    fn overtake_mail(&mut self, is_mail: fn(&M) -> bool) -> Option<(Box<PeerEvent<M>>, usize)> {
+    fn overtake_mail(&mut self, is_mail: fn(&M) -> bool) -> Option<Entry<M>> {
         loop {
             let next = self.fresh.pop_front()?;
-            match &*next.0 {
+            match &*next.event {
                 PeerEvent::Message(_, message) if is_mail(message) => {
-                    self.put_off.push_back((next.0, next.1, self.pass_began + self.patience));
+                    self.put_off.push_back((next, self.pass_began + self.patience));
                 }
                 PeerEvent::Message(..) | PeerEvent::Refused(_) => return Some(next),
                 // Nothing of an old link may follow the new one. It is lost, like what was still unread.
                 PeerEvent::Up(node) => {
-                    self.put_off.retain(|(event, bytes, _)| {
+                    self.put_off.retain(|(Entry { event, bytes, .. }, _)| {
                         let is_lost =
                             matches!(&**event, PeerEvent::Message(from, _) if from == node);
                         self.bytes -= if is_lost { *bytes } else { 0 };
@@ -100,6 +122,7 @@ mod tests {
     use decant_core::ids::NodeId;
 
     use super::{PeerEvent::*, *};
+    use crate::tuning::peers::MOST_PUT_OFF_BYTES;
 
     const A: NodeId = NodeId(1);
     const B: NodeId = NodeId(2);
@@ -111,7 +134,7 @@ mod tests {
 
     #[test]
     fn mail_is_overtaken_only_for_lack_of_time_and_keeps_its_order() {
-        let intake = &mut Intake::new(PATIENCE, Instant::now());
+        let intake = &mut Intake::new(MOST_PUT_OFF_BYTES, PATIENCE, Instant::now());
         [10, 1].into_iter().for_each(|it| intake.push(Message(A, it), 1));
         assert_eq!(take(intake, true), [Message(A, 10), Message(A, 1)]);
         [11, 2, 12, 3].into_iter().for_each(|it| intake.push(Message(A, it), 1));
@@ -123,7 +146,7 @@ mod tests {
 
     #[test]
     fn no_mail_of_an_old_link_follows_the_new_one() {
-        let intake = &mut Intake::new(PATIENCE, Instant::now());
+        let intake = &mut Intake::new(MOST_PUT_OFF_BYTES, PATIENCE, Instant::now());
         let events = [Message(A, 10), Message(B, 11), Up(A), Message(A, 12)];
         events.into_iter().for_each(|it| intake.push(it, 1));
         assert_eq!(take(intake, false), [Up(A)]);
@@ -134,7 +157,7 @@ mod tests {
     #[test]
     fn mail_is_not_put_off_for_longer_than_a_link_may_hold_it() {
         let began = Instant::now();
-        let intake = &mut Intake::new(PATIENCE, began);
+        let intake = &mut Intake::new(MOST_PUT_OFF_BYTES, PATIENCE, began);
         let passes = [0, 1, 2].map(|second| {
             intake.begin_pass(began + Duration::from_secs(second.into()));
             intake.push(Message(A, 10 + second), 1);
@@ -145,7 +168,7 @@ mod tests {
 
     #[test]
     fn what_is_put_off_is_bounded() {
-        let intake = &mut Intake::new(PATIENCE, Instant::now());
+        let intake = &mut Intake::new(MOST_PUT_OFF_BYTES, PATIENCE, Instant::now());
         (10..14).for_each(|it| intake.push(Message(A, it), MOST_PUT_OFF_BYTES * 2 / 5));
         assert_eq!(take(intake, false), [Message(A, 10), Message(A, 11)]);
     }

@@ -14,7 +14,7 @@ pub(super) struct Link {
     /// Our dial, or the connection that is up.
     pub(super) connection: Option<Token>,
     /// Frames sent while no connection was up, and when the first was. They go first on the next one,
-    /// or all are dropped.
+    /// without credit, or all are dropped.
     pub(super) waiting: Option<(Frames, Instant)>,
     /// The serial of the hello that it was last made with.
     pub(super) serial: u64,

@@ -12,7 +12,7 @@ use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 
 use super::{PeerEvent::*, *};
 use crate::config::Certificates;
-use crate::tuning::peers::{LAZY_SLACK, MOST_PUT_OFF_BYTES};
+use crate::tuning::peers::{KEEP_BYTES, LAZY_SLACK, STALLED_LINK};
 
 struct End {
     id: NodeId,
@@ -284,6 +284,84 @@ fn a_link_that_is_behind_takes_only_so_much_from_clients_and_small_messages_last
     }
 }
 
+/// Has `receiver` read its links, with no time for mail, until a message that needs no credit has come from `sender`.
+fn put_off_mail(sender: &mut End, receiver: &mut End) {
+    let (deadline, is_mail) =
+        (Instant::now() + Duration::from_secs(30), |it: &String| it != "ping");
+    let (mut events, mut has_pinged) = (Events::with_capacity(64), false);
+    while receiver.peers.poll_event(false, is_mail) != Some(Message(sender.id, "ping".into())) {
+        assert!(Instant::now() < deadline, "it never came");
+        let is_done = |it: &Connection| !it.has_backlog() || it.slow_lane.lacks_credit();
+        if sender.peers.connections.values().all(is_done) && !mem::replace(&mut has_pinged, true) {
+            sender.send(receiver.id, "ping");
+        }
+        sender.pass();
+        receiver.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        events.iter().for_each(|event| receiver.peers.note(event));
+        receiver.peers.read(Instant::now());
+        receiver.peers.flush(Instant::now());
+    }
+}
+
+/// Links them, and waits until each sender has heard of the last window.
+fn link_all(senders: &mut [End], receiver: &mut End) {
+    for sender in &mut *senders {
+        sender.link(receiver);
+        run(sender, receiver, |sender, receiver| receiver.heard.contains(&Up(sender.id)));
+    }
+    for sender in senders {
+        receiver.send(sender.id, "go");
+        run(sender, receiver, |sender, _| sender.heard.len() == 2);
+    }
+    receiver.heard.clear();
+}
+
+#[test]
+fn a_node_that_is_behind_holds_no_more_mail_than_it_has_granted_however_many_send() {
+    let mail = Vec::from_iter((0..5000).map(|number| format!("{number:1000}")));
+    for (count, granted) in [(1, 4 << 20), (7, 28 << 20), (24, 24 << 20)] {
+        let mut node = End::new(100, "test", None);
+        let mut senders = Vec::from_iter((1..=count).map(|id| End::new(id, "test", None)));
+        link_all(&mut senders, &mut node);
+        for sender in &mut senders {
+            mail.iter().for_each(|it| sender.peers.send(node.id, Lane::Slow, it, Instant::now()));
+            put_off_mail(sender, &mut node);
+        }
+        node.heard.extend(std::iter::from_fn(|| node.peers.poll_event(true, |_| true)));
+        let held: usize = node.peers.intake.handled.iter().map(|(_, cost)| cost).sum();
+        let overdraft = senders.len() * (KEEP_BYTES + 2000);
+        assert!((granted..granted + overdraft).contains(&held), "{count} have sent {held}");
+
+        for sender in &mut senders {
+            let last = Message(sender.id, mail[mail.len() - 1].clone());
+            run(sender, &mut node, |_, node| node.heard.last() == Some(&last));
+            let its = node.heard.iter().filter_map(|event| match event {
+                Message(from, text) if *from == sender.id => Some(text),
+                _ => None,
+            });
+            assert!(its.eq(&mail));
+        }
+    }
+}
+
+#[test]
+fn mail_that_lacks_credit_holds_up_actors_only_for_a_while_and_never_arrives_very_late() {
+    let [a, mut b] = pair(false);
+    let senders = &mut [a];
+    link_all(senders, &mut b);
+    let ([a], large) = (senders, "x".repeat(5 << 20));
+    (0..2).for_each(|_| a.peers.send(b.id, Lane::Slow, &large, Instant::now()));
+    put_off_mail(a, &mut b);
+    let began = Instant::now();
+    assert_eq!(a.peers.poll_slow_links(began), Some(vec![b.id]));
+    // That the socket takes a ping says nothing of the node.
+    a.send(b.id, "ping");
+    a.peers.flush(began + 2 * STALLED_LINK);
+    assert_eq!(a.peers.poll_slow_links(began + 2 * STALLED_LINK), Some(Vec::new()));
+    (1..=2).for_each(|looks| a.peers.flush(began + a.peers.patience.between_looks * looks));
+    assert!(a.peers.connections.is_empty());
+}
+
 /// An actor waits while any link to its clients is slow, and each of these two always has more to carry.
 #[test]
 fn links_that_stay_full_let_actors_go_on_at_the_same_time() {
@@ -300,7 +378,9 @@ fn links_that_stay_full_let_actors_go_on_at_the_same_time() {
         let (peers, gateway) = (&mut owner.peers, gateways[number % 2].id);
         let slow = peers.poll_slow_links(now);
         let token = peers.links[&gateway].connection.unwrap();
-        peers.connections.get_mut(&token).unwrap().slow_lane.fill(&mut Frames::default(), 1);
+        let lane = &mut peers.connections.get_mut(&token).unwrap().slow_lane;
+        lane.credit.limit = u64::MAX;
+        lane.fill(&mut Frames::default(), 1);
         peers.send(gateway, Lane::Slow, &large, now);
         slow.is_some_and(|it| it.is_empty())
     };
