@@ -6,6 +6,7 @@
 use decant_wire::{Address, ClientFrame, Code, DoorFrame, Failure};
 
 use super::expiry::Standing;
+use super::flight::Flight;
 use super::{Connection, Gateway, send};
 use crate::api::access::{Refused, SubjectId};
 use crate::api::operator::Notice;
@@ -121,7 +122,7 @@ impl Gateway {
         let Some(connection) = self.connections.get(&id).filter(|it| it.waiting_joins > 0) else {
             return;
         };
-        let waiting = connection.channels.iter().filter(|(_, state)| state.awaits_token);
+        let waiting = connection.channels.iter().filter(|(_, state)| state.flight.awaits_token());
         for channel in Vec::from_iter(waiting.map(|(channel, _)| *channel)) {
             let connection = &self.connections[&id];
             let state = &connection.channels[&channel];
@@ -134,7 +135,7 @@ impl Gateway {
                 send(cx, id, DoorFrame::Closed { channel, ack: 0, why: in_doubt(&why) });
                 connection.remove(cx, id, &mut self.shared, channel);
             } else {
-                connection.channels.entry(channel).and_modify(|it| it.awaits_token = false);
+                connection.channels.entry(channel).and_modify(|it| it.flight = Flight::Unpaid);
                 connection.waiting_joins -= 1;
                 connection.input.to_pay.push_back(channel);
                 connection.spend(cx, id, &mut self.shared);

@@ -54,7 +54,7 @@ impl Farewells {
             true => SessionMail::Away(epoch),
             false => SessionMail::Dismiss { epoch, is_denied },
         };
-        for state in connection.channels.values().filter(|it| it.is_opened) {
+        for state in connection.channels.values().filter(|it| it.flight.is_opened()) {
             let binding = match state.stage {
                 Stage::Joining(_) => None,
                 Stage::Claimed(_) => continue,

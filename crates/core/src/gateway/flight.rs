@@ -1,4 +1,4 @@
-//! How many of a channel's messages may be on their way from its gateway to its actor.
+//! The direction of a channel from its gateway to its actor: whether its messages go on, and how many at once.
 //!
 //! The clients' windows together hold many seconds of a node's work. If all of that went on to an owner that
 //! is behind, its commits and moves would wait behind it, and each move would have it sent again. So an owner
@@ -7,6 +7,7 @@
 //! a channel again.
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::Gateway;
 use super::channel::ChannelState;
@@ -19,11 +20,20 @@ use crate::time::Instant;
 #[derive(Default)]
 pub(super) struct Congested(FxHashMap<NodeId, Instant>);
 
-#[derive(Debug, Default, Clone, Copy)]
+/// `most` bounds the messages in flight, once the channel has narrowed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Flight {
-    #[default]
-    Wide,
-    AtMost(usize),
+    /// Its join came with an expired token, and goes on only if that is renewed.
+    AwaitsToken,
+    /// Its join or resume waits for its subject's rate, so the actor has heard nothing of it.
+    Unpaid,
+    Open {
+        most: Option<usize>,
+    },
+    /// An attach was sent in place of a resend. Its answer says which messages must go again.
+    Probing {
+        most: Option<usize>,
+    },
 }
 
 impl Gateway {
@@ -43,21 +53,49 @@ impl Congested {
             && state.in_flight() > 0
             && cx.is_past(state.unacked[0].due + 2 * OVERLOAD_WAIT)
             && cx.routes.get(state.actor).is_some_and(|it| self.0.contains_key(&it.owner));
-        if is_late {
-            state.flight = Flight::AtMost(cx.config.tuning.credit.least_in_flight);
+        if is_late && let Flight::Open { most } | Flight::Probing { most } = &mut state.flight {
+            *most = Some(cx.config.tuning.credit.least_in_flight);
         }
         is_late
     }
 }
 
 impl Flight {
+    pub(super) const WIDE: Self = Self::Open { most: None };
+
+    pub(super) fn awaits_token(self) -> bool {
+        self == Self::AwaitsToken
+    }
+
+    pub(super) fn is_opened(self) -> bool {
+        matches!(self, Self::Open { .. } | Self::Probing { .. })
+    }
+
+    pub(super) fn is_probing(self) -> bool {
+        matches!(self, Self::Probing { .. })
+    }
+
+    pub(super) fn begin_probe(&mut self) {
+        if let Self::Open { most } = *self {
+            *self = Self::Probing { most };
+        }
+    }
+
+    /// Returns whether it was probing.
+    pub(super) fn end_probe(&mut self) -> bool {
+        let Self::Probing { most } = *self else { return false };
+        *self = Self::Open { most };
+        true
+    }
+
     pub(super) fn is_full(self, in_flight: usize) -> bool {
-        matches!(self, Self::AtMost(most) if in_flight >= most)
+        let (Self::Open { most } | Self::Probing { most }) = self else { return false };
+        most.is_some_and(|most| in_flight >= most)
     }
 
     /// So the width doubles with each round trip.
     pub(super) fn widen(&mut self, acknowledged: usize) {
-        if let Self::AtMost(most) = self {
+        if let Self::Open { most: Some(most) } | Self::Probing { most: Some(most) } = self {
             *most += acknowledged;
         }
     }

@@ -287,7 +287,7 @@ impl Connection {
             } else if state.next_waits_for_a_debt(cx) {
                 return self.input.to_pay.push_front(channel);
             }
-            let price = if state.is_opened { 1 } else { PRICE_OF_OPENING };
+            let price = if state.flight.is_opened() { 1 } else { PRICE_OF_OPENING };
             if !shared.credit.messages.take(payer, price, rate, now).is_zero() {
                 cx.notice(Notice::Refused(Refused::Messages));
             }

@@ -100,7 +100,7 @@ impl ChannelState {
         let (age, channel) = (&mut join.age, self.session.channel());
         let gap = cx.config.session_timeout / JOIN_REPORTS_PER_TIMEOUT;
         let was_stopped = cx.now.instant.since(age.counted_at) > gap;
-        age.count(cx, self.is_opened && !was_stopped && cx.is_in_touch_with(self.actor));
+        age.count(cx, self.flight.is_opened() && !was_stopped && cx.is_in_touch_with(self.actor));
         if age.is_too_great(cx) {
             return Some(too_late(
                 channel,
@@ -208,7 +208,8 @@ mod tests {
         let good = grant.clone();
         grant.expires = WallTime(0);
         assert_eq!([1, 2].map(|it| door.join(60, it, None)), ["taken", "denied"]);
-        let is_opened = |door: &Door| door.0.connections[&ID].channels[&Channel(1)].is_opened;
+        let is_opened =
+            |door: &Door| door.0.connections[&ID].channels[&Channel(1)].flight.is_opened();
         assert!(!is_opened(&door));
         door.0.handle(&mut door.1, ID, ClientEvent::Renewal(Ok(good)));
         assert!(is_opened(&door));

@@ -114,7 +114,7 @@ impl Connection {
         let mut kept: usize = older.map(|it| size(&it.bearer)).sum();
         for state in self.channels.values_mut() {
             let upto = match self.grant.covers(&state.address) {
-                true if old.mark == self.bearer.mark || state.awaits_token => continue,
+                true if old.mark == self.bearer.mark || state.flight.awaits_token() => continue,
                 true => state.last_made(),
                 false => u64::MAX,
             };

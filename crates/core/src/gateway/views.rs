@@ -128,7 +128,8 @@ impl ChannelState {
     pub(super) fn price_of_view(&self, cx: &Context) -> Option<usize> {
         let mirror = self.mirror.as_ref().filter(|it| it.has_room())?;
         let Flow::Behind { price } = mirror.flow else { return None };
-        let is_open = self.is_opened && !self.is_closed && matches!(self.stage, Stage::Bound(_));
+        let is_open =
+            self.flight.is_opened() && !self.is_closed && matches!(self.stage, Stage::Bound(_));
         let gives_way = matches!(self.download, Download::Behind { .. })
             && (mirror.had_last_room || price > cx.config.tuning.credit.unwritten_bytes.0);
         (is_open && !gives_way).then_some(price)
