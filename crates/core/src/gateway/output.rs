@@ -263,9 +263,9 @@ impl Connection {
             && let Some(channel) = self.output.to_catch_up.pop_front()
         {
             let Some(state) = self.channels.get(&channel) else { continue };
-            let (held, needed) =
-                (self.output.unwritten + self.output.reserved, state.room_to_catch_up(cx));
-            if let Some(bytes) = needed.filter(|it| !self.may_draw(cx, &shared.credit, held, *it)) {
+            let held = self.output.unwritten + self.output.reserved;
+            let next = state.lacks(cx).find(|it| self.may_draw(cx, &shared.credit, held, it.1));
+            if let (None, Some((_, bytes))) = (next, state.lacks(cx).last()) {
                 // The next channel may need less.
                 let waiting = &mut self.output.to_catch_up;
                 let is_large = bytes > cx.config.tuning.credit.unwritten_bytes.0;
@@ -274,8 +274,8 @@ impl Connection {
             }
             let state = self.channels.get_mut(&channel).expect("it was just found");
             state.awaits_room = false;
-            let Some(bytes) = needed else { continue };
-            state.catch_up(cx, self.epoch, bytes);
+            let Some((lack, bytes)) = next else { continue };
+            state.catch_up(cx, self.epoch, lack, bytes);
             self.output.reserved += bytes;
             self.draw_output(cx, &mut shared.credit);
             self.watch(id, channel, &mut shared.watched);

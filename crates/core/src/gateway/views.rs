@@ -7,7 +7,7 @@
 use decant_wire::{Channel, Delivery, DoorFrame, Message};
 use serde::{Deserialize, Serialize};
 
-use super::channel::{ChannelState, Stage};
+use super::channel::{ChannelState, Lack, Stage};
 use super::connection::line_up;
 use super::download::Download;
 use super::output::Price;
@@ -105,15 +105,13 @@ impl ChannelState {
         Some(mirror.watching())
     }
 
-    /// Gives this room to its view if that waits for some, and returns whether it does. The next attach then
-    /// asks to catch up.
-    pub(super) fn reserve_for_view(&mut self, cx: &Context, room: usize) -> bool {
-        let waits = self.price_of_view(cx).is_some();
-        self.mirror.iter_mut().for_each(|it| it.had_last_room = waits);
-        if let Some(mirror) = self.mirror.as_mut().filter(|_| waits) {
+    /// Notes what the channel has got this room for. If it is its view, the next attach asks to catch up.
+    pub(super) fn note_room(&mut self, lack: Lack, room: usize) {
+        let Some(mirror) = &mut self.mirror else { return };
+        mirror.had_last_room = lack == Lack::View;
+        if mirror.had_last_room {
             (mirror.flow, mirror.reserved) = (Flow::Asking, mirror.reserved + room);
         }
-        waits
     }
 
     /// Gives up the room that is reserved for its view.
@@ -123,15 +121,13 @@ impl ChannelState {
 
     /// The room that its view needs to catch up, if that lacks nothing else.
     ///
-    /// A view can be behind for ever, so it takes turns with the deliveries. A large one may wait long for
-    /// its room, and always lets them pass.
-    pub(super) fn price_of_view(&self, cx: &Context) -> Option<usize> {
+    /// A view can be behind for ever, so it takes turns with the deliveries.
+    pub(super) fn price_of_view(&self) -> Option<usize> {
         let mirror = self.mirror.as_ref().filter(|it| it.has_room())?;
         let Flow::Behind { price } = mirror.flow else { return None };
         let is_open =
             self.flight.is_opened() && !self.is_closed && matches!(self.stage, Stage::Bound(_));
-        let gives_way = matches!(self.download, Download::Behind { .. })
-            && (mirror.had_last_room || price > cx.config.tuning.credit.unwritten_bytes.0);
+        let gives_way = matches!(self.download, Download::Behind { .. }) && mirror.had_last_room;
         (is_open && !gives_way).then_some(price)
     }
 

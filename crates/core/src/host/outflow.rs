@@ -3,13 +3,15 @@
 //! One small input to a large room makes a delivery for each member, far faster than gateways take them.
 //! They wait for their commit, and then on the links. While too many do, the actors that make many get no
 //! visit, whatever has caused their turns. So their mail waits, and then its senders do.
+//!
+//! No channel's window bounds the patches of views. So an actor that sends any waits for its slow links too.
 
 use std::collections::BTreeMap;
 
 use crate::api::tuning::credit::{FEW_DELIVERIES, HELD_DELIVERIES, SHORTAGE_LASTS};
 use crate::context::Context;
 use crate::ids::{Index, NodeId};
-use crate::mail::Outgoing;
+use crate::mail::{News, Outgoing};
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -23,27 +25,32 @@ pub(super) struct Outflow {
     short_until: Instant,
 }
 
-/// The nodes that an actor's last visit made many deliveries for.
+/// The nodes that an actor's last visit made many deliveries for, or views.
 #[derive(Default)]
-pub(super) struct Audience(Box<[NodeId]>);
+pub(super) struct Audience {
+    nodes: Box<[NodeId]>,
+    is_large: bool,
+}
 
 impl Outflow {
     /// Counts the outputs of a visit, which leave once this batch is committed.
     pub(super) fn hold(&mut self, batch: Index, outputs: &[Outgoing]) -> Audience {
         let dispatches = outputs.iter().filter_map(|output| match output {
-            Outgoing::ToGateway(node, dispatch) => Some((*node, dispatch.to.len())),
+            Outgoing::ToGateway(node, dispatch) => Some((*node, dispatch)),
             _ => None,
         });
-        let count: usize = dispatches.clone().map(|(_, count)| count).sum();
-        if count <= FEW_DELIVERIES {
+        let count: usize = dispatches.clone().map(|(_, it)| it.to.len()).sum();
+        let is_large = count > FEW_DELIVERIES;
+        if is_large {
+            *self.held.entry(batch).or_default() += count;
+            self.all_held += count;
+        } else if !dispatches.clone().any(|(_, it)| matches!(it.news, News::View(_))) {
             return Audience::default();
         }
-        *self.held.entry(batch).or_default() += count;
-        self.all_held += count;
         let mut nodes = Vec::from_iter(dispatches.map(|(node, _)| node));
         nodes.sort_unstable();
         nodes.dedup();
-        Audience(nodes.into())
+        Audience { nodes: nodes.into(), is_large }
     }
 
     pub(super) fn set_slow_links(&mut self, nodes: Vec<NodeId>) {
@@ -63,9 +70,8 @@ impl Outflow {
         self.all_held > HELD_DELIVERIES
     }
 
-    pub(super) fn holds_up(&self, Audience(nodes): &Audience) -> bool {
-        (self.is_full() && !nodes.is_empty())
-            || self.slow_links.iter().any(|node| nodes.contains(node))
+    pub(super) fn holds_up(&self, Audience { nodes, is_large }: &Audience) -> bool {
+        (self.is_full() && *is_large) || self.slow_links.iter().any(|node| nodes.contains(node))
     }
 
     pub(super) fn note_shortage(&mut self, cx: &Context) {
@@ -84,12 +90,26 @@ mod tests {
 
     use super::*;
     use crate::ids::SessionId;
-    use crate::mail::{News, Receipt};
+    use crate::mail::Receipt;
+    use crate::mail::views::{Version, ViewNews};
 
     fn deliveries(node: u64, count: usize) -> Vec<Outgoing> {
         let receipt = Receipt::of_refusal(SessionId(1), Binding(0), 0);
         let news = News::Closed(Failure::new(Code::Ended, ""));
         (0..count).map(|_| Outgoing::news(NodeId(node), receipt, news.clone())).collect()
+    }
+
+    #[test]
+    fn an_actor_with_one_viewer_waits_for_a_slow_link_but_not_for_the_commits_of_others() {
+        let (base, version, body) = (Version(1), Version(2), "patch".into());
+        let news = News::View(ViewNews::Change { base, version, is_whole: false, body });
+        let receipt = Receipt::of_refusal(SessionId(1), Binding(0), 0);
+        let mut outflow = Outflow::default();
+        let room = outflow.hold(Index(1), &[Outgoing::news(NodeId(1), receipt, news)]);
+        outflow.hold(Index(1), &deliveries(1, HELD_DELIVERIES + 1));
+        assert!(!outflow.holds_up(&room));
+        outflow.set_slow_links(vec![NodeId(1)]);
+        assert!(outflow.holds_up(&room));
     }
 
     #[test]

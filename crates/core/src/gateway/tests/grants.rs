@@ -5,7 +5,8 @@ use std::time::Duration;
 use decant_wire::binary;
 
 use super::*;
-use crate::mail::Expiry;
+use crate::mail::views::{Demand, Version, ViewNews};
+use crate::mail::{Expiry, Wanted};
 
 fn library(has_expired: bool) -> Cramped {
     let mut it = Cramped::with(Config::default(), has_expired, false);
@@ -242,4 +243,50 @@ fn a_message_that_has_run_or_has_no_channel_pauses_no_connection() {
         }));
         assert!(it.connection().input.overflow.is_empty());
     }
+}
+
+#[test]
+fn a_large_view_takes_turns_with_deliveries_that_stay_behind() {
+    let mut config = Config::default();
+    config.tuning.credit.unwritten_bytes.1 = config.tuning.credit.unwritten_bytes.0;
+    let (mut it, channel) = (Cramped::with(config, false, false), Channel(1));
+    it.resume(1);
+    let (session, epoch) = (it.connection().session.with_channel(channel), it.connection().epoch);
+    let hear = |it: &mut Cramped, seq, news| {
+        let receipt = Receipt { session, binding: Binding(1), seq, ack: 0, last_failure: 0 };
+        it.gateway.handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news });
+    };
+    let attached = News::Attached { epoch, taken: 0, forgotten: 0, watches_presence: false };
+    let change = |base| {
+        let (base, version, body) = (Version(base), Version(base + 1), vec![0; 1 << 20].into());
+        News::View(ViewNews::Change { base, version, is_whole: true, body })
+    };
+    it.handle(ClientEvent::Frame(ClientFrame::Watch { channel, version: 0 }));
+    // The second finds the first unconfirmed, and is dropped.
+    [attached.clone(), change(0), change(1)].into_iter().for_each(|news| hear(&mut it, 0, news));
+    it.mail();
+    hear(&mut it, 1000, News::Ack);
+    it.handle(ClientEvent::Frame(ClientFrame::Seen { channel, version: 1 }));
+
+    let asked_for = [1, 2, 3].map(|seq| {
+        it.handle(ClientEvent::Written);
+        let asked = std::iter::from_fn(|| it.cx.poll_action()).filter_map(|action| {
+            let Action::Send { message, .. } = action else { return None };
+            let Traffic::ToActor(envelope) = message.0 else { return None };
+            let Mail::Session(.., SessionMail::Attach { wanted, view, .. }) = envelope.mail else {
+                return None;
+            };
+            let deliveries = matches!(wanted, Wanted::OneOrUpTo(_)).then_some("deliveries");
+            deliveries.or((view?.demand == Demand::CatchUp).then_some("view"))
+        });
+        let asked = String::from_iter(asked);
+        if asked == "view" {
+            hear(&mut it, 0, change(1));
+        }
+        let push = Delivery::Push(Message { name: "m".into(), body: vec![0; 300_000].into() });
+        hear(&mut it, seq, News::Deliver(push));
+        hear(&mut it, 1000, attached.clone());
+        asked
+    });
+    assert_eq!(asked_for, ["deliveries", "view", "deliveries"]);
 }
