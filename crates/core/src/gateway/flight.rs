@@ -5,6 +5,9 @@
 //! tells the gateways when it is behind, and their late channels narrow to a few messages, as TCP does after
 //! a mark of congestion. The rest waits here, and then at the clients. Each prompt acknowledgement widens
 //! a channel again.
+//!
+//! A channel narrows in proportion to its wait. If it went to the least width at once, a mild overload would
+//! give each player who sends a few messages in a row a backlog of many round trips.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -54,7 +57,9 @@ impl Congested {
             && cx.is_past(state.unacked[0].due + 2 * OVERLOAD_WAIT)
             && cx.routes.get(state.actor).is_some_and(|it| self.0.contains_key(&it.owner));
         if is_late && let Flight::Open { most } | Flight::Probing { most } = &mut state.flight {
-            *most = Some(cx.config.tuning.credit.least_in_flight);
+            let wait = cx.now.instant.since(state.unacked[0].due).min(OVERLOAD_SPAN);
+            let least = cx.config.tuning.credit.least_in_flight as f32;
+            *most = Some((least * OVERLOAD_SPAN.div_duration_f32(wait)) as usize);
         }
         is_late
     }

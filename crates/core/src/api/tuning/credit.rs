@@ -11,7 +11,7 @@ variable! {
     allowance_bytes: usize = 8 << 10;
     /// The cost of the messages that a resuming player, and a backend, may have unacknowledged without credit.
     input_window_bytes: (usize, usize) = (32 << 10, 4 << 20);
-    /// How many messages a channel may have on their way to an owner that is behind.
+    /// How many messages a channel may have on their way to an owner that is far behind.
     least_in_flight: usize = 3, drawn from 1 => 3;
     /// What all of a node's connections share beyond those, for unacknowledged messages.
     input_pool_bytes: usize = 16 << 20;

@@ -290,3 +290,17 @@ fn a_large_view_takes_turns_with_deliveries_that_stay_behind() {
     });
     assert_eq!(asked_for, ["deliveries", "view", "deliveries"]);
 }
+
+#[test]
+fn a_channel_to_an_owner_that_is_behind_narrows_in_proportion_to_its_wait() {
+    let in_flight = [400, 500, 1000, 2000, 9000].map(|waited_ms| {
+        let mut it = library(false);
+        it.tell(1);
+        let instant = it.cx.after(Duration::from_millis(waited_ms));
+        it.cx.begin_pass(Now { instant, ..it.cx.now });
+        it.gateway.note_congestion(&it.cx, ROUTE.owner);
+        (1..20).for_each(|_| it.tell(1));
+        it.connection().channels[&Channel(1)].in_flight()
+    });
+    assert_eq!(in_flight, [20, 12, 6, 3, 3]);
+}
