@@ -19,7 +19,8 @@ pub(crate) struct Overload {
     pub(crate) told: FxHashSet<NodeId>,
 }
 
-/// A run of long waits, of which each began before the last had ended.
+/// A run of long waits, of which each began before the last had ended. Once it stands, it ends only when there
+/// has been none for a whole span.
 #[derive(Debug, Default)]
 struct StandingQueue {
     first: Instant,
@@ -29,7 +30,8 @@ struct StandingQueue {
 
 impl StandingQueue {
     fn note(&mut self, wait: Duration, now: Instant) {
-        if now.since(self.last) >= wait || self.longest.is_zero() {
+        let is_new_run = now.since(self.last) >= wait || self.longest.is_zero();
+        if is_new_run && self.longest_wait(now).is_none() {
             *self = Self { first: now, ..Self::default() };
         }
         (self.last, self.longest) = (now, self.longest.max(wait));
@@ -97,6 +99,15 @@ mod tests {
         (100..=120).for_each(|now| overload.note(SECOND, true, at(now)));
         assert!(overload.problem(at(120)).unwrap().contains("3.0s, so it refuses new logins"));
         assert_eq!((overload.problem(at(140)), overload.retry_after(at(140))), (None, None));
+    }
+
+    #[test]
+    fn a_short_lull_ends_no_overload() {
+        let mut overload = Overload::default();
+        (100..=120).for_each(|now| overload.note(SECOND, true, at(now)));
+        overload.note(SECOND / 2, true, at(130));
+        assert!(overload.retry_after(at(149)).is_some());
+        assert_eq!(overload.retry_after(at(150)), None);
     }
 
     #[test]
