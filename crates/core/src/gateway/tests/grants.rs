@@ -304,3 +304,20 @@ fn a_channel_to_an_owner_that_is_behind_narrows_in_proportion_to_its_wait() {
     });
     assert_eq!(in_flight, [20, 12, 6, 3, 3]);
 }
+
+#[test]
+fn a_full_channel_goes_on_when_a_shorter_wait_widens_it() {
+    let mut it = library(false);
+    it.tell(1);
+    let in_flight = [(2000, 0), (0, 1), (1000, 2)].map(|(waited_ms, ack)| {
+        let instant = it.cx.after(Duration::from_millis(waited_ms));
+        it.cx.begin_pass(Now { instant, ..it.cx.now });
+        it.gateway.note_congestion(&it.cx, ROUTE.owner);
+        match ack {
+            0 => (1..20).for_each(|_| it.tell(1)),
+            _ => it.acknowledge(1, ack),
+        }
+        it.connection().channels[&Channel(1)].in_flight()
+    });
+    assert_eq!(in_flight, [3, 3, 6]);
+}
