@@ -24,6 +24,8 @@ use super::{Cluster, tethered};
 
 /// The cores that a pinned process shares with others, where nodes outnumber cores.
 const GROUP: usize = 4;
+/// The object store and etcd are each pinned to one core for every so many of the nodes'.
+const SERVICE_PARTS: usize = 8;
 /// How many syncs it takes to show which core has the disk's interrupts.
 const TRIAL_SYNCS: usize = 50;
 /// By how much one step of niceness changes a thread's share, in Linux.
@@ -117,17 +119,24 @@ impl Cluster {
     }
 
     /// The running nodes get one half of this process's cores, and the `clients` processes the
-    /// other. A node's event loop has one core and its other threads the next. If there are more
-    /// nodes than cores, each process gets a group of cores instead, which it shares.
+    /// other, less what the object store and etcd get. A node's event loop has one core and its other threads
+    /// the next. If there are more nodes than cores, each process gets a group of cores instead, which it shares.
     pub fn pin(&self, clients: impl IntoIterator<Item = u32>) -> Result<()> {
-        let cores = cores_in(&sched_getaffinity(Pid::this())?);
+        let cores = cores_in(&sched_getaffinity(self.site.launcher.thread)?);
         ensure!(cores.len() >= 2, "pinning takes two cores or more");
         let nodes = self.running().iter().map(|node| self.pid(node)).collect::<Result<Vec<_>>>()?;
         if nodes.len() > cores.len() {
             let mut dealt = nodes.into_iter().chain(clients).zip(cores.chunks(GROUP).cycle());
             return dealt.try_for_each(|(pid, group)| pin_threads(pid, |_| group));
         }
-        let (for_nodes, for_clients) = cores.split_at(cores.len() / 2);
+        let (for_nodes, mut for_clients) = cores.split_at(cores.len().div_ceil(2));
+        let share = for_nodes.len() / SERVICE_PARTS;
+        for pids in [Vec::from_iter(self.store().pid()), self.directory().pids()] {
+            if share > 0 && !pids.is_empty() {
+                let own = for_clients.split_off(..share).expect("the services get a small part");
+                pids.into_iter().try_for_each(|pid| pin_threads(pid, |_| own))?;
+            }
+        }
         let nth = |place: usize| &for_nodes[place % for_nodes.len()..][..1];
         for (index, pid) in nodes.into_iter().enumerate() {
             let is_loop = |thread| {

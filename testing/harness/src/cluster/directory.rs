@@ -152,6 +152,10 @@ impl Directory {
         self.members.lock().iter().map(Runs::usage).collect()
     }
 
+    pub(super) fn pids(&self) -> Vec<u32> {
+        self.members.lock().iter().filter_map(Runs::pid).collect()
+    }
+
     fn signal_all(&self, signal: Signal) -> Result<()> {
         ensure!(self.kind == DirectoryKind::Etcd, "only etcd can be paused");
         let members = self.members.lock();

@@ -146,6 +146,10 @@ pub(super) struct Runs {
 }
 
 impl Runs {
+    pub(super) fn pid(&self) -> Option<u32> {
+        self.current.as_ref().map(|process| process.0.id())
+    }
+
     pub(super) fn signal(&self, signal: Signal) -> Result<()> {
         self.current.as_ref().context("it is not running")?.signal(signal)
     }

@@ -26,6 +26,8 @@ use super::{
 pub(super) struct Site {
     pub(super) network: Network,
     pub(super) launcher: Launcher,
+    /// Whether its nodes outnumber the cores.
+    pub(super) is_crowded: bool,
     logs: PathBuf,
     /// Its threads are in the clients' namespace.
     pub(super) tasks: Handle,
@@ -65,7 +67,7 @@ impl Site {
             .enable_all()
             .build()?;
         let (tasks, runtime) = (runtime.handle().clone(), Some(runtime));
-        Ok(Self { network, launcher, logs, tasks, runtime, scratch, leader })
+        Ok(Self { network, launcher, is_crowded, logs, tasks, runtime, scratch, leader })
     }
 
     /// Waits for `work`. Unlike `block_on`, this may be called from a test's own runtime.

@@ -23,7 +23,7 @@ use toml::{Table, toml};
 use super::{
     delay::DelayingProxy,
     disk,
-    process::{Runs, Usage, log_to},
+    process::{Runs, Usage, log_to, tethered},
     retry,
     site::Site,
 };
@@ -169,6 +169,10 @@ impl Store {
         self.signal(Signal::SIGCONT)
     }
 
+    pub(super) fn pid(&self) -> Option<u32> {
+        self.server.as_ref()?.runs.lock().pid()
+    }
+
     /// What the server has used, over all its runs. A folder uses nothing.
     pub fn usage(&self) -> Usage {
         self.server.as_ref().map(|server| server.runs.lock().usage()).unwrap_or_default()
@@ -222,7 +226,7 @@ impl Store {
         let server = self.server()?;
         let mut runs = server.runs.lock();
         if runs.current.is_none() {
-            let mut command = server.command()?;
+            let mut command = server.command(self.site.is_crowded)?;
             log_to(command.current_dir(&self.folder), &self.site.log_path("s3"))?;
             runs.current = Some(self.site.launcher.start(command, &self.site.network.outside)?);
         }
@@ -231,8 +235,11 @@ impl Store {
 }
 
 impl Server {
-    fn command(&self) -> Result<Command> {
-        let mut command = super::cores::service(find_server()?);
+    /// An upload keeps a core for many milliseconds, so the server goes before the nodes only where they would starve it.
+    fn command(&self, is_crowded: bool) -> Result<Command> {
+        let program = find_server()?;
+        let mut command =
+            if is_crowded { super::cores::service(program) } else { tethered(program) };
         command
             .args(["-logtostderr", "server", "-s3", "-dir=.", "-master.telemetry=false"])
             .arg(format!("-ip={}", self.address.ip()))
