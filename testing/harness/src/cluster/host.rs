@@ -1,8 +1,12 @@
 //! One machine of a cluster whose other machines this process doesn't control.
 
 use std::{
+    fs,
     net::IpAddr,
-    os::unix::process::CommandExt,
+    os::{
+        fd::OwnedFd,
+        unix::{fs::FileTypeExt, process::CommandExt},
+    },
     path::{Path, PathBuf},
     process::Command,
     sync::Arc,
@@ -12,6 +16,10 @@ use std::{
 use anyhow::{Result, bail};
 use nix::sys::signal::Signal;
 use parking_lot::Mutex;
+use rustix::{
+    io::Errno,
+    process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open},
+};
 
 use super::{
     NetworkKind, Plan, Process, Store, Usage,
@@ -91,6 +99,25 @@ impl Daemon {
     /// Whether it was started and not killed since.
     pub fn is_running(&self) -> bool {
         self.runs.lock().current.is_some()
+    }
+
+    /// Copies of the sockets that it has open just now, through which their options can be set.
+    pub fn sockets(&self) -> Result<Vec<OwnedFd>> {
+        let runs = self.runs.lock();
+        let Some(Process(child)) = &runs.current else { return Ok(Vec::new()) };
+        let process = pidfd_open(Pid::from_child(child), PidfdFlags::empty())?;
+        let mut sockets = Vec::new();
+        for file in fs::read_dir(format!("/proc/{}/fd", child.id()))?.flatten() {
+            if fs::metadata(file.path()).is_ok_and(|it| it.file_type().is_socket()) {
+                let number = file.file_name().to_string_lossy().parse()?;
+                match pidfd_getfd(&process, number, PidfdGetfdFlags::empty()) {
+                    // The socket was closed meanwhile, or the program has ended.
+                    Err(Errno::BADF | Errno::SRCH) => {}
+                    copy => sockets.push(copy?),
+                }
+            }
+        }
+        Ok(sockets)
     }
 
     /// What it has used, over all its runs.

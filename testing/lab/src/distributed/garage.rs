@@ -8,6 +8,7 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     process::Command,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -15,6 +16,7 @@ use aws_lc_rs::{
     digest::{SHA256, digest},
     signature::{Ed25519KeyPair, KeyPair},
 };
+use socket2::Socket;
 use toml::toml;
 
 use super::Setup;
@@ -25,6 +27,8 @@ use crate::cluster::{
 pub(super) const REPLICAS: usize = 3;
 const PEER_PORT: u16 = 7334;
 const CONFIG: &str = "garage.toml";
+/// A link between members ends once its data has gone unacknowledged for this long.
+const DEAD_LINK_AFTER: Duration = Duration::from_millis(1500);
 
 /// One member, whose files are in `folder`.
 pub(super) struct Member<'a> {
@@ -88,9 +92,6 @@ impl Member<'_> {
             data_fsync = true
             // The lab's states can't be compressed.
             compression_level = "none"
-            // A read asks the third replica only once another has failed, which by default takes a
-            // member without power two minutes. That is too long for the loss of a zone.
-            rpc_timeout_msec = (if self.setup.layout.zones > 0 { 1000 } else { 300_000 })
             allow_world_readable_secrets = true
             rpc_secret = (hex(&self.secret("peers")))
             rpc_bind_addr = (address(self.number, PEER_PORT))
@@ -137,6 +138,20 @@ impl Member<'_> {
         command.args(arguments.split(' '));
         Ok(command)
     }
+}
+
+/// Makes the kernel end a member's links to machines without power.
+///
+/// Garage asks such a member for two more minutes, and its reads hang meanwhile. Its only setting for that
+/// is a timeout for all requests, which also fails those of members that are merely slow.
+pub(super) fn time_out_dead_links(member: &Daemon) -> Result<()> {
+    for socket in member.sockets()?.into_iter().map(Socket::from) {
+        let peer = socket.peer_addr().ok().and_then(|address| address.as_socket());
+        if peer.is_some_and(|address| address.port() == PEER_PORT) {
+            socket.set_tcp_user_timeout(Some(DEAD_LINK_AFTER))?;
+        }
+    }
+    Ok(())
 }
 
 fn find_program() -> Result<PathBuf> {

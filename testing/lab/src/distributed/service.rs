@@ -18,7 +18,7 @@ use super::{
     Part, Setup,
     board::Step,
     faults::{Blow, Fault},
-    garage::Member,
+    garage::{self, Member},
     layout::{ADMIN_PORT, CLIENT_PORT, PEER_PORT},
     link::{LOOK_EVERY, Link},
     record::{self, Record, Sample},
@@ -192,6 +192,10 @@ impl<'a> Service<'a> {
         let admin = remote::admin_client(self.setup)?;
         while self.link.step() != Step::Ended {
             daemon.check()?;
+            if matches!(self.server, Server::Garage(..)) && self.setup.layout.zones > 0 {
+                garage::time_out_dead_links(daemon)
+                    .context("setting a timeout on Garage's links")?;
+            }
             let mut pause = ASK_EVERY;
             if let Server::Node(number, _) = self.server {
                 let admin =
