@@ -223,7 +223,7 @@ impl Action {
             return *phase;
         }
         let (_, pick, phase) = self.picks()?;
-        pick.needs_a_move().then(|| phase.unwrap_or(Phase::Prepared))
+        phase.or(pick.needs_a_move().then_some(Phase::Prepared))
     }
 
     /// How long each drain counts as taking, if the event only pretends to drain.
@@ -257,9 +257,10 @@ impl Event {
     pub(super) fn check(&self, workload: &Workload) -> Result<()> {
         not_negative(&[("at_s", self.at_s), ("for_s", self.action.lasts_s().unwrap_or(0.0))])?;
         if let Some((_, pick, phase)) = self.action.picks() {
+            let harms_a_zone = *pick == Pick::Zone && !matches!(self.action, Action::Drain { .. });
             ensure!(
-                phase.is_none() || pick.needs_a_move(),
-                "phase needs pick = move_source or move_target"
+                phase.is_none() || pick.needs_a_move() || harms_a_zone,
+                "phase needs pick = move_source or move_target, or a fault with pick = zone"
             );
             if let Pick::Hosting(block) = pick {
                 workload.check_has_actors(block)?;

@@ -53,14 +53,14 @@ impl Director<'_> {
 
     fn harm_nodes(&self, index: usize, event: &Event) -> Result<()> {
         let (count, pick, _) = event.action.picks().context("this event picks nodes")?;
-        let (count, hold_point) = (self.count_left(count, pick), event.action.hold_point());
+        let hold_point = event.action.hold_point();
         let mut victims = Vec::new();
-        while hold_point.is_none() && victims.len() < count {
+        while !pick.needs_a_move() && victims.len() < count {
             victims.push(self.pick(index, victims.len(), pick, |node| !victims.contains(node))?);
         }
         let copied = match event.action {
             // Which node a move will lead to is not known yet.
-            Action::Kill { disk: DiskFate::Old, .. } if hold_point.is_some() => {
+            Action::Kill { disk: DiskFate::Old, .. } if pick.needs_a_move() => {
                 self.cluster.running()
             }
             Action::Kill { disk: DiskFate::Old, .. } => victims.clone(),
@@ -81,13 +81,17 @@ impl Director<'_> {
                     self.relent(&event.action, &victims, from, images.collect())
                 }));
             };
-            if let Some(phase) = hold_point {
+            if let Some(phase) = hold_point.filter(|_| pick.needs_a_move()) {
                 for _ in 0..count {
                     self.aim(event, phase, |parked| {
                         let victim = vec![self.end_of(parked, pick)];
                         self.strike(&event.action, &victim).map(|from| relent_later(victim, from))
                     })?;
                 }
+            } else if let Some(phase) = hold_point {
+                self.aim(event, phase, |_| {
+                    self.strike(&event.action, &victims).map(|from| relent_later(victims, from))
+                })?;
             } else {
                 clock::sleep_until(self.time(event.at_s));
                 self.strike(&event.action, &victims).map(|from| relent_later(victims, from))?;

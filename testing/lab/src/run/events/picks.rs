@@ -36,7 +36,11 @@ impl Director<'_> {
             let picked = match pick {
                 // The control has no moves to pick from.
                 Pick::Random | Pick::MoveSource | Pick::MoveTarget => random.choice(nodes),
-                Pick::Zone => nodes.into_iter().find(|node| self.is_in_picked_zone(node)),
+                Pick::Zone => {
+                    let zones = self.population.workload.cluster.zones.map_or(1, usize::from);
+                    let number = |node: &String| crate::cluster::number(node);
+                    nodes.into_iter().find(|node| number(node).is_ok_and(|it| it % zones == 0))
+                }
                 Pick::Busiest => {
                     let watch = self.watch.lock();
                     nodes.into_iter().max_by_key(|node| watch.recent_turns.get(node))
@@ -53,22 +57,6 @@ impl Director<'_> {
             };
             picked.with_context(|| format!("no node suits {pick:?}"))
         })
-    }
-
-    /// How many of the `count` nodes that an event names it can still hit. A zone that is lost whole may
-    /// have nodes that were drained and are off already.
-    pub(super) fn count_left(&self, count: usize, pick: &Pick) -> usize {
-        let all = (1..=self.population.workload.cluster.nodes).map(crate::cluster::name);
-        if *pick != Pick::Zone || count > all.filter(|it| self.is_in_picked_zone(it)).count() {
-            return count;
-        }
-        let left = self.cluster.unharmed().into_iter().filter(|it| self.is_in_picked_zone(it));
-        count.min(left.count().max(1))
-    }
-
-    fn is_in_picked_zone(&self, node: &str) -> bool {
-        let zones = self.population.workload.cluster.zones.map_or(1, usize::from);
-        crate::cluster::number(node).is_ok_and(|it| it % zones == 0)
     }
 
     /// Other machines time their own faults, and one would miss a node that is switched off just then.
