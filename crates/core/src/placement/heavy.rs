@@ -64,7 +64,7 @@ fn best_move(cx: &Context, host: &Host, mine: f64) -> Option<(ActorId, NodeId)> 
     let (all, capacity, takes) = (host.load(), Load::capacity(&cx.config), relieves(&cx.me));
     let moves = candidates(cx, host).filter_map(|(actor, load)| {
         let (target, theirs) =
-            placer::cheapest(cx, Cargo::HeavyActor, &takes, |it| it.fullness_with(load))?;
+            placer::cheapest(cx, Cargo::HeavyActor, &takes, |_, it| it.fullness_with(load))?;
         let left = (all - load).fullness(capacity);
         (theirs <= mine * GAIN).then_some(((theirs > left, theirs.max(left)), actor, target))
     });

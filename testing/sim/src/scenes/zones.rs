@@ -62,6 +62,21 @@ fn those_of_a_zone_that_loses_power_answer_within_two_seconds() {
     tell_balanced(three_zones, |world| lose_a_zone(world, 2 * SECOND, World::power_off));
 }
 
+/// Each dial to a machine without power would cost its client a second or more.
+#[test]
+fn the_clients_of_a_zone_that_loses_power_resume_at_their_first_dial() {
+    tell_balanced(three_zones, |world| {
+        world.place(SAVED, 1)?;
+        let seats = (0..60).map(|_| world.sit(SAVED)).collect::<Result<Vec<_>, _>>()?;
+        let seats: [Seat; 60] = seats.try_into().ok().expect("there are sixty");
+        world.zone_of(0).into_iter().try_for_each(|host| world.power_off(host))?;
+        let longest = world.longest_waits(seats, 4 * SECOND)?.into_iter().max();
+        eprintln!("XX {longest:?}");
+        ensure!(longest < Some(3 * SECOND), Progress, "a wait of {longest:?}");
+        Ok(())
+    });
+}
+
 #[test]
 fn those_of_a_zone_whose_processes_stall_wait_for_one_more_timeout() {
     tell_balanced(three_zones, |world| {

@@ -14,7 +14,8 @@ variable! {
     notice_percent: u32 = 34;
     /// How many clients change nodes in a second, at the top pace.
     clients_per_second: u32 = 1600, drawn from 100 => 3200;
-    /// How many handovers are open at once, of all drains together, unless a deadline needs more.
+    /// How many handovers are open at once, unless a deadline needs more: from one node, and from all
+    /// drains together to one node or load balancer.
     open_handovers: usize = 32, drawn from 2 => 64;
     /// How many shards leave a node at once, and how many if its deadline needs more.
     departures: (usize, usize) = (2, 6);
