@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::actor::{Inspection, Report, Visit};
+use crate::actor::{Inspection, Interim, Report, Visit};
 use crate::api::backup::Part;
 use crate::api::errors::{DataError, Halt};
 use crate::api::operator::Ticket;
@@ -40,6 +40,8 @@ pub struct Done {
 /// The large ones are boxed, because every event is as large as the largest.
 pub(crate) enum JobResult {
     Visit(Box<Report>),
+    /// Its visit goes on.
+    Interim(Interim),
     Snapshot(Box<Written>),
     Fetch(Errand, Fetched),
     Inspection(Ticket, Box<Result<Inspection, DataError>>),
@@ -122,10 +124,21 @@ impl Job {
     }
 
     /// Does the work on this thread.
-    pub fn run(mut self, worker: &mut dyn Worker) -> Done {
+    pub fn run(self, worker: &mut dyn Worker) -> Done {
+        self.run_with(worker, None)
+    }
+
+    /// The same, but a long visit gives parts of its result to `hand_in` as it goes. The node must get all
+    /// of them, in their order and before the one that is returned.
+    pub fn run_with_interims(self, worker: &mut dyn Worker, mut hand_in: impl FnMut(Done)) -> Done {
+        let id = self.id;
+        self.run_with(worker, Some(&mut |it| hand_in(Done { id, result: JobResult::Interim(it) })))
+    }
+
+    fn run_with(mut self, worker: &mut dyn Worker, send: Option<&mut dyn FnMut(Interim)>) -> Done {
         Self::prefetch(std::slice::from_mut(&mut self));
         let result = match self.run {
-            Run::Visit { visit, .. } => JobResult::Visit(visit.run(worker)),
+            Run::Visit { visit, .. } => JobResult::Visit(visit.run(worker, send)),
             Run::Other(run) => run(worker),
         };
         Done { id: self.id, result }

@@ -287,6 +287,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "fetches",
         "hung jobs",
         "inputs left parked",
+        "interims",
         "lasting faults endured",
         "letters held back",
         "nodes seen emptying themselves",

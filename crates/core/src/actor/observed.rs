@@ -9,7 +9,7 @@ use crate::api::game::{Call, Output};
 use crate::api::observed::{Observed, TurnStart};
 use crate::api::work::Caller;
 
-impl Run<'_, '_> {
+impl Run<'_, '_, '_> {
     /// [`end_turn`](Self::end_turn) must follow.
     pub(super) fn begin_turn<'a>(
         &mut self,

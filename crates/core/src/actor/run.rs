@@ -9,6 +9,7 @@ use decant_wire::{Code, Failure};
 
 use super::fan_out::{deliveries_of, payer_of};
 use super::group::Group;
+use super::interim::Outlet;
 use super::parking::waits_for_its_turn;
 use super::runtime_state::Sink;
 use super::sessions::Sessions;
@@ -27,7 +28,7 @@ use crate::mail::Outgoing;
 use crate::time::{Instant, WallTime};
 
 /// One stretch of an actor's turns on a worker.
-pub(super) struct Run<'a, 'b> {
+pub(super) struct Run<'a, 'b, 'c> {
     pub(super) runner: &'a mut GameRunner<'b>,
     pub(super) report: &'a mut Report,
     pub(super) time: WallTime,
@@ -38,6 +39,7 @@ pub(super) struct Run<'a, 'b> {
     /// No turn starts from then on, because the node may no longer own the actor.
     pub(super) deadline: Instant,
     pub(super) terms: &'a Terms,
+    pub(super) outlet: Option<Outlet<'c>>,
 }
 
 /// A turn that has run, and is yet to be saved and logged.
@@ -47,7 +49,7 @@ pub(super) struct Ran {
     pub(super) needs_undo: bool,
 }
 
-impl Run<'_, '_> {
+impl Run<'_, '_, '_> {
     /// Counts the time since the last lap as one turn's, and returns the time now.
     pub(super) fn lap(&mut self) -> Instant {
         let now = self.runner.worker.now();
@@ -120,6 +122,7 @@ impl Actor {
             if run.lap() >= slice_end || run.report.deliveries >= DELIVERIES_PER_VISIT {
                 return;
             }
+            self.send_interim(run);
         }
     }
 

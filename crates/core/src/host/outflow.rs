@@ -32,6 +32,15 @@ pub(super) struct Audience {
     is_large: bool,
 }
 
+impl Audience {
+    /// Adds that of a later part of the same visit.
+    pub(super) fn include(&mut self, later: Self) {
+        let others = later.nodes.iter().filter(|node| !self.nodes.contains(node));
+        self.nodes = self.nodes.iter().chain(others).copied().collect();
+        self.is_large |= later.is_large;
+    }
+}
+
 impl Outflow {
     /// Counts the outputs of a visit, which leave once this batch is committed.
     pub(super) fn hold(&mut self, batch: Index, outputs: &[Outgoing]) -> Audience {

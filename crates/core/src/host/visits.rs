@@ -8,7 +8,7 @@ use super::moves::Moves;
 use super::scheduler::{Class, Running};
 use super::shard::Gate;
 use super::writes::Then;
-use crate::actor::{Chores, Report, Terms, Visit};
+use crate::actor::{Chores, Interim, Report, Terms, Visit};
 use crate::api::access::Refused;
 use crate::api::errors::Halt;
 use crate::api::operator::Notice;
@@ -82,6 +82,7 @@ impl Host {
         let room_to_linger = self.actors.room_to_linger(cx);
         let may_answer_upto = self.actors.retention.may_answer_upto(&cx.config, &self.setup);
         let slot = self.actors.enter(id, State::Visited);
+        slot.audience = Default::default();
         let mut visit = Box::new(Visit {
             setup: Some(self.setup.clone()),
             now: cx.now,
@@ -110,6 +111,7 @@ impl Host {
             } else {
                 slot.usage.long_slice(self.scheduler.leaves_a_worker(cx, lane))
             },
+            interim_bytes: self.scheduler.interim_bytes(lane),
             awaits_holders: false,
             chores: Chores::default(),
             remedy: None,
@@ -134,6 +136,25 @@ impl Host {
         }
         slot.image.prefetch_end();
         self.scheduler.begin(cx, (id, &slot.usage), (lane, class), visit);
+    }
+
+    /// Logs the first turns of a visit that goes on, unless that was given up.
+    pub(crate) fn take_interim(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        job: JobId,
+        Interim { entries, mut outputs }: Interim,
+    ) {
+        let Some(id) = self.scheduler.actor_of(job) else { return };
+        self.write_whole(log, id, &entries);
+        let slot = self.actors.get_mut(id).expect("it is visited");
+        slot.shown_after = slot.last_batch;
+        if let Some(shard) = self.shards.get(id) {
+            let batch = slot.shown_after.max(shard.hold());
+            slot.audience.include(self.outflow.hold(batch, &outputs));
+            log.hold(cx, batch, &mut outputs);
+        }
     }
 
     pub(crate) fn take_report(
@@ -248,7 +269,7 @@ impl Host {
         }
         if let Some(shard) = self.shards.get(id) {
             let batch = slot.shown_after.max(shard.hold());
-            slot.audience = self.outflow.hold(batch, &report.outputs);
+            slot.audience.include(self.outflow.hold(batch, &report.outputs));
             log.hold(cx, batch, &mut report.outputs);
             log.hold(cx, slot.last_batch.max(shard.hold()), &mut report.acks);
         }

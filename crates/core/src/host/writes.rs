@@ -86,10 +86,15 @@ impl Host {
             return self.write(cx, log, id, entries.into(), then);
         }
         if !entries.is_empty() {
-            log.append(&Piece::whole(id, Payload::Entries, &entries));
-            self.add_entries(log, id, &entries).append(&entries);
+            self.write_whole(log, id, &entries);
         }
         self.after_write(cx, log, id, then);
+    }
+
+    pub(super) fn write_whole(&mut self, log: &mut Log, id: ActorId, entries: &[u8]) {
+        assert!(entries.len() <= PIECE_BYTES, "{} bytes are several pieces", entries.len());
+        log.append(&Piece::whole(id, Payload::Entries, entries));
+        self.add_entries(log, id, entries).append(entries);
     }
 
     pub(super) fn write(

@@ -133,6 +133,11 @@ impl Pool {
         state.busy.values().flatten().map(|(_, since)| *since + self.patience()).min()
     }
 
+    /// Hands in a part of a result. The loop finds it in its next pass: to wake it would hold the job up.
+    pub(super) fn hand_in(&self, interim: Done) {
+        self.lock().results.push(interim);
+    }
+
     /// Hands in the result of a thread's last job, and waits for its next. `None` means that the
     /// lane has threads enough without it.
     pub(super) fn exchange(&self, number: usize, result: Option<Done>) -> Option<Job> {

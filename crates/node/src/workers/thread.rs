@@ -278,8 +278,12 @@ impl Runner {
 
     /// Returns nothing if the watchdog has given the job up meanwhile.
     pub(crate) fn run(&mut self, job: Job) -> Option<Done> {
-        self.notes.call().job = Some(job.id);
-        let done = job.run(self);
+        self.watch(job.id, |runner| job.run(runner))
+    }
+
+    fn watch(&mut self, job: JobId, run: impl FnOnce(&mut Self) -> Done) -> Option<Done> {
+        self.notes.call().job = Some(job);
+        let done = run(self);
         self.count_round();
         let mut call = self.notes.call();
         call.job = None;
@@ -414,7 +418,8 @@ fn work(pool: &Pool, number: usize) -> io::Result<()> {
 
     let mut result = None;
     while let Some(job) = pool.exchange(number, result) {
-        result = runner.run(job);
+        result =
+            runner.watch(job.id, |runner| job.run_with_interims(runner, |it| pool.hand_in(it)));
         if result.is_none() {
             pool.dismiss(number);
             break;

@@ -100,7 +100,9 @@ impl World {
         let (slow_actor, only_saves_are_slow) = (self.slow_actor.clone(), self.only_saves_are_slow);
         let mut thread =
             Thread { now: began, per_call, slow_actor, only_saves_are_slow, history, inside: None };
-        let (event, delay) = match (catching(|| job.run(&mut thread)), thread.inside) {
+        let mut interims = Vec::new();
+        let ended = catching(|| job.run_with_interims(&mut thread, |it| interims.push(it)));
+        let (event, delay) = match (ended, thread.inside) {
             (Ok(done), _) => {
                 let ran_a_turn = !self.history().fresh.is_empty();
                 let told = self.machines[host].next_turn_takes.take_if(|_| ran_a_turn);
@@ -125,7 +127,13 @@ impl World {
                 return Ok(());
             }
         };
-        self.linger(thread.now - began + delay, Happening::Post(node, event));
+        let (took, parts) = (thread.now - began, interims.len() as Micros + 1);
+        for (interim, part) in interims.into_iter().zip(1..) {
+            let has_hung = matches!(event, Event::Hung(_));
+            self.totals.count(if has_hung { "interims of hung jobs" } else { "interims" }, 1);
+            self.linger(took * part / parts, Happening::Post(node, Event::Done(interim)));
+        }
+        self.linger(took + delay, Happening::Post(node, event));
         self.judge_turns(host)
     }
 }

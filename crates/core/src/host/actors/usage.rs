@@ -66,11 +66,11 @@ impl Usage {
         self.visits_behind >= VISITS_TO_FALL_BEHIND
     }
 
-    /// Its slice outside the quick lane. That grows while it stays behind, since each trip through the event
+    /// Its slice outside the quick lane. That is long while it is behind, since each trip through the event
     /// loop leaves it idle for a moment.
     pub(in crate::host) fn long_slice(&self, leaves_a_worker: bool) -> Duration {
         let longest = if leaves_a_worker { LONGEST_SLICE } else { LONG_SLICE.1 };
-        (SLICE * self.visits_behind).clamp(LONG_SLICE.0, longest)
+        if self.is_behind() { longest } else { LONG_SLICE.0 }
     }
 
     /// Whether its next visit may well be long.

@@ -12,6 +12,7 @@ use self::lanes::{LaneQueue, Next, Place};
 use super::actors::{Actors, Slot, State, Usage};
 use super::parts::Parts;
 use crate::actor::{Actor, Visit};
+use crate::api::tuning::log::UNCOMMITTED_BYTES;
 use crate::api::tuning::turns::{FEW_ENTRY_BYTES, LARGE_BYTES, SHORTEST_VISIT, SLICE, SLOW_TURN};
 use crate::api::work::{JobId, Lane};
 use crate::context::Context;
@@ -146,6 +147,13 @@ impl Scheduler {
     /// Whether the lane would still have a free worker with one more visit.
     pub(super) fn leaves_a_worker(&self, cx: &Context, lane: Lane) -> bool {
         self.lanes[lane as usize].handed_out + SLICE < SLICE * cx.config.workers as u32
+    }
+
+    /// How much one more visit in this lane may log before its end. The log takes that even if it is full,
+    /// so each further visit gets less. A quick visit is over before it needs any.
+    pub(super) fn interim_bytes(&self, lane: Lane) -> usize {
+        let others = self.lanes[lane as usize].handed_out.div_duration_f32(SLICE) as usize;
+        if lane == Lane::Quick { 0 } else { UNCOMMITTED_BYTES / (others + 1) }
     }
 
     /// Whether results are due within a moment.

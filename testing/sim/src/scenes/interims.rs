@@ -1,0 +1,50 @@
+//! A long visit's first turns are logged and answered while it goes on, and stand if it is given up.
+
+use super::stage::{KEEPER, Seat, tell_with};
+use crate::agenda::SECOND;
+use crate::check::{Verdict, Violation, ensure};
+use crate::game::Deed;
+use crate::plan::Plan;
+use crate::world::World;
+
+/// A turn takes about half of a quick visit, so a burst soon leaves its actor behind.
+fn busy_game(plan: &mut Plan) {
+    plan.turn_time = Some(300);
+}
+
+impl World {
+    fn sit_and_send_a_burst(&mut self, count: usize, last: Deed) -> Result<Seat, Violation> {
+        let seat = self.sit(KEEPER)?;
+        self.ask(seat, Deed::Nothing)?;
+        (0..count).for_each(|_| self.say(seat.player, seat.channel, Deed::Push, true));
+        self.send_from(seat, last).map(|()| seat)
+    }
+
+    fn until_an_interim(&mut self) -> Verdict {
+        self.until("an interim", |world| world.totals.covered.contains_key("interims"))
+    }
+}
+
+/// The judge sees to it that each message counts once and in order.
+#[test]
+fn the_turns_of_an_interim_stand_if_a_later_turn_of_their_visit_hangs() {
+    tell_with(busy_game, |world| {
+        let seat = world.sit_and_send_a_burst(20, Deed::Hang)?;
+        world.ask(seat, Deed::Nothing)?;
+        let was_shown = world.totals.covered.contains_key("interims of hung jobs");
+        ensure!(was_shown, Progress, "the visit that hung had handed nothing in");
+        world.run_for(SECOND)
+    });
+}
+
+#[test]
+fn a_target_follows_the_interims_of_a_busy_actor() {
+    tell_with(busy_game, |world| {
+        world.place(KEEPER, 1)?;
+        let seat = world.sit_and_send_a_burst(400, Deed::Nothing)?;
+        world.until_an_interim()?;
+        world.order_move(KEEPER, 2)?;
+        world.until_step("opened")?;
+        world.ask(seat, Deed::Nothing)
+    });
+}
