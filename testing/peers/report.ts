@@ -9,8 +9,8 @@ type Cores = { players: number } & Record<string, number>;
 /** A run whose load is `top` has the last two fields, and any other has the three before them. */
 type Run = Record<"system" | "load" | "commit" | "machine", string> &
   Record<"lost" | "repeated" | "reordered" | "unanswered" | "steal_percent", number> & {
-    quiet: Record<"answers_per_s" | "p50_ms" | "p99_ms" | "main_ms" | "lag_ms", number> & { cores: Cores };
-    removal: Record<"seconds" | "main_ms" | "worst_ms" | "reconnects", number>;
+    quiet: Record<"answers_per_s" | "p50_ms" | "p99_ms" | "main_ms", number> & { cores: Cores };
+    removal: Record<"seconds" | "main_ms" | "worst_ms" | "reconnects" | "lag_ms", number>;
     kill: Record<"worst_ms" | "reconnects", number>;
     flat_out: { rate: number; cores: Cores };
     carried: Record<"rate" | "p50_ms" | "p99_ms", number>;
@@ -47,6 +47,7 @@ const AT_A_LOAD: Row[] = [
   ["removal: players who reconnected", (run) => run.removal.reconnects, "less"],
   ["**kill: worst delay, ms**", (run) => run.kill.worst_ms, "less"],
   ["kill: players who reconnected", (run) => run.kill.reconnects, "less"],
+  ["the latest that a message was sent, in the removal, ms", (run) => run.removal.lag_ms],
 ];
 
 const [results, pictureFile, page] = process.argv.slice(2);

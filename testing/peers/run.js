@@ -95,15 +95,16 @@ async function removeAndKill(rate) {
   const timelines = await generators.all("timeline", { from: quiet.from, to: kill.to });
   const worst = timelines[0].map((_, slot) => Math.max(...timelines.map((timeline) => timeline[slot])));
   fs.writeFileSync(`${folder}/timeline.json`, JSON.stringify(worst));
-  const { answers_per_s, p50_ms, p99_ms, main_ms, lag_ms } = await feltIn(quiet);
+  const { answers_per_s, p50_ms, p99_ms, main_ms } = await feltIn(quiet);
   const [removed, killed] = [await feltIn({ from: removal.from, to: watched.to }), await feltIn(kill)];
   return {
-    quiet: { answers_per_s, p50_ms, p99_ms, main_ms, lag_ms, cores: quiet.cores },
+    quiet: { answers_per_s, p50_ms, p99_ms, main_ms, cores: quiet.cores },
     removal: {
       seconds: (removal.to - removal.from) / 1000,
       main_ms: removed.main_ms,
       worst_ms: removed.worst_ms,
       reconnects: removed.reconnects,
+      lag_ms: removed.lag_ms,
     },
     kill: { worst_ms: killed.worst_ms, reconnects: killed.reconnects },
   };

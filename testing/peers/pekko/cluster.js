@@ -15,7 +15,7 @@ export async function start(machines, nodes) {
   for (const node of nodes) {
     node.start(
       ...["env", `ADDRESS=${node.address}`, `SEED=${nodes[0].address}`, `NODES=${nodes.length}`],
-      ...[`DATABASE=${database.address}`, `THREADS=${process.env.THREADS ?? Math.max(2, Math.ceil(SERVER_CORES / 4))}`],
+      ...[`DATABASE=${database.address}`, `THREADS=${Math.max(2, Math.ceil(SERVER_CORES / 4))}`],
       ...["java", "-Xms2g", "-Xmx2g", "-XX:+AlwaysPreTouch", "-Xlog:gc"],
       ...["-cp", `${BUILD}/classes:${BUILD}/dependency/*`, "Node"],
     );

@@ -60,7 +60,7 @@ export function felt(samples) {
     worst_ms: quantile(delays, 1),
     main_ms: quantile(all("probesWorst"), 0.99),
     reconnects: sum(all("reconnects")),
-    lag_ms: quantile(all("lags"), 0.5),
+    lag_ms: quantile(all("lags"), 1),
   };
 }
 

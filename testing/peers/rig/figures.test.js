@@ -21,7 +21,7 @@ test("a delay that only reaches into a window counts in full", () => {
     { due: 199, sent: 230, answered: 249 },
   ];
   const window = felt([sample([{ role: "probe", messages, connections: [0] }], { from: 100, to: 200 })]);
-  assert.deepEqual([window.p50_ms, window.main_ms, window.reconnects], [20, 50, 0]);
+  assert.deepEqual([window.p50_ms, window.main_ms, window.reconnects, window.lag_ms], [20, 50, 0, 31]);
 });
 
 test("the generators' samples add up, and only answers count toward a rate", () => {
