@@ -12,14 +12,31 @@ pub(super) fn within_reach(view: &View, node: NodeId) -> impl Iterator<Item = &M
     view.ring_after(node).filter(|member| member.is_working()).take(WATCHERS_REACH)
 }
 
+/// Those that will follow the draining ones watch already, or they would count a silence anew.
 pub(super) fn of(view: &View, node: NodeId) -> impl Iterator<Item = NodeId> {
     let zone = view.member(node).and_then(|it| it.identity().zone.as_ref());
-    let mut foreigners = 0;
-    within_reach(view, node).enumerate().filter_map(move |(place, member)| {
+    let (mut now, mut after_drains) = (Places::default(), Places::default());
+    within_reach(view, node).filter_map(move |member| {
         let is_foreign = member.identity().zone.as_ref() != zone;
-        foreigners += usize::from(is_foreign);
-        (place < WATCHERS || (is_foreign && foreigners <= FOREIGN_WATCHERS)).then(|| member.id())
+        let will_watch = member.takes_actors() && after_drains.take(is_foreign);
+        (now.take(is_foreign) || will_watch).then(|| member.id())
     })
+}
+
+/// How many nodes have come before on the ring, and how many of those are in other zones.
+#[derive(Default)]
+struct Places {
+    all: usize,
+    foreign: usize,
+}
+
+impl Places {
+    /// Counts the next node, and returns whether that is a watcher.
+    fn take(&mut self, is_foreign: bool) -> bool {
+        self.all += 1;
+        self.foreign += usize::from(is_foreign);
+        self.all <= WATCHERS || (is_foreign && self.foreign <= FOREIGN_WATCHERS)
+    }
 }
 
 /// The nodes that have `me` among their watchers.

@@ -56,8 +56,7 @@ fn garbage_is_collected_though_a_deputy_cannot_reach_the_next() {
 const FLEET: usize = 48;
 
 /// A quarter of a fleet with relays and few links drains. When `is_time`, its first zone is struck. Within `limit`
-/// all of that zone's nodes must be recovered, and no other given up. That allows for two timeouts, since a
-/// watcher whose drain ends is replaced by one that counts the silence anew.
+/// all of that zone's nodes must be recovered, and no other given up.
 fn lose_a_zone_around_a_drain(
     is_time: fn(&mut World) -> Verdict,
     (strike, limit): (fn(&mut World, Host) -> Verdict, Micros),
@@ -108,7 +107,7 @@ fn a_fleet_that_drains_outlives_a_zone_that_is_killed() {
 
 #[test]
 fn and_one_that_loses_power() {
-    lose_a_zone_in_a_drain_and_after_one(World::power_off, 5 * SECOND);
+    lose_a_zone_in_a_drain_and_after_one(World::power_off, 3 * SECOND);
 }
 
 #[test]
@@ -117,7 +116,7 @@ fn and_one_that_stalls() {
         world.machines[host].paused_until = world.now() + 14 * SECOND;
         Ok(())
     };
-    lose_a_zone_in_a_drain_and_after_one(stall, 8 * SECOND);
+    lose_a_zone_in_a_drain_and_after_one(stall, 5 * SECOND);
 }
 
 #[test]
@@ -129,5 +128,5 @@ fn and_one_that_is_cut_off_and_keeps_the_directory() {
         }
         Ok(())
     };
-    lose_a_zone_in_a_drain_and_after_one(cut_off, 5 * SECOND);
+    lose_a_zone_in_a_drain_and_after_one(cut_off, 4 * SECOND);
 }
