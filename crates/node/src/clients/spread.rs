@@ -10,7 +10,15 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::tuning::clients::{BUSY_THREAD, COUNTED_FOR, SHORT_PASS, THREADS_WORTH_AN_ASSISTANT};
+use crate::tuning::clients::{
+    BUSY_THREAD, COUNTED_FOR, MOST_WINGS, SHORT_PASS, THREADS_WORTH_AN_ASSISTANT,
+};
+
+/// A power of two, and no more than there are cores: further threads would only take the loop's and the
+/// workers' shares of those. Of two cores, one is the loop's.
+pub(super) fn wings_for(cores: usize) -> usize {
+    if cores <= 2 { 1 } else { 1 << cores.min(MOST_WINGS).ilog2() }
+}
 
 pub(super) struct Spread {
     /// These are powers of two, so each thread attends as many wings.
@@ -83,6 +91,11 @@ impl Spread {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_has_no_more_wings_than_cores() {
+        assert_eq!([1, 2, 3, 4, 6, 7, 8, 64].map(wings_for), [1, 1, 2, 4, 4, 4, 8, 8]);
+    }
 
     #[test]
     fn the_threads_follow_the_work_and_stay_as_they_are_while_that_does() {

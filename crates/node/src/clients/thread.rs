@@ -20,9 +20,10 @@ use super::{
     outboxes::Outboxes,
     pulse::Pulse,
     reading::Reading,
+    spread::wings_for,
     wing::{Harvest, Shared, Wing},
 };
-use crate::tuning::clients::{LONGEST_SLEEP, MOST_WINGS, THREADS_WORTH_AN_ASSISTANT, UNTAKEN_WAIT};
+use crate::tuning::clients::{LONGEST_SLEEP, THREADS_WORTH_AN_ASSISTANT, UNTAKEN_WAIT};
 use crate::tuning::event_loop::EVENTS_PER_LOOK;
 use crate::{
     clock::Clock,
@@ -44,8 +45,7 @@ pub(crate) struct ClientThreads {
 impl ClientThreads {
     pub(crate) fn new(config: &Config) -> io::Result<Self> {
         let settings = config.settings();
-        let cores = if cfg!(linux) { settings.workers.saturating_sub(1) } else { 1 };
-        let wings = cores.min(MOST_WINGS).next_power_of_two();
+        let wings = if cfg!(linux) { wings_for(settings.workers) } else { 1 };
         let sleepers: Vec<_> = (0..wings).map(|_| Sleeper::new()).collect::<io::Result<_>>()?;
         let queues = sleepers.iter().map(|it| it.queue.clone()).collect();
         let (least, beat) =
