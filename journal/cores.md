@@ -48,7 +48,7 @@ In these runs the loop ran cheap turns with any time that it had, so it was alwa
 and its median was 113 to 154 ms before the drain. The one loop that was sampled, in the drain, took only two thirds of a core. The guesses were the disk that all nodes share, and the
 links' budgets for a pass. Six runs without a drain, on a host that was short of cores, speak against both. The median was 516 ms with all files in memory, and 138 and 168 ms with sixteen times the budgets.
 In each, a node's loop ran for about 60% of the time and waited for a core for 25 to 30%, and its workers waited longer than they ran, while a quarter of the machine was idle. At half the load the median was still 31 ms.
-So threads wait behind each other on some cores. Why the scheduler leaves others idle isn't known.
+So threads wait behind each other on some cores. [Later runs](#why-threads-waited-while-cores-idled) say why.
 
 ## Wrong guesses
 
@@ -62,3 +62,32 @@ So threads wait behind each other on some cores. Why the scheduler leaves others
 
 The host, the log and the links share the loop. The assistant stops for each login, join, close and tick, so a node with very many of those gains little from it.
 The simulator has no wings: their order with the doors is tested on real clusters only, with `protocol.least_socket_threads`.
+
+## Why threads waited while cores idled
+
+These are single runs of `big-nodes` at 06a217cc, cut to 6 s without a drain. Times come from each thread's `schedstat`, summed over the nodes, in cores.
+
+| run | loops ran; waited | workers | sockets | median; p99 |
+| --- | --- | --- | --- | --- |
+| as it is, with 2.7 cores stolen by the host | 1.9; 1.5 | 1.8; 6.5 | 4.0; 8.2 | 1.1 s; 5.0 s |
+| five cores for each node and eleven for the generators, with 2.2 stolen | 2.5; 1.0 | 4.9; 13.3 | 5.6; 9.9 | 173 ms; 1.2 s, and the generators lagged by 149 ms |
+| the same, with a core for each loop, and 1.2 stolen | 2.4; 1.0 | 5.7; 8.7 | 5.6; 7.0 | 2.3 s; 6.2 s, and the generators lagged by 3.8 s |
+| quiet, with huge pages | 2.3; 1.3 | 5.4; 10.0 | 5.8; 8.4 | 110; 371 ms |
+| and four wings in place of eight, and workers at the loop's priority | 2.4; 1.2 | 5.7; 7.5 | 5.6; 4.8 | 96; 296 ms |
+| three nodes with six cores of their own, 42,000 messages a second each, four wings and huge pages | 2.3; 0.3 | 4.8; 3.7 | 4.0; 1.6 | 7.6; 16.5 ms |
+
+- **The workload doesn't fit on 32 cores.** In the quiet runs the nodes ran on 15 and the generators on 8.5, and hardly a core idled for a fifth of its time. The generators have the higher priority.
+  What they leave of a core comes in naps of 0.4 ms, which we take to be too short for the scheduler to fetch a thread for. The last row has room, and five sixths of a node's load.
+- **This machine's kernel stacks threads.** Eight threads of a test program were woken together every 2 ms, and each worked for 0.5 ms. On 32 otherwise idle cores they waited for 30% of the time that they ran, and pinned for none.
+  Asking for short slices made it 59%. The kernel has a setting `sched_vcpu_pack`, which is the likely cause. We left it as it is.
+- **Six cores had eight threads for sockets.** A node now has no more wings than cores. That wasn't timed apart from the workers' priority.
+
+The last run also drained one of its three nodes, and failed. That was our mistake, since three must remain.
+
+**Workers keep their lower priority.** The audit saw a busy room fall 15 s behind, and suspected 39469ce2, since which a busy loop runs no turns. That was a wrong guess: the loop never ran an
+actor that is behind. Such a room falls seconds behind whenever its worker gets less of a core than it needs ([figures](interims.md)). Against another thread of the same control group, a slow worker gets a sixth.
+Equal priority would give it half, but would take that from the loop of a node whose turns fill its cores. On quiet cores it gained nothing that we could see.
+
+**Huge pages** (`MALLOC_CONF=thp:always,metadata_thp:always`) took `one-node` at 200,000 a second from a median of 17 ms and a p99 of 49 to 13 and 39 ms, and from 68.5 to 66 µs a message (quiet).
+Side by side on a busy machine, at 24,000 a second, it was 83 against 71 µs. They stay off: a node of one short `busy-rooms` took 473 MB with them and under 200 without, and [their first touch is slow](stalls.md#fresh-memory).
+Of the 14 cores of that `one-node`, the workers took 5.8, and spent two fifths of it comparing the rooms' `BTreeMap`s with their shadows.

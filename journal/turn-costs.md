@@ -72,4 +72,4 @@ In `shooter`, 14% of a node still compares the rooms' `BTreeMap`s with their sha
 - **Comparing two `BTreeMap`s in blocks,** with their rows prefetched: 7.3 → 6.0 and 6.5 µs for 220 cold records, and nothing for warm ones. On a fragmented heap it gained nothing at all: 9 to 11 µs for 220
   records and 30 to 38 for 1,000, either way. Not kept. That is about 8 GB a second, which seems to be what one core can read here. Only a `Map` avoids it.
 - **Comparing and freeing on another thread.** Those take 7 µs in the loop now, and each record would go through two cores' caches. A state that can't be written would also have to take back the turns behind it.
-- **A visit that takes mail and hands in entries while it runs** would end the gap. But credit, resends, snapshots and the fence all count on the actor's coming home between visits.
+- **A visit that takes mail and hands in entries while it runs** would end the gap. But credit, resends, snapshots and the fence all count on the actor's coming home between visits. [Handing in alone](interims.md) turned out to be possible.
