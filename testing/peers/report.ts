@@ -58,7 +58,8 @@ const loads = distinct(runs.map((run) => run.load));
 
 const commits = distinct(runs.filter((run) => run.system === "decant").map((run) => run.commit));
 const machines = distinct(runs.map((run) => run.machine));
-const origin = `Decant ran at ${commits.join(" and ")}. The servers had ${machines.join(" or ")}.`;
+const version = commits.length > 0 ? `Decant ran at ${commits.join(" and ")}. ` : "";
+const origin = `${version}The servers had ${machines.join(" or ")}.`;
 const tables = [origin, ...loads.map(table)].join("\n\n");
 console.log(tables);
 if (page) {
