@@ -56,6 +56,39 @@ Doing the same in the quick lane moved the queue to the workers. Status then nam
 
 What is left of that drain's 25 s is round trips of about half a second, one after the other. Doors leave one at a time, with one batch under way, which took 17 s. With six messages in flight it answered 21,400 a second, and drained in 30 s.
 
+## A second look at fairness and the drain
+
+A log of each wait in the lanes refuted the guess above: of some 12,000 waits of over a second, none was in the slow lane. It showed two other things.
+
+**Three messages are too few in a mild overload.** A player who sends several in a row then has a backlog of its own, for many round trips. So a channel now narrows in proportion to its wait, from twelve messages
+at half a second to three from two seconds on. The first version of that left a million messages unanswered in `overload-300`, though the simulator passed it. A shorter wait could now widen a full channel,
+and nothing had it go on. `a_full_channel_goes_on_when_a_shorter_wait_widens_it` holds that.
+
+**The overload flickered.** A long wait after a short lull began a new run, and so ended the overload. A drain hurries only while its node is overloaded, and fell back to its gentle pace. Now an overload ends
+only after 2 s without a long wait, as its constant had always said.
+
+Most of the visits in the lanes were the sweep's, to the idle actors of connected players. [Making those background work](attempts/sweep-in-the-background.patch) emptied the lanes, but the ratio stayed within its noise, so it was left out.
+So were two smaller trials: counting the visits under way by CPU time, and keeping the order of actors through a lapse of the lease.
+
+These are single runs of `starved-rooms.toml`, with the median and the worst wait in seconds. The busy machine had a load of 60 to 150.
+
+| code | quota | quiet machine | busy machine |
+| --- | --- | --- | --- |
+| as it was | 0.2 | 0.37, 2.0 | 2.0, 14.8 |
+| the sweep in the background | 0.2 | 0.49, 2.1 | 1.5, 8.3 |
+| and the two smaller trials | 0.2 | 0.36, 1.1 | 1.8, 11.5 |
+| and six messages in flight | 0.2 | 0.54, 4.1 | |
+| the sweep, and six messages | 0.2 | | 0.59, 2.1 |
+| the sweep, and no narrowing | 0.2 | | 0.90, 3.5 |
+| six messages alone | 0.2 | | 0.18, 1.0 |
+| narrowing in proportion, as kept | 0.15 | | 1.8, 7.5 |
+| and the sweep | 0.15 | | 2.5, 16.1 |
+
+So the goal of three times the median is still missed. At any one moment the worst wait is mostly two to three times that moment's median. But the worst of a whole run comes at its worst moment, and likely on its
+busiest node, which no order within a node can mend.
+
+`overload-300.toml`, shortened and on the busy machine, drained in 16.6 s as it was, and in 20.1 and 20.9 s with the sweep in the background, which made the flicker worse. Without the flicker it took 13.3 s, and 10.6 s with that sweep.
+
 ## What still starves
 
 `starved-uploads.toml` and `slow-owner.toml` passed every check, the second with 587 MB in its largest node. `starved.toml` failed twice, on a machine with a load of about 100 and of about 50. Both times a node had 0.21 cores,

@@ -1,0 +1,31 @@
+# Credit on links
+
+## The problem
+
+A sender put mail on a link as fast as TCP took it. A node that was behind read on, to find the commits among that mail, and put off up to 32 MB of it. One link could fill all of that,
+and every other link's mail then waited behind it. Once it was full, the node had to run mail for which it had no time. The 32 MB didn't follow the node's memory either. This was found by reading, and no workload showed it.
+
+## What was chosen
+
+The receiver states a limit on the cost of all mail that a connection has carried, and raises it as it hands mail to the protocol (`peers/credit.rs`). Other messages need no credit. Mail without credit waits in the sender's slow lane,
+where the rules were already in place: actors that deliver much wait, and clients' messages and letters are dropped beyond their room.
+
+- **The windows divide one pool,** of 32 MiB or a thirty-second of a small node's memory. A link has an eighth at most. A new link may lower the others' limits, which QUIC forbids. But peers trust each other, and otherwise the first
+  links of a growing cluster would keep the whole pool.
+- **The sender states each message's cost,** which is the memory that it takes once decoded. If both ends worked that out, two builds could count differently, and the link would stop for good.
+- **Any message may go while some credit is left.** So each link can overdraw by 32 KiB and a message, and what waited for its handshake goes free. The intake keeps its old rule for that case, and so its bound doesn't grow with the nodes.
+- **Mail without credit raises no event at its socket.** So each pass looks at the links that have some, or a letter could arrive after its receiver had forgotten the stream. And a link counts as stalled after 3 s without credit, even if its socket takes pings.
+
+It costs three bytes a message, and a frame for each 128 KiB. It was not timed by itself.
+
+## A wrong guess
+
+We expected this to stop rooms with large patches from filling a slow link. It only moves their queue to the sender. Those rooms never waited because they had few viewers, and only actors with many deliveries wait for a link.
+A channel's window bounds the deliveries of a small actor, but nothing bounded its patches. So now an actor that sends any view waits for a slow link too.
+
+## What is left
+
+The credit ends at the receiver's protocol. A mailbox without room still drops a message, and calls its sender back.
+
+Flow control was to lose a thousand lines with the grants. It has gained 208: from 3,708 at b810d9e1 to 3,916, without tests. That counts the gateway's credit, input, output and enums, the actors' sessions, retention and lines,
+the host's pools and outflow, the edge's room, and the links' queues. The blame and the hoards are gone, but plain clients still need back-pressure beside the grants, and the [quota](quota.md) and the [flight](flight.md) are new.
