@@ -4,7 +4,7 @@
 //! the node's players wait. So what is freed is kept for a while. `journal/stalls.md` has the
 //! figures.
 
-use std::ptr::null_mut;
+use std::{ffi::CStr, ptr::null_mut};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -20,9 +20,19 @@ static SETTINGS: &u8 = &c"narenas:1,oversize_threshold:0,lg_extent_max_active_fi
     .to_bytes()[0];
 
 /// Gives this thread a cache of its own, or frees it. A cache takes about 50 KB at the least.
+pub(crate) fn set_thread_cache(is_on: bool) {
+    switch(c"thread.tcache.enabled", is_on);
+}
+
+/// Starts the thread that gives unused pages back, unless it runs already. Otherwise that falls to whichever
+/// thread frees memory, for milliseconds at a time. It has the capabilities of the calling thread.
+pub(crate) fn purge_in_the_background() {
+    switch(c"background_thread", true);
+}
+
 #[allow(unsafe_code, reason = "jemalloc's crates have no safe call for this")]
-pub(crate) fn set_thread_cache(mut is_on: bool) {
-    let (name, new) = (c"thread.tcache.enabled".as_ptr(), (&raw mut is_on).cast());
-    // SAFETY: the name ends with a zero, that setting is a `bool`, and the old value isn't asked for.
+fn switch(name: &CStr, mut is_on: bool) {
+    let (name, new) = (name.as_ptr(), (&raw mut is_on).cast());
+    // SAFETY: the name ends with a zero, jemalloc checks the value's size, and the old value isn't asked for.
     unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), new, size_of::<bool>()) };
 }

@@ -21,6 +21,7 @@ mod allocator;
 #[cfg(not(all(feature = "jemalloc", target_os = "linux")))]
 mod allocator {
     pub(crate) fn set_thread_cache(_: bool) {}
+    pub(crate) fn purge_in_the_background() {}
 }
 mod backups;
 mod checkup;
@@ -48,6 +49,8 @@ mod relay;
 mod services;
 mod shutdown;
 mod sleeper;
+#[cfg(linux)]
+mod slices;
 mod stalls;
 mod start;
 mod syncs;

@@ -21,6 +21,7 @@ use decant_core::{
 use crate::tuning::event_loop::SHORTEST_GAP;
 use crate::tuning::workers::STACK_BYTES;
 use crate::{
+    allocator,
     event_loop::{Ending, EventLoop},
     inbox::Input,
     stalls::Stopwatch,
@@ -96,6 +97,7 @@ impl Relay {
         mut event_loop: Box<EventLoop>,
     ) -> io::Result<Option<(Ending, Box<EventLoop>)>> {
         let mut runner = event_loop.workers.runner()?;
+        allocator::purge_in_the_background();
         let (mut stopwatch, mut deadline) = (Stopwatch::new("the loop"), Instant::now());
         loop {
             event_loop.begin_pass(&mut stopwatch, deadline)?;

@@ -302,6 +302,9 @@ pub(crate) mod event_loop {
     pub(crate) const OWN_JOBS_TIME: Duration = us(400);
     /// It makes a pass this often even if nothing is due.
     pub(crate) const LONGEST_SLEEP: Duration = secs(1);
+    /// The time slice of the threads that players wait for. Linux allows no shorter one.
+    #[cfg(linux)]
+    pub(crate) const SHORT_SLICE: Duration = us(100);
     /// An alarm that would ring this much too early is set anew.
     #[cfg(linux)]
     pub(crate) const ALARM_SLACK: Duration = us(50);

@@ -5,7 +5,7 @@ use decant_layers::{faults, sources};
 /// From the bottom to the top. Modules of one layer may not use each other.
 const LAYERS: &[&[&str]] = &[
     &["tuning", "allocator", "findings", "client_types"],
-    &["clock", "config", "stalls", "syncs"],
+    &["clock", "config", "slices", "stalls", "syncs"],
     &["error", "logging", "peers"],
     &["process", "inbox", "observer"],
     &["files", "health", "sleeper", "workers", "backups"],

@@ -415,6 +415,10 @@ fn work(pool: &Pool, number: usize) -> io::Result<()> {
         Lane::Slow => 7,
         Lane::Bulk => 10,
     });
+    #[cfg(linux)]
+    if pool.lane != Lane::Quick {
+        crate::slices::restore();
+    }
 
     let mut result = None;
     while let Some(job) = pool.exchange(number, result) {
