@@ -23,6 +23,7 @@ impl Visit {
         });
         for_each(|visit, actor| {
             visit.senders(actor).for_each(prefetch);
+            actor.runtime.sessions.prefetch_first();
             if visit.expects_a_turn() {
                 actor.state.prefetch();
             }

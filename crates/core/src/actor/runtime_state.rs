@@ -170,9 +170,11 @@ impl RuntimeState {
 
     /// The next input that time alone brings, and when: a timer, or the end of a letter's wait.
     pub(super) fn next_due(&self) -> Option<(WallTime, Input)> {
-        let timer = self.schedule.first_key_value().map(|(due, id)| (due.time, Input::Timer(*id)));
-        let end = self.parking.next_end(self.parked_letter_timeout);
-        timer.into_iter().chain(end).min_by_key(|(due, _)| *due)
+        let timer = self.schedule.first_key_value();
+        match self.parking.next_end(self.parked_letter_timeout) {
+            Some(end) if timer.is_none_or(|(due, _)| end.0 < due.time) => Some(end),
+            _ => timer.map(|(due, id)| (due.time, Input::Timer(*id))),
+        }
     }
 
     /// The letters, with what they need to send.

@@ -57,7 +57,20 @@ enum Layer {
     Records(Records),
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum Way {
+    Incoming,
+    Outgoing,
+}
+
 impl Tls {
+    /// Begins to fetch a key into the processor's cache. That takes longer than protecting a small record.
+    pub(crate) fn prefetch_key(&self, way: Way) {
+        if let Layer::Records(records) = &self.0 {
+            records.prefetch_key(way);
+        }
+    }
+
     /// Whether [`save`](Self::save) would lose nothing: no handshake message is half read.
     pub(crate) fn is_at_rest(&mut self) -> bool {
         match &mut self.0 {

@@ -8,9 +8,10 @@ use aws_lc_rs::{
     hkdf::{self, KeyType, Prk},
 };
 use bytes::{BufMut, BytesMut};
+use decant_data::cache::prefetch_parts;
 use zeroize::Zeroizing;
 
-use super::{HEADER_BYTES, MAX_PLAINTEXT_BYTES};
+use super::{HEADER_BYTES, MAX_PLAINTEXT_BYTES, Way};
 
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
@@ -23,6 +24,8 @@ const OUTER_TYPE: [u8; 3] = [DATA, 3, 3];
 const TAG_BYTES: usize = 16;
 /// AES-GCM keeps its margin of safety for 2^24.5 records of one key.
 const RECORDS_PER_KEY: u64 = 1 << 24;
+/// The cache lines of an expanded key, which AWS-LC keeps on the heap.
+const KEY_LINES: usize = 10;
 
 /// A saved connection begins with version 1 of that format, and then that of TLS.
 const SAVED_1_3: [u8; 10] = [0, 0, 0, 0, 0, 0, 0, 1, 3, 4];
@@ -76,6 +79,14 @@ impl Records {
         counters.put_u64(self.incoming.counter);
         counters.put_u64(self.outgoing.counter);
         &self.saved
+    }
+
+    pub(super) fn prefetch_key(&self, way: Way) {
+        let direction = match way {
+            Way::Incoming => &self.incoming,
+            Way::Outgoing => &self.outgoing,
+        };
+        prefetch_parts(&direction.key, KEY_LINES);
     }
 
     /// Appends the data of a whole record. If that is no genuine record of data, it changes nothing and

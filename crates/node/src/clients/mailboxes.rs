@@ -56,8 +56,8 @@ impl Mailboxes {
         self.of_wings[wing].lock().extend(bundles);
     }
 
-    pub(super) fn take(&self, wing: usize) -> impl Iterator<Item = EdgeCommand> + use<> {
-        std::mem::take(&mut *self.of_wings[wing].lock()).into_iter().flatten()
+    pub(super) fn take(&self, wing: usize) -> Vec<Vec<EdgeCommand>> {
+        std::mem::take(&mut *self.of_wings[wing].lock())
     }
 
     pub(super) fn call_attendant(&self, wing: usize) {

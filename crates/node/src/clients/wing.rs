@@ -21,6 +21,7 @@ use decant_core::{
     driver::Event,
     ids::ConnectionId,
 };
+use decant_data::cache::prefetch_parts;
 use decant_edge::{Edge, Wings};
 use mio::{Events, Poll};
 use parking_lot::{FairMutex, FairMutexGuard};
@@ -108,8 +109,15 @@ impl Wing {
             self.act(shared, after, connection, action);
         }
         let others = &mut Lender { shared, lent: None };
-        for command in shared.commands.take(self.number) {
-            self.carry_out(command, others, harvest);
+        for bundle in shared.commands.take(self.number) {
+            for command in &bundle {
+                if let EdgeCommand::Client(connection, _) = command {
+                    self.translator.edge.prefetch_connection(*connection);
+                    // Its frame was made on another core.
+                    prefetch_parts(command, 1);
+                }
+            }
+            bundle.into_iter().for_each(|command| self.carry_out(command, others, harvest));
         }
         self.translator.edge.poll_doors(others);
         while self.translator.edge.has_events() {

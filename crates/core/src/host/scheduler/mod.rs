@@ -15,6 +15,7 @@ use crate::actor::{Actor, Visit};
 use crate::api::tuning::log::UNCOMMITTED_BYTES;
 use crate::api::tuning::turns::{FEW_ENTRY_BYTES, LARGE_BYTES, SHORTEST_VISIT, SLICE, SLOW_TURN};
 use crate::api::work::{JobId, Lane};
+use crate::cache::prefetch;
 use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::jobs::Job;
@@ -49,6 +50,7 @@ impl Scheduler {
         is_arriving: impl Fn(ActorId) -> bool,
     ) {
         actors.take_ready(|id, slot| {
+            slot.actor.as_deref().into_iter().for_each(prefetch);
             let class = if is_arriving(id) {
                 Class::Move
             } else if slot.is_urgent || slot.remedy.is_some() {

@@ -8,6 +8,7 @@ use super::{Table, find};
 use crate::{
     EdgeEvent,
     connection::{End, Stage, Unread},
+    tls::Way,
 };
 
 impl Table {
@@ -20,7 +21,13 @@ impl Table {
 
     pub(super) fn write_all(&mut self) {
         let mut ids = mem::take(&mut self.to_write);
-        ids.drain(..).for_each(|id| self.write(id));
+        for (place, &id) in ids.iter().enumerate() {
+            // The next connection's key comes from memory during this one's system call.
+            let next = ids.get(place + 1).and_then(|next| find(&mut self.slots, *next));
+            next.and_then(|it| it.stream.tls.as_ref()).inspect(|it| it.prefetch_key(Way::Outgoing));
+            self.write(id);
+        }
+        ids.clear();
         ids.append(&mut self.to_write);
         self.to_write = ids;
     }
