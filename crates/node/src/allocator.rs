@@ -16,7 +16,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 #[allow(unsafe_code, reason = "jemalloc finds its settings by this name")]
 #[unsafe(export_name = "malloc_conf")]
 static SETTINGS: &u8 = &c"narenas:1,oversize_threshold:0,lg_extent_max_active_fit:63,\
-    dirty_decay_ms:30000,cache_oblivious:false,tcache_max:4096,tcache_ncached_max:1-64:1024"
+    dirty_decay_ms:30000,cache_oblivious:false,tcache_max:4096,tcache_ncached_max:1-64:1024|4097-65536:3"
     .to_bytes()[0];
 
 /// Gives this thread a cache of its own, or frees it. A cache takes about 50 KB at the least.
@@ -35,4 +35,13 @@ fn switch(name: &CStr, mut is_on: bool) {
     let (name, new) = (name.as_ptr(), (&raw mut is_on).cast());
     // SAFETY: the name ends with a zero, jemalloc checks the value's size, and the old value isn't asked for.
     unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), new, size_of::<bool>()) };
+}
+
+/// Has this thread's cache keep a few larger blocks too. A turn that changes a `Bytes` copies it and frees the old
+/// one. The next turn then needs no lock for its copy, and gets memory that the processor has just read.
+#[allow(unsafe_code, reason = "jemalloc's crates have no safe call for this")]
+pub(crate) fn cache_blocks_upto(mut bytes: usize) {
+    let (name, new) = (c"thread.tcache.max".as_ptr(), (&raw mut bytes).cast());
+    // SAFETY: the name ends with a zero, that setting is a `usize`, and the old value isn't asked for.
+    unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), new, size_of::<usize>()) };
 }

@@ -29,7 +29,7 @@ use super::{
     rationing::{Handler, Rationing},
     thread_state::Thread,
 };
-use crate::tuning::workers::{ROUNDS_TO_SETTLE, STACK_BYTES};
+use crate::tuning::workers::{CACHED_BLOCK_BYTES, ROUNDS_TO_SETTLE, STACK_BYTES};
 use crate::{allocator, clock::Clock, inbox::Inbox, logging, observer::TurnObserver};
 
 thread_local! {
@@ -273,6 +273,7 @@ impl Runner {
         self.rounds += 1;
         if self.rounds == ROUNDS_TO_SETTLE {
             allocator::set_thread_cache(true);
+            allocator::cache_blocks_upto(CACHED_BLOCK_BYTES);
         }
     }
 
