@@ -298,8 +298,9 @@ pub(crate) mod event_loop {
     pub(crate) const BULK_TIME: Duration = us(500);
     /// How long it may take in its peers' mail in one pass, or as long as all else has taken.
     pub(crate) const MAIL_TIME: Duration = ms(200);
-    /// How long it may run cheap turns itself in one pass. The rest go to the workers.
-    pub(crate) const OWN_JOBS_TIME: Duration = us(400);
+    /// How long it may run cheap turns itself in one pass. The rest go to the workers, which takes two wake-ups
+    /// and moves their actors to another core's cache.
+    pub(crate) const OWN_JOBS_TIME: Duration = ms(1);
     /// It makes a pass this often even if nothing is due.
     pub(crate) const LONGEST_SLEEP: Duration = secs(1);
     /// The time slice of the threads that players wait for. Linux allows no shorter one.
