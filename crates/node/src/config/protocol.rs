@@ -49,7 +49,7 @@ pub(crate) struct Protocol {
 
 impl Protocol {
     pub(crate) fn read_lead(&self) -> Duration {
-        self.read_lead_us.map_or(self.settings().commit_interval * 2 / 5, Duration::from_micros)
+        self.read_lead_us.map_or(self.settings().commit_interval / 2, Duration::from_micros)
     }
 
     pub(crate) fn ack_delay(&self) -> Duration {
