@@ -82,7 +82,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [A drain's worst waits](worst-waits.md): why an overloaded drain cut clients off, and what sets the main number of a healthy one.
 - [Commits, wake-ups and the bytes between nodes](links.md): what a beat costs, shared syncs, huge pages again, and why the log is not compressed by default.
 - [A node on many cores](cores.md): wings of sockets, prefetching, and a gateway that is lent, in place of a loop for each core.
-- [Commits, wake-ups and the bytes between nodes](links.md): what a beat costs, and why the log is not compressed by default.
+- [Where a message's CPU time goes](message-costs.md): an account by thread and system call, four small gains, and why more threads don't lower the median.
 - [Failing closed](failing-closed.md): the token in force, strict reading of saved bytes, and the last small changes to values.
 - [Generated clients](generated-clients.md): descriptions in place of generated logic, mirrors that change in place, and a quicker reader.
 - [Exact values](exact-values.md): 64-bit ids, NaN and `Some(None)` in each library and in JSON, and C#'s own awaitable.
