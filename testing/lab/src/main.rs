@@ -157,6 +157,9 @@ struct Local {
     /// go.
     #[arg(long)]
     pin: bool,
+    /// Gives the object store and etcd cores of their own, so that no node's thread waits behind them.
+    #[arg(long, conflicts_with = "pin")]
+    apart: bool,
     /// What joins the nodes, if not what the workload says, or else best.
     #[arg(long, value_enum)]
     network: Option<NetworkKind>,
@@ -272,8 +275,8 @@ impl Common {
 
 impl Local {
     fn apply(&self, options: Options) -> Options {
-        let &Self { pin, network, ref quota, directory, snapshots: store } = self;
-        let plan = Plan { pin, directory, store, ..options.plan };
+        let &Self { pin, apart, network, ref quota, directory, snapshots: store } = self;
+        let plan = Plan { pin, apart, directory, store, ..options.plan };
         let plan = Plan { network: network.unwrap_or(plan.network), ..plan };
         Options { plan, network, quotas: quota.clone(), ..options }
     }

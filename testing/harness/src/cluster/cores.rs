@@ -24,8 +24,8 @@ use super::{Cluster, tethered};
 
 /// The cores that a pinned process shares with others, where nodes outnumber cores.
 const GROUP: usize = 4;
-/// The object store and etcd are each pinned to one core for every so many of the nodes'.
-const SERVICE_PARTS: usize = 8;
+/// The object store and etcd each get one core in so many, if they are kept apart.
+const SERVICE_PARTS: usize = 16;
 /// How many syncs it takes to show which core has the disk's interrupts.
 const TRIAL_SYNCS: usize = 50;
 /// By how much one step of niceness changes a thread's share, in Linux.
@@ -118,25 +118,33 @@ impl Cluster {
         }
     }
 
+    /// Gives the object store and etcd cores of their own, as their own machines would. The nodes, the `clients`
+    /// processes and all that starts later share the rest.
+    pub fn keep_services_apart(&self, clients: impl IntoIterator<Item = u32>) -> Result<()> {
+        let launcher = self.site.launcher.thread;
+        let cores = cores_in(&sched_getaffinity(launcher)?);
+        ensure!(cores.len() >= 3, "keeping the services apart takes three cores or more");
+        let (for_store, rest) = cores.split_at(cores.len().div_ceil(SERVICE_PARTS));
+        let (for_etcd, rest) = rest.split_at(for_store.len());
+        self.store().pid().into_iter().try_for_each(|pid| pin_threads(pid, |_| for_store))?;
+        self.directory().pids().into_iter().try_for_each(|pid| pin_threads(pid, |_| for_etcd))?;
+        let nodes = self.running().iter().map(|node| self.pid(node)).collect::<Result<Vec<_>>>()?;
+        nodes.into_iter().chain(clients).try_for_each(|pid| pin_threads(pid, |_| rest))?;
+        pin_thread(launcher, rest)
+    }
+
     /// The running nodes get one half of this process's cores, and the `clients` processes the
-    /// other, less what the object store and etcd get. A node's event loop has one core and its other threads
-    /// the next. If there are more nodes than cores, each process gets a group of cores instead, which it shares.
+    /// other. A node's event loop has one core and its other threads the next. If there are more
+    /// nodes than cores, each process gets a group of cores instead, which it shares.
     pub fn pin(&self, clients: impl IntoIterator<Item = u32>) -> Result<()> {
-        let cores = cores_in(&sched_getaffinity(self.site.launcher.thread)?);
+        let cores = cores_in(&sched_getaffinity(Pid::this())?);
         ensure!(cores.len() >= 2, "pinning takes two cores or more");
         let nodes = self.running().iter().map(|node| self.pid(node)).collect::<Result<Vec<_>>>()?;
         if nodes.len() > cores.len() {
             let mut dealt = nodes.into_iter().chain(clients).zip(cores.chunks(GROUP).cycle());
             return dealt.try_for_each(|(pid, group)| pin_threads(pid, |_| group));
         }
-        let (for_nodes, mut for_clients) = cores.split_at(cores.len().div_ceil(2));
-        let share = for_nodes.len() / SERVICE_PARTS;
-        for pids in [Vec::from_iter(self.store().pid()), self.directory().pids()] {
-            if share > 0 && !pids.is_empty() {
-                let own = for_clients.split_off(..share).expect("the services get a small part");
-                pids.into_iter().try_for_each(|pid| pin_threads(pid, |_| own))?;
-            }
-        }
+        let (for_nodes, for_clients) = cores.split_at(cores.len() / 2);
         let nth = |place: usize| &for_nodes[place % for_nodes.len()..][..1];
         for (index, pid) in nodes.into_iter().enumerate() {
             let is_loop = |thread| {
@@ -153,14 +161,18 @@ impl Cluster {
 fn pin_threads<'a>(pid: u32, cores_of: impl Fn(u32) -> &'a [usize]) -> Result<()> {
     for entry in fs::read_dir(format!("/proc/{pid}/task"))? {
         let thread = entry?.file_name().to_string_lossy().parse()?;
-        let mut cores = CpuSet::new();
-        cores_of(thread).iter().try_for_each(|core| cores.set(*core))?;
-        match sched_setaffinity(Pid::from_raw(thread as i32), &cores) {
-            Ok(()) | Err(Errno::ESRCH) => {}
-            Err(error) => return Err(error.into()),
-        }
+        pin_thread(Pid::from_raw(thread as i32), cores_of(thread))?;
     }
     Ok(())
+}
+
+fn pin_thread(thread: Pid, to: &[usize]) -> Result<()> {
+    let mut cores = CpuSet::new();
+    to.iter().try_for_each(|core| cores.set(*core))?;
+    match sched_setaffinity(thread, &cores) {
+        Ok(()) | Err(Errno::ESRCH) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// The threads that [`Cluster::weigh`] has seen. For a loop it has the nanoseconds that this had run.

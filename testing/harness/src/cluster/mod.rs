@@ -112,6 +112,8 @@ pub struct Plan {
     pub settings: toml::Table,
     /// Whether a run gives its first nodes and its generators cores of their own.
     pub pin: bool,
+    /// Whether the lab calls [`Cluster::keep_services_apart`].
+    pub apart: bool,
     /// A folder for the logs, if they should outlast the cluster.
     pub keep_logs: Option<PathBuf>,
 }
@@ -184,6 +186,7 @@ impl Plan {
             keeps_cordons: false,
             settings: toml::Table::new(),
             pin: false,
+            apart: false,
             keep_logs: None,
         }
     }

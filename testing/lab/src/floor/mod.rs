@@ -112,6 +112,8 @@ fn time_messages(cluster: &Cluster, population: &Population, span: Duration) -> 
     }
     if cluster.plan().pin {
         cluster.pin(callers.iter().map(|(process, ..)| process.0.id()))?;
+    } else if cluster.plan().apart {
+        cluster.keep_services_apart(callers.iter().map(|(process, ..)| process.0.id()))?;
     }
     let start = clock::now() + seconds(0.1);
     callers.iter_mut().try_for_each(|(_, input, _)| instructions::write(input, &start))?;

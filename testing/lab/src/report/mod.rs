@@ -157,6 +157,7 @@ fn cluster_report(
         stream_move: if setting.moves_sockets { "socket" } else { "handover" },
         network: setting.plan.network,
         pinned: setting.plan.pin,
+        apart: setting.plan.apart,
         settings: setting.plan.settings.clone(),
     }
 }

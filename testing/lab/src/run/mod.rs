@@ -305,6 +305,8 @@ impl Run<'_> {
             Generators::start(population, &brief, &cluster.plan().program, source, spawn)?;
         if cluster.plan().pin {
             cluster.pin(generators.pids())?;
+        } else if cluster.plan().apart {
+            cluster.keep_services_apart(generators.pids())?;
         }
         Ok(Arc::new(generators))
     }
