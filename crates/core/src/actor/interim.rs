@@ -31,12 +31,10 @@ pub(super) struct Outlet<'a> {
 impl Actor {
     /// Sends an interim if one is due. What it leaves in the report goes with the visit's end.
     pub(super) fn send_interim(&self, run: &mut Run) {
-        let Report { entries, outputs, acks, .. } = &mut *run.report;
+        let Report { entries, outputs, .. } = &mut *run.report;
         // For each of these the host must see the actor itself.
         let needs_actor = || {
-            self.unsaved.is_some()
-                || !acks.is_empty()
-                || self.holds_ended_state()
+            self.holds_ended_state()
                 || outputs.iter().any(|it| matches!(it, Outgoing::Effect { .. }))
         };
         if let Some(outlet) = &mut run.outlet
