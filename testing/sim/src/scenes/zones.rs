@@ -71,7 +71,6 @@ fn the_clients_of_a_zone_that_loses_power_resume_at_their_first_dial() {
         let seats: [Seat; 60] = seats.try_into().ok().expect("there are sixty");
         world.zone_of(0).into_iter().try_for_each(|host| world.power_off(host))?;
         let longest = world.longest_waits(seats, 4 * SECOND)?.into_iter().max();
-        eprintln!("XX {longest:?}");
         ensure!(longest < Some(3 * SECOND), Progress, "a wait of {longest:?}");
         Ok(())
     });
