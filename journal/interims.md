@@ -40,6 +40,14 @@ visit's end. [We had thought](turn-costs.md#what-failed-or-wasnt-built) that cre
 Busy, two runs each in turn: the median outside the drains was 12 and 17 ms with interims, and 49 and 50 ms without. The rooms got about two thirds of their cores,
 and fell behind in all four: by 7.1 and 7.8 s with interims, and by 6.3 and 3.1 s without. A turn took 154 to 159 µs with them, and 152 to 157 without.
 
+On the 32 cores, the two moves of the drains then stopped the room for 8 ms each. Its players' worst delays in those moves were 46 and 60 ms, where they had been 124 and 154.
+A third move had 17 and 91 ms. The p99 outside the drains stayed at 49 ms. Later in that run the host took cores away, 2.1 on average, and the main number was 866 ms.
+The next two runs, one without interims and one with spinning workers too, lost 4.7 cores and had 13 and 21 s. So no quiet pair of runs shows what interims do to the main number.
+The lab's object store had also lost its high priority since the first run, which may be part of the gain in the moves.
+
+A second reader found a flaw in the first version. A real-time actor that catches up as its visit begins could send interims. If that visit then hung, the host's old copy of its
+unsaved turns was taken up over acknowledged ones. Such a visit now has none.
+
 ## What is left
 
 A turn's 72 µs beside its handler are spread thin. Its changes to the data take 15 to 25 µs in a loop of their own, and we couldn't account for all of the rest.
