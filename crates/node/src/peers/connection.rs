@@ -206,6 +206,8 @@ impl Connection {
         };
         // A short read emptied the socket, so there is no need for another that only says so.
         self.readable = count == scratch.len() || (self.closing && count > 0);
+        // A peer that speaks is not gone, however long it takes to reach this link's mail.
+        self.lacks_credit_since.take_if(|_| count > 0);
 
         let mut bytes = &scratch[..count];
         let Some(tls) = &mut self.tls else {

@@ -649,3 +649,84 @@ fn mail_that_is_put_off_counts_by_the_memory_that_it_takes() {
     b.peers.read(Instant::now());
     assert_eq!(std::iter::from_fn(|| b.peers.poll_event(false, |_| true)).count(), 2);
 }
+
+/// The pools give windows from one byte up to that of a node with a thousand links.
+#[test]
+fn mail_of_any_size_gets_through_any_window_in_order_though_links_come_and_break() {
+    for seed in 0..40 {
+        fastrand::seed(seed);
+        let mut ends = pair(seed % 2 == 0);
+        ends.iter_mut().for_each(|end| end.peers.intake.pool_bytes = 1 << fastrand::u32(..=18));
+        let [a, b] = &mut ends;
+        a.link(b);
+        b.link(a);
+        for number in 0..300 {
+            let (from, to) = if fastrand::bool() { (&mut *a, b.id) } else { (&mut *b, a.id) };
+            let text = format!("{number:03}{}", "x".repeat(1 << fastrand::u32(..18)));
+            let lane = if fastrand::bool() { Lane::Slow } else { Lane::Lazy(Instant::now()) };
+            from.peers.send(to, lane, &text, Instant::now());
+            match (fastrand::u8(..100), from.peers.links[&to].connection) {
+                (0, Some(token)) => from.peers.close(token, &invalid("cut"), Instant::now()),
+                (1..4, _) => {
+                    from.peers.intake.pool_bytes = 1 << fastrand::u32(..=18);
+                    from.peers.has_new_link = true;
+                }
+                (4..60, _) => from.pass(),
+                _ => {}
+            }
+        }
+        run(a, b, |a, b| {
+            let up = |end: &End| {
+                let mut all = end.peers.connections.values();
+                let it = all.find(|it| matches!(it.stage, Stage::Up(_)))?;
+                Some((it.socket.local_addr().unwrap(), it.remote))
+            };
+            up(a).zip(up(b)).is_some_and(|(a, b)| a == (b.1, b.0))
+        });
+        a.peers.send(b.id, Lane::Slow, &"last".into(), Instant::now());
+        b.peers.send(a.id, Lane::Slow, &"last".into(), Instant::now());
+        let heard_last = |end: &End| matches!(end.heard.last(), Some(Message(_, m)) if m == "last");
+        run(a, b, |a, b| heard_last(a) && heard_last(b));
+        for end in ends {
+            let mail = end.heard.iter().filter_map(|event| match event {
+                Message(_, text) => Some(text),
+                _ => None,
+            });
+            assert!(mail.is_sorted_by(|a, b| a < b), "seed {seed}");
+        }
+    }
+}
+
+/// The node handles 5 MB of mail a second, so its pool takes 6 s. It is never silent.
+#[test]
+fn a_live_node_that_is_seconds_behind_still_holds_up_the_actors_that_flood_it() {
+    let mut node = End::new(100, "test", None);
+    let mut senders = Vec::from_iter((1..=7).map(|id| End::new(id, "test", None)));
+    link_all(&mut senders, &mut node);
+    let (mail, mut events) = ("x".repeat(50_000), Events::with_capacity(64));
+    for sender in &mut senders {
+        (0..200).for_each(|_| sender.peers.send(node.id, Lane::Slow, &mail, Instant::now()));
+        put_off_mail(sender, &mut node);
+    }
+    let (began, mut most) = (Instant::now(), 0);
+    for step in 0..200 {
+        let now = began + Duration::from_millis(100) * step;
+        for sender in &mut senders {
+            sender.peers.poll_slow_links(now);
+            // Its actors make 20 MB a second unless they are held up.
+            let made = if sender.peers.slow.is_empty() { 40 } else { 0 };
+            (0..made).for_each(|_| sender.peers.send(node.id, Lane::Slow, &mail, now));
+            (0..4).for_each(|_| sender.pass_at(now));
+            node.send(sender.id, "pong");
+        }
+        let connections = senders.iter().flat_map(|it| it.peers.connections.values());
+        most = connections.map(Connection::queued_bytes).fold(most, usize::max);
+        node.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        events.iter().for_each(|event| node.peers.note(event));
+        node.peers.read(now);
+        (0..10).for_each(|_| drop(node.peers.poll_event(true, |_| true)));
+        while node.peers.poll_event(false, |_| true).is_some() {}
+        node.peers.flush(now);
+    }
+    assert!(most < 3 * SLOW_LINK_BYTES, "a link has queued {} MB", most >> 20);
+}
