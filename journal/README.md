@@ -116,6 +116,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 
 - [The model](model.md): the main arguments, checked in every reachable state.
 - [The simulator](simulator.md): the real protocol under seeded faults.
+- [Sweeps and mutants](sweeps-and-mutants.md): rebuilding a mutant in seconds, and what fresh seeds found.
 - [Two hundred nodes](two-hundred-nodes.md): what gave out on one machine. *Partly superseded.*
 - [A thousand nodes](thousand-nodes.md): what grows with the cluster, simulated.
 - [The lab](lab.md): how real clusters are checked and cleaned up.

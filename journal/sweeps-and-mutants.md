@@ -1,0 +1,45 @@
+# Running every mutant, and what fresh seeds found
+
+**The problem.** The 208 mutants had not all been run since before states became data. Each needed a release build of the simulator, which takes seven minutes of CPU time.
+And the last sweeps had only 4,000 seeds.
+
+## Making the mutants cheap
+
+| option | a rebuild, in CPU time | a seed |
+| --- | --- | --- |
+| The release profile | 7 min 15 s (one cold build of the workspace's part) | 0.47 s |
+| Incremental, `opt-level = 1`, no LTO | 15 to 18 s | 0.7 s |
+
+The second is now the profile `mutants`, and several copies of the tree share the work. All 208 took 29 minutes on a machine with a load of 100.
+
+We also tried to make the seeds cheaper. mimalloc saved a tenth, which isn't worth a dependency. A fifth of the time is `memmove`, and glibc's other versions of that were slower.
+
+## What the mutants showed
+
+At 06a217cc eight were not caught. None pointed to a bug in the runtime.
+
+| mutants | cause | mend |
+| --- | --- | --- |
+| Three didn't compile. | One named an old field. Two only add lines, and `patch` had put those in the wrong function by fuzz. | Patches now apply without fuzz. |
+| Four survived because the runtime had changed around their stories. | A drain had become quicker than its story's limit, a stalled node's timeout longer than the story's silence, a cut no longer fell between a payload's pieces, and the collector's rounds told a new node the time. | Three stricter stories, and a new one. |
+| One survived its hundred seeds. | They no longer met its case, in which every node drains. | A story. |
+
+## What the seeds showed
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| 06a217cc | about 22,750, from 400001000 | 8 |
+| bc32ce5e | about 11,750, from 401000000 | 2 |
+
+None of those lost, repeated or reordered anything.
+
+| seeds | what happened | outcome |
+| --- | --- | --- |
+| 400001122, 400011730, 400018478, 400019456 | A drain handed its clients over because a door's move had just failed, though their sockets could have moved. | Mended. Our first fix still counted failures from before the drain. |
+| 400023188 | A slow node spoke for its idle clients by its count of ticks, so too rarely, and they were taken for away. A story shows that with the default timeout too. | Mended. |
+| 400012351, 400015641, 401001220 | A mirror or an ask waited for seconds on a connection with small windows. | See [credit](credit.md). |
+| 400001117 | A join was closed as expired, and its earlier copy admitted. That session had no client, so the actor was right to take it for away. | The checker was wrong. A second reader accepted its new exception, and calls it slightly too wide for plain clients. |
+| 401005359 | A client handed over to a node whose mail didn't reach its actor's, while others were paused. The actor took it for away. | A known limit. |
+
+**Not mended.** An effect waits 5 s if the source of its actor's move dies. Ending that wait at the death looked easy. But after two quick moves the effect runs on the first node, so switching
+the second off would repeat it.
