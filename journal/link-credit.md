@@ -23,6 +23,20 @@ It costs three bytes a message, and a frame for each 128 KiB. It was not timed b
 We expected this to stop rooms with large patches from filling a slow link. It only moves their queue to the sender. Those rooms never waited because they had few viewers, and only actors with many deliveries wait for a link.
 A channel's window bounds the deliveries of a small actor, but nothing bounded its patches. So now an actor that sends any view waits for a slow link too.
 
+## Large views at an empty pool
+
+A view that lacked over 256 KB always let its channel's deliveries pass. Now it does so only while it finds no room. But while a node's pool of output stays empty, such room is given out about once a tick, and a channel that lets a
+smaller one pass loses its place. So its turn comes by chance. At 7644d84b, seed 400012351 has a pool of 400 bytes, and a mirror that lags by 4.2 s where 3 are allowed. Of 192 such plans it is the only one that fails.
+
+| trial | that seed |
+| --- | --- |
+| the channel keeps its place | an ask waits 3.8 s behind it |
+| and always lets smaller ones pass | a mirror lags 3.5 s |
+| and connections go by when they last had large room | passes, but a stream of new connections would starve an old one |
+| [or only those that have just had some go last](attempts/turns-at-large-room.patch) | a mirror lags 3.03 s |
+
+None was kept.
+
 ## What is left
 
 The credit ends at the receiver's protocol. A mailbox without room still drops a message, and calls its sender back.
