@@ -41,6 +41,9 @@ impl Pressure {
             let usual = self.usual.unwrap_or(self.wait);
             let parts = if self.wait < usual { 4 } else { 4 * PEAK_DECAY };
             self.usual = Some((usual * (parts - 1) + self.wait.min(SLOWEST_COMMIT)) / parts);
+        } else {
+            // A drain closes its log before its clients have left, so its last commit must not count for good.
+            self.wait -= self.wait / 4;
         }
         self.peak = self.wait.max(lateness).clamp(self.peak, self.peak + PEAK_RISE);
     }
@@ -91,6 +94,16 @@ mod tests {
             assert!((0..10).all(|_| tick(pressure, 3 * usual + 4, 0)));
             assert!(!tick(pressure, usual, 0));
         }
+    }
+
+    #[test]
+    fn it_falls_once_the_log_has_closed_on_a_slow_commit() {
+        let pressure = &mut Pressure::default();
+        assert_eq!([5, 50].map(|commit_ms| tick(pressure, commit_ms, 0)), [false, true]);
+        pressure.tick();
+        assert!(pressure.is_high(), "the next commit may only be slower still");
+        (0..5).for_each(|_| pressure.tick());
+        assert!(!pressure.is_high());
     }
 
     #[test]
