@@ -6,7 +6,8 @@ namespace Decant.Protocol
 {
     /// <summary>
     /// Which door to try next, and when. There is one dial at a time. A door that doesn't answer may be dead or only
-    /// slow, and more dials would make it slower. So each dial that runs out of time earns the next one more.
+    /// slow, and more dials would make it slower. So each dial that runs out of time earns the next one more,
+    /// unless its door had all the usual time to open and the round has others.
     /// </summary>
     internal sealed class Dialer
     {
@@ -37,8 +38,10 @@ namespace Decant.Protocol
         Attempt attempt;
         /// <summary>The doors that this round has yet to try.</summary>
         Queue<string> round;
-        /// <summary>What the cluster named last.</summary>
+        /// <summary>What the last welcome named.</summary>
         string[] offered = { };
+        /// <summary>What a handover has named since.</summary>
+        string[] targets = { };
         /// <summary>The door of the last connection. It is tried last, since it has just failed.</summary>
         string previous;
         /// <summary>Finite between two dials.</summary>
@@ -67,6 +70,12 @@ namespace Decant.Protocol
         {
             if (doors.Length == 0) return;
             offered = doors;
+            round.Clear();
+        }
+
+        public void HandOverTo(string[] doors)
+        {
+            targets = doors;
             round.Clear();
         }
 
@@ -110,9 +119,10 @@ namespace Decant.Protocol
         public void Fail(double now)
         {
             var timedOut = Deadline <= now;
-            if (timedOut) timeouts++;
             // A door that is gone says nothing of the next, so a round of such doors counts as one try.
-            if (!timedOut && !attempt.HasOpened && round.Count > 0) tries--;
+            var isGone = !attempt.HasOpened && (!timedOut || now >= attempt.Began + attempt.PatienceMs);
+            if (isGone && round.Count > 0) tries--;
+            else if (timedOut) timeouts++;
             // A door that is slow to refuse is short of time, and each dial takes more of that.
             var rest = timedOut || HasOtherDoor(attempt.Url) ? 0 : (now - attempt.Began) * tries;
             attempt = null;
@@ -132,6 +142,7 @@ namespace Decant.Protocol
         {
             busy.Clear();
             previous = attempt.Url;
+            targets = Array.Empty<string>();
             Stop();
         }
 
@@ -165,7 +176,7 @@ namespace Decant.Protocol
             if (round.Count == 0 && avoided.Count > 0) nextAt = avoided.Min(it => it.Value);
         }
 
-        bool HasOtherDoor(string url) => offered.Concat(configured).Any(door => door != url);
+        bool HasOtherDoor(string url) => offered.Concat(targets).Concat(configured).Any(door => door != url);
 
         double FirstLimitMs(Cause cause, string url)
         {
@@ -179,13 +190,15 @@ namespace Decant.Protocol
         /// <summary>Offered and configured doors take turns, since either list may be out of date as a whole.</summary>
         IEnumerable<string> PlanRound(Cause cause)
         {
-            var fromCluster = Shuffled(offered);
             // Any other door might lead to the node that the handover is leaving.
-            if (cause == Cause.Handover) return fromCluster;
+            if (cause == Cause.Handover) return Shuffled(targets);
+            var fromCluster = Shuffled(offered);
             var fromConfig = Shuffled(configured).Take(ConfiguredPerRound).ToList();
             var turns = Enumerable.Range(0, Math.Max(fromCluster.Count, fromConfig.Count))
                 .SelectMany(turn => new[] { fromCluster.ElementAtOrDefault(turn), fromConfig.ElementAtOrDefault(turn) });
-            return turns.Where(door => door != previous).Concat(new[] { previous }).Where(door => door != null).Distinct();
+            // A resume follows a handover only if that has failed, so its targets come late.
+            var others = turns.Concat(targets).Where(door => door != previous);
+            return others.Concat(new[] { previous }).Where(door => door != null).Distinct();
         }
 
         List<string> Shuffled(IEnumerable<string> doors) => doors.OrderBy(door => random.Next()).ToList();

@@ -51,7 +51,7 @@ namespace Decant.Protocol
             if (handover.Doors.Length == 0) return;
             current.MustHandOver = true;
             tokens.NotePass(handover.Pass);
-            dialer.Offer(handover.Doors);
+            dialer.HandOverTo(handover.Doors);
             dialer.Start(now);
             Dial(now);
         }

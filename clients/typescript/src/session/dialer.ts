@@ -1,7 +1,8 @@
 // Which door to try next, and when.
 //
 // There is one dial at a time. A door that doesn't answer may be dead or only slow, and more dials
-// would make it slower. So each dial that runs out of time earns the next one more.
+// would make it slower. So each dial that runs out of time earns the next one more, unless its door had
+// all the usual time to open and the round has others.
 
 import type { Cause } from "./api.js";
 
@@ -26,8 +27,10 @@ interface Dial {
 }
 
 export class Dialer {
-  /** What the cluster named last. */
+  /** What the last welcome named. */
   #offered: string[] = [];
+  /** What a handover has named since. */
+  #targets: string[] = [];
   /** The door of the last connection. It is tried last, since it has just failed. */
   #previous: string | undefined;
   /** The rest of this round. */
@@ -69,6 +72,11 @@ export class Dialer {
     this.#round = [];
   }
 
+  handOverTo(doors: string[]): void {
+    this.#targets = doors;
+    this.#round = [];
+  }
+
   /** Wants a connection at once, unless it is dialling already. */
   start(now: number): void {
     if (this.#isActive) return;
@@ -107,11 +115,12 @@ export class Dialer {
 
   fail(now: number): void {
     const timedOut = this.deadline <= now;
-    if (timedOut) this.#timeouts += 1;
     if (!this.#dial) return;
-    const { url, began, hasOpened } = this.#dial;
+    const { url, began, patienceMs, hasOpened } = this.#dial;
     // A door that is gone says nothing of the next, so a round of such doors counts as one try.
-    if (!timedOut && !hasOpened && this.#round.length > 0) this.#tries -= 1;
+    const isGone = !hasOpened && (!timedOut || now >= began + patienceMs);
+    if (isGone && this.#round.length > 0) this.#tries -= 1;
+    else if (timedOut) this.#timeouts += 1;
     // A door that is slow to refuse is short of time, and each dial takes more of that.
     const rest = timedOut || this.#hasOtherDoor(url) ? 0 : (now - began) * this.#tries;
     this.#dial = undefined;
@@ -134,6 +143,7 @@ export class Dialer {
 
   succeed(): void {
     this.#busy = [];
+    this.#targets = [];
     this.#previous = this.#dial?.url;
     this.stop();
   }
@@ -161,7 +171,7 @@ export class Dialer {
   }
 
   #hasOtherDoor(url: string): boolean {
-    return [...this.#offered, ...this.configured].some((door) => door !== url);
+    return [...this.#offered, ...this.#targets, ...this.configured].some((door) => door !== url);
   }
 
   #firstLimitMs(cause: Cause, url: string): number {
@@ -175,10 +185,11 @@ export class Dialer {
   /** Offered and configured doors take turns, since either list may be out of date as a whole. */
   #planRound(cause: Cause): void {
     // Any other door might lead to the node that the handover is leaving.
-    if (cause === "handover") return void (this.#round = shuffled(this.#offered));
+    if (cause === "handover") return void (this.#round = shuffled(this.#targets));
     const configured = shuffled(this.configured).slice(0, CONFIGURED_PER_ROUND);
     const turns = shuffled(this.#offered).flatMap((door) => [door, ...configured.splice(0, 1)]);
-    const doors = new Set([...turns, ...configured]);
+    // A resume follows a handover only if that has failed, so its targets come late.
+    const doors = new Set([...turns, ...configured, ...this.#targets]);
     if (this.#previous !== undefined) {
       doors.delete(this.#previous);
       doors.add(this.#previous);

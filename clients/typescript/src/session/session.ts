@@ -249,7 +249,7 @@ export class Session {
         if (frame.doors.length === 0) return;
         current.mustHandOver = true;
         this.#tokens.notePass(frame.pass);
-        this.#dialer.offer(frame.doors);
+        this.#dialer.handOverTo(frame.doors);
         this.#dialer.start(now);
         return this.#dial(now);
       case "pong":

@@ -1,7 +1,8 @@
 //! Which door to try next, and when.
 //!
 //! There is one dial at a time. A door that doesn't answer may be dead or only slow, and more dials
-//! would make it slower. So each dial that runs out of time earns the next one more.
+//! would make it slower. So each dial that runs out of time earns the next one more, unless its door had
+//! all the usual time to open and the round has others.
 
 use std::{
     sync::Arc,
@@ -32,8 +33,10 @@ struct Dial {
 
 pub(super) struct Dialer {
     configured: Arc<[Arc<str>]>,
-    /// What the cluster named last.
+    /// What the last welcome named.
     offered: Vec<Arc<str>>,
+    /// What a handover has named since.
+    targets: Vec<Arc<str>>,
     /// The door of the last connection. It is tried last, since it has just failed.
     previous: Option<Arc<str>>,
     /// The rest of this round, backwards.
@@ -57,6 +60,7 @@ impl Dialer {
             round: vec![configured.first().expect("a session needs at least one door").clone()],
             configured,
             offered: Vec::new(),
+            targets: Vec::new(),
             previous: None,
             busy: Vec::new(),
             dial: None,
@@ -74,6 +78,11 @@ impl Dialer {
             self.offered = doors.into_iter().map(Arc::from).collect();
             self.round = Vec::new();
         }
+    }
+
+    pub(super) fn hand_over_to(&mut self, doors: Vec<String>) {
+        self.targets = doors.into_iter().map(Arc::from).collect();
+        self.round = Vec::new();
     }
 
     fn is_active(&self) -> bool {
@@ -126,10 +135,14 @@ impl Dialer {
 
     pub(super) fn fail(&mut self, now: Instant) {
         let timed_out = self.overdue(now).is_some();
-        self.timeouts += u32::from(timed_out);
-        let Some(Dial { url, began, has_opened, .. }) = self.dial.take() else { return };
+        let Some(Dial { url, began, patience, has_opened, .. }) = self.dial.take() else { return };
         // A door that is gone says nothing of the next, so a round of such doors counts as one try.
-        self.tries -= u32::from(!timed_out && !has_opened && !self.round.is_empty());
+        let is_gone = !has_opened && (!timed_out || now >= began + patience);
+        if is_gone && !self.round.is_empty() {
+            self.tries -= 1;
+        } else if timed_out {
+            self.timeouts += 1;
+        }
         // A door that is slow to refuse is short of time, and each dial takes more of that.
         let rest = if timed_out || self.has_other_door(&url) {
             Duration::ZERO
@@ -153,7 +166,7 @@ impl Dialer {
     }
 
     pub(super) fn succeed(&mut self) {
-        self.busy = Vec::new();
+        (self.busy, self.targets) = (Vec::new(), Vec::new());
         self.previous = self.dial.take().map(|dial| dial.url);
         self.round = Vec::new();
     }
@@ -209,24 +222,26 @@ impl Dialer {
     }
 
     fn has_other_door(&self, url: &str) -> bool {
-        self.offered.iter().chain(&*self.configured).any(|it| **it != *url)
+        self.offered.iter().chain(&self.targets).chain(&*self.configured).any(|it| **it != *url)
     }
 
     /// Offered and configured doors take turns, since either list may be out of date as a whole.
-    /// A handover takes only offered ones: another might lead to the node that it is leaving.
+    /// A handover takes only its targets: another door might lead to the node that it is leaving. A resume
+    /// takes those late, since it follows a handover only if that has failed.
     fn plan_round(&mut self, cause: Cause) {
-        self.random.shuffle(&mut self.offered);
         if cause == Cause::Handover {
-            self.round = self.offered.clone();
+            self.random.shuffle(&mut self.targets);
+            self.round = self.targets.clone();
             return;
         }
+        self.random.shuffle(&mut self.offered);
         let mut configured = self.random.choose_multiple(&*self.configured, CONFIGURED_PER_ROUND);
         self.random.shuffle(&mut configured);
         let turns = 0..self.offered.len().max(configured.len());
         let doors = turns.flat_map(|at| [self.offered.get(at), configured.get(at).copied()]);
         self.round = self.previous.iter().cloned().collect();
         let last = self.round.len();
-        for url in doors.flatten() {
+        for url in doors.flatten().chain(&self.targets) {
             if !self.round.contains(url) {
                 self.round.insert(last, url.clone());
             }

@@ -80,7 +80,7 @@ impl Session {
             DoorFrame::Handover { doors, pass } => {
                 self.current.iter_mut().for_each(|current| current.must_hand_over = true);
                 self.tokens.note_pass(pass);
-                self.dialer.offer(doors);
+                self.dialer.hand_over_to(doors);
                 self.dialer.start(now);
                 self.dial(now);
             }
