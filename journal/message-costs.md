@@ -20,8 +20,8 @@ One node of `drain-one` at 06a217cc, with 7,700 messages a second, in one run on
 A message makes 7.5 system calls: 1.4 writes to clients, 1.0 to peers, 2.0 reads, 0.7 of `epoll_wait`, 0.7 of `futex`, 1.4 readings of a CPU clock (the lab's hot room makes most of those), and 0.08 syncs.
 A wake-up costs about 16 µs for the waker and 19 for the sleeper.
 
-**A wrong guess: that passes and commits are most of the cost.** Twice as many beats add only 15 to 35 µs. And on a machine so crowded that nodes made a fifteenth of their syncs, a message still cost 113 µs,
-and 88 to 101 in four other crowded runs. The first of those had this profile:
+**A wrong guess: that passes and commits are most of the cost.** Twice as many beats add only 15 to 35 µs. And on a machine so crowded that nodes made a fifteenth of their syncs, a message still cost 113 µs.
+Other crowded runs had 88 to 159. That one had this profile:
 
 | what no batching removes | share |
 | --- | --- |
@@ -47,7 +47,7 @@ medians are noisy. That of `shooter` was quiet.
   the turns of `busy-rooms` on the loop, and the two were not timed apart. In an earlier run, a loop that kept only the visits under 0.1 ms had 143 and 135, against 148 and 144.
 - **The earlier read.** In that earlier run, 1.1 ms gave medians of 5.9 and 5.4, against 6.0 and 5.7. So the gain is probably a quarter of a millisecond.
 - **Prefetching.** A connection's key of TLS now comes from memory during the system call before its record. Its slot, and an actor that has become ready, are fetched together with others. That is 2.5% of a node.
-- **The allocator's cache.** A thread that runs turns keeps three blocks of each size up to 64 KB, so the copy of a state needs no lock. That is 1.1%, for 1.2 MB a thread at most.
+- **The allocator's cache.** A thread that runs turns keeps three blocks of each size up to 32 KB, so the copy of a state needs no lock. That is 1.1%, for 550 KB a thread at most.
 
 The last two were measured on a crowded machine, by profiling two nodes with them and two without at the same time, and then the other way round.
 
@@ -59,7 +59,7 @@ The last two were measured on a crowded machine, by profiling two nodes with the
 | the handler's copy of a state; freeing the old one | 611; 179 | 473; 76 |
 | all | 20,993 | 19,409 |
 
-None of the four runs on an idle node.
+None of the four changes adds any work to an idle node.
 
 ## What failed
 

@@ -16,7 +16,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 #[allow(unsafe_code, reason = "jemalloc finds its settings by this name")]
 #[unsafe(export_name = "malloc_conf")]
 static SETTINGS: &u8 = &c"narenas:1,oversize_threshold:0,lg_extent_max_active_fit:63,\
-    dirty_decay_ms:30000,cache_oblivious:false,tcache_max:4096,tcache_ncached_max:1-64:1024|4097-65536:3"
+    dirty_decay_ms:30000,cache_oblivious:false,tcache_max:4096,tcache_ncached_max:1-64:1024|4097-32768:3"
     .to_bytes()[0];
 
 /// Gives this thread a cache of its own, or frees it. A cache takes about 50 KB at the least.
@@ -44,4 +44,30 @@ pub(crate) fn cache_blocks_upto(mut bytes: usize) {
     let (name, new) = (c"thread.tcache.max".as_ptr(), (&raw mut bytes).cast());
     // SAFETY: the name ends with a zero, that setting is a `usize`, and the old value isn't asked for.
     unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), new, size_of::<usize>()) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[allow(unsafe_code, reason = "jemalloc's crates have no safe call for this")]
+    fn most_cached_blocks(mut bytes: usize) -> usize {
+        let (mut count, mut size) = (0_usize, size_of::<usize>());
+        let name = c"thread.tcache.ncached_max.read_sizeclass".as_ptr();
+        let (old, new) = ((&raw mut count).cast(), (&raw mut bytes).cast());
+        // SAFETY: the name ends with a zero, and both values have the size that is given.
+        let error = unsafe { tikv_jemalloc_sys::mallctl(name, old, &raw mut size, new, size) };
+        assert_eq!(error, 0);
+        count
+    }
+
+    #[test]
+    fn a_thread_caches_a_few_large_blocks_once_it_asks_to() {
+        let cached = || [64, 8 << 10, 32 << 10].map(most_cached_blocks);
+        set_thread_cache(false);
+        set_thread_cache(true);
+        assert_eq!(cached(), [1024, 0, 0]);
+        cache_blocks_upto(32 << 10);
+        assert_eq!(cached(), [1024, 3, 3]);
+    }
 }

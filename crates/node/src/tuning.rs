@@ -339,8 +339,8 @@ pub(crate) mod workers {
     /// A thread gets a cache for its memory after this many jobs, calls or passes of the loop. One that
     /// replaces a hung thread may soon hang too, and would keep its cache for good.
     pub(crate) const ROUNDS_TO_SETTLE: u64 = 256;
-    /// The largest block in that cache. Those over 4 KB come to 1.2 MB at most.
-    pub(crate) const CACHED_BLOCK_BYTES: usize = 64 << 10;
+    /// The largest block in that cache, which is all that jemalloc allows. Those over 4 KB come to 550 KB at most.
+    pub(crate) const CACHED_BLOCK_BYTES: usize = 32 << 10;
     /// To read a thread's CPU clock takes a system call. So for this long after one, it is taken to run on.
     #[cfg(linux)]
     pub(crate) const CPU_READING_LASTS: Duration = Duration::from_micros(200);
