@@ -21,6 +21,7 @@ mod allocator;
 #[cfg(not(all(feature = "jemalloc", target_os = "linux")))]
 mod allocator {
     pub(crate) fn set_thread_cache(_: bool) {}
+    pub(crate) fn cache_blocks_upto(_: usize) {}
     pub(crate) fn purge_in_the_background() {}
 }
 mod backups;
