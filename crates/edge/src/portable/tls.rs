@@ -24,7 +24,16 @@ impl Acceptor {
 
 pub(crate) enum Tls {}
 
+pub(crate) enum Way {
+    Incoming,
+    Outgoing,
+}
+
 impl Tls {
+    pub(crate) fn prefetch_key(&self, _: Way) {
+        match *self {}
+    }
+
     pub(crate) fn open_record(
         &mut self,
         _: &Acceptor,
