@@ -37,7 +37,7 @@ None of those lost, repeated or reordered anything.
 | --- | --- | --- |
 | 400001122, 400011730, 400018478, 400019456 | A drain handed its clients over because a door's move had just failed, though their sockets could have moved. | Mended. Our first fix still counted failures from before the drain. |
 | 400023188 | A slow node spoke for its idle clients by its count of ticks, so too rarely, and they were taken for away. A story shows that with the default timeout too. | Mended. |
-| 400012351, 400015641, 401001220 | A mirror or an ask waited for seconds on a connection with small windows. | See [credit](credit.md). |
+| 400012351, 400015641, 401001220 | A mirror or an ask waited for seconds on a connection with small windows. | [Mended in part](link-credit.md), and a known bug. |
 | 400001117 | A join was closed as expired, and its earlier copy admitted. That session had no client, so the actor was right to take it for away. | The checker was wrong. A second reader accepted its new exception, and calls it slightly too wide for plain clients. |
 | 401005359 | A client handed over to a node whose mail didn't reach its actor's, while others were paused. The actor took it for away. | A known limit. |
 
