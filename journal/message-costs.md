@@ -59,7 +59,8 @@ The last two were measured on a crowded machine, by profiling two nodes with the
 | the handler's copy of a state; freeing the old one | 611; 179 | 473; 76 |
 | all | 20,993 | 19,409 |
 
-None of the four changes adds any work to an idle node.
+**A whole run doesn't show those two.** With them and without the first two, `drain-one` had 180 µs and 5.25 ms, against 182 µs and 5.38 ms at 06a217cc. That is one quiet run each, with
+other changes between them, such as credit on links. [The benchmarks](../docs/benchmarks.md) have the runs with all four. None of the four adds any work to an idle node.
 
 ## What failed
 
@@ -99,6 +100,6 @@ So `read_lead_us = 0` buys up to a millisecond for 8% more CPU time, and leaves 
 | --- | --- | --- | --- |
 | a message of `drain-one` | 178 µs before these changes | 70 | The kernel alone takes 77 µs, and 35 of them for clients' sockets. The roofline of 46 has no gateway on another node, and no pings, timers or letters. Only a match whose players connect to its own node would avoid the hop. |
 | its median | 5.3 ms before them | 2.5 | No arrangement of threads or beats came under 4.4 ms on eight nodes. |
-| its bytes between nodes | [1.2 KB](links.md#the-bytes-between-nodes) | 0.7 | The log's two copies are more than the goal. Nothing was changed. |
+| its bytes between nodes | 1.4 KB | 0.7 | [The log's two copies](links.md#the-bytes-between-nodes) are more than the goal. Nothing was changed. |
 | logins | 145 µs each on the first of the clients' threads, on a crowded machine | 10,000 a second | That allows 6,900. This thread accepts, writes all handshakes and checks all tokens. Each wing would need its own listener. |
 | memory for a connected player | 12.6 KB of heap: a node grew from 20 to 210 MB with 15,000 of them, their actors and 1,500 lobbies | 12 KB | A fifth of those pages were first touched by a checkpoint. |
