@@ -64,7 +64,6 @@ pub struct ClusterReport {
     pub stream_move: &'static str,
     pub network: crate::cluster::NetworkKind,
     pub pinned: bool,
-    #[serde(default)]
     pub apart: bool,
     pub settings: toml::Table,
 }
