@@ -6,13 +6,12 @@
 //!
 //! `usage` measures the CPU time and memory that actors use. `peers` has what the others use.
 //! `vitals` measures how quick the machine is. `overload` says when players' work queues for too long.
-//! `tempo` says how often the log commits, and `portions` when a tick's upkeep is done.
+//! `tempo` says how often the log commits.
 
 mod deadline;
 mod overload;
 mod pace;
 mod peers;
-mod portions;
 mod pressure;
 mod profile;
 mod tempo;
@@ -23,7 +22,6 @@ pub(crate) use deadline::Deadline;
 pub(crate) use overload::Overload;
 pub(crate) use pace::{Holdings, Pace, PacedDrain, Urgency, Work};
 pub(crate) use peers::{Cargo, Peers};
-pub(crate) use portions::Portions;
 pub(crate) use pressure::Pressure;
 pub(crate) use profile::Profile;
 pub(crate) use tempo::Tempo;

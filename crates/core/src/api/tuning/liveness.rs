@@ -6,8 +6,6 @@ use super::ms;
 
 /// How often a node checks its deadlines, and sends again whatever has gone unanswered.
 pub const TICK: Duration = ms(100);
-/// The upkeep that a tick finds is spread over this long.
-pub(crate) const UPKEEP_WITHIN: Duration = ms(TICK.as_millis() as u64 * 4 / 5);
 /// How often a node reviews its moves and replicas while nothing in the cluster changes.
 pub(crate) const REPLAN: Duration = ms(250);
 /// How often a node is pinged by those that watch it. Another watcher's suspicion counts for as long.

@@ -6,8 +6,6 @@ use super::{ms, us, variable};
 
 variable! {
     Turns:
-    /// How many channels or actors get their upkeep together.
-    upkeep_portion: usize = 16, drawn from 1 => 32;
     /// Bounds what it costs to keep trying messages that are postponed.
     resumed_per_tick: usize = 256, drawn from 2 => 256;
     /// A group of turns ends once their outputs weigh this much, since no limit on deliveries sees them before.
