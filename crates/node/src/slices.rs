@@ -1,7 +1,8 @@
 //! The time slices that a node's threads ask of Linux's scheduler.
 //!
-//! Most of them run for a moment, and players wait for that. With the usual slice, one that wakes on a busy core
-//! waits there for milliseconds. From Linux 6.12 on, a thread with a shorter slice goes first, and its share of
+//! Those for sockets, quick turns and the disk run for a moment, and players wait for that.
+//! With the usual slice, one that wakes on a busy core waits there for milliseconds.
+//! From Linux 6.12 on, a thread with a shorter slice goes first, and its share of
 //! the core stays the same. `journal/worst-waits.md` has the figures.
 
 use std::time::Duration;
@@ -13,7 +14,7 @@ pub(crate) fn shorten() {
     ask_for(SHORT_SLICE);
 }
 
-/// For a thread that runs for long at a time.
+/// Gives the calling thread the usual slice again.
 pub(crate) fn restore() {
     ask_for(Duration::ZERO);
 }

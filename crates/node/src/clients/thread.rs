@@ -160,6 +160,8 @@ struct Duty {
 
 impl Thread {
     fn run(&mut self, shared: &Shared) -> io::Result<()> {
+        #[cfg(linux)]
+        crate::slices::shorten();
         if self.number > 0 {
             drop_capabilities()?;
         }

@@ -417,8 +417,8 @@ fn work(pool: &Pool, number: usize) -> io::Result<()> {
         Lane::Bulk => 10,
     });
     #[cfg(linux)]
-    if pool.lane != Lane::Quick {
-        crate::slices::restore();
+    if pool.lane == Lane::Quick {
+        crate::slices::shorten();
     }
 
     let mut result = None;
