@@ -89,6 +89,9 @@ busiest node, which no order within a node can mend.
 
 `overload-300.toml`, shortened and on the busy machine, drained in 16.6 s as it was, and in 20.1 and 20.9 s with the sweep in the background, which made the flicker worse. Without the flicker it took 13.3 s, and 10.6 s with that sweep.
 
+On a quiet machine, a0b3bcc4 has all that was kept. In one run each, `overload-300` drained in 16.6 s, which misses its 15 s and is no better than the 15.4 s of 1bf12256. `starved-rooms` with `--quota 0.25` had a worst
+wait of 0.79 s, or 3.3 times its median. The next thing to try is that drain on a quiet machine with the sweep in the background.
+
 ## What still starves
 
 `starved-uploads.toml` and `slow-owner.toml` passed every check, the second with 587 MB in its largest node. `starved.toml` failed twice, on a machine with a load of about 100 and of about 50. Both times a node had 0.21 cores,

@@ -14,7 +14,8 @@ where the rules were already in place: actors that deliver much wait, and client
   links of a growing cluster would keep the whole pool.
 - **The sender states each message's cost,** which is the memory that it takes once decoded. If both ends worked that out, two builds could count differently, and the link would stop for good.
 - **Any message may go while some credit is left.** So each link can overdraw by 32 KiB and a message, and what waited for its handshake goes free. The intake keeps its old rule for that case, and so its bound doesn't grow with the nodes.
-- **Mail without credit raises no event at its socket.** So each pass looks at the links that have some, or a letter could arrive after its receiver had forgotten the stream. And a link counts as stalled after 3 s without credit, even if its socket takes pings.
+- **Mail without credit raises no event at its socket.** So each pass looks at the links that have some, or a letter could arrive after its receiver had forgotten the stream. And a link counts as stalled after 3 s in which it has had no credit and its peer has said nothing.
+  At first the lack of credit was enough. A second reader showed that a live node that is far behind then held up no actor, and one link queued 100 MB in place of under 12.
 
 It costs three bytes a message, and a frame for each 128 KiB. It was not timed by itself.
 
@@ -39,7 +40,7 @@ None was kept.
 
 ## What is left
 
-The credit ends at the receiver's protocol. A mailbox without room still drops a message, and calls its sender back.
+The credit ends at the receiver's protocol. A mailbox without room still drops a message, and calls its sender back. The simulator has no link credit, so only tests with real sockets hold it.
 
 Flow control was to lose a thousand lines with the grants. It has gained 208: from 3,708 at b810d9e1 to 3,916, without tests. That counts the gateway's credit, input, output and enums, the actors' sessions, retention and lines,
 the host's pools and outflow, the edge's room, and the links' queues. The blame and the hoards are gone, but plain clients still need back-pressure beside the grants, and the [quota](quota.md) and the [flight](flight.md) are new.
