@@ -46,17 +46,66 @@ One run of `drain-one` for each row, with three drains of the hot room's node, a
 | at once | spread | 41 | 32, 28, 20 |
 | spread | spread | 31 | 19, 32, 30 |
 
-So our guess that these bursts set the worst waits was wrong. Spreading the shards is now only [a patch](attempts/spread-shards.patch). The spread attaches stay
-for rooms with thousands of listeners, whose attaches all go to one actor, but no run has shown a gain there yet.
+So our guess that these bursts set the worst waits was wrong. Spreading the shards is now only [a patch](attempts/spread-shards.patch). The spread attaches stayed
+for rooms with thousands of listeners, whose attaches all go to one actor. They [gain nothing there either](#two-changes-that-a-story-stopped).
 
 The stalled syncs aren't the machine's own: eight bare writers that synced 1,000 times a second each never waited over 3 ms in 20 s. So something in a run
-causes them. The S3 server on the same disk, and the making and deleting of the log's files, are the suspects.
+causes them. The S3 server on the same disk, and the making and deleting of the log's files, were the suspects. It was the server, but not by the disk.
 
 An overloaded drain's moves also waited over 5 s for their targets to catch up, though it plans for 6 s in all. They now wait for an eighth of that plan. Neither this
 nor the slower walk at a switch-off has been timed.
+
+## What each worst wait waited behind
+
+A build logged every step of a pass, write, commit and late send of a few milliseconds. `perf record -a` noted every wake-up and switch of threads, and sampled stacks.
+A script then listed what overlapped each of the affected probes' worst delays ([the patch](attempts/trace-of-waits.patch)). Each row is one shortened run of `drain-one` on 32 cores, with that tracing.
+
+| | main number, ms | the same before the drain | bursts of delays over 20 ms | longest wait for a core at the worst ones, ms |
+| --- | --- | --- | --- | --- |
+| as it was, on a host that took 0.3 cores away | 47 | 93 | 70 | 29 |
+| the S3 server at the nodes' priority, a thread for purges, and short slices for nearly all threads | 33 | 16 | 9 | 6, and 10 for a bulk worker |
+| the same with `--pin` | 485 | 75 | 54 | 28 |
+
+Without tracing, whole runs gave 43.8 ms at 06a217cc and 23.5 at a0b3bcc4, one each. The latter has other changes too.
+
+**The lab's S3 server was the largest cause, so most of that gain is the lab's and not Decant's.** Since 4a662d16 the server ran at niceness −19, which a thousand nodes need.
+At all ten of the worst waits, a thread of a node waited 8 to 29 ms for a core behind it, though half of the machine was idle. This kernel packs threads onto few cores.
+The disk's thread waited so most often, which looked like slow syncs. The server now has that priority only where nodes outnumber cores. It still causes most waits for a core, now of 4 to 6 ms,
+so `--apart` gives it cores of its own. That flag was not timed here. `--pin` doesn't serve: the hot room's node needs more than two cores, and new workers inherit the loop's.
+
+**jemalloc's purges were a third of the long passes,** with 41 of 130 samples. They have a thread of their own now, and were not among the top stacks of the 31 samples that were left. On three busy nodes, the threads that players wait for
+called `madvise` 2,223 times in a run without it, and 31 times with it. Its own gain in the main number was not measured.
+
+Smaller changes were switched every 0.7 s within the second run, five times each, before its drain. That cycle is near the 4 s of the checkpoints, which may favour some rows.
+
+| | median, p99, ms | the worst delay of each turn, ms | |
+| --- | --- | --- | --- |
+| the scheduler's usual slices | 5.3, 10.7 | 22, 20, 15, 18, 16 | |
+| slices of 0.1 ms for all but slow and bulk workers | 5.4, 10.8 | 17, 17, 17, 17, 18 | Each row below changes this one. |
+| the usual slice for the loop and the uploads | 5.1, 10.4 | 14, 15, 16, 13, 13 | Kept, on this one run. |
+| quick workers as urgent as the loop | 5.2, 10.6 | 13, 14, 18, 16, 14 | Not kept: a starved node's loop must go first. |
+| 0.1 ms of bulk work in a pass, and not 0.5 | 5.4, 10.7 | 16, 18, 19, 20, 17 | No gain. |
+| a tick's part of the sweep at once | 5.2, 10.5 | 15, 18, 14, 13, 15 | Kept. All other rows [spread it](attempts/spread-sweep.patch), in vain. |
+
+Wrong guesses: commits of the file system's journal, since this disk has none and the log's files are reused anyway. And that the guest gives a switched-off node's memory back to its host, which no trace showed.
+
+### What is left
+
+- **`drain-one` has a p99 of 11 ms without any drain.** A message by way of its player's actor needs two commits. So the goal of 10 ms needs a shorter beat, and so [a cheaper loop](links.md), before it needs a shorter fence. The longest fence took 7 ms.
+- **One wait of 45 ms,** 4 s after the drain, overlapped nothing longer than 8 ms. We didn't find its cause.
+- **`audience` had 98 ms, and 59 before its drain.** 83% of its long passes are `sendmsg`: a broadcast is 8,000 sends, and threads for sockets took up to 37 ms over theirs. Nothing here changed that.
+
+### Two changes that a story stopped
+
+Each seemed right, and each made a story of faults in the simulator fail, just at its limit. The stories stand, so neither change was made. We didn't find out whether they only shift the draws.
+
+| change | its figures | the story |
+| --- | --- | --- |
+| [All channels attach at once again](attempts/attaches-at-once.patch) | Four moves each of the stage of `audience` had worst delays of 59, 50, 53 and 71 ms. Spread, they had 69, 69, 101 and 47. | In `a_directory_that_fails_under_a_claim…` a bystander waited 20 ms, in 1 seed of 40. Without the change, none did. |
+| `commit_halvings = 1` | Three light nodes on a busy machine, in turn: 502, 552 and 573 µs a message, against 566, 608 and 624. The median rose by 0.04 to 0.18 ms. | In `the_shards_of_a_lost_zone_are_spread…` the shares were too uneven in 3 seeds of 60; in the one that we read, a node had 14% and not 10%. Without the change, none were. |
 
 ## Not built
 
 - **Claiming while the target still applies the last patches.** That could gain only part of the 0.7 ms, and needs another way to give a claim up.
 - **Pacing a large image into the target's log.** The part that the store has isn't logged at all.
-- **A thread for jemalloc's purges.** Profiles of a busy machine showed `madvise` for 4 ms on a thread for clients, and for 12 ms on a loop. That is worth a trial.
+- **Claiming before the fence.** It would take etcd's 4 ms out of a pause, but no fence was what the worst waits mainly waited for.
