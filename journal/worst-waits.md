@@ -69,7 +69,7 @@ A script then listed what overlapped each of the affected probes' worst delays (
 Without tracing, whole runs gave 43.8 ms at 06a217cc and 23.5 at a0b3bcc4, one each. The latter has other changes too.
 
 **The lab's S3 server was the largest cause, so most of that gain is the lab's and not Decant's.** Since 4a662d16 the server ran at niceness −19, which a thousand nodes need.
-At all ten of the worst waits, a thread of a node waited 8 to 29 ms for a core behind it, though half of the machine was idle. This kernel packs threads onto few cores.
+At nine of the ten worst waits, a thread of a node waited 8 to 29 ms for a core behind it, though half of the machine was idle. This kernel packs threads onto few cores.
 The disk's thread waited so most often, which looked like slow syncs. The server now has that priority only where nodes outnumber cores. It still causes most waits for a core, now of 4 to 6 ms,
 so `--apart` gives it cores of its own. That flag was not timed here. `--pin` doesn't serve: the hot room's node needs more than two cores, and new workers inherit the loop's.
 
