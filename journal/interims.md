@@ -33,7 +33,7 @@ A visit in the slow lane hands in its finished turns about once a millisecond (`
 visit's end. [We had thought](turn-costs.md#what-failed-or-wasnt-built) that credit, resends, snapshots and the fence forbid this. They forbid only taking mail. All of them still wait for the actor to come home.
 
 - **An interim is one piece of the log at most,** so it is never queued, and can't be overtaken. Once more has gathered, the rest goes with the visit's end.
-- **Some visits have none:** those of an actor that runs ahead or has ended, and those with a remedy or an effect.
+- **Some visits have none:** those of an actor that runs ahead, has ended or has yet to start, and those with a remedy or an effect.
 - **It doesn't wake the loop.** A wake-up is a system call on a core with nothing to spare, and the loop of such an actor makes a pass for its mail anyway.
 - **An actor that is behind gets its longest slice at once,** since a long visit no longer holds answers back.
 
@@ -47,6 +47,9 @@ The lab's object store had also lost its high priority since the first run, whic
 
 A second reader found a flaw in the first version. A real-time actor that catches up as its visit begins could send interims. If that visit then hung, the host's old copy of its
 unsaved turns was taken up over acknowledged ones. Such a visit now has none.
+
+A third reader found another. An actor that started within a long visit counted as a tombstone until that ended, though interims had acknowledged its first turns.
+Lists left it out meanwhile, so a job could pass over it. A tombstone's visit now has none either.
 
 ## What is left
 

@@ -111,7 +111,8 @@ impl Host {
             } else {
                 slot.usage.long_slice(self.scheduler.leaves_a_worker(cx, lane))
             },
-            interim_bytes: self.scheduler.interim_bytes(lane),
+            // Lists leave a tombstone out until it is back, so nobody may learn sooner that it has started.
+            interim_bytes: if slot.is_tombstone { 0 } else { self.scheduler.interim_bytes(lane) },
             awaits_holders: false,
             chores: Chores::default(),
             remedy: None,

@@ -1,9 +1,11 @@
 //! A long visit's first turns are logged and answered while it goes on, and stand if it is given up.
 
-use super::stage::{KEEPER, Seat, tell_with};
+use decant_core::api::actors::Condition;
+
+use super::stage::{KEEPER, SAVED, Seat, tell_with};
 use crate::agenda::SECOND;
 use crate::check::{Verdict, Violation, ensure};
-use crate::game::Deed;
+use crate::game::{Deed, address};
 use crate::plan::Plan;
 use crate::world::World;
 
@@ -46,5 +48,27 @@ fn a_target_follows_the_interims_of_a_busy_actor() {
         world.order_move(KEEPER, 2)?;
         world.until_step("opened")?;
         world.ask(seat, Deed::Nothing)
+    });
+}
+
+/// Failing letters leave an actor behind before it exists. Lists, and so jobs, pass over one that counts as ended.
+#[test]
+fn an_actor_exists_as_soon_as_its_first_turn_is_logged() {
+    tell_with(busy_game, |world| {
+        let writer = world.sit(SAVED)?;
+        let deeds = [vec![Deed::Panic; 12], vec![Deed::Nothing; 8], vec![Deed::Hang]].concat();
+        let letters = deeds.into_iter().map(|it| Deed::Tell(KEEPER, it.into()));
+        let all = letters.reduce(|all, it| Deed::Both(all.into(), it.into()));
+        world.ask(writer, all.expect("there are some"))?;
+        world.until("the hang", |world| world.totals.covered.contains_key("hung jobs"))?;
+        world.run_for(SECOND / 20)?;
+        let shown = world.show(address(KEEPER))?.expect("it has had mail");
+        let has_state = shown.contents.is_some_and(|it| it.state_bytes > 0);
+        let is_listed = shown.summary.condition != Condition::Ended;
+        ensure!(is_listed == has_state, Progress, "listed: {is_listed}, has a state: {has_state}");
+        world.run_for(4 * SECOND)?;
+        world.mend_the_game()?;
+        world.lift_quarantines()?;
+        world.run_for(SECOND)
     });
 }

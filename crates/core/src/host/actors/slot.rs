@@ -42,7 +42,7 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) holds_ended_state: bool,
     /// Copies of [`Actor::is_loaded`] and [`Actor::is_tombstone`], which spare the loop a look at cold memory.
     pub(in crate::host) is_loaded: bool,
-    pub(super) is_tombstone: bool,
+    pub(in crate::host) is_tombstone: bool,
     /// The batch with its last entries, which its outputs wait for.
     pub(in crate::host) last_batch: Index,
     /// The batch that even a real-time actor's deliveries wait for, behind outputs that needed it.
