@@ -70,7 +70,7 @@ Clients that vanish without closing their connections hold a drain by handover u
 
 ## What two hundred machines found
 
-[The benchmarks](../docs/benchmarks.md#on-separate-machines) have the figures.
+[The last section](#the-figures-of-those-runs) has the figures.
 
 **Many drains overwhelmed the emptiest nodes.** A drain asks 2,000 clients a second to hand over, and named the emptiest node to each. Just after a roll, 50 drains all
 named the same few nodes. Their commits took up to 4.8 s, one was taken for dead, and 4,172 clients gave their connections up. Now each drain names a node only for its own part of a
@@ -102,3 +102,55 @@ Two more runs ended at their start, because the store wasn't ready.
 | 12 | Three zones, and the loss of one. | Passed, with 2,564,265 messages. |
 | 12 | Three zones, and no power anywhere. | Passed, with 2,051,997 messages. |
 | 12 | One drain and then five at once, before and after drains shared their targets. | Both passed. |
+
+## The figures of those runs
+
+200 nodes ran on 200 VMs of 4 cores, with the default configuration, 2.4 million actors and a million streams. Clients handed over, and every
+drained node was stopped. In 75 million messages none was lost, repeated or reordered, and all 1.2 million states that were checked were right.
+**Every goal for delay was missed, the full rate could not be run, and the run failed**, with 4,172 reconnects besides the lost machine's. Those that the report shows came when 50 nodes drained at once.
+
+The VMs' traffic goes through tunnels, each on one thread of its VM, which cost at least as much CPU as the node did. A round trip took 2 ms at least, the
+VMs' speeds vary by up to a factor of two, and some lost over a core to their hosts. So **even the controls miss the goals several times over**, and
+these are not Decant's delays on a real network. Compare each event with its control, which times the same kind of players while nothing happens.
+
+At half a million messages a second with an idle ping of 1 s (`machines-200.toml`), the busiest tunnels were at 80 to 90% of their thread before
+any event. Drains then took 9 to 45 s, the first had not ended after 75 s, and the run was stopped without a report. The run below
+(`machines-200-lighter.toml`) had **353,000 messages a second and a ping of 5 s**, and ran once. etcd had three VMs. 51 more ran a replicated store and 56% of the
+clients. The other clients ran beside the nodes, because those 51 tunnels couldn't carry them all.
+
+![Delay over time on 200 separate machines](machines-200.svg)
+
+| event | figure | goal | result | control | verdict |
+| --- | --- | --- | --- | --- | --- |
+| one drain, with a hot room | main number | 50 ms | 218 ms | 231 ms | **missed**, though no worse than the control |
+| | drain | 5 s | 2.7 s | | met |
+| a roll of 50 nodes, five at a time | main number | 50 ms | 768 ms | 239 ms, for 25 nodes | **missed** |
+| | slowest drain | 10 s | 9.9 s | | met |
+| 50 drains at once | main number | 100 ms | 5,898 ms | 301 ms | **missed** |
+| | slowest drain | 15 s | 18.8 s | | **missed** |
+| | an outside reader's p99 at etcd | 25 ms | 82 ms | 28 ms | **missed** |
+| | reconnects; live nodes taken for dead | 0 | 4,172; 1 | | **missed** |
+| a machine loses power during a further roll of 10 | worst delay | 3 s | 7.1 s | 0.4 s | **missed** |
+
+Before the first event, the median delay was 31 ms and the p99 157 ms. A node used 0.55 cores and at most 428 MB, and a message cost 365 µs of CPU.
+The machines' clocks were set only within 43 ms, which may add as much to a broadcast's delay.
+
+The 50 drains sent their clients first to the few nodes that had just come back empty, and overwhelmed them. Drains that run together now share
+each target's rate. [Later runs](two-hundred-machines.md) have that.
+
+Smaller clusters ran at the same density, with the full rate and a ping of 1 s. Zones were 4 ms apart for a round trip. Each row is one run, and
+[the table above](#every-run) has all the others.
+
+| nodes | what happened | main number (control) | worst delay after the fault | verdict |
+| --- | --- | --- | --- | --- |
+| 10 | The node with the hot room was drained in 2.8 s. | 118 ms (80 ms) | | passed |
+| 50 | The same took 2.7 s. | 232 ms (281 ms) | | passed |
+| | A roll of 15, five at a time, with no drain over 7.7 s. | 325 ms (274 ms) | | |
+| | 12 drains at once took 12.3 s. | 601 ms (280 ms) | | |
+| | A machine lost power during another roll. | | 3.3 s | |
+| 50 in three zones | The node with the hot room was drained in 4.5 s. Then a zone was lost, with its members of etcd and the store. | 183 ms (137 ms) | 34 s | **failed**: every message was answered, but the store was too slow to check the states in time |
+| 50 in three zones, at 60% of the load | Nodes, etcd and the store all lost power for 6 s. | | 42 s | **failed**: every message and state was right, but 27 clients had to reconnect once more during the recovery |
+| 12 in three zones | The node with the hot room was drained in 2.5 s. Then a zone was lost. | 109 ms (117 ms) | 8.1 s | passed |
+| 12 in three zones | Nodes, etcd and the store all lost power for 5 s. | | 12.9 s | passed |
+
+The two runs of 12 came after the fixes that the runs of 50 led to, and their store had four times as many members for each node. The faults were not repeated on 50.
