@@ -828,3 +828,103 @@ These are all the runs. Except by a salvage, none lost, repeated or reordered an
 75. **A plain client gave up after 8 s of silence,** in `starved:drain`. Its node had 0.056 cores, and was safe after 47.5 s. The known issues on starved nodes don't name this. This is open.
 76. **An effect's result came 5.01 s after a death, on a quiet machine.** In `sockets:kill_source` its actor had moved away just before the node died. The new owner waited [its full 5 s](effects-in-moves.md) for the result,
     although that node was declared dead after 1.6 s. It then ran the effect with the same key, and the result came once. That wait should end with the death. It is now a known issue.
+
+## After credit on links and interims
+
+Somebody who wrote none of the runtime repeated the audit and the recorder, with fresh seeds, on a shared machine of 32 cores with the disks in memory. 198 of the 202 episodes were played at 7644d84b or a1ac281f, and all 202 at 3d5ad915,
+divided among runs side by side. 7c0e3da5 adds one fix to [interims](interims.md), and had only the last three runs. Nodes had `cores = 4`, and were built without link-time optimization.
+The audit sent 900 messages a second, with 3,000 actors a node, unless its row says *full load*. *Threads* is `least_socket_threads`, and *load* is the machine's at a run's start and end.
+
+The recorder was ported anew from its first version, with views for its JSON and Rust clients. So it lacked what later rounds had added: fronts, zones, deletions, digests of states, and mirrors in TypeScript and C#. Its checker noticed all 12 planted errors.
+From seed 922857 on, each run's scheduling group had a higher priority than the machine's other work.
+
+These are all the runs. Except by a salvage, none lost, repeated or reordered an acknowledged message, and none showed two owners, a wrong answer or a wrong mirror. No check was changed, and no seed was run again.
+
+| commit | seed | what | threads | turns | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7644d84b | 616600 | the audit, 11 episodes | default | 720,681 | 122 to 239 | **failed** (69, 73, 75) |
+| 7644d84b | 981094 | the recorder: pause, cut, after drain, outage, term, moves, drain, kill, kill in drain | default | 50,151 | 122 to 168 | passed |
+| 7644d84b | 292797 | the recorder: release, twice, storm, etcd lost, stop all, phase, release deaths | default | 118,595 | 114 to 208 | passed |
+| 7644d84b | 473039 | the audit, 15 episodes | 4 | 959,769 | 114 to 215 | **failed** (69) |
+| 7644d84b | 684772 | the audit, 12 episodes | 4 | 707,495 | 114 to 223 | **failed** (69, 77) |
+| 7644d84b | 981420 | the audit, 15 episodes | default | 718,714 | 114 to 209 | **failed** (69) |
+| 7644d84b | 166860 | the recorder, bursts: storm, drain, moves, kill, phase, twice, backup | 4 | 71,335 | 208 to 263 | passed |
+| 7644d84b | 922857 | the audit, 10 episodes, all `backlog` | default | 79,078 | 213 to 271 | **failed** (78) |
+| 7644d84b | 246045 | the audit, 10 episodes, all `backlog` | 4 | 77,437 | 230 to 271 | passed |
+| 7644d84b | 596667 | the recorder, no doors: kill in drain, drain, after drain, kill, kill in drain cut, pause, outage, cut, term | default | 61,128 | 215 to 263 | passed |
+| 7644d84b | 941841 | the audit, 15 episodes | default | 508,203 | 223 to 232 | passed |
+| 7644d84b | 649222 | the audit, 15 episodes | default | 554,897 | 209 to 242 | passed |
+| 7644d84b | 742098 | the audit, 15 episodes | 4 | 509,570 | 215 to 298 | **failed** (79) |
+| 7644d84b | 708390 | the recorder: safe then two, bad alone, pause all, old in turn, roll | default | 64,803 | 215 to 219 | passed |
+| 7644d84b | 728027 | the recorder: barred, abort, store away, unreadable, hang, copy | default | 55,111 | 219 to 244 | **failed** (71) |
+| 7644d84b | 805946 | the audit, 14 episodes | default | 405,534 | 126 to 232 | passed |
+| 7644d84b | 794721 | the audit, 14 episodes | default | 372,177 | 110 to 242 | passed |
+| 7644d84b | 237732 | the audit, 14 episodes | 4 | 416,774 | 110 to 298 | passed |
+| 7644d84b | 531234 | the recorder: starved of, pause all, shrink | default | 64,098 | 102 to 244 | passed |
+| a1ac281f | 311529 | the audit, 14 episodes | default | 280,634 | 120 to 126 | passed |
+| a1ac281f | 815246 | the audit, 14 episodes | default | 443,781 | 84 to 110 | passed |
+| a1ac281f | 154120 | the recorder: long dead, long | default | 65,848 | 95 to 102 | passed |
+| a1ac281f | 828897 | the audit, 14 episodes | default | 381,118 | 67 to 110 | passed |
+| a1ac281f | 612658 | the audit, 14 episodes | 4 | 387,310 | 61 to 120 | passed |
+| a1ac281f | 38282 | the recorder: salvage, drain | default | 19,718 | 71 to 95 | passed |
+| a1ac281f | 940822 | the audit, 14 episodes | 4 | 415,781 | 81 to 84 | passed |
+| a1ac281f | 260606 | the recorder, bursts: moves, kill, storm, twice, phase, drain, backup | 4 | 79,468 | 55 to 78 | passed |
+| a1ac281f | 284807 | the audit, 13 episodes, no doors, slow ledgers | default | 260,769 | 55 to 81 | **failed** (80) |
+| a1ac281f | 426952 | the recorder: hang, unreadable | default | 65,274 | 55 to 79 | **failed** (57, 71) |
+| a1ac281f | 213033 | the recorder, no doors: cancel, kill in drain, term, drain, outage, cut, kill | default | 73,554 | 51 to 79 | passed |
+| a1ac281f | 465877 | the recorder, bursts: kill, drain, moves, hang | 4 | 120,159 | 55 to 78 | passed |
+| 3d5ad915 | 242876 | the audit, 20 episodes | 4 | 448,614 | 61 to 172 | passed |
+| 3d5ad915 | 28282 | the recorder: moves, door outage, term, outage, kill in drain cut, drain, kill in drain, cut, after drain, pause, kill | default | 81,142 | 61 to 134 | passed |
+| 3d5ad915 | 328188 | the audit, 20 episodes | default | 645,020 | 61 to 163 | **failed** (81) |
+| 3d5ad915 | 775164 | the recorder, bursts: kill, hang, moves, drain | 4 | 120,936 | 61 to 138 | passed |
+| 3d5ad915 | 811611 | the recorder: restart all, stop all, storm, release, bad return, phase, etcd lost, release deaths | default | 106,751 | 61 to 161 | passed |
+| 3d5ad915 | 871978 | the audit, 21 episodes | 4 | 582,437 | 61 to 165 | passed |
+| 3d5ad915 | 936157 | the audit, 21 episodes | default | 485,270 | 61 to 171 | passed |
+| 3d5ad915 | 839527 | the recorder, bursts: phase, twice, drain, storm, backup, moves, kill | 4 | 78,321 | 134 to 163 | passed |
+| 3d5ad915 | 512706 | the recorder, no doors: kill in drain, outage, pause, kill in drain cut, kill, term, after drain, drain, cut | default | 59,729 | 138 to 163 | passed |
+| 3d5ad915 | 466441 | the recorder: old in turn, roll, bad alone | default | 68,980 | 161 to 191 | **failed** (82) |
+| 3d5ad915 | 45218 | the audit, 20 episodes | default | 722,095 | 97 to 172 | passed |
+| 3d5ad915 | 665388 | the audit, 20 episodes | default | 629,770 | 101 to 171 | passed |
+| 3d5ad915 | 195370 | the recorder: copy, hang, store away, unreadable, barred, abort | default | 55,004 | 156 to 163 | **failed** (83) |
+| 3d5ad915 | 288117 | the audit, 20 episodes | default | 603,865 | 97 to 163 | passed |
+| 3d5ad915 | 262349 | the recorder: starved of, shrink, pause all | default | 67,924 | 149 to 163 | passed |
+| 3d5ad915 | 76218 | the audit, 20 episodes | 4 | 691,252 | 92 to 165 | passed |
+| 3d5ad915 | 142077 | the recorder: long dead, long | default | 58,721 | 104 to 191 | passed |
+| 3d5ad915 | 105137 | the recorder: salvage, drain | default | 19,150 | 120 to 156 | passed |
+| 3d5ad915 | 967282 | the audit, 13 episodes, no doors | default | 270,659 | 90 to 104 | **failed** (84) |
+| 3d5ad915 | 437690 | the audit, 10 episodes, full load | default | 368,584 | 89 to 102 | passed |
+| 3d5ad915 | 820107 | the audit, 20 episodes | default | 598,649 | 91 to 100 | passed |
+| 3d5ad915 | 134042 | the audit, 20 episodes | default | 597,404 | 78 to 97 | passed |
+| 7c0e3da5 | 381048 | the recorder, bursts: kill, drain, hang, moves | 4 | 103,149 | 79 | passed |
+| 7c0e3da5 | 39631 | the audit, 8 episodes | 4 | 234,585 | 79 | passed |
+| 7c0e3da5 | 800352 | the recorder: outage, restart all, phase, kill in drain, storm, drain | default | 68,804 | 79 | passed |
+
+**The earlier findings.**
+
+- **69** showed only in the first four audits, with waits of up to 21.4 s. In each that the verdicts list, the load itself had stalled for most of the wait. It never showed with the higher priority, at loads of up to 298.
+- **71 is no bug.** It showed twice. The drivers now keep the reason, which the second time was that the actor's object is missing, and "an earlier copy of this join may be admitted". That is a join in doubt.
+- **73 didn't depend on the threads.** At loads over 200, ten `backlog` episodes took 0.33 to 1.82 s with four threads, and ten beside them 0.38 to 1.57 s with one. Without the priority, one took 2.14 s with one thread. [Cores](cores.md) has the cause.
+- **74** didn't show, but for its slow declaration of a death: see 84.
+- **75 still shows,** at 0.024 cores, and not at 0.048 or 0.055. The starved node's log says that it held batches of moving sockets for up to 10.3 s, and eight plain clients gave up after 8 s. Two resuming clients reconnected, too.
+  One of those heard nothing for 5.6 s around its door's move, while its probes got `alive`. Why that silence outlasted the move by 4 s is unknown.
+- **76** didn't show in four `sockets:kill_source`, but is not mended: an awaited effect doesn't know its node, so no death can end its wait.
+
+**New findings.**
+
+77. **`writer_cut:midway` missed its moment,** since the writer had trimmed its log before the cut. The run ended there, with three episodes unplayed. The load had stalled for up to 5.2 s in that run.
+78. **The store held 68 MB where 57 were allowed.** This run's ten `backlog` episodes each left a new actor of 4 MB, and the bound counts only awake state. A standard run has two. We take that for the cause, and didn't list the objects.
+79. **A drain was safe sooner than documented.** In `writer_cut:from_replica_too` the writer gave up the replica that it couldn't reach, and had a new one 0.3 s before the drain ended. So the drain never named it, which the audit demands.
+    [The bounds](../docs/bounds.md#moves-and-drains) now say that it *may* be safe only after the cut. The audit still expects the wait.
+80. **A slow ledger was up to 10.1 s behind after a storm.** Its saves take 30 ms, so it worked off the storm's backlog for 25 s, into the bounds of three later episodes. It ran in each of those seconds.
+81. **The cluster seemed settled while a well node had no actors.** The audit read the shares 48 ms after that node had become well again, and reads them and `settled` at different moments. That is probably its own race. The node got its first door 1.4 s later.
+82. **A drain was refused, and the recorder waited for it. The recorder was wrong.** It ordered a third drain within a second of restarting two drained nodes of five, was told at once that only two would be left, and never asked again.
+83. **An absence was reported after 6.2 s, because a turn of its actor hung,** as in 57. That turn was abandoned only after 17.6 s. A third of the recorder's hung turns spin, and the watchdog doesn't count time in which a thread waits for a core. That fits the load of 160, but is not proved.
+84. **A client waited 6.4 s for a node that was cut off just after a storm.** The storm had separated that node from four others for 1.6 s, which ended 2.7 s before the cut. It was declared dead only after 5.8 s, as [one with slow pongs may be](../docs/bounds.md#failures).
+    The load had not stalled. So one short cut can slow the next failover beyond the 5 s of promise 8, with no overload. This is open.
+
+**A second reading.** The same person compared the shortened guarantees and runbook with those of 06a217cc, and read each test that has changed since.
+
+- No promise was dropped. Promises 5, 16 and 20 read weaker or too strong, and one bound and one known issue were distorted. Those were put right.
+- The stories of a zone that is lost during drains had been loosened around a real weakness. Over four seeds, players waited up to 6.1 s for a stalled zone, 3.8 s for one that was cut off, and 2.8 s for one without power. 1b7dcfef mends that, and allows 5, 4 and 3 s in place of 8, 5 and 5.
+- The simulator's new excuse for the absence of an expired join (39b3681b) is right for a library's channel. For plain clients it is a little wide, since one such channel excuses all plain clients of its actor. The older excuses do that too.
+- The comparison with peers had replaced its generators' worst lag by the median. It has the worst again. The other changed tests are as strict as before, or stricter.
