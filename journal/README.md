@@ -105,6 +105,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Benchmarks of the first design](first-design-benchmarks.md): every run from before the object store and the workers, and which commits were compared since. *Superseded.*
 - [Earlier benchmarks](earlier-benchmarks.md): the figures up to 6cfe74cc, with machines in trouble, HAProxy and a slower machine. *Superseded.*
 - [Figures that a command writes](figures.md): why the tables are generated, and when a goal counts as met.
+- [Three versions in turn](runs-in-turn.md): the release, 06a217cc and 3d5ad915 side by side, and the lab's share of the gain.
 - [Runs of the fleet](runs-of-the-fleet.md): each run behind the figures of 6cfe74cc, up to 1,000 nodes, with those that failed or were cut off.
 - [Large fleets](large-fleets.md): hot rooms that the lab starved, and the work of each node that grew with their number.
 - [The floor](floor.md): what a message costs without Decant, and our ratio to that.
