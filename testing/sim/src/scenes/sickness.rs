@@ -488,7 +488,7 @@ fn a_starved_node_empties_itself_sooner_than_a_drain_is_planned() {
             Ok((world.holdings(0)[1] > 0).then(String::new))
         })?;
         let took = world.now() - began;
-        ensure!(took < 11 * SECOND, Progress, "it took {took} us");
+        ensure!(took < 8 * SECOND, Progress, "it took {took} us");
         Ok(())
     });
 }
