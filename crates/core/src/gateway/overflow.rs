@@ -6,6 +6,8 @@
 //! for their actors, small ones take twenty times their size. So they wait here as they came, as if
 //! they were still in the socket.
 
+use std::collections::VecDeque;
+
 use bytes::{Buf, Bytes};
 use decant_wire::{Channel, ClientFrame, Failure, binary};
 use serde::{Deserialize, Serialize};
@@ -14,7 +16,9 @@ use super::credit::Credit;
 use super::input::pool_bytes;
 use super::{Connection, Gateway};
 use crate::api::client::{ClientAction, Grant};
-use crate::api::tuning::credit::{MOST_UNGRANTED_BYTES, SUBJECTS_TO_FILL_POOL};
+use crate::api::tuning::credit::{
+    MOST_UNGRANTED_BYTES, OVERFLOW_CHUNK_BYTES, SUBJECTS_TO_FILL_POOL,
+};
 use crate::context::Context;
 use crate::driver::Action;
 use crate::encoding::{encode_into, take};
@@ -30,15 +34,17 @@ pub(super) enum Waited {
 /// What came of checking its token.
 type Renewal = Result<Grant, Failure>;
 
+/// Whole frames, in chunks. One buffer would double as it grows, and take twice what the pool counts.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Overflow {
     older: Bytes,
-    newer: Vec<u8>,
+    newer: VecDeque<Vec<u8>>,
+    newer_bytes: usize,
 }
 
 impl Overflow {
     pub(super) fn len(&self) -> usize {
-        self.older.len() + self.newer.len()
+        self.older.len() + self.newer_bytes
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -46,20 +52,36 @@ impl Overflow {
     }
 
     pub(super) fn push(&mut self, frame: &ClientFrame) {
-        binary::encode_client(frame, &mut self.newer);
+        self.append(|chunk| binary::encode_client(frame, chunk));
     }
 
     /// It waits behind a `Renew` without a token.
     pub(super) fn push_renewal(&mut self, renewal: &Renewal) {
-        self.push(&ClientFrame::Renew { token: String::new() });
-        encode_into(&mut self.newer, renewal);
+        self.append(|chunk| {
+            binary::encode_client(&ClientFrame::Renew { token: String::new() }, chunk);
+            encode_into(chunk, renewal);
+        });
+    }
+
+    fn append(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        if self.newer.back().is_none_or(|it| it.len() >= OVERFLOW_CHUNK_BYTES) {
+            self.newer.push_back(Vec::new());
+        }
+        let chunk = self.newer.back_mut().expect("there is one now");
+        let before = chunk.len();
+        encode(chunk);
+        self.newer_bytes += chunk.len() - before;
+        if chunk.len() >= OVERFLOW_CHUNK_BYTES {
+            chunk.shrink_to_fit();
+        }
     }
 
     pub(super) fn pop(&mut self) -> Option<Waited> {
         if self.older.is_empty() {
-            self.older = std::mem::take(&mut self.newer).into();
+            self.older = self.newer.pop_front()?.into();
+            self.newer_bytes -= self.older.len();
         }
-        let frame = (!self.is_empty()).then(|| binary::decode_client(&mut self.older))?;
+        let frame = binary::decode_client(&mut self.older);
         Some(match frame.expect("it was decoded once before") {
             ClientFrame::Renew { .. } => {
                 let mut rest = &self.older[..];

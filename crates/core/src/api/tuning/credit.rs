@@ -51,6 +51,8 @@ pub(crate) const LEAST_RATE: u64 = 32 << 10;
 pub(crate) const CHECK_READING_EVERY: Duration = ms(500);
 /// A connection that sends without credit isn't read while it has more than this unacknowledged.
 pub(crate) const MOST_UNGRANTED_BYTES: usize = 2560 << 10;
+/// The frames that have overtaken a pause wait in chunks of at least this size.
+pub(crate) const OVERFLOW_CHUNK_BYTES: usize = 2 << 10;
 /// Nor while its player's other connections have over one part in this many of the pool of input.
 /// The same part of the pool of output stops its larger deliveries.
 pub(crate) const SUBJECTS_TO_FILL_POOL: usize = 8;
