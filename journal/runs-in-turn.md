@@ -33,6 +33,12 @@ These ran once each, on another quiet machine of that kind, and passed.
 
 `heavy-state` was **worse** at 3d5ad915. One run of each can't tell a regression from its spread.
 
+## `starved` failed
+
+At 62632347 its drain had not ended after the limit of 90 s. At b911e916 it took 65 s. The cause is not known, and the run's report was not kept.
+Unlike the page's other runs, it shared the machine: `slow-owner` started 15 s after it, and then `starved-uploads`.
+Both of those passed, with largest nodes of 377 and 90 MB.
+
 ## A busy host
 
 Trial builds also ran while the host took 4 to 5 cores away. They passed every check, but `drain-one` had main numbers of 0.8 and 1.2 s while it was traced,
