@@ -45,3 +45,14 @@ Trial builds also ran while the host took 4 to 5 cores away. They passed every c
 and a shortened `busy-rooms` had 13 and 21 s. These workloads leave the machine little to spare.
 
 [The results](../testing/figures/results.txt) have every run of `decant-lab figures` on these machines, also those of commits that [the page](../docs/benchmarks.md) no longer shows.
+
+## Later runs, beside 06a217cc
+
+These are not in the tables of the benchmarks.
+
+| workload | the new code | 06a217cc |
+| --- | --- | --- |
+| `heavy-state`: main number | 73.6 ms on a noisy host, and 84.2 | 21.4 ms on a noisy host, and 99.4; both with the lab's fix |
+| `starved`, one pair side by side: the drain; answers a second after it | passed: 49 s; 2,965 | passed: 36 s; 5,683 |
+
+So `starved` may have got worse, and we don't know why. `heavy-state` varies too much to tell. One trial of `big-nodes`, with throwaway switches, missed its deadline and had 10,045 reconnects.

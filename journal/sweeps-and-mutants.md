@@ -43,3 +43,17 @@ None of those lost, repeated or reordered anything.
 
 **Not mended.** An effect waits 5 s if the source of its actor's move dies. Ending that wait at the death looked easy. But after two quick moves the effect runs on the first node, so switching
 the second off would repeat it.
+
+## The last sweep
+
+At 6faaef59, 212 of 213 mutants were caught. A drain at the usual pace had become quicker again, so its story's limit is now 8 s: the runtime takes 5.7 s, and that mutant 8.8 s or more.
+
+41,250 seeds from 402000000 ran at 6faaef59, and 59,000 from 403000000 at 7b1434be. Those differ only in how frames wait behind a pause. **Ten failed**, none by a loss, a repeat or a reordering. We traced none to its end.
+
+| seeds | what happened |
+| --- | --- |
+| 402001477, 402024692, 403047990 | A connected client was taken for away. The first two had lasting cuts between nodes just then. |
+| 402019027, 402037504 | A player waited 3.0 or 4.9 s, about when a node was declared dead. |
+| 403040037 | A mirror lagged by 3.3 s. |
+| 402035645 | A player couldn't finish while five of six disks had failed, and a node lacked the directory. |
+| 403017301, 403027222, 403038962 | The simulated operator panicked, since its list of nodes to ask was empty. |
