@@ -56,6 +56,8 @@ pub(crate) struct Operator {
     pub(crate) upgraded: bool,
     /// The nodes that are to stop once they have saved every actor, and since when.
     pub(crate) stopping: BTreeMap<NodeId, Micros>,
+    /// The nodes that were told to stop. Once all are, each stops and starts again.
+    told_to_stop: BTreeSet<NodeId>,
     /// The nodes that have just said that their logs have every turn.
     pub(crate) saved: BTreeSet<NodeId>,
     /// Whether a node of the old game has stopped without saying so.
@@ -75,6 +77,9 @@ impl World {
         use Command::{Backup, Cluster, SaveAll, Status, Where};
         if !matches!(command, Status | Cluster | Where(_) | Backup(_) | SaveAll) {
             self.note(|| format!("operator to n{host}: {command:?}"));
+        }
+        if matches!(command, Command::Stop { .. }) {
+            self.operator.told_to_stop.extend(self.node_on(host));
         }
         self.operator.tickets += 1;
         let ticket = Ticket(self.operator.tickets);
@@ -368,7 +373,7 @@ impl World {
     /// Asks the nodes, and says what keeps the cluster from being at rest.
     pub(crate) fn unrest(&mut self) -> Result<Option<String>, Violation> {
         self.ask_for_statuses()?;
-        let Operator { drains, statuses, doubts, .. } = &self.operator;
+        let Operator { drains, statuses, doubts, told_to_stop, .. } = &self.operator;
         if let Some(host) = drains.keys().next() {
             return Ok(Some(format!("n{host} is still draining: {:?}", statuses.get(host))));
         }
@@ -377,6 +382,9 @@ impl World {
             self.staying().iter().find(|host| !statuses.get(host).is_some_and(at_rest))
         {
             return Ok(Some(format!("n{host} is busy: {:?}", statuses.get(host))));
+        }
+        if statuses.values().all(|status| told_to_stop.contains(&status.id)) {
+            return Ok(Some("all nodes were told to stop, and have yet to".into()));
         }
         let problems: Vec<_> = statuses.values().flat_map(|status| &status.problems).collect();
         let doubt = doubts.iter().find_map(|(host, view)| Some((host, view.as_ref()?)));
