@@ -136,12 +136,18 @@ fn take_detour(cx: &mut Context, to: NodeId, via: NodeId) {
 }
 
 fn stays(cx: &Context, node: NodeId) -> bool {
-    cx.view.member(node).is_some_and(Member::takes_actors)
+    cx.view.member(node).is_some_and(Member::takes_actors) || may_have_joined_unseen(cx, node)
 }
 
+fn may_have_joined_unseen(cx: &Context, node: NodeId) -> bool {
+    !cx.view.reachable && cx.view.member(node).is_none()
+}
+
+/// Without the directory, the view may list only nodes that have died since. Those that ping this one run.
 fn draw_a_third(cx: &mut Context, to: NodeId) -> Option<NodeId> {
-    let others = cx.view.active().map(Member::id).filter(|node| ![cx.me.id, to].contains(node));
-    let others: Vec<_> = others.collect();
+    let unlisted = cx.lookups.pinging().filter(|node| may_have_joined_unseen(cx, *node));
+    let nodes = cx.view.active().map(Member::id).chain(unlisted);
+    let others: Vec<_> = nodes.filter(|node| ![cx.me.id, to].contains(node)).collect();
     cx.random.choice(others)
 }
 

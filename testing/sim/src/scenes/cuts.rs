@@ -437,6 +437,22 @@ fn a_node_without_the_directory_says_that_a_silent_peer_may_only_have_restarted(
     });
 }
 
+/// Its view lists only nodes that have died, so only their pings tell it of a third.
+#[test]
+fn a_node_without_the_directory_finds_a_detour_after_all_others_have_restarted() {
+    tell(|world| {
+        world.place(SAVED, 2)?;
+        world.cut_directory(1, u64::MAX);
+        for host in [0, 2, 3, 4] {
+            world.crash(host, 0)?;
+            world.run_for(4 * SECOND)?;
+        }
+        world.place(SAVED, 2)?;
+        world.part(1, 2);
+        world.sit_at(1, SAVED).map(drop)
+    });
+}
+
 /// Its founding wins, and it loses the directory before it hears so.
 #[test]
 fn the_first_shard_opens_though_its_founder_alone_has_lost_the_directory() {
