@@ -64,6 +64,8 @@ pub(super) struct Input {
     #[serde(skip)]
     drawn: usize,
     #[serde(skip)]
+    drawn_on_credit: usize,
+    #[serde(skip)]
     pub(super) counted: Counted,
     #[serde(skip)]
     pub(super) is_paused: bool,
@@ -132,6 +134,7 @@ impl Input {
 
     pub(super) fn close(&mut self, credit: &mut Credit) {
         credit.input.draw(&mut self.drawn, 0);
+        credit.input_on_credit.draw(&mut self.drawn_on_credit, 0);
         credit.input_of.count(&mut self.counted, None);
     }
 }
@@ -223,8 +226,8 @@ impl Connection {
         // The emptier the pool, the smaller the wants that it grants. So large ones hold up no smaller ones.
         let (size, parts) =
             (2 * pool_bytes(cx), if self.grant.backend { 1 } else { SUBJECTS_TO_FILL_POOL });
-        let free = credit.input.free(size);
-        if (bytes > free / parts && free < size)
+        // One want at a time always fits: plain clients stand in no line, and may never leave room for it.
+        if (bytes > credit.input.free(size) / parts && credit.input_on_credit.is_drawn_on())
             || credit.least_refused.is_some_and(|it| it <= bytes * parts)
         {
             credit.least_refused = credit.least_refused.into_iter().chain([bytes * parts]).min();
@@ -260,6 +263,7 @@ impl Connection {
         let (share, input) = (self.share(cx, bytes), &mut self.input);
         credit.input_of.count(&mut input.counted, share);
         credit.input.draw(&mut input.drawn, bytes + input.overflow.len());
+        credit.input_on_credit.draw(&mut input.drawn_on_credit, on_credit + granted);
     }
 
     /// A probe costs a message, unless the subject has no credit. Then its client has to ask again.

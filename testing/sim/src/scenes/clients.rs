@@ -7,7 +7,7 @@ use decant_core::api::operator::Command;
 use decant_core::driver::Event;
 use decant_wire::Code;
 
-use super::stage::{SAVED, Seat, tell, tell_with};
+use super::stage::{KEEPER, SAVED, Seat, tell, tell_with};
 use crate::Plan;
 use crate::agenda::{Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, check_backlogs, ensure};
@@ -689,5 +689,24 @@ fn an_attach_that_its_connections_farewell_has_overtaken_brings_no_client_back()
         let returns = world.history().count_turns(|turn| matches!(turn.input, Input::Back(_)));
         ensure!(returns == 0, Undisturbed, "the actor took its client for back");
         world.player_returns(seat.player)
+    });
+}
+
+/// Plain clients ask for no credit, so they never leave the pool empty for a message that waits.
+#[test]
+fn a_large_message_gets_credit_while_plain_clients_use_up_the_pool_of_input() {
+    tell_with(no_room_for_input, |world| {
+        let (sender, mut plain) = (world.sit(KEEPER)?, Vec::new());
+        for host in world.running() {
+            plain.push(world.sit_at(host, SAVED)?);
+        }
+        for &seat in &plain {
+            (0..300).try_for_each(|_| world.send_from(seat, Deed::Nothing))?;
+        }
+        world.run_for(SECOND / 50)?;
+        world.ask(sender, Deed::Bulk(vec![0; 100_000].into()))?;
+        let has_waited = plain.iter().any(|seat| world.is_answered(*seat));
+        ensure!(!has_waited, Progress, "the message waited for a plain client's whole backlog");
+        Ok(())
     });
 }
