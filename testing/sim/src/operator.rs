@@ -56,7 +56,7 @@ pub(crate) struct Operator {
     pub(crate) upgraded: bool,
     /// The nodes that are to stop once they have saved every actor, and since when.
     pub(crate) stopping: BTreeMap<NodeId, Micros>,
-    /// The nodes that were told to stop. Once all are, each stops and starts again.
+    /// The nodes that have taken an order to stop. Once all have, each stops and starts again.
     told_to_stop: BTreeSet<NodeId>,
     /// The nodes that have just said that their logs have every turn.
     pub(crate) saved: BTreeSet<NodeId>,
@@ -77,9 +77,6 @@ impl World {
         use Command::{Backup, Cluster, SaveAll, Status, Where};
         if !matches!(command, Status | Cluster | Where(_) | Backup(_) | SaveAll) {
             self.note(|| format!("operator to n{host}: {command:?}"));
-        }
-        if matches!(command, Command::Stop { .. }) {
-            self.operator.told_to_stop.extend(self.node_on(host));
         }
         self.operator.tickets += 1;
         let ticket = Ticket(self.operator.tickets);
@@ -184,6 +181,7 @@ impl World {
             (Some(Command::Drain | Command::DrainWithin { .. }), node) => {
                 self.operator.ordered_out.extend(node);
             }
+            (Some(Command::Stop { .. }), node) => self.operator.told_to_stop.extend(node),
             // A stalled node may say "safe" just before it takes up an `uncordon` that has waited.
             (Some(Command::Uncordon), node) => {
                 self.operator.safe.remove(&host);
