@@ -3,7 +3,11 @@
 //! A delivery that finds none is dropped, and is fetched again from its actor, which retains it anyway.
 //! What a connection holds beyond its allowance comes from the pool of output. One large delivery could
 //! hold much of that for minutes. So once its client has shown that it reads, it is *set aside* in a
-//! larger pool. The others can still empty the pool, and a *reserve* behind it keeps the smaller ones going.
+//! larger pool.
+//!
+//! The others can still empty the pool. Connections then wait in one line, and room goes to the first as soon
+//! as it is free. A turn serves the channel that has waited longest there. A separate *reserve* keeps the
+//! smaller deliveries going meanwhile, so those delay nobody's turn.
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
@@ -50,14 +54,26 @@ pub(super) struct Output {
     /// The room for resends that are on their way.
     #[serde(skip)]
     reserved: usize,
-    /// What it has drawn from the pools of output and of downloads.
+    /// What it has drawn from the pool of output, that of downloads, and the reserve.
     #[serde(skip)]
-    drawn: (usize, usize),
+    drawn: (usize, usize, usize),
+    /// Where it last got room. All that it holds counts there.
+    #[serde(skip)]
+    source: Source,
     #[serde(skip)]
     counted: Counted,
     /// The channels that are behind, and wait for room.
     #[serde(skip)]
     to_catch_up: VecDeque<Channel>,
+    #[serde(skip)]
+    is_in_line: bool,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+enum Source {
+    #[default]
+    Pool,
+    Reserve,
 }
 
 /// What one delivery takes of the pool of output. As JSON it can be six times its weight, which is
@@ -111,12 +127,8 @@ impl Output {
         };
     }
 
-    pub(super) fn uses_a_pool(&self) -> bool {
-        self.drawn != (0, 0)
-    }
-
     pub(super) fn needs_ticks(&self) -> bool {
-        self.uses_a_pool() || !self.to_catch_up.is_empty()
+        self.drawn != (0, 0, 0) || !self.to_catch_up.is_empty()
     }
 
     pub(super) fn wait_to_catch_up(&mut self, channel: Channel) {
@@ -132,6 +144,7 @@ impl Output {
     pub(super) fn close(&mut self, credit: &mut Credit) {
         credit.output.draw(&mut self.drawn.0, 0);
         credit.downloads.draw(&mut self.drawn.1, 0);
+        credit.reserve.draw(&mut self.drawn.2, 0);
         credit.output_of.count(&mut self.counted, None);
     }
 }
@@ -147,7 +160,7 @@ impl Connection {
     }
 
     /// What its player's other connections have of the pool of output.
-    pub(super) fn output_of_others(&self, cx: &Context, credit: &Credit) -> usize {
+    fn output_of_others(&self, cx: &Context, credit: &Credit) -> usize {
         if self.grant.backend {
             return 0;
         }
@@ -160,19 +173,25 @@ impl Connection {
         !self.output.to_catch_up.is_empty() && self.output_of_others(cx, credit) > share
     }
 
-    /// Whether a connection that has `held` this much output may draw so many `bytes` more.
-    fn may_draw(&self, cx: &Context, credit: &Credit, held: usize, bytes: usize) -> bool {
+    /// Where a connection that has `held` this much output may draw so many `bytes` more.
+    fn find_room(
+        &self,
+        cx: &Context,
+        credit: &Credit,
+        (held, bytes): (usize, usize),
+        has_turn: bool,
+    ) -> Option<Source> {
         let tuning = &cx.config.tuning.credit;
         let ((player, backend), size) = (tuning.unwritten_bytes, pool_bytes(cx));
         let most = if self.grant.backend { backend } else { player };
         let (free, others) = (credit.free_output(cx), self.output_of_others(cx, credit));
-        let is_its_turn = free > 0 && (bytes <= player || !credit.had_no_output);
-        if is_its_turn && others <= size / SUBJECTS_TO_FILL_POOL {
-            return held < most.min(tuning.allowance_bytes + free);
+        let is_first = has_turn || credit.line.is_empty();
+        if free > 0 && is_first && others <= size / SUBJECTS_TO_FILL_POOL {
+            let has_room = has_turn || held < most.min(tuning.allowance_bytes + free);
+            return has_room.then_some(Source::Pool);
         }
-        // The reserve is as large as the pool, less what that is overdrawn by.
-        let reserve = credit.output.free(2 * size);
-        others == 0 && held <= tuning.allowance_bytes && bytes <= reserve / RESERVE_PARTS
+        let fits = bytes <= credit.reserve.free(size / 2) / RESERVE_PARTS;
+        (others == 0 && held <= tuning.allowance_bytes && fits).then_some(Source::Reserve)
     }
 
     /// Takes a large delivery out of the pool of output if its client reads slowly but steadily. It
@@ -214,8 +233,13 @@ impl Connection {
         let (weight, unwritten) = (delivery_weight(delivery), self.output.unwritten);
         self.output.free_reserved(reserved);
         self.draw_output(cx, credit);
-        let has_room = unwritten + price <= cx.config.tuning.credit.allowance_bytes
-            || self.may_draw(cx, credit, unwritten, price);
+        let allowance = cx.config.tuning.credit.allowance_bytes;
+        let has_room = unwritten + price <= allowance || reserved == price || {
+            // It may be larger than the room that its channel has got in its turn.
+            let has_turn = reserved > 0 && unwritten <= allowance;
+            let source = self.find_room(cx, credit, (unwritten, price), has_turn);
+            source.inspect(|it| self.output.source = *it).is_some()
+        };
         let is_paid = reserved == price || (has_room && !self.was_sent_too_much(cx, credit));
         // The subject has caused an answer even if it doesn't read it.
         if is_paid || matches!(delivery, Delivery::Answer { .. }) {
@@ -235,7 +259,7 @@ impl Connection {
         id: ConnectionId,
         shared: &mut Shared,
     ) {
-        self.catch_up(cx, id, shared);
+        self.catch_up(cx, id, shared, false);
         self.draw_output(cx, &mut shared.credit);
         let (bytes, now) = (self.output.unwritten, cx.now.instant);
         if self.output.asked.is_none() && bytes > cx.config.tuning.credit.allowance_bytes / 2 {
@@ -249,41 +273,78 @@ impl Connection {
         let held = self.output.unwritten + self.output.reserved;
         let bytes = held.saturating_sub(cx.config.tuning.credit.allowance_bytes);
         let share = self.share(cx, bytes);
-        let Output { set_aside, drawn, counted, .. } = &mut self.output;
+        let Output { set_aside, drawn, counted, source, .. } = &mut self.output;
+        let bytes = bytes.saturating_sub(set_aside.0);
+        let on_reserve = if *source == Source::Reserve { bytes } else { 0 };
         credit.output_of.count(counted, share);
-        credit.output.draw(&mut drawn.0, bytes.saturating_sub(set_aside.0));
+        credit.output.draw(&mut drawn.0, bytes - on_reserve);
         credit.downloads.draw(&mut drawn.1, set_aside.1);
-        credit.had_no_output |= credit.free_output(cx) == 0;
+        credit.reserve.draw(&mut drawn.2, on_reserve);
     }
 
     /// Reserves room for the channels that are behind, and asks their actors for that much.
-    fn catch_up(&mut self, cx: &mut Context, id: ConnectionId, shared: &mut Shared) {
-        while !self.output.to_catch_up.is_empty()
+    fn catch_up(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        shared: &mut Shared,
+        mut has_turn: bool,
+    ) {
+        let mut place = 0;
+        while let Some(&channel) = self.output.to_catch_up.get(place)
             && !self.was_sent_too_much(cx, &shared.credit)
-            && let Some(channel) = self.output.to_catch_up.pop_front()
         {
-            let Some(state) = self.channels.get(&channel) else { continue };
-            let held = self.output.unwritten + self.output.reserved;
-            let next = state.lacks(cx).find(|it| self.may_draw(cx, &shared.credit, held, it.1));
-            if let (None, Some((_, bytes))) = (next, state.lacks(cx).last()) {
-                // The next channel may need less.
-                let waiting = &mut self.output.to_catch_up;
-                let is_large = bytes > cx.config.tuning.credit.unwritten_bytes.0;
-                let lets_pass = is_large && held <= cx.config.tuning.credit.allowance_bytes;
-                return waiting.insert(if lets_pass { waiting.len() } else { 0 }, channel);
+            let (credit, held) = (&mut shared.credit, self.output.unwritten + self.output.reserved);
+            let lacks = || self.channels.get(&channel).into_iter().flat_map(|it| it.lacks(cx));
+            let room = |bytes| self.find_room(cx, credit, (held, bytes), has_turn);
+            let first = lacks().next().map(|(lack, _)| lack);
+            let next = lacks().find_map(|(lack, bytes)| Some((lack, bytes, room(bytes)?)));
+            if first.is_some() && next.is_none() {
+                let tuning = &cx.config.tuning.credit;
+                let may_be_passed = room(tuning.paid_resend_bytes as usize).is_some();
+                if held <= tuning.allowance_bytes
+                    && !self.waits_for_its_subject(cx, credit)
+                    && !std::mem::replace(&mut self.output.is_in_line, true)
+                {
+                    credit.line.push_back(id);
+                }
+                if !may_be_passed {
+                    return;
+                }
+                place += 1;
+                continue;
             }
-            let state = self.channels.get_mut(&channel).expect("it was just found");
-            state.awaits_room = false;
-            let Some((lack, bytes)) = next else { continue };
+            // A view that its own channel's deliveries pass keeps its place too.
+            if first == next.map(|(lack, ..)| lack) {
+                self.output.to_catch_up.remove(place);
+                self.channels.entry(channel).and_modify(|it| it.awaits_room = false);
+            }
+            let Some((lack, bytes, source)) = next else { continue };
+            let state = self.channels.get_mut(&channel).expect("it lacks something");
             state.catch_up(cx, self.epoch, lack, bytes);
             self.output.reserved += bytes;
-            self.draw_output(cx, &mut shared.credit);
+            (self.output.source, has_turn) = (source, false);
+            self.draw_output(cx, credit);
             self.watch(id, channel, &mut shared.watched);
         }
     }
 }
 
 impl Gateway {
+    /// Gives the room that has come free in the pool of output to those who have waited longest.
+    pub(super) fn serve_line(&mut self, cx: &mut Context) {
+        while let Some(&id) = self.shared.credit.line.front()
+            && self.shared.credit.free_output(cx) > 0
+        {
+            self.shared.credit.line.pop_front();
+            if let Some(connection) = self.connections.get_mut(&id)
+                && std::mem::take(&mut connection.output.is_in_line)
+            {
+                connection.catch_up(cx, id, &mut self.shared, true);
+            }
+        }
+    }
+
     /// While the node or its subject has no room for output, closes a connection that holds some and hardly
     /// reads, or it could keep the others waiting for good.
     pub(super) fn judge_reading(&mut self, cx: &mut Context, id: ConnectionId) {

@@ -179,6 +179,9 @@ impl Connection {
             ViewNews::Change { base, version, is_whole, ref body } if mirror.fits(base) => {
                 let delivery = Delivery::Push(Message { name: String::new(), body: body.clone() });
                 let price = price.of(cx, &delivery, self.speaks_json);
+                // A change grows while it waits. One that has outgrown its room must not do so at every turn.
+                let next_price =
+                    if price > mirror.reserved { price.max(2 * mirror.reserved) } else { price };
                 let is_paid = is_heard && mirror.has_room() && {
                     let reserved = std::mem::take(&mut mirror.reserved);
                     self.output.free_reserved(reserved.saturating_sub(price));
@@ -203,7 +206,7 @@ impl Connection {
                         DoorFrame::View { channel, version, whole: is_whole, confirm, body },
                     );
                 } else {
-                    mirror.flow = Flow::Behind { price };
+                    mirror.flow = Flow::Behind { price: next_price };
                     self.report_view(cx, channel);
                 }
             }

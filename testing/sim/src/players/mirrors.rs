@@ -24,7 +24,7 @@ impl World {
     }
 
     /// Has the player watch a channel that it has just joined.
-    pub(super) fn watch_view(&mut self, number: usize, channel: Channel) {
+    pub(crate) fn watch_view(&mut self, number: usize, channel: Channel) {
         let player = &mut self.players.all[number];
         player.client.watch(channel);
         player.channels.entry(channel).and_modify(|it| it.mirror = Some(Mirror::default()));

@@ -101,6 +101,45 @@ fn the_room_that_a_download_frees_goes_to_a_player_who_has_waited() {
 }
 
 #[test]
+fn smaller_deliveries_that_pass_a_large_one_do_not_take_its_turn() {
+    tell_with(scaled_down, |world| {
+        let slow = begin_downloads(world, &players(FULL))?;
+        let other = fetch(world, LARGE)?;
+        let mut passing = Vec::new();
+        for _ in 0..6 {
+            let seat = world.sit_at(1, ROOM)?;
+            world.stop_reading(seat.player, true);
+            world.send_from(seat, Deed::Shout(MEDIUM / 5))?;
+            passing.push(seat);
+        }
+        let last = slow[FULL - 1].player;
+        [false, true].into_iter().for_each(|stops| world.stop_reading(last, stops));
+        world.run_for(SECOND / 2)?;
+        passing.iter().for_each(|seat| world.stop_reading(seat.player, false));
+        finish(world, other, &slow)
+    });
+}
+
+/// Three of the views fill the pool, so it is empty until the last has gone.
+#[test]
+fn large_mirrors_get_their_room_as_soon_as_it_is_free() {
+    const MIRRORS: u64 = 40;
+    tell_with(scaled_down, |world| {
+        world.place(ROOM, 0)?;
+        let seats = (0..MIRRORS).map(|_| world.sit_at(1, ROOM)).collect::<Result<Vec<_>, _>>()?;
+        world.ask(seats[0], Deed::Resize(LARGE as u32))?;
+        for seat in seats {
+            world.watch_view(seat.player, seat.channel);
+            world.drive(seat.player)?;
+        }
+        world.run_for(SECOND / 2)?;
+        let shown = world.totals.covered.get("first views").copied().unwrap_or(0);
+        ensure!(shown == MIRRORS, Views, "only {shown} of {MIRRORS} mirrors have their view");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_large_delivery_waits_for_no_slow_downloads_of_three_other_players() {
     tell_with(scaled_down, |world| {
         let slow = begin_downloads(world, &["a", "b", "c"])?;
