@@ -12,6 +12,7 @@ use std::{
 use decant_core::{
     api::operator::{Command, NodeStatus, Refusal, Reply},
     driver::Event,
+    ids::ConnectionId,
 };
 use mio::{Registry, Token, Waker};
 use tokio::sync::oneshot;
@@ -38,6 +39,8 @@ pub(crate) enum Input {
 /// What clients did in one pass.
 pub(crate) struct Gathered {
     pub(crate) events: Vec<Event>,
+    /// The connections that aren't read again until the loop has handled these events.
+    pub(crate) held_back: Vec<ConnectionId>,
     bytes: usize,
     untaken: Arc<AtomicUsize>,
 }
@@ -47,7 +50,7 @@ impl Gathered {
     pub(crate) fn new(events: Vec<Event>, message_bytes: usize, untaken: Arc<AtomicUsize>) -> Self {
         let bytes = message_bytes + events.capacity() * size_of::<Event>();
         untaken.fetch_add(bytes, Relaxed);
-        Self { events, bytes, untaken }
+        Self { events, held_back: Vec::new(), bytes, untaken }
     }
 }
 

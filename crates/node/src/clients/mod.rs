@@ -49,6 +49,8 @@ pub(crate) use self::{
 pub(crate) enum EdgeCommand {
     Client(ConnectionId, ClientAction),
     Door(Ownership, DoorAction),
+    /// The loop has handled all that came of this connection's full read, and has paused it if need be.
+    ReadOn(ConnectionId),
     /// The loop had asked for so many of the doors' actions before the commands that follow.
     After(u64),
     /// The first wing passes a connection on.

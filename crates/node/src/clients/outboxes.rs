@@ -57,6 +57,7 @@ impl Outboxes {
                 }
                 outbox.push(command);
             }
+            EdgeCommand::ReadOn(connection) => self.of_wings[wing_of(connection)].push(command),
             EdgeCommand::HoldLargeMessages(holds) => {
                 let outboxes = self.of_wings.iter_mut();
                 outboxes.for_each(|it| it.push(EdgeCommand::HoldLargeMessages(holds)));

@@ -69,6 +69,7 @@ pub(super) struct Wing {
 #[derive(Default)]
 pub(super) struct Harvest {
     pub(super) events: Vec<Event>,
+    held_back: Vec<ConnectionId>,
     bytes: usize,
     /// Whether a door is leaving, whose packets all pass through this thread.
     pub(super) steers_packets: bool,
@@ -77,11 +78,12 @@ pub(super) struct Harvest {
 impl Harvest {
     pub(super) fn post(&mut self, shared: &Shared) {
         let bytes = mem::take(&mut self.bytes);
-        if !self.events.is_empty() {
+        if !self.events.is_empty() || !self.held_back.is_empty() {
             // The next pass likely has as many, unless these are a burst.
             let next = Vec::with_capacity(self.events.len().min(EVENTS_PER_LOOK));
             let events = mem::replace(&mut self.events, next);
-            let gathered = Gathered::new(events, bytes, shared.untaken.clone());
+            let mut gathered = Gathered::new(events, bytes, shared.untaken.clone());
+            gathered.held_back = mem::take(&mut self.held_back);
             shared.line.post(gathered);
         }
     }
@@ -142,6 +144,7 @@ impl Wing {
             EdgeCommand::Client(connection, action) => {
                 self.act(shared, self.after, connection, action);
             }
+            EdgeCommand::ReadOn(connection) => translator.edge.read_on(connection),
             EdgeCommand::After(count) => self.after = count,
             EdgeCommand::Door(ownership, action) => {
                 use DoorAction::{Divert, Pick, Release, Thaw, Yield};
@@ -179,6 +182,7 @@ impl Wing {
                 self.translator.edge.read_no_more();
             }
         }
+        self.translator.edge.hold_back_full_reads(&mut harvest.held_back);
         // One message may have thousands of frames. A list for those of all wings would double again and again.
         if size(harvest) > most {
             harvest.post(shared);
