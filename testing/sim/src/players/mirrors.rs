@@ -1,5 +1,7 @@
 //! Players' mirrors of their views, and the judging of those.
 
+use decant_core::api::access::{Rate, SubjectId};
+use decant_core::time::Instant;
 use decant_data::{codec, patch::view};
 use decant_wire::{Channel, Code, Failure};
 
@@ -37,6 +39,7 @@ impl World {
         whole: bool,
         body: &[u8],
     ) -> Verdict {
+        self.count_against_rate(number, body.len());
         let mirror = self.mirror(number, channel);
         ensure!(mirror.is_some(), Views, "p{number} got a view on {channel:?}, unasked");
         let old = mirror.expect("just checked").sight.take();
@@ -71,6 +74,16 @@ impl World {
         Ok(())
     }
 
+    /// Only views are large enough to overdraw a player's rate. Nothing is promised until that debt is paid.
+    fn count_against_rate(&mut self, number: usize, bytes: usize) {
+        let rate = Rate::per_second(self.plan.config.access.player.delivered_bytes_per_second);
+        let (now, player) = (self.now(), &mut self.players.all[number]);
+        let debt = player.viewed.take(SubjectId::of(""), bytes as u64, rate, Instant(now));
+        if !debt.is_zero() {
+            player.over_its_rate_until = now + debt.as_micros() as Micros;
+        }
+    }
+
     /// Only a quarantine of all of an actor's tasks stops this game's views.
     pub(super) fn on_stale(&mut self, number: usize, channel: Channel, why: &Failure) -> Verdict {
         ensure!(why.code == Code::Halted, Views, "p{number}'s view on {channel:?} is stale: {why}");
@@ -85,12 +98,12 @@ impl World {
         channel: Channel,
         answer: Stamp,
     ) -> Result<bool, Violation> {
-        let now = self.now();
+        let (now, in_debt_until) = (self.now(), self.players.all[number].over_its_rate_until);
         let (Some(mirror), Stamp::Turn(turn, _)) = (self.mirror(number, channel), answer) else {
             return Ok(true);
         };
         let (shown, is_stale) = (mirror.sight.as_ref().map(|it| TurnId(it.turn)), mirror.is_stale);
-        let lag = now - *mirror.lags_since.get_or_insert(now);
+        let lag = now.saturating_sub(in_debt_until.max(*mirror.lags_since.get_or_insert(now)));
         let has_come = is_stale || shown.is_some_and(|it| self.history().leads_to(turn, it));
         let is_in_time = has_come || lag < GENTLE_WAIT || !self.plan.is_prompt(true);
         ensure!(is_in_time, Views, "p{number}'s mirror of {channel:?} lags by {lag} us");

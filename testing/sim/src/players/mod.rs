@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use decant_client::session::{Event, Link, Options, Session, Timing};
+use decant_core::api::access::Buckets;
 use decant_core::api::tuning::actors::LAST_FAILURES;
 use decant_core::ids::SessionId;
 use decant_wire::{Channel, Code, Delivery, DoorFrame, Failure};
@@ -53,6 +54,9 @@ struct Player {
     advanced_at: Micros,
     /// The last such time at which its node didn't read its socket, so that all channels waited.
     held_at: Micros,
+    /// The views that it has got, against its rate of deliveries, and until when they have overdrawn that.
+    viewed: Buckets,
+    over_its_rate_until: Micros,
 }
 
 /// A channel that has not been closed.
@@ -159,6 +163,8 @@ impl World {
             troubled_at: 0,
             advanced_at: 0,
             held_at: 0,
+            viewed: Buckets::default(),
+            over_its_rate_until: 0,
         }
     }
 
@@ -276,14 +282,15 @@ impl World {
         Ok(())
     }
 
-    /// Until then the channel's messages may have waited behind others.
+    /// Until then the channel's messages may have waited behind others, or for their player's rate.
     fn queued_until(&self, number: usize, channel: Channel) -> Micros {
         let player = &self.players.all[number];
-        match (self.plan.bottleneck(), player.channels.get(&channel)) {
+        let behind_others = match (self.plan.bottleneck(), player.channels.get(&channel)) {
             (Some(Bottleneck::Connection), _) => player.advanced_at,
             (Some(Bottleneck::Channel), Some(open)) => open.advanced_at.max(player.held_at),
             _ => 0,
-        }
+        };
+        behind_others.max(player.over_its_rate_until.min(self.now()))
     }
 
     fn on_ack(&mut self, number: usize, channel: Channel, ack: u64) -> Verdict {
