@@ -1,4 +1,6 @@
 //! The nftables rules of a machine behind a front.
+//!
+//! Every packet of the machine visits each chain on its way, and a tunnelled one does so twice. So there are few chains.
 
 use std::io;
 
@@ -11,7 +13,9 @@ use crate::{
 };
 
 const IP_AND_TCP_HEADER_BYTES: u16 = 40;
-const TABLES: [&str; 3] = ["inet decant_front", "ip decant_front", "netdev decant_front"];
+/// A chain's priority. A firewall knows a reply by its door's address, so it must see the reply before that is replaced.
+const AFTER_FIREWALLS: i32 = i32::MAX;
+const TABLES: [&str; 2] = ["inet decant_front", "ip decant_front"];
 
 /// The rules as they are loaded. One run of `nft` can't list several tables.
 pub(super) fn listing() -> io::Result<String> {
@@ -19,32 +23,18 @@ pub(super) fn listing() -> io::Result<String> {
 }
 
 /// What must come before the first [`script`], and makes the tables anew.
-pub(super) fn reset(layout: &Layout) -> String {
-    let (device, [.., frames]) = (device_name(layout), TABLES);
-    let clear = TABLES
+pub(super) fn reset() -> String {
+    TABLES
         .map(|table| format!("add table {table}\ndelete table {table}\nadd table {table}\n"))
-        .concat();
-    // VXLAN drops a frame that has its own address as the source, and all machines have the same.
-    format!(
-        r#"{clear}
-        table {frames} {{
-            chain outgoing {{
-                type filter hook egress device "{device}" priority 0;
-                ether saddr set 02:00:00:00:de:cb
-            }}
-        }}
-        "#
-    )
+        .concat()
 }
 
 /// A script that replaces the rules. It keeps their chains, so each packet meets the old rules or the new.
 /// `is_router` says whether the machine forwards for others too.
 pub(super) fn script(config: &FrontConfig, steering: &Steering, is_router: bool) -> String {
-    let [guard, packets, _] = TABLES;
+    let [guard, packets] = TABLES;
     let port = config.layout.tunnel_port;
-    let senders =
-        steering.senders.iter().map(|it| format!("add element {guard} senders {{ {it} }}\n"));
-    let senders = String::from_iter(senders);
+    let admit = for_members(&config.layout, steering, "saddr", "accept");
     let chains = match &config.outside {
         Some(outside) if config.layout.is_shared => {
             sharer(config, steering, &outside.interface, is_router)
@@ -58,26 +48,27 @@ pub(super) fn script(config: &FrontConfig, steering: &Steering, is_router: bool)
         flush table {guard}
         flush table {packets}
         table {guard} {{
-            set senders {{ type ipv4_addr; }}
             chain incoming {{
                 type filter hook input priority raw;
-                udp dport {port} ip saddr @senders accept
+                {admit}
                 udp dport {port} drop
             }}
-            chain untracked_in {{
-                type filter hook prerouting priority raw;
-                udp dport {port} ip saddr @senders notrack
-            }}
-            chain untracked_out {{
-                type filter hook output priority raw;
-                udp dport {port} ip daddr @senders notrack
-            }}
         }}
-        flush set {guard} senders
-        {senders}
         table {packets} {{{chains}}}
         "#
     )
+}
+
+/// A rule for the tunnel's outer packets that have a member's address in `field`. Without members there is none.
+fn for_members(layout: &Layout, steering: &Steering, field: &str, action: &str) -> String {
+    let members = Vec::from_iter(steering.senders.iter().map(ToString::to_string)).join(", ");
+    let rule = format!("udp dport {} ip {field} {{ {members} }} {action}", layout.tunnel_port);
+    if members.is_empty() { String::new() } else { rule }
+}
+
+/// The rules that keep the tunnel's outer packets from being tracked, on their way in and out.
+fn untrack_tunnel(layout: &Layout, steering: &Steering) -> [String; 2] {
+    ["saddr", "daddr"].map(|field| for_members(layout, steering, field, "notrack"))
 }
 
 /// Takes in only packets for doors, and those only from the tunnel. Copies replies while the front moves.
@@ -86,10 +77,12 @@ fn node(layout: &Layout, steering: &Steering) -> String {
     let copy =
         steering.second_exit.map(|_| format!(r#"dup to {} device "{device}""#, layout.copy_hop()));
     let copy = copy.unwrap_or_default();
+    let [outer_in, outer_out] = untrack_tunnel(layout, steering);
     format!(
         r#"
         chain incoming {{
             type filter hook prerouting priority raw;
+            {outer_in}
             iifname "{device}" ip daddr {doors} tcp dport {port} notrack accept
             iifname "{device}" ip daddr {doors} icmp type destination-unreachable notrack accept
             iifname "{device}" drop
@@ -97,6 +90,7 @@ fn node(layout: &Layout, steering: &Steering) -> String {
         }}
         chain outgoing {{
             type filter hook output priority raw;
+            {outer_out}
             ip saddr {doors} notrack {copy}
             ip daddr {doors} notrack
         }}
@@ -109,21 +103,24 @@ fn forwarder(layout: &Layout, steering: &Steering, outside: &str, is_router: boo
     let (device, doors) = (device_name(layout), network(layout));
     let (address, port) = (layout.address.ip(), layout.address.port());
     let (steer, others) = (pick_a_door(layout, steering), drop_others(layout, outside, is_router));
+    let [outer_in, outer_out] = untrack_tunnel(layout, steering);
     format!(
         r#"
         chain incoming {{
             type filter hook prerouting priority raw;
+            {outer_in}
             iifname "{device}" ip saddr {doors} tcp sport {port} notrack accept
             iifname "{device}" drop
             {steer}
         }}
         chain passing {{
-            type filter hook forward priority raw;
+            type filter hook forward priority {AFTER_FIREWALLS};
+            iifname "{device}" oifname != "{device}" ip saddr set {address} accept
             {others}
         }}
-        chain outgoing {{
-            type filter hook postrouting priority raw;
-            ip saddr {doors} oifname != "{device}" tcp sport {port} ip saddr set {address}
+        chain untracked {{
+            type filter hook output priority raw;
+            {outer_out}
         }}
         "#
     )
@@ -136,11 +133,13 @@ fn sharer(config: &FrontConfig, steering: &Steering, outside: &str, is_router: b
     let (device, doors) = (device_name(layout), network(layout));
     let (address, port) = (layout.address.ip(), layout.address.port());
     let (steer, others) = (pick_a_door(layout, steering), drop_others(layout, outside, is_router));
+    let [outer_in, outer_out] = untrack_tunnel(layout, steering);
     let segment = config.mtu - tunnel::OVERHEAD_BYTES - IP_AND_TCP_HEADER_BYTES;
     format!(
         r#"
         chain incoming {{
             type filter hook prerouting priority raw;
+            {outer_in}
             iifname "{device}" ip daddr {doors} tcp dport {port} notrack accept
             iifname "{device}" ip daddr {doors} icmp type destination-unreachable notrack accept
             iifname "{device}" drop
@@ -154,6 +153,7 @@ fn sharer(config: &FrontConfig, steering: &Steering, outside: &str, is_router: b
         }}
         chain untracked {{
             type filter hook output priority raw;
+            {outer_out}
             ip saddr {doors} notrack tcp flags syn tcp option maxseg size set {segment}
             ip daddr {doors} notrack
         }}

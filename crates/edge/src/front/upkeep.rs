@@ -45,7 +45,7 @@ impl Upkeep {
         let script = ruleset::script(&self.config, steering, tunnel::is_set("ip_forward", "1")?);
         if self.loaded.as_ref().is_none_or(|it| it.script != script || it.device != device) {
             let has_tables = self.loaded.take().is_some_and(|it| it.device == device);
-            let reset = if has_tables { String::new() } else { ruleset::reset(layout) };
+            let reset = if has_tables { String::new() } else { ruleset::reset() };
             nftables::run(&(reset + &script))?;
             let (generation, listing) = (nftables::generation()?, ruleset::listing()?);
             self.loaded = Some(Loaded { script, listing, device, generation });

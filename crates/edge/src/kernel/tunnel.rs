@@ -1,6 +1,7 @@
 //! A front's VXLAN device, and the rules and routes that lead into it.
 //!
-//! The device has no peer of its own: each route names the machine that its packets go to.
+//! The device has no peer of its own: each route names the machine that its packets go to. It speaks
+//! VXLAN-GPE, which carries IP without an Ethernet frame, so the kernel keeps no neighbour for each client.
 
 use std::{fs, io, net::Ipv4Addr};
 
@@ -12,10 +13,8 @@ use super::{
 const TABLE: u32 = 0xdecc;
 /// After the doors' own rules.
 const RULE_PRIORITY: u32 = 101;
-/// Every machine's device has this address, so a frame needs no ARP to be taken in.
-const MAC: [u8; 6] = [2, 0, 0, 0, 0xde, 0xca];
 const NETWORK_ID: u64 = 1;
-/// The outer IP, UDP and VXLAN headers, and the inner Ethernet header.
+/// The outer IP, UDP and VXLAN headers, and an Ethernet header that older kernels leave room for even with GPE.
 pub(crate) const OVERHEAD_BYTES: u16 = 50;
 
 const FRA_DST: u16 = 1;
@@ -29,6 +28,9 @@ const LWTUNNEL_IP_SRC: u16 = 3;
 const IFLA_VXLAN_LEARNING: u16 = 7;
 const IFLA_VXLAN_PORT: u16 = 15;
 const IFLA_VXLAN_COLLECT_METADATA: u16 = 25;
+const IFLA_VXLAN_GPE: u16 = 27;
+const IFLA_INET_CONF: u16 = 1;
+const IPV4_DEVCONF_ACCEPT_LOCAL: u16 = 23;
 
 /// An address, and the length of its prefix.
 pub(crate) type Network = (Ipv4Addr, u8);
@@ -41,15 +43,12 @@ fn request(kind: u16, flags: i32, header: &[u8], attributes: &[(u16, &[u8])]) ->
 pub(crate) fn add_device(name: &str, port: u16) -> io::Result<u32> {
     let options = encode(&[
         (IFLA_VXLAN_COLLECT_METADATA, &[1]),
+        (IFLA_VXLAN_GPE, &[]),
         (IFLA_VXLAN_LEARNING, &[0]),
         (IFLA_VXLAN_PORT, &port.to_be_bytes()),
     ]);
     let kind = encode(&[(libc::IFLA_INFO_KIND, b"vxlan"), (libc::IFLA_INFO_DATA, &options)]);
-    let attributes = [
-        (libc::IFLA_IFNAME, &c_string(name)[..]),
-        (libc::IFLA_ADDRESS, &MAC),
-        (libc::IFLA_LINKINFO, &kind),
-    ];
+    let attributes = [(libc::IFLA_IFNAME, &c_string(name)[..]), (libc::IFLA_LINKINFO, &kind)];
     is_new(request(
         libc::RTM_NEWLINK,
         libc::NLM_F_CREATE | libc::NLM_F_EXCL,
@@ -64,7 +63,11 @@ pub(crate) fn set_up(device: u32, mtu: u16) -> io::Result<()> {
     let up = (libc::IFF_UP | libc::IFF_NOARP) as u32;
     let header = [0, device, up, up].map(u32::to_ne_bytes);
     let mtu = u32::from(mtu - OVERHEAD_BYTES).to_ne_bytes();
-    request(libc::RTM_NEWLINK, 0, header.as_flattened(), &[(libc::IFLA_MTU, &mtu)])
+    // Otherwise the kernel looks up a second route for each packet, to see whether its source is local.
+    let settings = encode(&[(IPV4_DEVCONF_ACCEPT_LOCAL, &1u32.to_ne_bytes())]);
+    let settings = encode(&[(libc::AF_INET as u16, &encode(&[(IFLA_INET_CONF, &settings)]))]);
+    let attributes = [(libc::IFLA_MTU, &mtu[..]), (libc::IFLA_AF_SPEC, &settings)];
+    request(libc::RTM_NEWLINK, 0, header.as_flattened(), &attributes)
 }
 
 /// Says whether the address was missing.

@@ -223,8 +223,8 @@ fn a_node_sees_the_clients_own_address_through_a_strict_firewall() -> Result<()>
 fn the_tunnel_takes_packets_only_from_members() -> Result<()> {
     let Some(cluster) = start(plan(""))? else { return Ok(()) };
     let (forwarder, node) = (cluster.take_forwarder("f1")?, cluster.network_of("n1")?);
-    // VXLAN's header, and an empty Ethernet frame that is longer than all of a probe's packets.
-    let mut packet = vec![8, 0, 0, 0, 0, 0, 1, 0, 2, 0, 0, 0, 0xde, 0xca, 2, 0, 0, 0, 0, 9, 8, 0];
+    // VXLAN-GPE's header, and an empty IP packet that is longer than all of a probe's packets.
+    let mut packet = vec![0x0c, 0, 0, 1, 0, 0, 1, 0, 0x45];
     packet.resize(1200, 0);
     let is_taken = |from: &Namespace, to: &Namespace, address: &str| -> Result<bool> {
         let bytes = || {
