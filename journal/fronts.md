@@ -96,3 +96,59 @@ Two ways were not tried. Merging the guard's chains into the others would spare 
 core would meet the goal on paper, but would also stop charging the node for the clients' kernels, which a run with doors pays for. A real cut needs a path around the forwarder's IP stack, such as BPF.
 
 With 1,600 doors on four nodes and no clients, a drain moved 400 doors in 34 s. With 64, it moved 16 in 1.7 s. In both runs, nodes and forwarders had only the three capabilities, and no root.
+
+## Where the cost goes
+
+Once doors had come down to 20 ms, the front still had 56. These runs of `drain-one` were made in turn on 32 quiet cores. The first of each pair and the
+last run were shortened to 21 s, and profiled for 2 s after their drain. The nodes' cost is the lab's usual figure, with etcd and the store.
+
+| | main number, ms | the same outside the drain | nodes, µs a message | generators, µs a message |
+| --- | --- | --- | --- | --- |
+| doors | 22, 31 | 15, 19 | 179, 177 | 75, 75 |
+| a front | 46, 42 | 57, 35 | 234, 231 | 106, 105 |
+| a front, after the cuts below | 35 | 37 | 223 | 102 |
+
+**So the goal of 20 µs is missed: a front costs 45 more, and 72 with the generators' part.** That part is real work too, since a generator's `send`
+carries its message through the forwarder and the node's tunnel. The main number is 1.1 to 1.6 times that of doors, in one run.
+
+A message takes 2.4 packets from clients and 1.5 to them, with a front as with doors. About half of the clients' are bare ACKs. A client that is mostly idle
+acknowledges at once, inside the node's `send`, so the node pays for both ways of each reply.
+
+| the nodes' threads for sockets, µs a message | doors | a front | after the cuts |
+| --- | --- | --- | --- |
+| netfilter, with the lab router's source check | 1.1 | 13.2 | 10.6 |
+| route lookups | under 0.5 | 9.3 | 9.4 |
+| queues, veths, the bridge and forwarding | 7.1 | 17.9 | 16.7 |
+| into the tunnel, and its queue on the way out | 0 | 8.8 | 9.1 |
+| TCP at both ends | 14.5 | 17.0 | 17.7 |
+| all else | 19.0 | 25.0 | 24.6 |
+
+No function stands out: a packet passes through four IP stacks in place of two, and through two of them twice. Bridge netfilter is off in the lab, and
+the front's packets are not tracked.
+
+**The drain doesn't set the main number.** No kernel counted a retransmission timeout or a drop from its backlog, and players' worst delays are about as long outside
+the drain. The likely cause is that a node's sockets take 0.68 cores in place of 0.32, since their thread does the other machines' work too. That is inferred, and not shown.
+
+### What each cut gains
+
+A script built each variant's namespaces side by side, and timed the `send` of one reply with its ACK, in random turns. These are medians of 6,000
+on a busy machine. Doors took 17.2 µs, and the front 54.5 and 55.0.
+
+| change | µs saved | |
+| --- | --- | --- |
+| Fewer chains | 2.5 | Kept. The trial also exempted strangers' packets from tracking, which the product doesn't. |
+| VXLAN-GPE, with no Ethernet frame and no chain to rewrite it | 1.3 to 1.6 | Kept. |
+| `accept_local` on the tunnel, which spares a lookup while `rp_filter` is off | 1.4 | Kept, though the lab's one profile doesn't show it. |
+| No GRO on the tunnel | 2.2 | A real forwarder needs GRO for large answers. |
+| The doors' routes in the main table | 1.9, or 1.1 beside `accept_local` | Another program's rule could hide them. |
+| No chain at the input hook | 1.9 | Only there does the guard see exactly what the tunnel's socket gets. |
+| No chains at the output hook | 1.4 | A firewall would track the tunnel. |
+| No tap for ICMP | 0.2 | |
+| Forwarding replies at ingress, with nftables' `fwd` | none | In a shorter run. It was the first guess for a large gain. |
+| Direct return, on one segment | about 12 of 27 | In that run too. The benchmark's router forbids it, as most clouds do, and a shared front has it already. |
+
+Of the front's 38 µs, the lab's router takes 5, and one more machine that only routes takes 8. Leaving the router out would not meet the goal, so the lab
+counts as before. The tunnel and its rules take 25. BPF might spare much of that, but needs a fourth capability, and was not tried.
+
+GPE also ended a cost that the lab can't show, since its clients have 32 addresses. The old device made a neighbour entry for each client's address: 100 for 100,
+where there is now one. By default the kernel's table holds 1,024.
