@@ -52,7 +52,7 @@ At 6faaef59, 212 of 213 mutants were caught. A drain at the usual pace had becom
 
 | seeds | what happened |
 | --- | --- |
-| 402001477, 402024692, 403047990 | A connected client was taken for away. The first two had lasting cuts between nodes just then. |
+| 402001477, 402024692, 403047990 | A connected client was taken for away. The first two had lasting cuts between nodes just then. [Mended since](bugs/away-behind-a-cut.md). |
 | 402019027, 402037504 | A player waited 3.0 or 4.9 s, about when a node was declared dead. |
 | 403040037 | A mirror lagged by 3.3 s. |
 | 402035645 | A player couldn't finish while five of six disks had failed, and a node lacked the directory. |

@@ -28,6 +28,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A client was closed for confirmations that its node hadn't read, or that it had had no time for](closed-for-unread-confirmations.md)
 - [A client was taken for away because its socket moved while it handed over](a-moved-socket-forgot-its-handover.md)
 - [A client was taken for away while its attach waited in late mail](away-behind-late-mail.md)
+- [A client was taken for away while its new node was cut from its actor's](away-behind-a-cut.md)
 - [A client was taken for away while its packets waited at the source of its door](away-while-a-door-moved.md)
 - [A client whose socket waited at a hold point was taken for away](away-at-a-hold-point.md)
 - [A cloned machine evicted the running node](clone-takes-the-name.md)

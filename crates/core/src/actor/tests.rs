@@ -158,6 +158,7 @@ impl Node {
             quarantined: Default::default(),
             barred: Default::default(),
             members: Default::default(),
+            crashed: Default::default(),
             trust: Default::default(),
             closures: Default::default(),
             dead: Default::default(),

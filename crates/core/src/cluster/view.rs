@@ -72,6 +72,8 @@ pub(crate) struct View {
     address_key: AddressKey,
     /// Every node that was ever seen dead. Messages from these nodes are ignored.
     dead: BTreeSet<NodeId>,
+    /// Those of them whose records showed that they had begun no drain.
+    crashed: BTreeSet<NodeId>,
 }
 
 impl View {
@@ -163,6 +165,10 @@ impl View {
         let alive = record.as_ref().is_some_and(|it| self.live_id(&it.identity.name) == Some(id));
         if !alive && self.dead.insert(id) {
             changes.died.push(id);
+            let last = self.standing_record(id).map(|it| it.standing);
+            if record.is_some() && !matches!(last, Some(Standing::Draining | Standing::Drained)) {
+                self.crashed.insert(id);
+            }
         } else if alive && !known {
             changes.joined.push(id);
         }
@@ -256,6 +262,10 @@ impl View {
     /// Whether a salvage has handed a shard back under this record. One write says both.
     pub(crate) fn is_interrupted(&self, record: ShardRecord) -> bool {
         self.interrupted(record.owner).contains(&(record.range, record.generation))
+    }
+
+    pub(crate) fn crashed(&self) -> &BTreeSet<NodeId> {
+        &self.crashed
     }
 
     pub(crate) fn is_dead(&self, node: NodeId) -> bool {

@@ -6,7 +6,10 @@
 //!
 //! A node whose mail goes unanswered says so, ahead of all mail (`mail::waits`). Once they have had time
 //! for that, those *callers* get an *announcement*, and their answers follow their attaches on the link.
-//! No other member is asked.
+//! After a crash no other member is asked, since that node's clients did lose their connections.
+//!
+//! A client that has left its holder in a drain lost nothing, and its new node may be unable to call, behind
+//! a link that is cut. So if an actor still misses such a client, every member is asked, and must answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,11 +25,11 @@ use crate::time::Instant;
 
 /// What a doubt is about.
 pub(super) enum Subject {
-    /// A shard that has just arrived.
+    /// A shard that has just arrived, or has come back.
     Shard(Route),
     /// Nodes that have just died. Until the doubt ends, actors take them for members.
     Deaths(Vec<NodeId>),
-    /// Actors with a session that its holder has lost in a handover.
+    /// Actors with a session that has left its holder, perhaps for another node.
     Actors(BTreeSet<ActorId>),
 }
 
@@ -59,9 +62,8 @@ impl Newcomers {
                 self.doubts.retain(|it| it.route().is_none_or(|it| it.range != route.range));
                 Step::Settling(after_a_stretch(cx, TIME_TO_NAME_HOLDERS))
             }
-            // A node isn't switched off until its clients have left it, seconds after their attaches.
             Subject::Deaths(_) => Step::Waiting(cx.now.instant),
-            Subject::Actors(_) => Step::Waiting(cx.after(LONGEST_RESEND)),
+            Subject::Actors(_) => Step::Waiting(cx.after(TIME_TO_NAME_HOLDERS)),
         };
         self.doubts.push(Doubt { subject, began: cx.now.instant, step });
     }
@@ -70,11 +72,8 @@ impl Newcomers {
     pub(super) fn add_actor(&mut self, cx: &Context, id: ActorId) {
         let mut recent = self.doubts.iter_mut().rev();
         match recent.find(|it| matches!(it.subject, Subject::Actors(_))) {
-            Some(Doubt { subject: Subject::Actors(ids), began, step })
-                if !cx.is_past(*began + TIME_TO_NAME_HOLDERS) =>
-            {
+            Some(Doubt { subject: Subject::Actors(ids), step: Step::Waiting(_), .. }) => {
                 ids.insert(id);
-                *step = Step::Waiting(cx.after(LONGEST_RESEND));
             }
             _ => self.add(cx, Subject::Actors([id].into())),
         }
@@ -109,7 +108,8 @@ impl Newcomers {
                     nodes.remove(&from);
                 }
                 Step::Announced(its, nodes, _) if *its == round => {
-                    nodes.entry(from).and_modify(|until| *until = cx.after(TIME_FOR_LATE_MAIL));
+                    let later = cx.after(TIME_FOR_LATE_MAIL);
+                    nodes.entry(from).and_modify(|until| *until = later.max(*until));
                 }
                 _ => {}
             }
@@ -153,6 +153,7 @@ impl Doubt {
             cx.view.shard(it.range.first).is_none_or(|seen| seen.generation < it.generation)
         };
         let is_unseen = route.is_some_and(is_unseen);
+        let asks_all = matches!(self.subject, Subject::Actors(_));
         match &mut self.step {
             Step::Settling(until) if cx.is_past(*until) => {
                 if !route.is_some_and(|it| may_lack_holders(it.range)) {
@@ -166,10 +167,15 @@ impl Doubt {
             Step::Waiting(until) if cx.is_past(*until) => {
                 *rounds += 1;
                 let until = after_a_stretch(cx, LONGEST_RESEND);
-                let nodes = BTreeMap::from_iter(callers.keys().map(|node| (*node, until)));
+                let nodes: BTreeMap<_, _> = if asks_all {
+                    cx.view.living().map(|node| (node, latest)).collect()
+                } else {
+                    callers.keys().map(|node| (*node, until)).collect()
+                };
+                let has_ended = nodes.is_empty();
                 announce(cx, Round(*rounds), route, &nodes);
                 self.step = Step::Announced(Round(*rounds), nodes, 0);
-                return callers.is_empty();
+                return has_ended;
             }
             Step::Settling(_) | Step::Waiting(_) => {}
             Step::Announced(round, nodes, ticks) => {

@@ -1,0 +1,25 @@
+# A client was taken for away while its new node was cut from its actor's
+
+**How it showed.** Seeds 402001477, 402024692, 403047990, 500004078 and 500082272, at e0fdf6fe. We traced the first three. In each, a client left its node in a drain, and that node was switched off 0.05 to 0.6 s later.
+
+- In the first two, the attach of the client's new node never reached the actor's. The old node's end showed in the directory within a second, before a detour could be found.
+- In the third, the attach went to the target of a move. The shard was then handed back to its source, which doubted nothing, since only an arrival raised a doubt.
+
+**The cause.** After a death, a node asked only the *callers*: those that had said that their mail waits. That word takes the same link as the attach, so a cut hides both. The code also assumed that a drained node
+stays on for seconds after its last client has left. So silence was taken for proof.
+
+**The fix.** The view tells a crash from the end of a node that had begun a drain, by its standing's record. A death of which no record is left counts as a drain. An actor that misses a client of such a node
+raises a doubt, as it already did for a handover that ended without news. For these doubts, every living member is asked, and is waited for until it answers or dies, up to half of `session_timeout`.
+A shard that comes back to its source now raises the same doubt as one that arrives.
+
+**What was turned down.** None of these was built.
+- To wait 4 s after each death would cover the search for a detour, but not a pause of the third nodes (seed 401005359). It would also delay the news of every crash.
+- To ask all members after each death takes messages between all pairs of nodes at each step of a roll. Now they are sent only if a client is really missing.
+- To keep the old node on until the actors have heard of the new one would let a cut elsewhere hold a drain up.
+
+**The cost.** The clients of a node that dies in its drain are reported about 1 s later, and up to a minute later while a member is silent and not declared dead. A client that is lost in a handover is reported about 3 s sooner.
+Those figures follow from the constants, and were not timed.
+
+**What is left.** After a crash only callers are asked. A client that resumes behind a cut can then be reported, but it did lose its connection. A live holder that gets no mail through by any way still times out.
+
+**The tests** are in `sim/src/scenes/absences.rs`.

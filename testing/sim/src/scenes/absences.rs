@@ -1,0 +1,118 @@
+//! A client changes nodes, and its new node can't tell its actor. That must not look like a drop.
+
+use decant_core::api::operator::{Command, Phase};
+
+use super::stage::{SAVED, Seat, tell};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::{Input, Verdict, Violation, ensure};
+use crate::game::Deed;
+use crate::world::{Death, Host, World};
+
+impl World {
+    /// Returns a seat, its client's node and its actor's.
+    fn sit_apart(&mut self) -> Result<(Seat, Host, Host), Violation> {
+        let seat = self.sit(SAVED)?;
+        let gateway = self.last_dialled().expect("it has dialled");
+        let owner = (gateway + 1) % 5;
+        self.place(SAVED, owner)?;
+        self.ask(seat, Deed::Nothing)?;
+        Ok((seat, gateway, owner))
+    }
+
+    /// Returns the client's new node, which has yet to attach.
+    fn drain_until_redialled(&mut self, gateway: Host) -> Result<Host, Violation> {
+        self.order_drain(gateway, Command::Drain);
+        self.until("the new connection", |world| world.last_dialled() != Some(gateway))?;
+        Ok(self.last_dialled().expect("it has dialled"))
+    }
+
+    /// In some seeds the client has gone to its actor's own node.
+    fn cut_from_owner(&mut self, holder: Host, owner: Host) {
+        let ways = [(holder, owner), (owner, holder)];
+        self.cut_for_good(if holder == owner { &[] } else { &ways });
+    }
+
+    fn restart_soon(&mut self, gateway: Host) -> Verdict {
+        self.run_for(200 * MILLISECOND)?;
+        self.stop(gateway, Death::Killed)?;
+        self.start(gateway);
+        Ok(())
+    }
+
+    fn has_reported_an_absence(&self) -> bool {
+        self.history().any_turn(|turn| matches!(turn.input, Input::Away(_)))
+    }
+
+    fn expect_no_absence(&mut self, seat: Seat, span: Micros) -> Verdict {
+        self.run_for(span)?;
+        ensure!(!self.has_reported_an_absence(), Undisturbed, "the actor took its client for away");
+        self.ask(seat, Deed::Nothing)
+    }
+}
+
+#[test]
+fn a_client_is_not_away_whose_new_node_is_cut_from_its_actors() {
+    tell(|world| {
+        let (seat, gateway, owner) = world.sit_apart()?;
+        let holder = world.drain_until_redialled(gateway)?;
+        world.cut_from_owner(holder, owner);
+        world.restart_soon(gateway)?;
+        world.expect_no_absence(seat, 12 * SECOND)
+    });
+}
+
+#[test]
+fn nor_is_it_while_no_detour_can_be_found() {
+    tell(|world| {
+        let (seat, gateway, owner) = world.sit_apart()?;
+        let holder = world.drain_until_redialled(gateway)?;
+        let others = (0..5).filter(|it| *it != holder);
+        world.cut_for_good(&Vec::from_iter(others.map(|other| (holder, other))));
+        world.restart_soon(gateway)?;
+        world.run_for(SECOND / 2)?;
+        world.cut_from_owner(holder, owner);
+        world.expect_no_absence(seat, 12 * SECOND)
+    });
+}
+
+/// The client's attach from its new node is late, and goes to the move's target.
+#[test]
+fn a_client_is_not_away_that_has_resumed_during_a_move_that_is_undone() {
+    tell(|world| {
+        let (seat, gateway, owner) = world.sit_apart()?;
+        let target = (owner + 1) % 5;
+        world.order(target, Command::Park(Phase::Claimed));
+        world.order_move(SAVED, target)?;
+        world.until_step("claiming")?;
+        world.stop(gateway, Death::Killed)?;
+        world.start(gateway);
+        for host in (0..5).filter(|it| ![owner, target].contains(it)) {
+            world.put_off_mail(host, 8 * SECOND);
+        }
+        world.run_for(3 * SECOND)?;
+        if world.last_dialled() == Some(target) {
+            world.order(target, Command::Unpark);
+        } else {
+            world.stop(target, Death::Killed)?;
+            world.start(target);
+        }
+        world.expect_no_absence(seat, 12 * SECOND)
+    });
+}
+
+#[test]
+fn a_client_that_dies_with_its_draining_node_is_reported() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.sit_at(0, SAVED)?;
+        world.put_off_mail(1, SECOND);
+        world.cut_for_good(&[(0, 1)]);
+        world.order_drain(0, Command::Drain);
+        world.run_for(50 * MILLISECOND)?;
+        world.stop(0, Death::Killed)?;
+        world.cut_for_good(&[]);
+        world.run_for(5 * SECOND)?;
+        ensure!(world.has_reported_an_absence(), Progress, "the actor has yet to hear of it");
+        Ok(())
+    });
+}
