@@ -66,6 +66,8 @@ pub(super) struct Input {
     #[serde(skip)]
     drawn_on_credit: usize,
     #[serde(skip)]
+    expected: usize,
+    #[serde(skip)]
     pub(super) counted: Counted,
     #[serde(skip)]
     pub(super) is_paused: bool,
@@ -135,6 +137,7 @@ impl Input {
     pub(super) fn close(&mut self, credit: &mut Credit) {
         credit.input.draw(&mut self.drawn, 0);
         credit.input_on_credit.draw(&mut self.drawn_on_credit, 0);
+        credit.expected_input.draw(&mut self.expected, 0);
         credit.input_of.count(&mut self.counted, None);
     }
 }
@@ -264,6 +267,8 @@ impl Connection {
         credit.input_of.count(&mut input.counted, share);
         credit.input.draw(&mut input.drawn, bytes + input.overflow.len());
         credit.input_on_credit.draw(&mut input.drawn_on_credit, on_credit + granted);
+        let expected = window.min(cx.config.tuning.credit.input_window_bytes.0);
+        credit.expected_input.draw(&mut input.expected, if in_window > window { expected } else { 0 });
     }
 
     /// A probe costs a message, unless the subject has no credit. Then its client has to ask again.

@@ -172,7 +172,9 @@ impl Connection {
     }
 
     pub(super) fn has_too_much_unacked(&self, cx: &Context, credit: &Credit) -> bool {
-        let room = cx.config.tuning.credit.allowance_bytes + credit.free_input(cx);
+        let free = credit.free_input(cx);
+        let free = if self.plain { free } else { credit.expected_input.free(free) };
+        let room = cx.config.tuning.credit.allowance_bytes + free;
         self.input.in_window > room.min(MOST_UNGRANTED_BYTES)
     }
 }
