@@ -214,8 +214,6 @@ pub(crate) mod peers {
     /// How much mail of all links may wait for a pass that has time for it, where memory is ample. The links'
     /// credit comes from this pool.
     pub(crate) const MOST_PUT_OFF_BYTES: usize = 32 << 20;
-    /// No link is granted more than one part in this many of it.
-    pub(crate) const LINKS_TO_FILL_POOL: usize = 8;
     /// The largest message between nodes.
     pub(crate) const MAX_FRAME_BYTES: usize = 64 << 20;
     /// An emptied buffer that is larger than this is freed, since a node has hundreds of links.

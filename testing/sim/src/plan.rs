@@ -35,6 +35,8 @@ pub struct Plan {
     pub watches: bool,
     /// Whether nodes lend their gateways to assistants, as busy ones do.
     pub lends_gateways: bool,
+    /// The pool from which each node grants its links credit. Without one, mail needs none.
+    pub link_pool_bytes: Option<usize>,
     /// The mean time between a player's bursts of messages.
     pub think: Micros,
     /// The usual delay of a link.
@@ -116,6 +118,12 @@ impl Plan {
         if is_plain && Rng::with_seed(seed ^ 0x7374_6f70).bool() {
             plan.faults.push(Fault::StopAll);
         }
+        let rng = &mut Rng::with_seed(seed ^ 0x6c69_6e6b);
+        if rng.u8(..4) == 0 {
+            // The smallest carries a few messages in each round trip, which can be fewer than the players cause.
+            let least = if plan.is_gentle() { 512 << 10 } else { 64 << 10 };
+            plan.link_pool_bytes = Some(pick(rng, &[least, least, 512 << 10, 32 << 20]));
+        }
         if plan.is_prompt(true) {
             // A full mailbox passes its size once in a commit and two round trips. One that holds
             // two messages passes fewer than the players send, and no wait could be bounded.
@@ -139,6 +147,7 @@ impl Plan {
             real_time: RealTime::default(),
             watches: false,
             lends_gateways: false,
+            link_pool_bytes: None,
             think: pick(rng, &[40, 100, 100, 300]) * MILLISECOND,
             latency: pick(rng, &[50, 300, 1_000, 4_000]),
             sync: pick(rng, &[100, 1_000, 6_000]),

@@ -53,6 +53,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         real_time: Default::default(),
         watches: false,
         lends_gateways: false,
+        link_pool_bytes: None,
         turn_time: None,
     };
     let mut world = World::new(plan, Trace::Off);

@@ -290,6 +290,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "interims",
         "lasting faults endured",
         "letters held back",
+        "mail that waited for credit",
         "nodes seen emptying themselves",
         "objects deleted",
         "patches followed",

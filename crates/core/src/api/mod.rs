@@ -18,6 +18,7 @@ pub mod errors;
 pub mod front;
 pub mod game;
 pub mod jobs;
+pub mod link_credit;
 pub mod listing;
 pub mod objects;
 pub mod observed;

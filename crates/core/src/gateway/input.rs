@@ -268,7 +268,9 @@ impl Connection {
         credit.input.draw(&mut input.drawn, bytes + input.overflow.len());
         credit.input_on_credit.draw(&mut input.drawn_on_credit, on_credit + granted);
         let expected = window.min(cx.config.tuning.credit.input_window_bytes.0);
-        credit.expected_input.draw(&mut input.expected, if in_window > window { expected } else { 0 });
+        credit
+            .expected_input
+            .draw(&mut input.expected, if in_window > window { expected } else { 0 });
     }
 
     /// A probe costs a message, unless the subject has no credit. Then its client has to ask again.

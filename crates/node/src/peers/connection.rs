@@ -6,13 +6,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::ids::NodeId;
+use decant_core::{api::link_credit::Grant, ids::NodeId};
 use mio::{event::Event, net::TcpStream};
 
 use super::{
     Cargo, Lane, Patience,
-    credit::{Frame, Grant},
-    frames::{Frames, invalid},
+    frames::{Frame, Frames, invalid},
     slow_lane::SlowLane,
 };
 use crate::tuning::peers::{SHORT_QUEUE_BYTES, STALLED_LINK, WRITE_BYTES_PER_PASS};

@@ -2,11 +2,21 @@
 
 use std::io;
 
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::tuning::peers::{KEEP_BYTES, MAX_FRAME_BYTES, READ_BYTES_PER_PASS};
 
 const HEADER_BYTES: usize = 4;
+
+/// What a link carries once it is up.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Frame<M> {
+    /// A message that needs no credit.
+    Free(M),
+    /// Its cost is the memory that it takes at its receiver: the frame's length, and this much more.
+    Mail(u32, M),
+    Limit(u64),
+}
 
 /// Frames as bytes, on their way in or out.
 #[derive(Default)]

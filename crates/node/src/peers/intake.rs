@@ -3,7 +3,7 @@
 //! A sender lets other messages overtake mail, but only in its own queue. A node that is behind has its
 //! queues in its sockets, where a commit or an answer in a move would wait behind seconds of mail. So
 //! such a node reads on, and puts off the mail for which a pass has no time. Only mail that has left here
-//! earns its link new [credit](super::credit).
+//! earns its link new [credit](decant_core::api::link_credit).
 
 use std::{
     collections::VecDeque,

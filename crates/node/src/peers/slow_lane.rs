@@ -5,9 +5,10 @@
 
 use std::{collections::VecDeque, io};
 
+use decant_core::api::link_credit::Credit;
 use serde::Serialize;
 
-use super::{Lane, credit::Credit, frames::Frames};
+use super::{Lane, frames::Frames};
 use crate::tuning::peers::{KEEP_BYTES, SLOW_LINK_BYTES};
 
 #[derive(Default)]

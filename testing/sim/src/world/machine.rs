@@ -313,6 +313,7 @@ impl World {
         let id = process.id;
         self.machines[host].process = Some(process);
         self.wake_by(host, deadline.max(time + 50));
+        self.grant_credit(id);
         for action in actions {
             // An ambush may end the process between two of its actions.
             if self.host_of(id).is_some() {

@@ -7,6 +7,7 @@ mod directory;
 mod disk;
 mod doors;
 pub(crate) mod front;
+mod link_credit;
 mod machine;
 mod network;
 mod objects;
@@ -239,7 +240,7 @@ impl World {
                 }
             }
             Happening::Dial(from, to) => self.dial(from, to),
-            Happening::Arrive(from, to) => self.arrive(from, to),
+            Happening::Arrive(from, to) => self.arrive(from, to)?,
             Happening::Land(asker, txn) => self.land(asker, txn)?,
             Happening::Watch(node) => self.watch(node),
             Happening::Announced(node, ownership) => self.announced(node, ownership),

@@ -6,8 +6,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use decant_core::driver::{Event, PeerMessage};
 use decant_core::ids::NodeId;
 
+use super::link_credit::LinkCredit;
 use super::{Happening, Host, World};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
+use crate::check::Verdict;
 
 const TIME_FOR_A_DETOUR: Micros = 3 * SECOND;
 
@@ -16,7 +18,15 @@ const TIME_FOR_A_DETOUR: Micros = 3 * SECOND;
 struct Pipe {
     /// Whether the sender has been told that the link is up. Until then its messages are dropped.
     open: bool,
-    queue: VecDeque<(Micros, Event)>,
+    queue: VecDeque<(Micros, Frame)>,
+    credit: LinkCredit,
+}
+
+#[allow(clippy::large_enum_variant, reason = "nearly all are events")]
+enum Frame {
+    Event(Event),
+    /// A new limit for the mail of the other direction.
+    Limit(u64),
 }
 
 #[derive(Default)]
@@ -104,7 +114,7 @@ impl World {
         }
         for (from, to) in [(from, to), (to, from)] {
             self.network.pipes.insert((from, to), Pipe::default());
-            self.enqueue(from, to, Event::LinkUp(from));
+            self.enqueue(from, to, Frame::Event(Event::LinkUp(from)));
         }
     }
 
@@ -140,51 +150,111 @@ impl World {
             let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
             message = postcard::from_bytes(&bytes).expect("a message can be decoded");
         }
-        self.enqueue(from, to, Event::Peer { from, message });
+        if self.plan.link_pool_bytes.is_none() || !message.is_mail() {
+            return self.enqueue(from, to, Frame::Event(Event::Peer { from, message }));
+        }
+        let (now, pipe) = (self.now(), self.network.pipes.get_mut(&(from, to)));
+        let credit = &mut pipe.expect("it is open").credit;
+        self.totals.count("mail that waited for credit", u64::from(credit.held_since().is_some()));
+        credit.hold(now, message);
+        self.spend_credit(from, to);
     }
 
-    fn enqueue(&mut self, from: NodeId, to: NodeId, event: Event) {
+    /// Sends the mail that there is credit for. Like a real link, this one breaks before its mail is too old.
+    fn spend_credit(&mut self, from: NodeId, to: NodeId) {
+        let (now, patience) = (self.now(), self.patience_for_credit());
+        while let Some(Pipe { credit, .. }) = self.network.pipes.get_mut(&(from, to)) {
+            if credit.held_since().is_some_and(|since| since + patience < now) {
+                // With a short `session_timeout`, a round trip can take that long. No real link lasts then.
+                let hosts = [from, to].map(|it| self.hosts[&it]);
+                let lags = hosts.map(|it| self.slowness_of(it)).map(|it| it.link + it.resend);
+                if 2 * (lags[0] + lags[1]) > patience {
+                    self.note_unheard(hosts, now);
+                }
+                return self.break_link(from, to);
+            }
+            let Some(message) = credit.release() else { return };
+            self.enqueue(from, to, Frame::Event(Event::Peer { from, message }));
+        }
+    }
+
+    fn patience_for_credit(&self) -> Micros {
+        let eighth = self.plan.config.session_timeout.as_micros() as Micros / 8;
+        self.plan.link_pool_bytes.map_or(0, |_| eighth)
+    }
+
+    /// Slides the windows of a node's links, after a pass in which it has handled all its events.
+    pub(super) fn grant_credit(&mut self, node: NodeId) {
+        let Some(pool_bytes) = self.plan.link_pool_bytes else { return };
+        let own = self.network.pipes.range((node, NodeId(0))..=(node, NodeId(u64::MAX)));
+        let peers = Vec::from_iter(own.filter(|(_, it)| it.open).map(|((_, peer), _)| *peer));
+        for &peer in &peers {
+            let pipe = self.network.pipes.get_mut(&(peer, node));
+            if let Some(limit) = pipe.and_then(|it| it.credit.slide(pool_bytes, peers.len())) {
+                self.enqueue(node, peer, Frame::Limit(limit));
+            }
+        }
+    }
+
+    fn enqueue(&mut self, from: NodeId, to: NodeId, frame: Frame) {
         let lag = self.link_lag(self.hosts[&from]) + self.link_lag(self.hosts[&to]);
         let mut arrival = self.now() + self.delay() + lag;
         if let Some((host, until)) = self.network.late_mail
-            && is_mail(&event)
+            && is_mail(&frame)
             && [from, to].iter().any(|node| self.hosts[node] == host)
         {
             arrival = arrival.max(until);
         }
         let Some(pipe) = self.network.pipes.get_mut(&(from, to)) else { return };
         let overtakes =
-            |(at, ahead): &&(Micros, Event)| *at > arrival && is_mail(ahead) && !is_mail(&event);
+            |(at, ahead): &&(Micros, Frame)| *at > arrival && is_mail(ahead) && !is_mail(&frame);
         let place = pipe.queue.len() - pipe.queue.iter().rev().take_while(overtakes).count();
         if place == 0 {
             self.agenda.at(arrival, Happening::Arrive(from, to));
         }
-        pipe.queue.insert(place, (arrival, event));
+        pipe.queue.insert(place, (arrival, frame));
     }
 
-    pub(super) fn arrive(&mut self, from: NodeId, to: NodeId) {
-        let (now, Some(there)) = (self.now(), self.host_of(to)) else { return };
+    pub(super) fn arrive(&mut self, from: NodeId, to: NodeId) -> Verdict {
+        let (now, Some(there)) = (self.now(), self.host_of(to)) else { return Ok(()) };
         if self.network.cut_until(self.hosts[&from], there) > now {
             // TCP sends again until it gives up.
             let is_reset = self.network.firewall_until > now;
             // A real link gives up after three eighths of this, which the promises assume.
-            let longest = self.plan.config.session_timeout.as_micros() as Micros;
+            let longest =
+                self.plan.config.session_timeout.as_micros() as Micros - self.patience_for_credit();
             let front = self.network.pipes.get(&(from, to)).and_then(|pipe| pipe.queue.front());
             let is_overdue = front.is_some_and(|(at, _)| at + longest <= now + SECOND / 10);
             if is_reset || (!self.network.keeps_links && (self.rng.u8(..40) == 0 || is_overdue)) {
-                return self.break_link(from, to);
+                self.break_link(from, to);
+            } else {
+                self.agenda.after(SECOND / 10, Happening::Arrive(from, to));
             }
-            return self.agenda.after(SECOND / 10, Happening::Arrive(from, to));
+            return Ok(());
         }
         while let Some(pipe) = self.network.pipes.get_mut(&(from, to)) {
             match pipe.queue.front() {
-                None => return,
+                None => break,
                 Some(&(at, _)) if at > now => {
-                    return self.agenda.at(at, Happening::Arrive(from, to));
+                    self.agenda.at(at, Happening::Arrive(from, to));
+                    break;
                 }
                 Some(_) => {}
             }
-            let (_, event) = pipe.queue.pop_front().expect("the queue has a front");
+            let event = match pipe.queue.pop_front().expect("the queue has a front").1 {
+                Frame::Event(event) => event,
+                Frame::Limit(limit) => {
+                    let back = self.network.pipes.entry((to, from));
+                    back.and_modify(|it| it.credit.set_limit(limit));
+                    self.spend_credit(to, from);
+                    continue;
+                }
+            };
+            if let (Event::Peer { message, .. }, Some(_)) = (&event, self.plan.link_pool_bytes)
+                && message.is_mail()
+            {
+                pipe.credit.note_arrival(message)?;
+            }
             if let (Event::LinkUp(_), Some(back)) =
                 (&event, self.network.pipes.get_mut(&(to, from)))
             {
@@ -195,6 +265,7 @@ impl World {
             }
             self.post(there, event);
         }
+        Ok(())
     }
 
     /// Loses what is on its way, in both directions. The link is made again if it can be.
@@ -252,6 +323,6 @@ impl World {
     }
 }
 
-fn is_mail(event: &Event) -> bool {
-    matches!(event, Event::Peer { message, .. } if message.is_mail())
+fn is_mail(frame: &Frame) -> bool {
+    matches!(frame, Frame::Event(Event::Peer { message, .. }) if message.is_mail())
 }

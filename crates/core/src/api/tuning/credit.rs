@@ -122,3 +122,7 @@ pub(crate) const RESENT_PER_PASS: usize = 4096;
 pub(crate) const SHORTAGE_LASTS: Duration = secs(10);
 /// An actor is told what its client has received once that comes to this much.
 pub(crate) const REPORT_BYTES: usize = 2 << 10;
+/// No link between nodes is granted more than one part in this many of its receiver's pool for mail.
+pub(crate) const LINKS_TO_FILL_POOL: usize = 8;
+/// A link's receiver states a new limit once that differs by this much, or by a quarter of a small window.
+pub(crate) const LINK_GRANT_BYTES: usize = 128 << 10;
