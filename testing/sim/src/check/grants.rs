@@ -21,6 +21,9 @@ pub(crate) struct Grants {
 #[derive(Default)]
 struct Ledger {
     credited: u64,
+    wants_credit: bool,
+    /// The unacknowledged messages that went with credit.
+    on_credit: Outstanding,
     /// The messages that went without credit.
     unacknowledged: Outstanding,
     unconfirmed: Outstanding,
@@ -53,12 +56,16 @@ impl Grants {
         match *frame {
             ClientFrame::Hello { window, .. } => self.down = PLAYER_WINDOW.min(window as usize),
             ClientFrame::Ack { channel, received } => self.of(channel).unconfirmed.settle(received),
+            ClientFrame::Want { channel, .. } => self.of(channel).wants_credit = true,
             ClientFrame::Send { channel, seq: Some(seq), received, ref message, .. } => {
                 let ledger = self.of(channel);
                 ledger.unconfirmed.settle(received);
                 if seq > ledger.credited {
                     ledger.unacknowledged.add(seq, message.cost());
+                } else {
+                    ledger.on_credit.add(seq, message.cost());
                 }
+                ledger.wants_credit = false;
                 let all: usize = self.channels.values().map(|it| it.unacknowledged.bytes).sum();
                 ensure!(
                     all <= self.up,
@@ -94,13 +101,22 @@ impl Grants {
 
     /// After a handover, the old connection's acknowledgements make room on the new one too.
     pub(crate) fn note_acknowledgement(&mut self, frame: &DoorFrame) {
-        match *frame {
+        let (ledger, ack) = match *frame {
             DoorFrame::Ack { channel, ack } | DoorFrame::Deliver { channel, ack, .. } => {
-                self.of(channel).unacknowledged.settle(ack);
+                (self.of(channel), ack)
             }
-            DoorFrame::Closed { channel, .. } => self.of(channel).unacknowledged.settle(u64::MAX),
-            _ => {}
-        }
+            DoorFrame::Closed { channel, .. } => (self.of(channel), u64::MAX),
+            _ => return,
+        };
+        ledger.unacknowledged.settle(ack);
+        ledger.on_credit.settle(ack);
+    }
+
+    /// The channels that want credit while this one has some. A node that has much grants a player no more.
+    pub(crate) fn waiting_behind(&self, channel: Channel) -> Vec<Channel> {
+        let has_some = self.channels.get(&channel).is_some_and(|it| it.on_credit.bytes > 0);
+        let waiting = self.channels.iter().filter(|(_, it)| has_some && it.wants_credit);
+        waiting.map(|(channel, _)| *channel).collect()
     }
 
     fn of(&mut self, channel: Channel) -> &mut Ledger {

@@ -310,8 +310,19 @@ impl World {
             let is_in_time = waited < GENTLE_WAIT || !self.plan.is_prompt(was_awake);
             ensure!(is_in_time, Undisturbed, "p{number} waited {waited} us for {}", log.actor);
         }
-        log.acknowledged = log.acknowledged.max(ack);
+        if ack > log.acknowledged {
+            log.acknowledged = ack;
+            self.advance_those_behind(number, channel);
+        }
         self.settle_answers(number, channel, ack)
+    }
+
+    /// A channel's progress is also that of the player's others which wait for its credit.
+    fn advance_those_behind(&mut self, number: usize, channel: Channel) {
+        let (now, flows) = (self.now(), self.players.all[number].links.values());
+        for other in Vec::from_iter(flows.flat_map(|it| self.waiting_for_credit_of(*it, channel))) {
+            self.players.all[number].channels.entry(other).and_modify(|it| it.advanced_at = now);
+        }
     }
 
     fn on_delivery(&mut self, number: usize, channel: Channel, delivery: Delivery) -> Verdict {

@@ -9,6 +9,7 @@ use super::{Open, plain};
 use crate::agenda::{Micros, SECOND};
 use crate::check::{ChannelLog, Heard, Verdict};
 use crate::game::{Deed, LONG_TIMER_MS, Note, Occasion, Stamp, address};
+use crate::plan::Bottleneck;
 use crate::plan::{Plan, pick};
 use crate::world::{Happening, World};
 
@@ -195,11 +196,20 @@ impl World {
         channel
     }
 
+    /// Whether a connection has room for only a message or two, and has one for an actor that may sleep.
+    fn is_filled_for_a_sleeper(&self, number: usize) -> bool {
+        let mut channels = self.players.all[number].channels.values();
+        matches!(self.plan.bottleneck(), Some(Bottleneck::Connection))
+            && channels
+                .any(|it| !it.waiting.is_empty() && self.players.logs[it.log].acknowledged == 0)
+    }
+
     pub(crate) fn say(&mut self, number: usize, channel: Channel, deed: Deed, ask: bool) {
+        let is_behind_a_sleeper = self.is_filled_for_a_sleeper(number);
         let (now, player) = (self.now(), &mut self.players.all[number]);
         let open = player.channels.get_mut(&channel).expect("the channel is open");
         let log = &mut self.players.logs[open.log];
-        open.waiting.push_back((now, log.acknowledged > 0));
+        open.waiting.push_back((now, log.acknowledged > 0 && !is_behind_a_sleeper));
         log.sent.push(deed.clone());
         log.heard_before.push(log.heard.len());
         let stamp = Stamp::Client(log.base + log.sent.len() as u64);

@@ -92,6 +92,11 @@ pub(super) struct Socket {
 }
 
 impl World {
+    /// The channels that wait for this one to give credit back.
+    pub(crate) fn waiting_for_credit_of(&self, flow: FlowId, channel: Channel) -> Vec<Channel> {
+        self.flows[flow].grants.waiting_behind(channel)
+    }
+
     /// Whether a node has paused its reading of this connection.
     pub(crate) fn is_unread(&self, flow: FlowId) -> bool {
         self.sockets_of(flow).any(|(_, socket)| socket.paused)
