@@ -229,10 +229,12 @@ impl Connection {
         // The emptier the pool, the smaller the wants that it grants. So large ones hold up no smaller ones.
         let (size, parts) =
             (2 * pool_bytes(cx), if self.grant.backend { 1 } else { SUBJECTS_TO_FILL_POOL });
-        // One want at a time always fits: plain clients stand in no line, and may never leave room for it.
-        if (bytes > credit.input.free(size) / parts && credit.input_on_credit.is_drawn_on())
-            || credit.least_refused.is_some_and(|it| it <= bytes * parts)
-        {
+        let waits = match bytes <= credit.input.free(size) / parts {
+            true => credit.least_refused.is_some_and(|it| it <= bytes * parts),
+            // Plain clients stand in no line, and may never leave room. So such wants take turns.
+            false => credit.least_refused.is_some() || credit.input_on_credit.is_drawn_on(),
+        };
+        if waits {
             credit.least_refused = credit.least_refused.into_iter().chain([bytes * parts]).min();
             return false;
         }

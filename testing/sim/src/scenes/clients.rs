@@ -710,3 +710,23 @@ fn a_large_message_gets_credit_while_plain_clients_use_up_the_pool_of_input() {
         Ok(())
     });
 }
+
+/// The other player's next want is waiting whenever its last credit comes back.
+#[test]
+fn a_large_message_gets_credit_while_smaller_ones_use_up_the_pool_of_input() {
+    let narrow = |plan: &mut Plan| {
+        no_room_for_input(plan);
+        plan.config.tuning.credit.input_window_bytes = (1200, 1200);
+    };
+    tell_with(narrow, |world| {
+        let (sender, mut other) = (world.sit(KEEPER)?, world.sit(SAVED)?);
+        while world.gateway_of(other.player) != world.gateway_of(sender.player) {
+            other = world.sit(SAVED)?;
+        }
+        (0..1000).try_for_each(|_| world.send_from(other, Deed::Nothing))?;
+        world.run_for(SECOND / 50)?;
+        world.ask(sender, Deed::Bulk(vec![0; 100_000].into()))?;
+        ensure!(!world.is_answered(other), Progress, "it waited for the other's whole backlog");
+        Ok(())
+    });
+}
