@@ -10,7 +10,7 @@ stays on for seconds after its last client has left. So silence was taken for pr
 
 **The fix.** The view tells a crash from the end of a node that had begun a drain, by its standing's record. A death of which no record is left counts as a drain. An actor that misses a client of such a node
 raises a doubt, as it already did for a handover that ended without news. For these doubts, every living member is asked, and is waited for until it answers or dies, up to half of `session_timeout`.
-A shard that comes back to its source now raises the same doubt as one that arrives.
+A shard that comes back to its source now raises the same doubt as one that arrives. Our first version did so for each move that was called off too, so repeated offers could have put all absences off.
 
 **What was turned down.** None of these was built.
 - To wait 4 s after each death would cover the search for a detour, but not a pause of the third nodes (seed 401005359). It would also delay the news of every crash.

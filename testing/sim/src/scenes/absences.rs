@@ -85,16 +85,15 @@ fn a_client_is_not_away_that_has_resumed_during_a_move_that_is_undone() {
         world.order_move(SAVED, target)?;
         world.until_step("claiming")?;
         world.stop(gateway, Death::Killed)?;
+        world.until("the new connection", |world| world.last_dialled() != Some(gateway))?;
+        let holder = world.last_dialled().expect("it has dialled");
         world.start(gateway);
-        for host in (0..5).filter(|it| ![owner, target].contains(it)) {
-            world.put_off_mail(host, 8 * SECOND);
-        }
-        world.run_for(3 * SECOND)?;
-        if world.last_dialled() == Some(target) {
+        if [owner, target].contains(&holder) {
             world.order(target, Command::Unpark);
         } else {
+            world.put_off_mail(holder, 8 * SECOND);
+            world.run_for(3 * SECOND)?;
             world.stop(target, Death::Killed)?;
-            world.start(target);
         }
         world.expect_no_absence(seat, 12 * SECOND)
     });
