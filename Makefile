@@ -89,7 +89,7 @@ mutants: build-tools
 
 audit: lab-tools
 	cargo build --release --locked -p audit-game -p decant-cli
-	python3 -m unittest testing.audit.check.test_planted testing.audit.check.test_rewinds testing.audit.check.test_services
+	python3 -m unittest $(addprefix testing.audit.check.test_,planted rewinds services shares)
 	python3 -m testing.audit run $(AUDIT)
 
 lint: formatting clippy rustdoc mutant-patches

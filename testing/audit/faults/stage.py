@@ -23,6 +23,10 @@ class Missed(Exception):
     """A fault could not be placed where it was meant to be."""
 
 
+def sick_among(statuses):
+    return {node for node, status in statuses.items() if status and status["health"]["state"] != "well"}
+
+
 class Stage:
     def __init__(self, cluster, findings, ledgers, matches, load):
         self.cluster, self.findings, self.ledgers, self.matches = cluster, findings, ledgers, matches
@@ -31,6 +35,7 @@ class Stage:
         self.first_disks = {node: cluster.copy_disk(node) for node in cluster.names}
         self.objects, self.counters = {}, {}
         self.last_backup = None
+        self.sick_when_settled = set()
         self.background = ThreadPoolExecutor(8)
 
     def play(self, name, episode, random):
@@ -59,10 +64,17 @@ class Stage:
             self.say("wait for the load, which has stalled")
             wait_for(self.load.is_steady, LOAD_STEADY_S)
 
+    def statuses(self):
+        return {node: self.cluster.get(node, "/v1/status") for node in self.cluster.names}
+
     def check_shares(self):
         """A cluster that calls itself settled has given every node that isn't sick, new or uncordoned, its part of actors and doors."""
-        statuses = {node: self.cluster.get(node, "/v1/status") for node in self.cluster.names}
-        statuses = {node: status for node, status in statuses.items() if not status or status["health"]["state"] == "well"}
+        statuses = self.statuses()
+        # A node that has only just become well was no part of what was called settled.
+        while self.sick_when_settled - sick_among(statuses):
+            self.mend()
+            statuses = self.statuses()
+        statuses = {node: status for node, status in statuses.items() if node not in sick_among(statuses)}
         actors = [status["actors"] for status in statuses.values() if status]
         owners = [door["owner"] for door in (self.cluster.get(self.nodes[0], "/v1/cluster") or {}).get("doors", [])]
         doors = [owners.count(node) for node in statuses]
@@ -264,12 +276,13 @@ class Stage:
             for name, code in cluster.exited().items():
                 self.flag("crashed", f"{name} exited with {code}")
             cluster.start(STORE, *cluster.members, *cluster.names)
-            for node in cluster.names:
-                status = cluster.get(node, "/v1/status") or {}
-                if status.get("parked"):
+            statuses = self.statuses()
+            for node, status in statuses.items():
+                if status and status.get("parked"):
                     cluster.order(node, "unpark")
-                if status.get("drain"):
+                if status and status.get("drain"):
                     cluster.order(node, "uncordon")
+            self.sick_when_settled = sick_among(statuses)
             return cluster.settled()
 
         self.unpark()
