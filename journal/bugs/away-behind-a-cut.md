@@ -23,3 +23,8 @@ Those figures follow from the constants, and were not timed.
 **What is left.** After a crash only callers are asked. A client that resumes behind a cut can then be reported, but it did lose its connection. A live holder that gets no mail through by any way still times out.
 
 **The tests** are in `sim/src/scenes/absences.rs`.
+
+**Three more ways, found by a second reading.** A story of six random steps (cuts, late mail, moves, a drain, the owner's crash, the holder without the directory) took a connected client for away in 35 of some 370 seeds.
+- A live holder that had not attached within `sweeps_to_attach` of a move was given up unasked. An idle holder behind late mail doesn't call, since none of its mail waits. It now raises the same doubt, which mended 28 of those seeds.
+- A member answered the announcement while its attach was on an old route. The announcement now names the actors' routes, which mended the other 7.
+- Asking all members had replaced asking the callers. A node without the directory doesn't list those that have joined since, so it now asks both.

@@ -10,6 +10,8 @@
 //!
 //! A client that has left its holder in a drain lost nothing, and its new node may be unable to call, behind
 //! a link that is cut. So if an actor still misses such a client, every member is asked, and must answer.
+//! The same goes for a holder that stays silent after a move. The announcement says where the actors are,
+//! since a node without the directory may not know.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,7 +31,7 @@ pub(super) enum Subject {
     Shard(Route),
     /// Nodes that have just died. Until the doubt ends, actors take them for members.
     Deaths(Vec<NodeId>),
-    /// Actors with a session that has left its holder, perhaps for another node.
+    /// Actors with a session that has left its holder, perhaps for another node, or whose holder hasn't attached.
     Actors(BTreeSet<ActorId>),
 }
 
@@ -167,13 +169,13 @@ impl Doubt {
             Step::Waiting(until) if cx.is_past(*until) => {
                 *rounds += 1;
                 let until = after_a_stretch(cx, LONGEST_RESEND);
-                let nodes: BTreeMap<_, _> = if asks_all {
-                    cx.view.living().map(|node| (node, latest)).collect()
-                } else {
-                    callers.keys().map(|node| (*node, until)).collect()
-                };
+                // A caller may have joined since this node lost the directory.
+                let mut nodes = BTreeMap::from_iter(callers.keys().map(|node| (*node, until)));
+                if asks_all {
+                    nodes.extend(cx.view.living().map(|node| (node, latest)));
+                }
                 let has_ended = nodes.is_empty();
-                announce(cx, Round(*rounds), route, &nodes);
+                announce(cx, Round(*rounds), &self.subject, &nodes);
                 self.step = Step::Announced(Round(*rounds), nodes, 0);
                 return has_ended;
             }
@@ -183,7 +185,7 @@ impl Doubt {
                 nodes.retain(|node, until| !cx.view.is_dead(*node) && !cx.is_past(*until));
                 *ticks += 1;
                 if resend::is_due(*ticks) {
-                    announce(cx, *round, route, nodes);
+                    announce(cx, *round, &self.subject, nodes);
                 }
                 return nodes.is_empty() || cx.is_past(latest);
             }
@@ -196,8 +198,14 @@ fn after_a_stretch(cx: &Context, time: Duration) -> Instant {
     cx.after(cx.pressure.stretch(time, Duration::ZERO))
 }
 
-fn announce(cx: &mut Context, round: Round, route: Option<Route>, to: &BTreeMap<NodeId, Instant>) {
+fn announce(cx: &mut Context, round: Round, subject: &Subject, to: &BTreeMap<NodeId, Instant>) {
+    let mut routes = match subject {
+        Subject::Shard(route) => vec![*route],
+        Subject::Deaths(_) => Vec::new(),
+        Subject::Actors(ids) => ids.iter().filter_map(|id| cx.routes.get(*id)).collect(),
+    };
+    routes.dedup();
     for &node in to.keys() {
-        cx.send(node, Traffic::Announcement(Announcement::Of(round, route)));
+        cx.send(node, Traffic::Announcement(Announcement::Of(round, routes.clone())));
     }
 }

@@ -79,9 +79,9 @@ impl Node {
                 cx.counters.redirects += count.min(1);
                 cx.counters.max_redirects_per_move = cx.counters.max_redirects_per_move.max(count);
             }
-            Traffic::Announcement(Announcement::Of(round, route)) => {
+            Traffic::Announcement(Announcement::Of(round, routes)) => {
                 cx.send(from, Traffic::Announcement(Announcement::Coming(round)));
-                route.into_iter().for_each(|route| cx.routes.learn(route));
+                routes.into_iter().for_each(|route| cx.routes.learn(route));
                 while let Some((range, change)) = self.cx.routes.poll_changed() {
                     self.reroute(range, change);
                 }

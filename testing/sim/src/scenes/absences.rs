@@ -115,3 +115,35 @@ fn a_client_that_dies_with_its_draining_node_is_reported() {
         Ok(())
     });
 }
+
+#[test]
+fn a_client_is_not_away_whose_attach_is_late_from_a_node_that_has_joined_unseen() {
+    tell(|world| {
+        let (seat, gateway, owner) = world.sit_apart()?;
+        world.cut_directory(owner, Micros::MAX);
+        for _ in 0..3 {
+            let newcomer = world.add_machine();
+            world.start(newcomer);
+        }
+        world.run_for(3 * SECOND)?;
+        let holder = world.drain_until_redialled(gateway)?;
+        if holder != owner {
+            world.put_off_mail(holder, 15 * SECOND);
+        }
+        world.expect_no_absence(seat, 14 * SECOND)
+    });
+}
+
+/// Its node neither hears of the move in time, nor can look the new route up.
+#[test]
+fn an_idle_client_is_not_away_whose_node_is_slow_to_learn_of_its_actors_move() {
+    tell(|world| {
+        let (seat, holder, owner) = world.sit_apart()?;
+        world.cut_from_owner(holder, owner);
+        world.put_off_mail(holder, 6 * SECOND);
+        world.cut_directory(holder, Micros::MAX);
+        world.run_for(300 * MILLISECOND)?;
+        world.order_move(SAVED, (owner + 1) % 5)?;
+        world.expect_no_absence(seat, 15 * SECOND)
+    });
+}
