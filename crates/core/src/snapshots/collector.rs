@@ -412,13 +412,15 @@ impl Round {
             (age(object) > cx.config.garbage_interval * cx.config.tuning.objects.rounds_to_settle)
                 .then_some((object, len, bytes))
         });
-        let small =
-            used.clone().filter(|(_, len, _)| *len < cx.config.tuning.objects.small_bytes).count();
-        let merges = small > cx.config.tuning.objects.small_per_node * self.members.len();
+        // No merge makes an object larger than what one checkpoint takes up.
+        let tuning = &cx.config.tuning.objects;
+        let small_bytes = tuning.small_bytes.min(tuning.compacted_bytes);
+        let small = used.clone().filter(|(_, len, _)| *len < small_bytes).count();
+        let merges = small > tuning.small_per_node * self.members.len();
         let is_worth_it = |&(object, len, bytes): &(ObjectId, u64, u64)| {
             bytes < len / 2
                 || (bytes < len && age(object) > cx.config.garbage_life())
-                || (merges && len < cx.config.tuning.objects.small_bytes)
+                || (merges && len < small_bytes)
         };
         used.filter(is_worth_it).map(|(object, ..)| object).collect()
     }

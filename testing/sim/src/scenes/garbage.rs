@@ -124,6 +124,29 @@ fn the_store_levels_off_while_a_dead_node_awaits_its_recovery() {
     );
 }
 
+/// Each of these objects is all that a checkpoint takes up of a compaction, so no merge makes them fewer.
+#[test]
+fn objects_that_cannot_be_merged_are_left_alone() {
+    let adjust = |plan: &mut Plan| {
+        (plan.nodes, plan.actors) = (3, 20);
+        plan.config.tuning.snapshots.rows_per_look = 1;
+        let objects = &mut plan.config.tuning.objects;
+        (objects.small_per_node, objects.compacted_bytes) = (2, 64 << 10);
+    };
+    tell_with(adjust, |world| {
+        for keeper in (0..20).step_by(2) {
+            let seat = world.sit(keeper)?;
+            world.ask(seat, Deed::Resize(100_000))?;
+            world.run_for(SECOND)?;
+        }
+        world.run_for(3 * A_ROUND)?;
+        let packs = world.packs();
+        world.run_for(A_ROUND)?;
+        ensure!(world.packs() == packs, Garbage, "{packs:?} have become {:?}", world.packs());
+        Ok(())
+    });
+}
+
 /// The round waits for an answer that never comes. The next must not wait for the whole interval.
 #[test]
 fn a_round_that_meets_a_death_is_soon_made_up_for() {
