@@ -102,6 +102,10 @@ impl Newcomers {
         self.callers.insert(node, cx.after(TIME_FOR_LATE_MAIL));
     }
 
+    pub(super) fn has_callers(&self) -> bool {
+        !self.callers.is_empty()
+    }
+
     /// Takes a caller's answer, or else its word that the answer is on its way.
     pub(super) fn take_answer(&mut self, cx: &Context, from: NodeId, round: Round, is_final: bool) {
         for doubt in &mut self.doubts {

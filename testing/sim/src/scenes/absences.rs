@@ -1,8 +1,10 @@
-//! A client changes nodes, and its new node can't tell its actor. That must not look like a drop.
+//! A client is connected, and its node can't tell its actor. That must not look like a drop.
+
+use std::time::Duration;
 
 use decant_core::api::operator::{Command, Phase};
 
-use super::stage::{SAVED, Seat, tell};
+use super::stage::{SAVED, Seat, tell, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::Deed;
@@ -146,4 +148,16 @@ fn an_idle_client_is_not_away_whose_node_is_slow_to_learn_of_its_actors_move() {
         world.order_move(SAVED, (owner + 1) % 5)?;
         world.expect_no_absence(seat, 15 * SECOND)
     });
+}
+
+#[test]
+fn a_client_is_not_away_whose_nodes_mail_is_late_for_over_half_of_the_session_timeout() {
+    tell_with(
+        |plan| plan.config.session_timeout = Duration::from_secs(12),
+        |world| {
+            let (seat, gateway, _) = world.sit_apart()?;
+            world.put_off_mail(gateway, 9 * SECOND);
+            world.expect_no_absence(seat, 12 * SECOND)
+        },
+    );
 }
