@@ -70,12 +70,6 @@ fn a_seed_always_gives_the_same_run() {
     }
 }
 
-/// The hold point keeps two sockets frozen, and this plan's sessions time out after four seconds.
-#[test]
-fn known_issue_a_client_whose_socket_waits_at_a_hold_point_is_not_taken_for_away() {
-    may_show(50_006_285, "for away");
-}
-
 #[test]
 fn known_issue_a_cluster_is_founded_though_its_first_node_has_lost_the_directory() {
     may_show(61_002_078, "the players can't finish");

@@ -232,6 +232,10 @@ impl Departure {
                 self.act(cx, DoorAction::Pick(most));
             }
             Stage::Sent { restored } if !self.is_parked => self.watch_batch(cx, gateway, restored),
+            // No node speaks for frozen connections, so they thaw before their actors miss them.
+            Stage::Sent { .. } if cx.is_past(self.since + cx.config.session_timeout / 8) => {
+                self.start_over(cx, gateway);
+            }
             Stage::Confirming(_) => self.confirm(cx),
             _ => {}
         }
@@ -291,7 +295,6 @@ impl Departure {
         self.rest(cx, cx.config.tuning.doors.least_rest);
     }
 
-    /// Gives the batch back, and freezes no other until the target has been heard again.
     fn retry(&mut self, cx: &mut Context, gateway: &mut Gateway, reason: &str) {
         self.retries += 1;
         if !self.has_released() && self.retries >= MAX_RETRIES {
@@ -301,6 +304,11 @@ impl Departure {
             "took back sockets of door {}: {reason}",
             self.ownership.door
         )));
+        self.start_over(cx, gateway);
+    }
+
+    /// Gives the batch back, and freezes no other until the target has been heard again.
+    fn start_over(&mut self, cx: &mut Context, gateway: &mut Gateway) {
         self.give_back(cx, gateway);
         self.ready = None;
         self.enter(cx, Stage::Waiting);

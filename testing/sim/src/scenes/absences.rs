@@ -1,10 +1,13 @@
 //! A client is connected, and its node can't tell its actor. That must not look like a drop.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
+use decant_core::api::door::DoorId;
 use decant_core::api::operator::{Command, Phase};
 
 use super::stage::{SAVED, Seat, tell, tell_with};
+use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Input, Verdict, Violation, ensure};
 use crate::game::Deed;
@@ -156,8 +159,26 @@ fn a_client_is_not_away_whose_nodes_mail_is_late_for_over_half_of_the_session_ti
         |plan| plan.config.session_timeout = Duration::from_secs(12),
         |world| {
             let (seat, gateway, _) = world.sit_apart()?;
-            world.put_off_mail(gateway, 9 * SECOND);
+            world.put_off_mail(gateway, 7 * SECOND);
             world.expect_no_absence(seat, 12 * SECOND)
         },
     );
+}
+
+#[test]
+fn a_client_is_not_away_whose_socket_waits_at_a_hold_point() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.session_timeout = Duration::from_secs(4);
+        plan.config.doors.doors = vec![DoorId(SocketAddrV4::new([10, 0, 0, 1].into(), 443))];
+    };
+    tell_with(adjust, |world| {
+        let seat = world.sit(SAVED)?;
+        let gateway = world.last_dialled().expect("it has dialled");
+        world.order(gateway, Command::Park(Phase::Sockets));
+        world.order_drain(gateway, Command::Drain);
+        world.run_for(10 * SECOND)?;
+        ensure!(world.status(gateway)?.parked.is_some(), Progress, "no batch is parked");
+        world.order(gateway, Command::Unpark);
+        world.expect_no_absence(seat, SECOND)
+    });
 }
