@@ -27,6 +27,9 @@ impl Host {
         let id = envelope.to;
         let Some(shard) = self.shards.of(id) else { return Some(envelope) };
         envelope.mail.begin_wait(cx.clock.time());
+        if let Mail::EffectDone { effect, .. } = envelope.mail {
+            self.effects.note_result(cx, (id, effect));
+        }
         if !shard.takes_turns() {
             return shard.queue(cx, envelope);
         }

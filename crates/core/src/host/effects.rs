@@ -2,8 +2,8 @@
 //!
 //! An effect goes on at the node that started it, which posts the result to the actor's new owner. The
 //! source names such effects at the fence. The target starts one again only if its result hasn't come
-//! within [`TIME_TO_FINISH`], and a drain waits as long for it. Nothing here is logged, since an effect
-//! may always run twice.
+//! within [`TIME_TO_FINISH`], or its node has died, and a drain waits as long for it. Nothing here is logged,
+//! since an effect may always run twice.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -11,8 +11,10 @@ use std::ops::RangeInclusive;
 use super::Host;
 use crate::api::tuning::effects::{MOST_NAMED, TIME_TO_FINISH};
 use crate::api::tuning::liveness::TICK;
-use crate::ids::{ActorId, EffectId, Range};
-use crate::mail::Outgoing;
+use crate::context::Context;
+use crate::ids::{ActorId, EffectId, NodeId, Range};
+use crate::mail::{Envelope, Mail, Outgoing};
+use crate::peer::Traffic;
 use crate::peer::handoff::EffectUnderWay;
 use crate::time::Instant;
 
@@ -28,9 +30,17 @@ pub(crate) struct Effects {
 }
 
 struct Awaited {
+    /// The node that runs the effect, or has its result.
+    node: NodeId,
     until: Instant,
     /// The new start that its actor has asked for meanwhile.
     restart: Option<Outgoing>,
+}
+
+impl Awaited {
+    fn here(cx: &Context) -> Self {
+        Self { node: cx.me.id, until: cx.after(TIME_TO_FINISH), restart: None }
+    }
 }
 
 fn keys_in(range: Range) -> RangeInclusive<Key> {
@@ -57,14 +67,18 @@ impl Effects {
     }
 
     /// Whether this start of an effect goes ahead. If the effect is under way, it is put off.
-    pub(super) fn admits(&mut self, key: Key, start: &Outgoing, now: Instant) -> bool {
+    pub(super) fn admits(&mut self, cx: &Context, key: Key, start: &Outgoing) -> bool {
         if !self.awaited.contains_key(&key) && !self.started.contains_key(&key) {
             self.started.insert(key, Instant::NEVER);
             return true;
         }
-        let awaited = Awaited { until: now + TIME_TO_FINISH, restart: None };
-        self.awaited.entry(key).or_insert(awaited).restart = Some(start.clone());
+        self.awaited.entry(key).or_insert(Awaited::here(cx)).restart = Some(start.clone());
         false
+    }
+
+    /// The result has come here, so the death of the node that ran the effect no longer matters.
+    pub(super) fn note_result(&mut self, cx: &Context, key: Key) {
+        self.awaited.entry(key).and_modify(|it| it.node = cx.me.id);
     }
 
     /// Lets the actor's effects start again at once, since one of them hangs, or a result was dropped.
@@ -84,9 +98,9 @@ impl Effects {
 
     /// Takes in what the source of a move has named.
     pub(crate) fn expect(&mut self, effects: &[EffectUnderWay], now: Instant) {
-        for &EffectUnderWay { actor, effect, within } in effects {
+        for &EffectUnderWay { actor, effect, node, within } in effects {
             let until = now + within.min(TIME_TO_FINISH);
-            self.awaited.insert((actor, effect), Awaited { until, restart: None });
+            self.awaited.insert((actor, effect), Awaited { node, until, restart: None });
         }
     }
 
@@ -96,7 +110,10 @@ impl Effects {
     }
 
     /// Returns the actors that need a visit, because a restart is due.
-    pub(super) fn tick(&mut self, now: Instant) -> Vec<ActorId> {
+    pub(super) fn tick(&mut self, cx: &Context) -> Vec<ActorId> {
+        let now = cx.now.instant;
+        let lost = self.awaited.values_mut().filter(|it| cx.view.is_dead(it.node));
+        lost.for_each(|it| it.until = now);
         self.started.retain(|_, until| now < *until);
         self.awaited.retain(|_, it| now < it.until || it.restart.is_some());
         self.awaited.iter().filter(|(_, it)| it.until <= now).map(|(key, _)| key.0).collect()
@@ -104,27 +121,31 @@ impl Effects {
 }
 
 impl Host {
-    /// An effect has ended here, and its result is about to be posted.
-    pub(crate) fn note_effect_done(&mut self, key: Key, now: Instant) {
-        let Effects { started, awaited } = &mut self.effects;
-        if self.shards.get(key.0).is_some() {
-            started.remove(&key);
-            awaited.entry(key).or_insert(Awaited { until: now + TIME_TO_FINISH, restart: None });
-        } else if let Some(until) = started.get_mut(&key) {
+    /// Posts the `result` of an effect that has ended here.
+    pub(crate) fn finish_effect(&mut self, cx: &mut Context, key: Key, result: Mail) {
+        let (Effects { started, awaited }, (actor, _)) = (&mut self.effects, key);
+        let Some(shard) = self.shards.get(actor) else {
             // The result has yet to cross the link.
-            *until = now + TICK;
-        }
+            started.entry(key).and_modify(|until| *until = cx.after(TICK));
+            return cx.post(actor, result);
+        };
+        started.remove(&key);
+        awaited.entry(key).or_insert(Awaited::here(cx));
+        // The route may lead to the target of a move that is yet to be undone. A fenced shard keeps a copy.
+        let (via, generation) = (cx.me.id, shard.record().generation);
+        cx.send(via, Traffic::ToActor(Envelope { to: actor, via, generation, mail: result }));
     }
 
     /// The effects of a fenced shard whose results need no new start.
-    pub(crate) fn effects_under_way(&self, range: Range, now: Instant) -> Vec<EffectUnderWay> {
+    pub(crate) fn effects_under_way(&self, cx: &Context, range: Range) -> Vec<EffectUnderWay> {
         let Effects { started, awaited } = &self.effects;
-        let started = started.range(keys_in(range)).map(|(key, until)| (key, *until));
-        let awaited = awaited.range(keys_in(range)).map(|(key, it)| (key, it.until));
-        let name = |(&(actor, effect), until): (&Key, Instant)| EffectUnderWay {
+        let started = started.range(keys_in(range)).map(|(key, until)| (key, cx.me.id, *until));
+        let awaited = awaited.range(keys_in(range)).map(|(key, it)| (key, it.node, it.until));
+        let name = |(&(actor, effect), node, until): (&Key, NodeId, Instant)| EffectUnderWay {
             actor,
             effect,
-            within: until.since(now).min(TIME_TO_FINISH),
+            node,
+            within: until.since(cx.now.instant).min(TIME_TO_FINISH),
         };
         started.chain(awaited).take(MOST_NAMED).map(name).collect()
     }

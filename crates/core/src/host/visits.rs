@@ -257,7 +257,7 @@ impl Host {
             slot.holds_back_effects |= is_held_back;
             // A visit asks for its unfinished effects before it runs the results in its mail.
             let is_done = slot.actor.as_ref().is_some_and(|actor| !actor.waits_for(*effect));
-            !is_held_back && !is_done && self.effects.admits((id, *effect), output, cx.now.instant)
+            !is_held_back && !is_done && self.effects.admits(cx, (id, *effect), output)
         });
         if !report.refusals.is_empty() {
             // A node that has lost the shard doesn't know of newer sessions. So the refusal waits

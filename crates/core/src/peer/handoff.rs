@@ -102,10 +102,11 @@ impl Offer {
     }
 }
 
-/// An effect that the target needn't start, since its result should come `within` this time.
+/// An effect that the target needn't start, since its result should come from `node` `within` this time.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct EffectUnderWay {
     pub(crate) actor: ActorId,
     pub(crate) effect: EffectId,
+    pub(crate) node: NodeId,
     pub(crate) within: Duration,
 }

@@ -1,6 +1,6 @@
 //! Effects that are under way when their actors move.
 
-use decant_core::api::operator::Command;
+use decant_core::api::operator::{Command, Phase};
 
 use super::stage::{SAVED, Seat, tell};
 use crate::agenda::{Micros, SECOND};
@@ -59,13 +59,42 @@ fn an_endless_effect_holds_a_drain_only_briefly_and_then_runs_at_the_new_owner()
 }
 
 #[test]
-fn an_effect_runs_again_if_its_node_dies_after_the_move() {
+fn an_effect_runs_again_as_soon_as_its_node_is_dead_however_often_its_actor_has_moved() {
     tell(|world| {
         let seat = start_effect(world, 4 * SECOND)?;
-        world.place(SAVED, 2)?;
+        [2, 3].into_iter().try_for_each(|host| world.place(SAVED, host))?;
         world.power_off(1)?;
-        world.longest_waits([seat], 7 * SECOND)?;
+        world.longest_waits([seat], 3 * SECOND)?;
+        expect_starts(world, 2)?;
+        world.longest_waits([seat], 4 * SECOND)?;
         expect_starts(world, 2)
+    });
+}
+
+#[test]
+fn an_effect_runs_once_though_a_node_dies_through_which_its_actor_has_passed() {
+    tell(|world| {
+        let seat = start_effect(world, 4 * SECOND)?;
+        [2, 3].into_iter().try_for_each(|host| world.place(SAVED, host))?;
+        world.power_off(2)?;
+        world.longest_waits([seat], 10 * SECOND)?;
+        expect_starts(world, 1)
+    });
+}
+
+#[test]
+fn an_effect_that_ends_behind_the_fence_runs_once_though_the_move_is_undone() {
+    tell(|world| {
+        let seat = start_effect(world, SECOND / 5)?;
+        world.order(2, Command::Park(Phase::Claiming));
+        world.order_move(SAVED, 2)?;
+        world.run_for(SECOND / 2)?;
+        let until = world.now() + 3 * SECOND;
+        (0..5).for_each(|host| world.cut_directory(host, until));
+        world.order(2, Command::Unpark);
+        world.until_step("aborted")?;
+        world.longest_waits([seat], 10 * SECOND)?;
+        expect_starts(world, 1)
     });
 }
 
