@@ -61,6 +61,8 @@ struct Watch {
     ticks_without_pong: u32,
     /// Whether its machine has acknowledged the pings that it has left unanswered.
     is_stalled: bool,
+    /// When its machine was last found not to acknowledge them.
+    unreachable_at: Instant,
     seconded_until: Instant,
     /// Ticks of the silence before another watcher last vouched for the node.
     vouched_ticks: u32,
@@ -121,13 +123,22 @@ impl Liveness {
                     cx.send(from, Traffic::Liveness(living));
                 }
                 if let Some(watch) = self.watches.get_mut(&from) {
-                    let Watch { round_trip, round_trips, .. } = *watch;
+                    let Watch { round_trip, round_trips, unreachable_at, .. } = *watch;
                     let (bulletin, alive_at) = (Some(*bulletin), Some(Instant(sent.0)));
-                    let fresh =
-                        Watch { alive_at, bulletin, round_trip, round_trips, ..Watch::default() };
+                    let fresh = Watch {
+                        alive_at,
+                        bulletin,
+                        round_trip,
+                        round_trips,
+                        unreachable_at,
+                        ..Watch::default()
+                    };
                     std::mem::replace(watch, fresh).stop(cx);
                     let took = cx.now.instant.since(Instant(sent.0));
-                    watch.round_trip.note(took);
+                    // As in Karn's rule, a ping that has waited out a cut says nothing of the next.
+                    if Instant(sent.0) >= unreachable_at {
+                        watch.round_trip.note(took);
+                    }
                     watch.round_trips.note(took);
                 }
             }
@@ -181,8 +192,12 @@ impl Liveness {
         }
     }
 
-    pub(crate) fn note_link(&mut self, node: NodeId, is_acknowledged: bool) {
-        self.watches.get_mut(&node).into_iter().for_each(|it| it.is_stalled = is_acknowledged);
+    pub(crate) fn note_link(&mut self, cx: &Context, node: NodeId, is_acknowledged: bool) {
+        let Some(watch) = self.watches.get_mut(&node) else { return };
+        watch.is_stalled = is_acknowledged;
+        if !is_acknowledged {
+            watch.unreachable_at = cx.now.instant;
+        }
     }
 
     /// Notes that the machine of `node` has refused a dial.

@@ -525,3 +525,17 @@ fn a_client_of_a_node_that_was_declared_dead_keeps_its_session() {
         },
     );
 }
+
+/// The pongs that the first cut has held up say nothing of the node's speed.
+#[test]
+fn a_short_cut_does_not_slow_the_next_failover() {
+    tell(|world| {
+        let node = world.node_on(1).expect("it runs");
+        world.mute(1, SECOND);
+        world.run_for(2 * SECOND)?;
+        world.isolate(1);
+        world.run_for(5 * SECOND / 2)?;
+        ensure!(world.directory.has_deposed(node), Progress, "it has yet to be declared dead");
+        Ok(())
+    });
+}
