@@ -248,7 +248,12 @@ impl World {
     fn work_front(&mut self, number: usize, action: FrontAction) -> Option<(Micros, FrontEvent)> {
         Some(match action {
             FrontAction::Steer(steering) => {
-                let wait = self.front.machines[number].slow_kernel_until.saturating_sub(self.now());
+                // One thread applies them, so none overtakes another.
+                let Machine { inbox, slow_kernel_until, .. } = &self.front.machines[number];
+                let pending = inbox.iter().filter_map(|(at, event)| {
+                    matches!(event, Event::Front(FrontEvent::Steered(_))).then_some(*at)
+                });
+                let wait = pending.fold(*slow_kernel_until, Micros::max).saturating_sub(self.now());
                 (wait + 10 * MILLISECOND, FrontEvent::Steered(steering))
             }
             FrontAction::Announce(generation) => {
