@@ -7,7 +7,7 @@ and every other link's mail then waited behind it. Once it was full, the node ha
 
 ## What was chosen
 
-The receiver states a limit on the cost of all mail that a connection has carried, and raises it as it hands mail to the protocol (`peers/credit.rs`). Other messages need no credit. Mail without credit waits in the sender's slow lane,
+The receiver states a limit on the cost of all mail that a connection has carried, and raises it as it hands mail to the protocol (`api/link_credit.rs`). Other messages need no credit. Mail without credit waits in the sender's slow lane,
 where the rules were already in place: actors that deliver much wait, and clients' messages and letters are dropped beyond their room.
 
 - **The windows divide one pool,** of 32 MiB or a thirty-second of a small node's memory. A link has an eighth at most. A new link may lower the others' limits, which QUIC forbids. But peers trust each other, and otherwise the first
@@ -36,11 +36,11 @@ smaller one pass loses its place. So its turn comes by chance. At 7644d84b, seed
 | and connections go by when they last had large room | passes, but a stream of new connections would starve an old one |
 | [or only those that have just had some go last](attempts/turns-at-large-room.patch) | a mirror lags 3.03 s |
 
-None was kept.
+None was kept. [One line for all connections](turns-at-the-pools.md#output) has since mended it.
 
 ## What is left
 
-The credit ends at the receiver's protocol. A mailbox without room still drops a message, and calls its sender back. The simulator has no link credit, so only tests with real sockets hold it.
+The credit ends at the receiver's protocol. A mailbox without room still drops a message, and calls its sender back. Since f16da200 a quarter of the simulator's seeds run the same rules, mostly with small windows, and fail if a node gets mail beyond what it has granted.
 
 Flow control was to lose a thousand lines with the grants. It has gained 208: from 3,708 at b810d9e1 to 3,916, without tests. That counts the gateway's credit, input, output and enums, the actors' sessions, retention and lines,
 the host's pools and outflow, the edge's room, and the links' queues. The blame and the hoards are gone, but plain clients still need back-pressure beside the grants, and the [quota](quota.md) and the [flight](flight.md) are new.

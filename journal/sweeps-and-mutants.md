@@ -41,19 +41,28 @@ None of those lost, repeated or reordered anything.
 | 400001117 | A join was closed as expired, and its earlier copy admitted. That session had no client, so the actor was right to take it for away. | The checker was wrong. A second reader accepted its new exception, and calls it slightly too wide for plain clients. |
 | 401005359 | A client handed over to a node whose mail didn't reach its actor's, while others were paused. The actor took it for away. | A known limit. |
 
-**Not mended.** An effect waits 5 s if the source of its actor's move dies. Ending that wait at the death looked easy. But after two quick moves the effect runs on the first node, so switching
+**[Mended later](bugs/an-undone-move-lost-an-effects-result.md).** An effect waited 5 s if the source of its actor's move dies. Ending that wait at the death looked easy. But after two quick moves the effect runs on the first node, so switching
 the second off would repeat it.
 
-## The last sweep
+## The sweep at 7b1434be
 
 At 6faaef59, 212 of 213 mutants were caught. A drain at the usual pace had become quicker again, so its story's limit is now 8 s: the runtime takes 5.7 s, and that mutant 8.8 s or more.
 
-41,250 seeds from 402000000 ran at 6faaef59, and 59,000 from 403000000 at 7b1434be. Those differ only in how frames wait behind a pause. **Ten failed**, none by a loss, a repeat or a reordering. We traced none to its end.
+41,250 seeds from 402000000 ran at 6faaef59, and 59,000 from 403000000 at 7b1434be. Those differ only in how frames wait behind a pause. **Ten failed**, none by a loss, a repeat or a reordering. All were traced later.
 
 | seeds | what happened |
 | --- | --- |
 | 402001477, 402024692, 403047990 | A connected client was taken for away. The first two had lasting cuts between nodes just then. [Mended since](bugs/away-behind-a-cut.md). |
-| 402019027, 402037504 | A player waited 3.0 or 4.9 s, about when a node was declared dead. |
-| 403040037 | A mirror lagged by 3.3 s. |
-| 402035645 | A player couldn't finish while five of six disks had failed, and a node lacked the directory. |
-| 403017301, 403027222, 403038962 | The simulated operator panicked, since its list of nodes to ask was empty. |
+| 402019027, 402037504 | A player waited 3.0 or 4.9 s, about when a node was declared dead. That death [had no part in it](turns-at-the-pools.md#input). |
+| 403040037 | A mirror lagged by 3.3 s. [Mended since](turns-at-the-pools.md#output). |
+| 402035645 | A player couldn't finish while five of six disks had failed, and a node lacked the directory. [Mended since](bugs/a-detour-only-through-the-listed.md). |
+| 403017301, 403027222, 403038962 | The simulated operator panicked, since its list of nodes to ask was empty. It had gone on to its last checks between an order to stop all nodes and that stop. It now waits for the stop, if every node has taken the order (dc16eef7, b9f94fbc). |
+
+## Where the simulator was wrong
+
+| seed | what happened | the change |
+| --- | --- | --- |
+| 510025344 | A player with four mirrors of 100 KB may get 64 KB a second, so no node can serve those within 3 s. | A wait doesn't count while the views that the player has really got overdraw its rate (fa2f8c8f). |
+| 500028448 | Mailboxes passed one message at a time, and a channel waited for the credit of its player's other channels. | Their acknowledgements count as its progress, so a standstill still fails (dd33d87b). |
+| 500087543 | A connection had room for one message, and that was for an actor that waited for the object store. | The messages behind it count as needing the store too (dd33d87b). |
+| 610004538 | A forwarder's kernel was slow twice, and the second fault ended first. An old steering then took effect after a newer one, and a door stayed out of reach. | Steerings take effect in order, as on the real forwarder's one thread. |

@@ -29,6 +29,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A client was taken for away because its socket moved while it handed over](a-moved-socket-forgot-its-handover.md)
 - [A client was taken for away while its attach waited in late mail](away-behind-late-mail.md)
 - [A client was taken for away while its new node was cut from its actor's](away-behind-a-cut.md)
+- [A client was taken for away while its node's mail waited for credit](away-behind-a-narrow-link.md)
 - [A client was taken for away while its packets waited at the source of its door](away-while-a-door-moved.md)
 - [A client whose socket waited at a hold point was taken for away](away-at-a-hold-point.md)
 - [A cloned machine evicted the running node](clone-takes-the-name.md)
@@ -90,6 +91,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A mob that hung several handlers stalled everybody](a-mob-stalled-all-workers.md)
 - [A move closed clients that had read everything, and reported quiet ones as away](restored-sessions.md)
 - [A move ran a long turn on two nodes at once](turn-given-up.md)
+- [A move that was undone lost an effect's result, and a death didn't end the wait for one](an-undone-move-lost-an-effects-result.md)
 - [A new node took the empty etcd, and `decant directory recover` refused](a-newcomer-took-the-empty-etcd.md)
 - [A node closed clients that read steadily](steady-readers-were-closed.md)
 - [A node closed clients whose large messages it had itself left unread](unread-senders-were-closed.md)
@@ -107,6 +109,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A node tried only once to save its memory of the directory](memory-saved-only-once.md)
 - [A node whose own disk hung kept its whole log in memory](hung-disk-fills-the-memory.md)
 - [A node with a failed disk was safe to switch off, and active after a reboot](a-failed-disk-forgot-its-cordon.md)
+- [A node without the directory found no detour after all others had restarted](a-detour-only-through-the-listed.md)
 - [A node without the directory never found an actor that had left a drained node](lookups-in-a-cut.md)
 - [A node without the directory never proved its store](a-node-without-the-directory-stayed-unproven.md)
 - [A node's view stood still if etcd answered reads and refused its watches](a-refused-watch-froze-the-view.md)
@@ -156,6 +159,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A shard stayed fenced while only its source lacked the directory](a-source-alone-lacked-the-directory.md)
 - [A shard waits if its target dies at its claim while the directory is out](target-dies-in-an-outage.md)
 - [A shared check that hung or aborted halted its room, and barred nobody](a-shared-check-blamed-nobody.md)
+- [A short cut slowed the next failover, and a restart hid a death from a probe](a-short-cut-slowed-the-next-failover.md)
 - [A sick node that was needed began and stopped emptying several times a second](a-sick-node-flapped.md)
 - [A slow node filled a whole actor, and its clients were closed for that](a-slow-node-filled-an-actor.md)
 - [A slow node kept one without the store from emptying itself](one-place-for-two-sick-nodes.md)
@@ -289,6 +293,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Rust's `flush` named only the last tell that had failed](only-the-last-failed-tell-was-named.md)
 - [SIGTERM ended a node whose disk had refused to read its replicas](an-unread-disk-passed-for-empty.md)
 - [SIGTERM exited with 0 before a node had joined](sigterm-before-joining.md)
+- [Small objects were merged for ever](merged-for-ever.md)
 - [Small states were replayed, and ran all of replay's risks for nothing](small-states-were-replayed.md)
 - [Spare dials fed an overload](dials-fed-an-overload.md)
 - [Status said "problems none" while something stood still](standstills-were-not-named.md)
