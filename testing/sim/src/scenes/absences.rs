@@ -159,7 +159,7 @@ fn a_client_is_not_away_whose_nodes_mail_is_late_for_over_half_of_the_session_ti
         |plan| plan.config.session_timeout = Duration::from_secs(12),
         |world| {
             let (seat, gateway, _) = world.sit_apart()?;
-            world.put_off_mail(gateway, 7 * SECOND);
+            world.put_off_mail(gateway, 9 * SECOND);
             world.expect_no_absence(seat, 12 * SECOND)
         },
     );
