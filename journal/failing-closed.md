@@ -31,6 +31,6 @@ the value is written again. If those bytes differ, it is read again, and must ha
   In an actor's name it had made two names one.
 - **-0** goes as a float, and a node reads a client's as 0 where it wants an integer.
 - **A flow label** can't be seen by a writer, since serde hands over only the text. A check of each value would cost every turn, so `SocketAddr` doesn't compile.
-- **A leap second in mid-minute** has the text of the next second, and `chrono` hands serde only that text. So a save or a patch that has written any value by its `Display` is read back and compared. Others pay nothing.
+- **A leap second in mid-minute** has the text of the next second, and `chrono` hands serde only that text. So a save or a patch that has written any value by its `Display` is read back and compared. Others pay nothing, and [nor does the snapshot of a logged state](large-states.md#a-snapshot-was-read-back).
 - **An `Opaque`** now compares whether each item is a text, beside its place, so a number can't become a variant. Comparing whole values would refuse every type that tidies what it reads, so `#[serde(other)]` stays a stated limit.
 - **Kept:** a node rounds a client's `f64` to an `f32` field, since JavaScript has no other float.

@@ -14,3 +14,7 @@ standard collections for each patch with a new id. An id now writes its digits a
 | --- | --- | --- |
 | the id is displayed | 249, 246, 336 | 114 |
 | it is a string | 48, 52, 78 | 47 |
+
+A state with a `chrono` time still paid that. But each part of a logged state was checked when its patch was written, so the snapshot of one is no longer read back. That of a
+real-time actor's unsaved turns still is. With a displayed value in place of the id, the same snapshot went from 179, 183 and 182 ms to 37, 36 and 39, and from 114 MB to 47.
+No workload keeps such a time. A patch that sets one is still applied to a clone and compared.

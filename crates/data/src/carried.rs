@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::item::{self, Item};
-use crate::{Data, Error, Result, codec, fold, patch};
+use crate::{Error, Result, fold, patch};
 
 /// Nothing, or a map of those fields and then the patches to it.
 ///
@@ -33,15 +33,14 @@ impl Carried {
         }
     }
 
-    /// Appends a struct with these fields among its own.
-    pub(crate) fn write_with<T: Data>(
+    /// Has `save` append a struct, and puts these fields among its own.
+    pub(crate) fn write_with(
         &self,
         out: &mut Vec<u8>,
-        root: &T,
-        most_bytes: usize,
+        save: impl FnOnce(&mut Vec<u8>) -> Result,
     ) -> Result {
         let start = out.len();
-        codec::save(out, root, most_bytes)?;
+        save(out)?;
         let Some((fields, patches)) = self.0.as_ref().and_then(|it| it.split_first()) else {
             return Ok(());
         };

@@ -30,19 +30,25 @@ pub struct Shadowed<T> {
 pub struct Frozen<T> {
     value: Arc<T>,
     carried: Carried,
+    /// Whether each part of it was loaded or logged, and so is known to come back the same.
+    is_logged: bool,
 }
 
 impl<T: Data> Frozen<T> {
     /// Appends the whole state.
     pub fn write_whole(&self, out: &mut Vec<u8>) -> Result {
-        self.carried.write_with(out, &*self.value, usize::MAX)
+        self.carried.write_with(out, |out| match self.is_logged {
+            true => codec::save_unread(out, &*self.value, usize::MAX).map(drop),
+            false => codec::save(out, &*self.value, usize::MAX),
+        })
     }
 }
 
 impl<T: Data> Shadowed<T> {
     /// Starts with all three equal.
     pub fn new(live: T) -> Self {
-        let good = Frozen { value: Arc::new(live.clone()), carried: Carried::default() };
+        let value = Arc::new(live.clone());
+        let good = Frozen { value, carried: Carried::default(), is_logged: false };
         Self { live, good, logged: None, spares: Vec::new(), is_recursive: None }
     }
 
@@ -52,6 +58,7 @@ impl<T: Data> Shadowed<T> {
         let mut state = Self::new(T::deserialize(&mut reader)?);
         codec::check_spelling(&state.live, bytes, &reader.parsed)?;
         state.good.carried = Carried::of_fields(reader.unknown.carried());
+        state.good.is_logged = true;
         Ok(state)
     }
 
@@ -81,13 +88,14 @@ impl<T: Data> Shadowed<T> {
 
     /// Appends the whole live state, with the same limits.
     pub fn write_whole(&self, out: &mut Vec<u8>, most_bytes: usize) -> Result {
-        self.good.carried.write_with(out, &self.live, most_bytes)
+        self.good.carried.write_with(out, |out| codec::save(out, &self.live, most_bytes))
     }
 
     /// Takes the live state, which was just written, as the good and the logged one.
     pub fn commit(&mut self) {
         let runs_ahead = self.logged.take().is_some();
         self.advance();
+        self.good.is_logged = true;
         if !runs_ahead {
             self.spares = Vec::new();
         }
@@ -100,6 +108,7 @@ impl<T: Data> Shadowed<T> {
         }
         self.logged.get_or_insert_with(|| self.good.value.clone());
         self.advance();
+        self.good.is_logged = false;
         Ok(())
     }
 

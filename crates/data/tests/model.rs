@@ -431,3 +431,22 @@ fn a_leap_second_is_saved_only_at_the_end_of_a_minute() {
         assert!(refusal.to_string().contains("leap second"), "{refusal}");
     }
 }
+
+#[test]
+fn a_snapshot_is_read_back_only_if_its_state_is_not_logged() {
+    use chrono::Timelike;
+    let time = chrono::DateTime::from_timestamp(30, 0).unwrap();
+    let mut state = decant_data::Shadowed::new((time, vec![String::from("text"); 1000]));
+    state.write_whole(&mut Vec::new(), usize::MAX).unwrap();
+    state.commit();
+    let counted =
+        allocation_counter::measure(|| state.freeze().write_whole(&mut Vec::new()).unwrap());
+    assert!(counted.count_total < 100, "{counted:?}");
+
+    state.live.0 = time.with_nanosecond(1_500_000_000).unwrap();
+    state.keep(usize::MAX).unwrap();
+    for unlogged in [state.freeze(), decant_data::Shadowed::new(state.live).freeze()] {
+        let refusal = unlogged.write_whole(&mut Vec::new()).unwrap_err();
+        assert!(refusal.to_string().contains("leap second"), "{refusal}");
+    }
+}
