@@ -450,3 +450,17 @@ fn a_snapshot_is_read_back_only_if_its_state_is_not_logged() {
         assert!(refusal.to_string().contains("leap second"), "{refusal}");
     }
 }
+
+#[test]
+fn a_patch_of_bytes_has_only_those_that_changed() {
+    let old = Bytes::from(vec![0; 100]);
+    for (from, count) in [(0, 1), (15, 2), (7, 64), (90, 10), (98, 1)] {
+        let mut new = old.to_vec();
+        new[from..][..count].fill(1);
+        let new = Bytes::from(new);
+        let (patch, mut follower) = (diff(&new, &old).unwrap(), old.clone());
+        patch::apply(&mut follower, &patch).unwrap();
+        // Two tags, the place, the count, and the head of the new bytes.
+        assert_eq!((follower, patch.len()), (new, 6 + count));
+    }
+}

@@ -167,7 +167,8 @@ where
     }
 }
 
-/// Writes each run of words that differ, as far as both sides reach. They are the bytes from `offset` on.
+/// Writes each run of words that differ, without the equal bytes at its ends, as far as both sides reach.
+/// They are the bytes from `offset` on.
 pub(crate) fn diff_words(offset: usize, new: &[u8], old: &[u8], to: &mut Splices) -> Result {
     const WORD: usize = 16;
     const BLOCK: usize = 16 * WORD;
@@ -182,7 +183,10 @@ pub(crate) fn diff_words(offset: usize, new: &[u8], old: &[u8], to: &mut Splices
         } else if start == end {
             break;
         }
-        to.splice(offset + start, end - start, &new[start..end])?;
+        let differs = |at: &usize| new[*at] != old[*at];
+        let first = (start..end).find(differs).expect("the run's first word differs");
+        let last = (start..end).rfind(differs).expect("so does its last");
+        to.splice(offset + first, last + 1 - first, &new[first..=last])?;
     }
     Ok(())
 }
