@@ -122,10 +122,13 @@ impl Table {
         light.retain(|id| self.begin_turn(*id));
         let step = |id, connection: &mut Connection| {
             let mut events = VecDeque::new();
-            (
-                connection.read_on(id, (&self.reader, &mut [0; STRANGER_READ_BYTES]), &mut events),
-                events,
-            )
+            let buffer = &mut [0; STRANGER_READ_BYTES];
+            let turn = connection.read_on(id, (&self.reader, buffer), &mut events);
+            if turn.outcome.is_ok() {
+                // The answer stays in the output if this fails, and the table's own write then ends the connection.
+                let _ = connection.write();
+            }
+            (turn, events)
         };
         for (id, (turn, events)) in
             self.helpers.each(&mut self.slots, light, NEWCOMERS_PER_THREAD, step)
