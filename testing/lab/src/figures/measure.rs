@@ -33,6 +33,10 @@ const MEASURES: &[Measure] = &[
     less("cpu", "CPU for a message, µs", |it| it["cost"]["cpu_us_per_message"].as_f64()),
     less("cores", "cores that the nodes used", |it| it["cost"]["cores"]["nodes"].as_f64()),
     less("mb", "memory of the largest node, MB", |it| it["cost"]["rss_mb_per_node"].as_f64()),
+    less("player", "memory for a connected player, bytes", |it| {
+        it["cost"]["rss_bytes_per_stream"].as_f64()
+    }),
+    more("logins", "logins a second", |it| it["streams"]["first_logins_per_s"].as_f64()),
     less("bytes", "bytes between nodes for a message", |it| {
         Some(it["cost"]["peer_mb_sent"].as_f64()? * 1e6 / (rate(it)? * it["timed_s"].as_f64()?))
     }),

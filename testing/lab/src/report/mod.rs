@@ -162,7 +162,9 @@ fn cluster_report(
     }
 }
 
-fn streams(Outcome { records, history, idle_ping, census, .. }: &Outcome) -> Streams {
+fn streams(Outcome { records, history, idle_ping, census, population, .. }: &Outcome) -> Streams {
+    let first_clients =
+        population.client_slots().filter(|slot| population.client_block(*slot).start_s == 0.0);
     let meets_fault = |(due, micros): &&(Time, u32)| {
         let answered = Time(due.0 + u64::from(*micros));
         history.store_outages.iter().any(|(from, until)| *from <= answered && due <= until)
@@ -177,6 +179,8 @@ fn streams(Outcome { records, history, idle_ping, census, .. }: &Outcome) -> Str
         failed_dials: records.streams.failed_dials,
         least_share: census.least_share,
         idle_ping_ms: idle_ping.as_millis(),
+        first_logins_per_s: (history.logging_in)
+            .map(|took| first_clients.count() as f64 / took.as_secs_f64()),
         logins: records.logins_us.len(),
         login_p99_ms: quantile_ms(records.logins_us.iter().copied(), 0.99),
         login_max_ms: quantile_ms(records.logins_us.iter().copied(), 1.0),
@@ -249,7 +253,7 @@ fn directory(outcome: &Outcome, quiet_until: Time) -> DirectoryReport {
     }
 }
 
-fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
+fn cost(Outcome { records, watch, history, census, timed: (zero, end), .. }: &Outcome) -> Cost {
     let first = watch.readings.iter().find(|reading| reading.at >= *zero);
     let last = watch.readings.last();
     let mut cores = first.zip(last).map(|(a, b)| cores_between(a, b)).unwrap_or_default();
@@ -280,6 +284,10 @@ fn cost(Outcome { records, watch, timed: (zero, end), .. }: &Outcome) -> Cost {
         directory_reads_cores,
         stored_mb: last.map_or(0, |reading| reading.disk_bytes + reading.object_bytes) as f64 / MB,
         rss_mb_at_end: largest(|usage| usage.rss_bytes),
+        rss_bytes_per_stream: last.zip(history.rss_bytes_without_clients).map(|(last, before)| {
+            let now: u64 = last.nodes.iter().map(|usage| usage.rss_bytes).sum();
+            now.saturating_sub(before) as f64 / census.streams.max(1) as f64
+        }),
         generator_lag_p99_ms: quantile_ms(records.lags_us.iter().copied(), 0.99),
         generator_lag_max_ms: quantile_ms(records.lags_us.iter().copied(), 1.0),
         generators: first.map_or(0, |reading| reading.generators.len()),

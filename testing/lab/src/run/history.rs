@@ -14,6 +14,9 @@ use crate::{
 pub(crate) struct History {
     /// From the first node's start until the cluster had settled.
     pub(crate) start: Option<Duration>,
+    /// How long the clients took to log in before the warm-up, and the nodes' memory before that.
+    pub(crate) logging_in: Option<Duration>,
+    pub(crate) rss_bytes_without_clients: Option<u64>,
     pub(crate) windows: Vec<Window>,
     pub(crate) marks: Vec<Mark>,
     pub(crate) excuses: Vec<Excuse>,

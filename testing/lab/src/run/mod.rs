@@ -299,6 +299,8 @@ impl Run<'_> {
         };
         let name = format!("seeding {} actors", population.actor_slots().len());
         stage(&name, || self.within(self.limits.for_all_actors, seed))?;
+        let rss_bytes = cluster.usage().iter().map(|usage| usage.rss_bytes).sum();
+        self.history.lock().rss_bytes_without_clients = Some(rss_bytes);
         let brief = Brief::new(population, options, cluster.credentials(), cluster.doors());
         let (source, spawn) = (|nth| cluster.client_address(nth), |command| cluster.spawn(command));
         let generators =
@@ -314,7 +316,9 @@ impl Run<'_> {
     /// All from the first login to the last logout.
     fn serve_clients(&self, generators: &Arc<Generators>, traffic: &mut Traffic) -> Result<()> {
         let name = format!("logging in from {} generators", generators.pids().count());
+        let begun = Instant::now();
         stage(&name, || generators.wait(self.limits.for_all_clients))?;
+        self.history.lock().logging_in = Some(begun.elapsed());
         stage("settling", || self.cluster.wait_settled())?;
         traffic.census = Census::of(self.cluster, self.backend.connections());
         let start = clock::now() + Duration::from_millis(200);
