@@ -36,7 +36,8 @@ const NO_TUNING: &[(&str, &[&str])] = &[
             "LOT_SHIFT",
         ],
     ),
-    ("peers/frames.rs", &["HEADER_BYTES"]),
+    ("peers/dictionary.rs", &["KEY_BYTES", "MOST_WORDS", "MULTIPLIER", "SHORT_STRING"]),
+    ("peers/frames.rs", &["ABBREVIATED", "HEADER_BYTES"]),
     ("workers/thread_state.rs", &["FAULT_BYTES"]),
     ("workers/watchdog.rs", &["LOWEST_PRIORITY"]),
 ];

@@ -216,6 +216,10 @@ pub(crate) mod peers {
     pub(crate) const MOST_PUT_OFF_BYTES: usize = 32 << 20;
     /// The largest message between nodes.
     pub(crate) const MAX_FRAME_BYTES: usize = 64 << 20;
+    /// A larger frame is not abbreviated. It comes from a move, or from a node whose loop has no time to spare.
+    pub(crate) const MOST_ABBREVIATED_BYTES: usize = 16 << 10;
+    /// With so many slots for each word of the dictionary, few places in a frame are compared with any.
+    pub(crate) const SLOTS_PER_WORD: usize = 128;
     /// An emptied buffer that is larger than this is freed, since a node has hundreds of links.
     pub(crate) const KEEP_BYTES: usize = 32 << 10;
     /// The largest frame that is accepted from a peer that has not identified itself.

@@ -12,7 +12,7 @@ use mio::{Interest, Token, net::TcpStream};
 use super::{
     Cargo, PeerEvent, Peers,
     connection::{Connection, Stage},
-    frames::invalid,
+    frames::{Frame, invalid},
     hello::Hello,
 };
 use crate::tuning::peers::{
@@ -150,6 +150,9 @@ impl<M: Cargo> Peers<M> {
         connection.expect_loss(is_lossy);
         if connection.stage == Stage::Accepted {
             connection.output.push(&self.greeter.greet(node))?;
+        }
+        if let Some(dictionary) = &self.dictionary {
+            connection.output.push(&Frame::<()>::Dictionary(dictionary.fingerprint))?;
         }
         let link = self.links.entry(node).or_default();
         connection.output.extend(link.take_waiting(self.patience, now).bytes());

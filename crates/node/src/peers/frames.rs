@@ -1,12 +1,17 @@
-//! Frames on a link: a length of four bytes, little-endian, and then one postcard value.
+//! Frames on a link: a length of four bytes, little-endian, and then one postcard value. The length's highest
+//! bit says that the value is [abbreviated](Dictionary).
 
-use std::io;
+use std::{io, sync::Arc};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::tuning::peers::{KEEP_BYTES, MAX_FRAME_BYTES, READ_BYTES_PER_PASS};
+use super::Dictionary;
+use crate::tuning::peers::{
+    KEEP_BYTES, MAX_FRAME_BYTES, MOST_ABBREVIATED_BYTES, READ_BYTES_PER_PASS,
+};
 
 const HEADER_BYTES: usize = 4;
+const ABBREVIATED: usize = 1 << 31;
 
 /// What a link carries once it is up.
 #[derive(Serialize, Deserialize)]
@@ -16,6 +21,8 @@ pub(super) enum Frame<M> {
     /// Its cost is the memory that it takes at its receiver: the frame's length, and this much more.
     Mail(u32, M),
     Limit(u64),
+    /// The fingerprint of its sender's dictionary. This is the first frame.
+    Dictionary(u64),
 }
 
 /// Frames as bytes, on their way in or out.
@@ -23,6 +30,8 @@ pub(super) enum Frame<M> {
 pub(super) struct Frames {
     buffer: Vec<u8>,
     consumed: usize,
+    /// Present once the other end is known to have the same.
+    pub(super) dictionary: Option<Arc<Dictionary>>,
 }
 
 impl Frames {
@@ -48,39 +57,59 @@ impl Frames {
         }
     }
 
-    /// Adds a frame and returns its bytes, or fails and adds nothing.
+    /// Adds a frame and returns its unabbreviated bytes, or fails and adds nothing.
     pub(super) fn push(&mut self, value: &impl Serialize) -> io::Result<usize> {
         let start = self.buffer.len();
         self.buffer.extend_from_slice(&[0; HEADER_BYTES]);
         decant_core::api::encode_into(&mut self.buffer, value);
         let length = self.buffer.len() - start - HEADER_BYTES;
-        let result = check_length(length, MAX_FRAME_BYTES);
-        match result {
-            Ok(()) => {
-                self.buffer[start..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes())
-            }
-            Err(_) => self.buffer.truncate(start),
-        }
-        result.map(|()| HEADER_BYTES + length)
+        check_length(length, MAX_FRAME_BYTES).inspect_err(|_| self.buffer.truncate(start))?;
+        let header = self.abbreviate_last(length).map_or(length, |short| short | ABBREVIATED);
+        self.buffer[start..][..HEADER_BYTES].copy_from_slice(&(header as u32).to_le_bytes());
+        Ok(HEADER_BYTES + length)
     }
 
-    /// Takes the first frame, if it is whole. One over `limit` fails as soon as its length is
-    /// known.
-    pub(super) fn pop<T: DeserializeOwned>(&mut self, limit: usize) -> io::Result<Option<T>> {
+    /// Returns the new length of the last value, if that is shorter.
+    fn abbreviate_last(&mut self, length: usize) -> Option<usize> {
+        let dictionary = self.dictionary.as_ref().filter(|_| length <= MOST_ABBREVIATED_BYTES)?;
+        let (start, mut short) = (self.buffer.len() - length, Vec::with_capacity(length));
+        dictionary.abbreviate(&self.buffer[start..], &mut short);
+        (short.len() < length).then(|| {
+            self.buffer.truncate(start);
+            self.buffer.extend_from_slice(&short);
+            short.len()
+        })
+    }
+
+    /// Takes the first frame if it is whole, and returns it with its unabbreviated bytes. One over `limit` fails
+    /// as soon as its length is known.
+    pub(super) fn pop<T: DeserializeOwned>(
+        &mut self,
+        limit: usize,
+    ) -> io::Result<Option<(T, usize)>> {
         let Some((header, rest)) = self.bytes().split_first_chunk::<HEADER_BYTES>() else {
             return Ok(None);
         };
-        let length = u32::from_le_bytes(*header) as usize;
+        let header = u32::from_le_bytes(*header) as usize;
+        let dictionary = self.dictionary.as_ref().filter(|_| header >= ABBREVIATED);
+        let length = if dictionary.is_some() { header - ABBREVIATED } else { header };
         check_length(length, limit)?;
         let Some(body) = rest.get(..length) else {
             // Growing with each read would copy a large frame again and again.
             self.buffer.reserve(length - rest.len() + length.min(READ_BYTES_PER_PASS));
             return Ok(None);
         };
+        let expanded = dictionary.map(|dictionary| {
+            let expanded = dictionary.expand(body, MOST_ABBREVIATED_BYTES);
+            expanded.ok_or_else(|| invalid("a frame can't be expanded"))
+        });
+        let expanded = expanded.transpose()?;
+        let body = expanded.as_deref().unwrap_or(body);
         let value = postcard::from_bytes(body)
             .map_err(|why| invalid(format!("a frame can't be decoded: {why}")))?;
+        let bytes = HEADER_BYTES + body.len();
         self.consume(HEADER_BYTES + length);
-        Ok(Some(value))
+        Ok(Some((value, bytes)))
     }
 }
 

@@ -100,6 +100,30 @@ fn a_link_that_is_not_needed_opens_with_its_first_message() {
 }
 
 #[test]
+fn frames_are_abbreviated_only_between_nodes_with_the_same_dictionary() {
+    let with = |end: End, word: &str| {
+        let peers = end.peers.with_dictionary(Dictionary::new([word.into()].into()));
+        End { peers, ..end }
+    };
+    for (their_word, is_abbreviated) in [("generation", true), ("generosity", false)] {
+        let [a, b] = pair(true);
+        let (mut a, mut b) = (with(a, "generation"), with(b, their_word));
+        a.link(&b);
+        run(&mut a, &mut b, |_, b| b.heard == [Up(NodeId(1))]);
+        b.send(a.id, "behind its fingerprint");
+        run(&mut a, &mut b, |a, _| matches!(a.heard.last(), Some(Message(..))));
+
+        let text = "generation ".repeat(100);
+        a.peers.send(b.id, Lane::Slow, &text, Instant::now());
+        let link = a.peers.connections.values().next().unwrap();
+        assert_eq!(link.queued_bytes() < text.len() / 3, is_abbreviated);
+        assert!(link.slow_lane.credit.spent > text.len() as u64, "credit is for the whole of it");
+        run(&mut a, &mut b, |_, b| b.heard.len() == 2);
+        assert_eq!(b.heard[1], Message(a.id, text));
+    }
+}
+
+#[test]
 fn dials_that_cross_make_one_link() {
     for seed in 0..200 {
         fastrand::seed(seed);
