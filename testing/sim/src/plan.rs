@@ -354,7 +354,6 @@ fn config(rng: &mut Rng) -> Config {
         bulk_bytes_per_second: pick(rng, &[256 << 10, 32 << 20]),
         log_trim_bytes: pick(rng, &[4 << 10, 32 << 10, 64 << 20]),
         rebalance: rng.u8(..4) > 0,
-        compress_log: rng.get_seed().count_ones().is_multiple_of(2),
         hold_points: true,
         doors: DoorPool {
             doors: (0..pick(rng, &[0, 0, 3, 8])).map(door).collect(),

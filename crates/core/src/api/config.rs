@@ -140,11 +140,6 @@ pub struct Config {
     pub commit_interval: Duration,
     /// How many times a node that has CPU to spare may halve that.
     pub commit_halvings: u32,
-    /// Compresses batches on their way to the replicas, which saves about a fifth of the bytes between
-    /// nodes. It is off by default, because the size of a batch then depends on what it says: a player who
-    /// can also watch the links could test guesses at others' data. Turn it on where traffic between zones is
-    /// billed, and no stranger can watch it. See `journal/links.md`.
-    pub compress_log: bool,
     /// How long a node may start turns after its last commit.
     pub lease: Duration,
     /// How long a node may be silent before its peers declare it dead. It must be longer than
@@ -288,7 +283,6 @@ impl Default for Config {
             replicas: 3,
             commit_interval: Duration::from_millis(2),
             commit_halvings: 2,
-            compress_log: false,
             lease: Duration::from_millis(1200),
             failure_timeout: Duration::from_millis(1500),
             session_timeout: Duration::from_secs(120),

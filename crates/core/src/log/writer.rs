@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 
 use crate::driver::Action;
-use crate::peer::batch::Batch;
 use crate::peer::log::{Needed, ToLeader, ToReplica};
 use crate::stored::ObjectId;
 
@@ -447,8 +446,7 @@ impl Segment {
     pub(super) fn propose(&mut self, cx: &mut Context, index: Index, batch: Bytes) {
         self.bytes += batch.len() as u64 + BATCH_OVERHEAD_BYTES;
         cx.meter.bytes += batch.len() as u64;
-        let pack = if cx.config.compress_log { Batch::pack } else { Batch::Plain };
-        self.leader.propose(pack(batch.clone()));
+        self.leader.propose(batch.clone());
         self.send(cx);
         cx.act(Action::Disk(DiskRequest::Append { segment: self.id, index, batch }));
     }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::batch::Batch;
 use crate::api::directory::{Entry, Outcome, Txn, TxnId};
 use crate::cluster::records::{ReplicaRecord, ShardRecord};
 use crate::ids::{DiskId, Index, NodeId, SegmentId};
@@ -46,7 +45,7 @@ pub(crate) struct Needed {
 pub(crate) enum ToFollower {
     /// Keep these batches, which follow the one at `after`. With none, it asks whether `after`
     /// arrived.
-    Append { after: Index, batches: Vec<Batch> },
+    Append { after: Index, batches: Vec<Bytes> },
     /// The writer has waited a whole tick for this replica.
     Ping,
 }

@@ -13,8 +13,6 @@ pub(crate) struct Protocol {
     replicas: Option<usize>,
     commit_interval_us: Option<u64>,
     commit_halvings: Option<u8>,
-    /// Off by default, for the reasons at [`Config::compress_log`].
-    compress_log: Option<bool>,
     read_lead_us: Option<u64>,
     /// Lets a test reach a busy node's threads without the load. It is off by default because each thread
     /// adds wake-ups to every commit. See `journal/cores.md`.
@@ -74,7 +72,6 @@ impl Protocol {
         set(&mut config.replicas, self.replicas);
         set(&mut config.commit_interval, self.commit_interval_us.map(Duration::from_micros));
         set(&mut config.commit_halvings, self.commit_halvings.map(u32::from));
-        set(&mut config.compress_log, self.compress_log);
         set(&mut config.lease, self.lease_ms.map(Duration::from_millis));
         set(&mut config.failure_timeout, self.failure_timeout_ms.map(Duration::from_millis));
         set(&mut config.session_timeout, self.session_timeout_ms.map(Duration::from_millis));

@@ -59,8 +59,6 @@ pub(crate) const BULK_BATCH_BYTES: usize = 4 * PIECE_BYTES;
 /// The entries of a large visit join a batch whole only while it is smaller than this. The disk and the link
 /// to each replica keep a copy of a batch, so a burst would take several times its size.
 pub(crate) const VISITS_BATCH_BYTES: usize = 4 * BULK_BATCH_BYTES;
-/// A smaller batch has too few entries for them to repeat each other.
-pub(crate) const LEAST_COMPRESSED_BYTES: u16 = 1 << 10;
 /// What a batch takes on a disk beyond its records, roughly. Counting it makes an idle log get
 /// trimmed too.
 pub(crate) const BATCH_OVERHEAD_BYTES: u64 = 64;

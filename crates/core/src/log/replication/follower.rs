@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use crate::ids::{Index, NodeId};
-use crate::peer::batch::Batch;
 use crate::peer::log::{ToFollower, ToLeader};
 
 /// Puts a segment's batches in order for the disk, and answers once they are synced.
@@ -39,7 +38,7 @@ impl Follower {
             }
             ToFollower::Append { after, batches } => {
                 let repeated = usize::try_from(self.last.0 - after.0).unwrap_or(usize::MAX);
-                for batch in batches.into_iter().skip(repeated).map_while(Batch::unpack) {
+                for batch in batches.into_iter().skip(repeated) {
                     self.last = self.last.next();
                     self.appends.push_back((self.last, batch));
                 }

@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
+
 use crate::api::tuning::log::{MAX_BYTES_IN_FLIGHT, MAX_IN_FLIGHT};
 use crate::ids::{Index, NodeId};
-use crate::peer::batch::Batch;
 use crate::peer::log::{ToFollower, ToLeader};
 
 /// Sends a segment's batches to its other replicas, and works out what is committed.
@@ -17,7 +18,7 @@ pub(crate) struct Leader {
     followers: Vec<Progress>,
     /// The last batch that is no longer kept. `batches` are those after it.
     released: Index,
-    batches: VecDeque<Batch>,
+    batches: VecDeque<Bytes>,
     bytes: usize,
     outbox: VecDeque<(NodeId, ToFollower)>,
 }
@@ -69,7 +70,7 @@ impl Leader {
     }
 
     /// Adds a batch at the next index. The caller writes it to the local disk.
-    pub(crate) fn propose(&mut self, batch: Batch) {
+    pub(crate) fn propose(&mut self, batch: Bytes) {
         self.bytes += batch.len();
         self.batches.push_back(batch);
         self.advance();
@@ -179,7 +180,7 @@ impl Leader {
         for follower in self.followers.iter_mut().filter(|it| it.served) {
             let position = |index: Index| (index.0 - self.released.0) as usize;
             let in_flight = self.batches.range(position(follower.stored)..position(follower.sent));
-            let mut bytes: usize = in_flight.map(Batch::len).sum();
+            let mut bytes: usize = in_flight.map(Bytes::len).sum();
             while follower.sent < proposed.min(Index(follower.stored.0 + MAX_IN_FLIGHT))
                 && bytes < MAX_BYTES_IN_FLIGHT
             {

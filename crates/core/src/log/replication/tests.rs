@@ -3,7 +3,6 @@ use fastrand::Rng;
 
 use super::*;
 use crate::ids::{Index, NodeId};
-use crate::peer::batch::Batch;
 use crate::peer::log::{ToFollower, ToLeader};
 
 const WRITER: NodeId = NodeId(70);
@@ -63,7 +62,7 @@ impl Segment {
     fn propose(&mut self, size: usize) {
         let batch = Bytes::from(vec![self.proposed.len() as u8; size]);
         self.proposed.push(batch.clone());
-        self.leader.propose(Batch::pack(batch));
+        self.leader.propose(batch);
         self.collect();
     }
 
@@ -257,7 +256,7 @@ fn nonsense_from_a_peer_causes_no_panic() {
             segment.leader.handle(from, ToLeader::Stored(stored));
             segment.leader.handle(from, ToLeader::Gap { after, last });
             segment.leader.handle(from, ToLeader::Pong);
-            let batches = vec![Batch::Plain(Bytes::new()); rng.usize(..4)];
+            let batches = vec![Bytes::new(); rng.usize(..4)];
             segment.peers[0].follower.handle(ToFollower::Append { after, batches });
             segment.collect();
             assert!(segment.leader.committed() <= self::after(segment.proposed.len()));
@@ -271,7 +270,7 @@ fn a_replica_that_falls_behind_is_sent_only_a_window_of_bytes_and_then_the_rest(
     let sent_to_slow = |leader: &mut Leader| {
         std::iter::from_fn(|| leader.poll_message()).filter(|(to, _)| *to == slow).count()
     };
-    (0..20).for_each(|_| leader.propose(Batch::Plain(vec![0; 1 << 20].into())));
+    (0..20).for_each(|_| leader.propose(vec![0; 1 << 20].into()));
     assert_eq!(sent_to_slow(&mut leader), 8);
     leader.handle(slow, ToLeader::Stored(after(5)));
     assert_eq!(sent_to_slow(&mut leader), 5);
@@ -282,7 +281,7 @@ fn no_batch_is_kept_for_the_writers_own_disk_once_that_is_written_off() {
     let replicas = [NodeId(1), NodeId(2), NodeId(3)];
     let mut leader = Leader::new(replicas[0], &replicas, Index(1));
     for index in (1..10).map(Index) {
-        leader.propose(Batch::Plain("batch".into()));
+        leader.propose("batch".into());
         replicas[1..].iter().for_each(|&it| leader.handle(it, ToLeader::Stored(index)));
         if index == Index(5) {
             leader.write_off(index);
