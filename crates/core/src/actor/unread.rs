@@ -186,6 +186,8 @@ impl Unread {
 
     fn add(&mut self, feed: &Feed, lasting: Option<Delivery>) -> u64 {
         let after = Place { seq: self.last_seq(feed) + 1, cursor: self.feed_end(feed) };
+        // Most sessions never have two, and a queue would begin with room for four.
+        self.own.reserve_exact(usize::from(self.own.is_empty()));
         self.own.push_back(Own { after, lasting });
         after.seq
     }
