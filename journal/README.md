@@ -81,7 +81,9 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Grants on the wire](client-grants.md): what the libraries do with windows and credit, a token's place among the messages, and permits by bytes.
 - [The tempo, and a node's path](tempo.md): committing by load, TLS records, sharing sockets among threads, and why the loop is the limit.
 - [A drain's worst waits](worst-waits.md): why an overloaded drain cut clients off, and what sets the main number of a healthy one.
-- [Commits, wake-ups and the bytes between nodes](links.md): what a beat costs, shared syncs, huge pages again, and why the log is not compressed by default.
+- [Commits, wake-ups and the bytes between nodes](links.md): what a beat costs, shared syncs, huge pages again, and why the log is not compressed.
+- [Fewer bytes between nodes](abbreviations.md): a dictionary of the game's names, which leaks nothing.
+- [Logins, and a player's memory](logins.md): what the first thread and the queues took.
 - [A node on many cores](cores.md): wings of sockets, prefetching, and a gateway that is lent, in place of a loop for each core.
 - [Where a message's CPU time goes](message-costs.md): an account by thread and system call, four small gains, and why more threads don't lower the median.
 - [Failing closed](failing-closed.md): the token in force, strict reading of saved bytes, and the last small changes to values.

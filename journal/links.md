@@ -102,6 +102,8 @@ save some 25 bytes a message, so that wasn't built.
 
 The lab's payloads are random, so only names and ids shrink.
 
+*Superseded by [abbreviations](abbreviations.md), and the setting is gone.*
+
 **Decision:** it is a setting, `protocol.compress_log`, and off. A batch has one player's input beside another's state, so its compressed size tells whether the two share a string,
 even inside TLS. That needs a player who can also watch the links, but a default must not leak. Compressing whole links was not tried: it has the same fault, and would take over 100 KB
 for each of a node's hundreds of links.
