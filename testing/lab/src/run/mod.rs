@@ -187,6 +187,8 @@ fn plan_for(workload: &Workload, options: &Options) -> Result<Plan> {
 /// Runs the workload on a cluster that [`start_cluster`] has started.
 pub fn run_on(cluster: &Cluster, workload: Workload, options: &Options) -> Result<Report> {
     cluster.enter()?;
+    // This starts the report's threads, for which a thousand nodes may leave no room later.
+    rayon::broadcast(|_| {});
     // The backend and the operator are threads that this one starts.
     cluster::is_crowded(cluster.plan().nodes).then(cluster::go_before_the_nodes);
     let population = Arc::new(Population::new(workload));
