@@ -30,6 +30,9 @@ pub use crate::{backup::Backup, error::Error, marker::Marker};
 
 /// These only move bytes. Files are used, and large objects are signed, on further threads.
 const THREADS: usize = 2;
+/// Those end after this long without work. They take turns, so a trickle of requests would keep all alive
+/// for the library's 10 s.
+const SPARE_THREADS_LAST: Duration = Duration::from_millis(500);
 
 /// Which store a node uses.
 #[derive(Debug, Clone)]
@@ -130,7 +133,8 @@ impl Objects {
     ) -> Result<Self, Error> {
         let service = Arc::new(Service::new(Backend::new(options)?));
         let mut runtime = Builder::new_multi_thread();
-        let runtime = runtime.worker_threads(THREADS).thread_name("objects").enable_all().build();
+        runtime.worker_threads(THREADS).thread_keep_alive(SPARE_THREADS_LAST);
+        let runtime = runtime.thread_name("objects").enable_all().build();
         let runtime = runtime.map_err(|why| Error::Unreachable(format!("no threads: {why}")))?;
         let threads = Threads { handle: runtime.handle().clone(), runtime: Some(runtime) };
         Ok(Self { service, on_finished: Arc::new(on_finished), threads: Arc::new(threads) })
