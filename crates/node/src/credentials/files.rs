@@ -11,7 +11,7 @@ use decant_credentials::read_file;
 use decant_edge::Certificate;
 use tokio::sync::watch;
 
-use super::expiry;
+use super::expiry::Expiry;
 use crate::tuning::credentials::{INTERVAL, TRUSTED_AGAIN_AFTER};
 use crate::{
     clients::{Commands, EdgeCommand},
@@ -36,9 +36,9 @@ type Sighting = (Part, Instant);
 
 impl Reload {
     pub(super) async fn run(mut self) {
-        let mut last_look = Vec::new();
+        let (mut last_look, mut expiry) = (Vec::new(), Expiry::default());
         loop {
-            self.look_at_dates();
+            self.look_at_dates(&mut expiry);
             tokio::time::sleep(INTERVAL).await;
             last_look = self.look(&last_look);
         }
@@ -116,7 +116,7 @@ impl Reload {
         reloaded.map_err(|why| ConfigError::key("credentials.peer_certificate", why))
     }
 
-    fn look_at_dates(&self) {
+    fn look_at_dates(&self, expiry: &mut Expiry) {
         let Secrets { certificates, door, .. } = &*self.secrets.borrow();
         let read = |path: &Option<_>| path.as_ref().and_then(|path| read_file(path).ok());
         let directory = &self.config.directory;
@@ -129,14 +129,14 @@ impl Reload {
             ("directory.certificate", read(&directory.certificate)),
         ];
         for (key, pem) in chains {
-            self.findings.set(key, pem.and_then(|pem| expiry::of_chain(key, &pem)));
+            self.findings.set(key, pem.and_then(|pem| expiry.of_chain(key, &pem)));
         }
         let authorities = [
             ("credentials.ca", certificates.as_ref().map(|it| it.ca.clone())),
             ("directory.ca", read(&directory.ca)),
         ];
         for (key, pem) in authorities {
-            self.findings.set(key, pem.and_then(|pem| expiry::of_authorities(key, &pem)));
+            self.findings.set(key, pem.and_then(|pem| expiry.of_authorities(key, &pem)));
         }
     }
 }
