@@ -54,9 +54,8 @@ impl Node {
         let now = cx.now.instant;
         let store = (cx.store.refuses_for(now), now.since(cx.store.worked_at()));
         let mine = cx.meter.end_round(round_trip, store, stretch, now);
-        // An idle node may not upload for a while, so only proofs tell whose the trouble is.
         if cx.store.trouble(now).is_some() || mine.store_refuses_for > PROVE_AGAIN_AFTER {
-            self.proof.hurry();
+            self.proof.doubt(cx);
         }
         if mine.store_refuses_for > PROVE_AGAIN_AFTER {
             let doubt = || Traffic::Proof(ProofMessage::Doubt);

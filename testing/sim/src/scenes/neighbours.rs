@@ -633,6 +633,27 @@ fn an_outage_of_the_whole_store_makes_no_node_sick() {
     });
 }
 
+/// An overloaded store looks the same to the nodes.
+#[test]
+fn nodes_that_doubt_the_store_add_little_to_its_load() {
+    tell_with(
+        |plan| plan.nodes = 8,
+        |world| {
+            let served_in_a_minute = |world: &mut World| {
+                world.objects.served_for_proofs = 0;
+                world.run_for(60 * SECOND).map(|()| world.objects.served_for_proofs)
+            };
+            world.run_for(10 * SECOND)?;
+            let usual = served_in_a_minute(world)?;
+            (0..2).for_each(|host| lose_the_store(&mut world.machines[host]));
+            world.run_for(30 * SECOND)?;
+            let served = served_in_a_minute(world)?;
+            ensure!(served < 3 * usual, Undisturbed, "{served} requests, and usually {usual}");
+            Ok(())
+        },
+    );
+}
+
 fn require_health(world: &mut World, seat: Seat) -> Verdict {
     for _ in 0..60 {
         world.ask(seat, Deed::Nothing)?;

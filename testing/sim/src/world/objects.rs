@@ -42,6 +42,8 @@ pub(crate) struct Objects {
     /// In a story, how long a write takes at least.
     pub(crate) puts_take: Micros,
     pub(crate) last_lister: Option<NodeId>,
+    /// How many requests of proofs it has served.
+    pub(crate) served_for_proofs: u64,
 }
 
 /// Whether this is the key of either copy of an index, rather than of a pack of images.
@@ -114,6 +116,7 @@ impl Objects {
 
     fn serve(&mut self, mut request: ObjectRequest) -> Result<ObjectReply, ObjectError> {
         let denied = Err(ObjectError::Unavailable("access is denied".into()));
+        self.served_for_proofs += u64::from(is_of_proof(&request));
         let objects = if is_of_proof(&request) { &mut self.proofs } else { &mut self.stored };
         match &mut request {
             ObjectRequest::Get { key, .. } if self.unreadable.contains(key) => denied,

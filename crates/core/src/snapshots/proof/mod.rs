@@ -12,11 +12,13 @@
 //! Each node therefore leaves its last challenge in the store, until it is recovered. Only witnesses look
 //! for those, since a listing grows with the cluster.
 
+mod probe;
 mod verdict;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::probe::Probe;
 use self::verdict::Verdict;
 use self::witness::Witness;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
@@ -85,6 +87,7 @@ pub(crate) struct Proof {
     /// If the last verdict was against this node, the names of those that don't share its store.
     apart_from: Option<String>,
     witness: Witness,
+    probe: Probe,
 }
 
 impl Proof {
@@ -105,6 +108,7 @@ impl Proof {
             last_objects: Vec::new(),
             apart_from: None,
             witness: Witness::default(),
+            probe: Probe::Resting,
         }
     }
 
@@ -134,9 +138,16 @@ impl Proof {
         self.last_objects.insert(place, object);
     }
 
-    /// Has the next proof made soon.
-    pub(crate) fn hurry(&mut self) {
-        self.due = self.due.min(self.began + PROVE_AGAIN_AFTER);
+    /// This node or a neighbour has trouble with the store. That may be an overload, so a proven node
+    /// doesn't put the witnesses to work.
+    pub(crate) fn doubt(&mut self, cx: &mut Context) {
+        if !cx.store.is_proven {
+            self.due = self.due.min(self.began + PROVE_AGAIN_AFTER);
+        } else if self.probe.is_needed(cx) {
+            let key = receipt_key(cx.me.id, self.number, cx.me.id);
+            self.written.insert(key.clone(), self.number);
+            self.probe = Probe::begin(cx, key);
+        }
     }
 
     pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, message: ProofMessage) {
@@ -146,7 +157,7 @@ impl Proof {
                 self.witness.examine(cx, from, number);
                 self.name_last_writes(cx, from, number);
             }
-            ProofMessage::Doubt => self.hurry(),
+            ProofMessage::Doubt => self.doubt(cx),
             ProofMessage::Answer(number, _) | ProofMessage::LastWrites(number, _)
                 if number != self.number || !matches!(self.step, Step::Asking) => {}
             ProofMessage::LastWrites(..) if cx.store.is_proven => {}
@@ -220,6 +231,7 @@ impl Proof {
         }
         if cx.store.has_replies() {
             self.witness.advance(cx);
+            self.probe.advance(cx);
             self.take_replies(cx);
         }
     }
