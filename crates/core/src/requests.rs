@@ -3,19 +3,24 @@
 //! Until a node has proved that its store is the cluster's, only the requests of that proof leave
 //! it. For all others the store is away, which every part must allow for anyway.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::api::objects::{ObjectError, ObjectReply, ObjectRequest, RequestId};
-use crate::api::tuning::objects::{STORE_AWAY_AFTER, STORE_RETRY};
+use crate::api::tuning::objects::{
+    HEDGE_AFTER, HEDGES_AT_ONCE, JOINED_BYTES, STORE_AWAY_AFTER, STORE_RETRY,
+};
 use crate::stored::ObjectId;
 use crate::time::Instant;
 
 const UNPROVEN: &str = "this node has not proved that it shares the store of the others";
 const NOT_BORROWED: &str = "this node lacks the object store, and no neighbour has read it";
+
+/// A request for a part of an object.
+type Read = (RequestId, ObjectId, Range<u64>);
 
 #[derive(Debug)]
 struct Open {
@@ -53,7 +58,10 @@ pub(crate) struct Requests {
     pub(crate) is_lacking: bool,
     /// Such reads, which say nothing of its own way to the store, and whether each has failed.
     borrowed: BTreeMap<RequestId, bool>,
-    new_borrowed: Vec<(RequestId, ObjectId, Range<u64>)>,
+    new_borrowed: Vec<Read>,
+    /// Its own reads, each with the time from which a neighbour makes it too, and those that one is making.
+    hedges_due: VecDeque<(Instant, Read)>,
+    hedged: BTreeSet<RequestId>,
 }
 
 impl Requests {
@@ -86,18 +94,41 @@ impl Requests {
         id
     }
 
-    pub(crate) fn take_new_borrowed(&mut self) -> Vec<(RequestId, ObjectId, Range<u64>)> {
+    /// A large actor's read is slow for its size, and gets no hedge.
+    pub(crate) fn plan_hedge(&mut self, read: Read, now: Instant) {
+        if self.is_proven && read.2.end - read.2.start <= JOINED_BYTES {
+            self.hedges_due.push_back((now + HEDGE_AFTER, read));
+        }
+    }
+
+    /// Whether a neighbour makes this read, though the node's own has ended.
+    pub(crate) fn is_needless_hedge(&self, id: RequestId) -> bool {
+        self.hedged.contains(&id) && !self.open.contains_key(&id)
+    }
+
+    pub(crate) fn take_new_borrowed(&mut self, now: Instant) -> Vec<Read> {
+        while let Some((due, read)) = self.hedges_due.front() {
+            if self.open.contains_key(&read.0) {
+                if now < *due || self.hedged.len() >= HEDGES_AT_ONCE {
+                    break;
+                }
+                self.hedged.insert(read.0);
+                self.new_borrowed.push(read.clone());
+            }
+            self.hedges_due.pop_front();
+        }
         std::mem::take(&mut self.new_borrowed)
     }
 
     pub(crate) fn awaits_borrowed(&self, id: RequestId) -> bool {
-        self.borrowed.get(&id) == Some(&false)
+        self.borrowed.get(&id) == Some(&false) || self.hedged.contains(&id)
     }
 
     /// Takes in the bytes of a borrowed read, or its failure.
     pub(crate) fn end_borrowed(&mut self, id: RequestId, bytes: Option<Bytes>) {
-        match (self.borrowed.remove(&id), bytes) {
-            (None, _) => {}
+        let has_won = self.hedged.remove(&id) && bytes.is_some() && self.open.remove(&id).is_some();
+        match (has_won || self.borrowed.remove(&id).is_some(), bytes) {
+            (false, _) => {}
             (_, Some(bytes)) => _ = self.replies.insert(id, Some(ObjectReply::Data(bytes))),
             (_, None) => _ = self.borrowed.insert(id, true),
         }

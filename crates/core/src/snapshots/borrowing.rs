@@ -1,4 +1,5 @@
 //! Lets a node that alone lacks the object store read images through a neighbour, so that its sleepers wake.
+//! A slow read is *hedged* the same way, since the neighbour may reach a quicker member of the store.
 //!
 //! An object never changes and each extent has a checksum, so it doesn't matter who reads it. Only bytes
 //! are believed: an object that the neighbour lacks is a failure of that try, and never called missing.
@@ -88,12 +89,14 @@ impl Borrowing {
             answer(cx, *asker, piece);
             false
         });
-        for (id, object, left) in cx.store.take_new_borrowed() {
+        let now = cx.now.instant;
+        for (id, object, left) in cx.store.take_new_borrowed(now) {
             let (gathered, awaited_until, failed, lender) = Default::default();
             self.own.insert(id, Read { object, gathered, left, awaited_until, failed, lender });
         }
         self.own.retain(|&id, read| {
-            if read.awaited_until.is_some_and(|it| cx.is_past(it)) {
+            // A hedge keeps its place for as long as the neighbour is at work on it.
+            if read.awaited_until.map_or(cx.store.is_needless_hedge(id), |it| cx.is_past(it)) {
                 cx.store.end_borrowed(id, None);
             }
             cx.store.awaits_borrowed(id)

@@ -530,6 +530,23 @@ fn they_go_on_once_that_node_is_killed() {
     });
 }
 
+/// Its reads never fail, so it isn't sick.
+#[test]
+fn a_sleeper_wakes_soon_though_its_node_uses_a_slow_member_of_the_store() {
+    tell(|world| {
+        world.place(SAVED, 2)?;
+        world.put_to_bed(SAVED)?;
+        world.machines[2].gets_take = 4 * SECOND;
+        let began = world.now();
+        let seat = world.sit_at(0, SAVED)?;
+        world.ask(seat, Deed::Nothing)?;
+        let took = (world.now() - began) / MILLISECOND;
+        ensure!(took < 1500, Progress, "it took {took} ms");
+        world.machines[2].gets_take = 0;
+        Ok(())
+    });
+}
+
 fn lose_the_store(machine: &mut Machine) {
     machine.no_store_until = u64::MAX;
 }

@@ -51,6 +51,8 @@ pub(crate) struct Machine {
     pub(crate) no_store_until: Micros,
     /// In a story, until when it can write to the object store and not read it.
     pub(crate) no_gets_until: Micros,
+    /// In a story, how much longer its reads of the store take than those of others.
+    pub(crate) gets_take: Micros,
     pub(crate) slowness: Slowness,
     pub(crate) handicap: Handicap,
     /// When it was last down or cut from a peer, so that its clients' actors may have missed them.
@@ -111,6 +113,7 @@ impl World {
             slow_workers_until: 0,
             no_store_until: 0,
             no_gets_until: 0,
+            gets_take: 0,
             slowness: Slowness::default(),
             handicap: Handicap::default(),
             unheard_until: 0,

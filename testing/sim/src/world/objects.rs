@@ -188,7 +188,7 @@ impl World {
         let Objects { down_until, flaky_until, fails_gets, gets_take, .. } = self.objects;
         let is_get = matches!(request, ObjectRequest::Get { .. });
         let least = match request {
-            ObjectRequest::Get { .. } => gets_take,
+            ObjectRequest::Get { .. } => gets_take + self.machines[self.hosts[&node]].gets_take,
             ObjectRequest::Put { .. } => self.objects.puts_take,
             _ => 0,
         };

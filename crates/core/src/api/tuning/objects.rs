@@ -51,6 +51,10 @@ pub(crate) const BORROWED_PIECE_BYTES: u64 = 128 << 10;
 pub(crate) const BORROWED_BYTES: u64 = 1 << 20;
 /// Such a piece is given up after this time, since a link may have lost it.
 pub(crate) const BORROWED_WITHIN: Duration = secs(5);
+/// A neighbour is asked too for images that the store hasn't sent in this time.
+pub(crate) const HEDGE_AFTER: Duration = ms(500);
+/// So few such reads run at once that they add little to the load of a store that is slow for all.
+pub(crate) const HEDGES_AT_ONCE: usize = GETS_AT_ONCE / 8;
 /// If the store answers others this long after an object's first failure, and that object still
 /// fails, then the fault is the object's.
 pub(crate) const OUTAGE_RULED_OUT: Duration = STORE_AWAY_AFTER.saturating_mul(2);
