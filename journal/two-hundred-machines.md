@@ -73,8 +73,9 @@ These two changes weren't measured apart. Shorter dials still double each time, 
 Now it has its default, and the kernel ends its links to silent machines after 1.5 s. It also got 42 members, of which 28 shared their VMs with clients. So runs 6 and 7 had a better store than run 4.
 On the busy hosts of run 7, that timeout also ended 75 links to live members.
 
-**Left alone.** Nodes whose uploads fail, and their neighbours, prove the store every 2 s in place of 30. Over half of the requests that failed in run 4 were such proofs, so they feed an overload.
-A slow member of the store also makes its nodes empty themselves, which is more work for it.
+**Mended later, and tested only in the simulator.** Nodes whose uploads failed, and their neighbours, proved the store every 2 s in place of 30. Over half of the requests that failed in run 4 were such proofs, so they fed an overload.
+A proven node now writes and reads one object instead. A read that has taken 500 ms also goes to a neighbour. [A second read by the node itself](attempts/hedge-on-another-connection.patch) was not kept, since it may reach the same member.
+A slow member of the store still makes its nodes empty themselves, which is more work for it.
 
 ## The earlier run, repeated
 
