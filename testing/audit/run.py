@@ -25,7 +25,7 @@ CATALOGUE = {name: episode for family in FAMILIES for name, episode in family.CA
 # Starving several nodes comes last, since its backlog would count against the next episode's bound.
 AIMED = {**values.CATALOGUE, **forgeries.CATALOGUE, **mishaps.CATALOGUE, **releases.TOGETHER}
 AIMED.update({**changes.CATALOGUE, **disks.CATALOGUE, **mobs.CATALOGUE, **pressure.TOGETHER})
-AIMED.update({**stops.CATALOGUE, **services.CATALOGUE})
+AIMED.update({**stops.CATALOGUE, **services.CATALOGUE, "mishap:cut_twice": mishaps.cut_twice})
 CATALOGUE.update(AIMED)
 # A standard run draws one episode from the catalogue for each of these patterns.
 STANDARD = [

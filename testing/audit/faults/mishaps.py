@@ -3,7 +3,7 @@
 import asyncio
 
 from ..cluster.launcher import wait_for
-from ..cluster.network import DIRECTORY, STORE
+from ..cluster.network import CLIENTS, DIRECTORY, STORE
 from .attacks import fresh
 from .probes import NOTE, Prober
 from .stage import DRAIN_S, LOST_FOR_S, NO_NODE_LOST_S, NODE_LOST_S, OUTAGE_S
@@ -169,6 +169,18 @@ def death_in_drain_with_cut(stage):
     stage.promise(NODE_LOST_S)
     stage.harm("switch off", draining)
     stage.cluster.switch_off(draining)
+    stage.sleep(LOST_FOR_S + NO_NODE_LOST_S)
+
+
+def cut_twice(stage):
+    """A cut that is too short for a failover holds some pongs up. That must not slow the failover at the next cut."""
+    node = stage.nodes[0]
+    stage.promise(NODE_LOST_S)
+    stage.cut(node, ["peers"])
+    stage.sleep(0.7, 1)
+    stage.rejoin([node], stage.cluster.names)
+    stage.sleep(2.7)
+    stage.cut(node, ["peers", DIRECTORY, CLIENTS])
     stage.sleep(LOST_FOR_S + NO_NODE_LOST_S)
 
 
