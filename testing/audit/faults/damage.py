@@ -97,7 +97,10 @@ def packs(stage):
 
 def look(stage):
     prober = Prober(stage)
-    return prober.run(prober.ask_each(stage.ledgers, "look", {}))
+    standings = prober.run(prober.ask_each(stage.ledgers, "look", {}))
+    if prober.unanswered:
+        stage.say(f"{len(prober.unanswered)} ledgers gave no answer: {list(prober.unanswered.items())[:3]}")
+    return standings
 
 
 def look_at_all(stage):

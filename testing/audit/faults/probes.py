@@ -26,6 +26,7 @@ class Prober:
         self.tls = websocket.trusting(self.cluster.credentials / "ca.pem")
         self.secret = token.secret_in(self.cluster.credentials)
         self.sockets = []
+        self.unanswered = {}
 
     def hello(self, subject=None, backend=False, **fields):
         """By default each is a player of its own, so that none meets a subject's limits."""
@@ -212,15 +213,18 @@ class Prober:
         return {actor: entry and entry["n"] for actor, entry in (await self.ask_each(actors, "note", NOTE)).items()}
 
     async def ask_each(self, actors, name, body):
-        """Each actor's answer, or None if it gave none."""
+        """Each actor's answer, or None if it gave none. Then `unanswered` has what came instead."""
 
         async def one(actor):
             frames = (self.hello(), {"type": "join", "actor": actor}, {"type": "ask", "name": name, "body": body})
             try:
                 until = await asyncio.wait_for(self.open(*frames), 5)
-            except (OSError, asyncio.TimeoutError):
-                return None
-            return (await until("answer", "closed", patience_s=3)).get("body")
+                frame = await until("answer", "closed", patience_s=3)
+            except (OSError, asyncio.TimeoutError) as error:
+                frame = {"type": repr(error)}
+            if "body" not in frame:
+                self.unanswered[actor] = frame
+            return frame.get("body")
 
         return dict(zip(actors, await asyncio.gather(*map(one, actors))))
 
