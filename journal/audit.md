@@ -928,3 +928,70 @@ These are all the runs. Except by a salvage, none lost, repeated or reordered an
 - The stories of a zone that is lost during drains had been loosened around a real weakness. Over four seeds, players waited up to 6.1 s for a stalled zone, 3.8 s for one that was cut off, and 2.8 s for one without power. 1b7dcfef mends that, and allows 5, 4 and 3 s in place of 8, 5 and 5.
 - The simulator's new excuse for the absence of an expired join (39b3681b) is right for a library's channel. For plain clients it is a little wide, since one such channel excuses all plain clients of its actor. The older excuses do that too.
 - The comparison with peers had replaced its generators' worst lag by the median. It has the worst again. The other changed tests are as strict as before, or stricter.
+
+## After the mends of slow failovers
+
+Somebody who wrote none of the runtime played the audit and the recorder with fresh seeds, on 20 cores that builds and simulators shared. The disks were in memory, nodes had `cores = 4` and no link-time optimization,
+and the audit sent 900 messages a second to 3,000 actors a node. It played 80 of its episodes at fa785400 and 42 at 50c96a50, drawn at random, and none at full load.
+The recorder was ported anew, with digests of states, a front, and views for its JSON and Rust clients. Its checker noticed all 13 planted errors.
+
+Of 34 runs, 17 failed. Five more audits (532709, 894575, 811375, 571527 and 196646) were stopped after 0 to 6 episodes to free cores, and have no verdict. In 894575 a starved node had been named after 13.3 s, where 10 are promised.
+Except by a salvage, no run lost, repeated or reordered an acknowledged message, and none showed two owners, a wrong answer or a wrong mirror. No seed was run again.
+
+| commit | seed | what | turns | load | verdict |
+| --- | --- | --- | --- | --- | --- |
+| fa785400 | 596619 | the recorder: deaths | 15,878 | 94 to 218 | **failed** (85) |
+| fa785400 | 990736 | the recorder: storms | 16,186 | 94 to 218 | **failed** (85, 86) |
+| fa785400 | 559544 | the recorder: salvage | 18,570 | 131 to 152 | passed |
+| fa785400 | 611598 | the recorder: front | 41,537 | 119 to 146 | passed |
+| fa785400 | 116219 | the recorder: deaths | 91,525 | 127 to 225 | **failed** (85) |
+| fa785400 | 947488 | the recorder: storms | 109,905 | 127 to 190 | **failed** (86) |
+| fa785400 | 882465 | the audit, 20 episodes | 822,276 | 127 to 280 | passed |
+| fa785400 | 880945 | the recorder: no doors | 140,455 | 137 to 225 | passed |
+| fa785400 | 467075 | the recorder: front | 129,762 | 137 to 190 | **failed** (87) |
+| fa785400 | 166207 | the audit, 20 episodes | 564,421 | 129 to 131 | passed |
+| fa785400 | 767458 | the recorder: bursts | 115,751 | 124 to 137 | passed |
+| fa785400 | 598742 | the recorder: hangs | 85,171 | 122 to 137 | **failed** (57, 87) |
+| fa785400 | 106203 | the audit, 20 episodes | 502,572 | 117 to 131 | passed |
+| fa785400 | 289296 | the recorder: old disks | 126,434 | 109 to 124 | passed |
+| fa785400 | 115384 | the recorder: starved of | 120,714 | 109 to 122 | passed |
+| fa785400 | 605443 | the recorder: cut twice | 26,641 | 88 to 105 | **failed** (84) |
+| fa785400 | 843349 | the recorder: long | 99,172 | 105 to 109 | passed |
+| fa785400 | 231664 | the audit, 20 episodes | 713,857 | 117 to 228 | passed |
+| fa785400 | 448595 | the audit, `mishap:cut_twice` 3 times | 129,721 | 104 to 181 | **failed** (84) |
+| 50c96a50 | 298661 | the recorder: front | 45,715 | 99 to 288 | **failed** (85) |
+| 50c96a50 | 154682 | the recorder: deaths | 57,346 | 99 to 281 | **failed** (85) |
+| 50c96a50 | 634882 | the audit, `mishap:cut_twice` 5 times | 226,123 | 99 to 223 | passed |
+| 50c96a50 | 28355 | the recorder: bursts | 68,591 | 99 to 239 | **failed** (85, 87) |
+| 50c96a50 | 488207 | the recorder: storms | 109,576 | 99 to 158 | passed |
+| 50c96a50 | 158246 | the audit, 21 episodes | 828,986 | 99 to 187 | **failed** (85, 88) |
+| 50c96a50 | 769478 | the recorder: bursts | 132,616 | 161 to 175 | passed |
+| 50c96a50 | 361852 | the audit, 21 episodes | 1,220,604 | 99 to 154 | **failed** (85) |
+| 50c96a50 | 332806 | the recorder: deaths | 159,369 | 154 to 175 | passed |
+| 50c96a50 | 405510 | the recorder: storms | 132,639 | 175 to 251 | passed |
+| 50c96a50 | 49561 | the recorder: front | 171,399 | 175 to 295 | **failed** (82) |
+| 50c96a50 | 659603 | the audit, 3 episodes and a restore | 123,442 | 188 to 316 | **failed** (85) |
+| 50c96a50 | 76398 | the audit, 3 episodes and a restore | 134,827 | 178 to 316 | **failed** (85) |
+| 50c96a50 | 818824 | the audit, 3 episodes and a restore | 138,137 | 178 to 316 | **failed** (85) |
+| 50c96a50 | 55482 | the recorder: roll | 26,631 | 69 to 140 | passed |
+
+**The earlier findings.** A second person read each changed check, except for the last correction of 82.
+
+- **81 was the audit's race.** A node that has become well since `settled` was read is now judged after the next reading, and all others at once. `check/test_shares.py` shows both.
+- **82 was the recorder's mistake.** It now repeats a refused order within the same 90 s, and checks the refusal against the list of members.
+  That new check was wrong once, in 49561: it counted a member whose log opened 18 ms after the refusal. It now counts those with a log.
+- **83 and 57** showed as two `on_back` that waited behind a hung turn. [The table of absences](../docs/real-time.md) now says so.
+- **84 is mended** by 091707aa. Pongs that a cut had held up counted as slow. `mishap:cut_twice` aims at that: before the mend it and the recorder failed 6 tries of 6, with waits of up to 8.8 s, and afterwards it passed 5 of 5.
+  No episode has a node whose links lose a fifth of their packets, which the mend may give less patience.
+
+**New findings.**
+
+85. **Time bounds failed while the machine was overloaded.** The audits' waits were up to 7.8 s where 5 are promised, and 5.7 s where 2 are. In all but one the load itself had stalled, though often for under half of the wait.
+    Five of the recorder's runs had no raised priority and met round trips of 0.1 to 1 s between nodes. They didn't settle within 100 s, and waits reached 68 s. Clients of the first two were taken for away.
+    In 596619 a join also expired, an ask never got its failure, and status counted 30 of 34 parked inputs. We put all this down to the overload, and didn't trace it. From 767458 on, the recorder's clients had a higher priority than its nodes, as the audit's do.
+86. **A plain panic put honest handlers in quarantine,** so that 304 and 1,233 later messages failed as `halted`. The thread that names the frames of a first panic holds the standard library's lock on backtraces, on busy cores for 23 s.
+    A first panic at another place slept on that lock in its turn, and the watchdog took that for a hang. 03102ea4 mends it, and it didn't show at 50c96a50.
+87. **Three more mistakes of the recorder.** It took TypeScript's `leave` for the acknowledgement of asks that the library had refused at the call; such a message must now never run.
+    It didn't allow that a plain client of a hung real-time actor is closed when that actor's node dies. And it gave up on Rust's `flush` when that named a tell that had panicked on order.
+88. **After one restore, some ledger didn't answer.** For 60 s no round of fresh clients got all 72 answers within 3 s, while status showed no problem and the logs no warning. The audit didn't keep which ledger that was, or what came instead.
+    It does now, and three more restores passed at once. So that backup's content is unchecked, and this is open.
