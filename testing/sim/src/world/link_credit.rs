@@ -13,6 +13,8 @@ pub(super) struct LinkCredit {
     credit: Credit,
     /// The mail that waits at the sender, and since when.
     held: VecDeque<(Micros, PeerMessage)>,
+    /// The cost of the clients' part of that.
+    held_from_clients: usize,
     grant: Grant,
     /// The cost of the mail that has arrived since the receiver's last pass.
     arrived: usize,
@@ -26,8 +28,21 @@ fn cost(message: &PeerMessage) -> usize {
     encoded.expect("a message can be encoded") + size_of::<PeerMessage>() + message.extra_bytes()
 }
 
+fn cost_from_client(message: &PeerMessage) -> usize {
+    message.weight_from_client().map_or(0, |_| cost(message))
+}
+
 impl LinkCredit {
+    /// Whether this is a client's mail, and is dropped for want of room. The sizes relate to the pool as a real
+    /// link's do: a window always fits, six do at most, and large messages leave room for small ones.
+    pub(super) fn drops(&self, message: &PeerMessage, pool_bytes: usize) -> bool {
+        let (held, window) = (self.held_from_clients, window(pool_bytes, 1));
+        let lacks_room = |weight: usize| held > window && held + 4 * weight > 6 * window;
+        message.weight_from_client().is_some_and(lacks_room)
+    }
+
     pub(super) fn hold(&mut self, now: Micros, message: PeerMessage) {
+        self.held_from_clients += cost_from_client(&message);
         self.held.push_back((now, message));
     }
 
@@ -38,6 +53,7 @@ impl LinkCredit {
     /// The oldest mail that waits, if there is credit for it.
     pub(super) fn release(&mut self) -> Option<PeerMessage> {
         let (_, message) = self.credit.is_left().then(|| self.held.pop_front())??;
+        self.held_from_clients -= cost_from_client(&message);
         self.credit.spent += cost(&message) as u64;
         Some(message)
     }

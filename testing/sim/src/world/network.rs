@@ -150,13 +150,17 @@ impl World {
             let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
             message = postcard::from_bytes(&bytes).expect("a message can be decoded");
         }
-        if self.plan.link_pool_bytes.is_none() || !message.is_mail() {
+        let Some(pool_bytes) = self.plan.link_pool_bytes.filter(|_| message.is_mail()) else {
             return self.enqueue(from, to, Frame::Event(Event::Peer { from, message }));
-        }
+        };
         let (now, pipe) = (self.now(), self.network.pipes.get_mut(&(from, to)));
         let credit = &mut pipe.expect("it is open").credit;
         self.totals.count("mail that waited for credit", u64::from(credit.held_since().is_some()));
-        credit.hold(now, message);
+        let is_dropped = credit.drops(&message, pool_bytes);
+        self.totals.count("clients' mail that a link dropped", u64::from(is_dropped));
+        if !is_dropped {
+            credit.hold(now, message);
+        }
         self.spend_credit(from, to);
     }
 
