@@ -159,6 +159,7 @@ impl Node {
             barred: Default::default(),
             members: Default::default(),
             crashed: Default::default(),
+            callers: Default::default(),
             trust: Default::default(),
             closures: Default::default(),
             dead: Default::default(),

@@ -102,8 +102,8 @@ impl Newcomers {
         self.callers.insert(node, cx.after(TIME_FOR_LATE_MAIL));
     }
 
-    pub(super) fn has_callers(&self) -> bool {
-        !self.callers.is_empty()
+    pub(super) fn callers(&self) -> impl Iterator<Item = NodeId> {
+        self.callers.keys().copied()
     }
 
     /// Takes a caller's answer, or else its word that the answer is on its way.

@@ -154,13 +154,13 @@ fn an_idle_client_is_not_away_whose_node_is_slow_to_learn_of_its_actors_move() {
 }
 
 #[test]
-fn a_client_is_not_away_whose_nodes_mail_is_late_for_over_half_of_the_session_timeout() {
+fn a_client_is_not_away_whose_nodes_mail_is_late_for_over_the_session_timeout() {
     tell_with(
         |plan| plan.config.session_timeout = Duration::from_secs(12),
         |world| {
             let (seat, gateway, _) = world.sit_apart()?;
-            world.put_off_mail(gateway, 9 * SECOND);
-            world.expect_no_absence(seat, 12 * SECOND)
+            world.put_off_mail(gateway, 14 * SECOND);
+            world.expect_no_absence(seat, 20 * SECOND)
         },
     );
 }
