@@ -66,3 +66,8 @@ At 6faaef59, 212 of 213 mutants were caught. A drain at the usual pace had becom
 | 500028448 | Mailboxes passed one message at a time, and a channel waited for the credit of its player's other channels. | Their acknowledgements count as its progress, so a standstill still fails (dd33d87b). |
 | 500087543 | A connection had room for one message, and that was for an actor that waited for the object store. | The messages behind it count as needing the store too (dd33d87b). |
 | 610004538 | A forwarder's kernel was slow twice, and the second fault ended first. An old steering then took effect after a newer one, and a door stayed out of reach. | Steerings take effect in order, as on the real forwarder's one thread. |
+
+## Not mended
+
+In seed 610022590, at 50c96a50, a drain stood still for 30 s, which the simulator calls a false alarm. Three nodes stayed, and one of them had been slow for 3 s. So a log went back to the draining node until the slow
+one was tried again. A shorter wait beside drains would be one more rule for choosing replicas, and the drain met its deadline. It is a [limit](../docs/known-issues.md#bounds-on-time-assume-cores-of-a-nodes-own). The check is unchanged, so a sweep can still meet it.
