@@ -257,6 +257,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Nothing looked at the state of a large replayed actor](a-replay-was-not-checked.md)
 - [One client's burst stopped a room for ten seconds](one-burst-stopped-a-room.md)
 - [One deep body ended a Rust client's whole session](a-deep-body-ended-the-session.md)
+- [One failed move of a door counted as many, and a drain handed its clients over](one-failed-move-counted-as-many.md)
 - [One failed read at a node's start erased its log](refused-read-erases-a-log.md)
 - [One handshake by a stranger got a node declared dead](forged-chain-stalled-the-loop.md)
 - [One key in a player's body made a state unloadable](a-key-that-json-values-reserve.md)

@@ -362,6 +362,8 @@ impl Doors {
             endings.extend(door.advance(cx, gateway, may_leave).map(|owner| (door.record, owner)));
             may_start &= was_busy || !is_busy(door);
         }
+        // A move has its ending until the directory has taken that, and must count as one failure.
+        endings.retain(|(last, _)| !self.writing.contains_key(&last.door));
         for (last, owner) in endings {
             if owner != last.owner {
                 let now = cx.now.instant;

@@ -237,6 +237,27 @@ fn sockets_move_though_every_node_has_failed_once_to_take_a_door() {
     });
 }
 
+/// The directory can't be told of the failure for longer than a drain tries to find a taker.
+#[test]
+fn sockets_move_though_a_failed_move_is_undone_late() {
+    tell_with(with_doors, |world| {
+        while world.status(1)?.connections == 0 {
+            world.sit(SAVED)?;
+        }
+        (0..5).for_each(|host| world.refuse_sockets_at(host));
+        let (dials, frozen) = (world.dials(), world.totals.sockets_frozen);
+        world.order_drain(1, Command::Drain);
+        world.until("the door's move", |world| world.totals.sockets_frozen > frozen)?;
+        let until = world.now() + 15 * SECOND;
+        (0..5).for_each(|host| world.cut_directory(host, until));
+        world.run_for(15 * SECOND)?;
+        world.take_sockets_again();
+        world.until_safe(1, 60 * SECOND)?;
+        ensure!(world.dials() == dials, Undisturbed, "a client was handed over");
+        Ok(())
+    });
+}
+
 #[test]
 fn players_log_in_while_every_node_drains() {
     tell(|world| {
