@@ -9,6 +9,8 @@
 //! The collector of garbage needs every node's answer, and takes detours too. Logs and handoffs take
 //! none. They choose another node.
 
+use std::time::Duration;
+
 use crate::api::tuning::detours::{ANSWERS_APART, HEAD_START, KNOCK_EVERY, NO_WAY_FOR};
 use crate::cluster::view::Member;
 use crate::context::Context;
@@ -44,7 +46,7 @@ impl Detours {
                 continue;
             }
             cx.send(node, Traffic::Detour(DetourMessage::Knock));
-            if cx.is_past(since + HEAD_START) {
+            if cx.is_past(since + head_start(cx)) {
                 let via = detour.filter(|via| stays(cx, *via)).or_else(|| draw_a_third(cx, node));
                 via.into_iter()
                     .for_each(|via| cx.send(via, Freight::Knock { has_detour }.to(node)));
@@ -110,11 +112,14 @@ fn unpack(cx: &mut Context, from: NodeId, via: NodeId, freight: Freight) -> Opti
 
 /// A slow node answers all knocks at once, and reads all answers at once, in any order.
 fn take_answer(cx: &mut Context, from: NodeId, via: NodeId) {
-    let now = cx.now.instant;
+    let (now, head_start) = (cx.now.instant, head_start(cx));
     // The link may have answered since.
     let Some(doubt) = cx.paths.doubts.get_mut(&from) else { return };
     if doubt.detour.is_none() {
-        if now.since(*doubt.first_answer.get_or_insert(now)) < ANSWERS_APART {
+        // An answer within the head start is to a knock of an earlier doubt, which the link has ended.
+        if now < doubt.since + head_start
+            || now.since(*doubt.first_answer.get_or_insert(now)) < ANSWERS_APART
+        {
             return;
         }
         cx.send(via, Freight::Knock { has_detour: true }.to(from));
@@ -133,6 +138,11 @@ fn take_detour(cx: &mut Context, to: NodeId, via: NodeId) {
     if last.is_none_or(|(last, _)| last != via) {
         cx.routes.link_reset(to);
     }
+}
+
+/// A node that is late itself gives the link longer to answer.
+fn head_start(cx: &Context) -> Duration {
+    cx.pressure.stretch(HEAD_START, Duration::ZERO)
 }
 
 fn stays(cx: &Context, node: NodeId) -> bool {
@@ -178,4 +188,26 @@ pub(crate) fn problem(cx: &Context) -> Option<String> {
             names.join(", ")
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::config::{Config, Identity};
+    use crate::time::{Now, WallTime};
+
+    #[test]
+    fn late_answers_to_an_earlier_doubt_begin_no_detour() {
+        let now = Now { instant: Instant(0), wall: WallTime(0) };
+        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        let (peer, via) = (NodeId(2), NodeId(3));
+        cx.paths.doubt(peer, now.instant);
+        let has_detour_after_answer = |at| {
+            cx.facts_mut().now.instant = now.instant + at;
+            handle(cx, via, DetourMessage::From(peer, Box::new(Freight::Answer)));
+            cx.paths.has_detours()
+        };
+        let answers = [Duration::ZERO, ANSWERS_APART, HEAD_START, HEAD_START + ANSWERS_APART];
+        assert_eq!(answers.map(has_detour_after_answer), [false, false, false, true]);
+    }
 }
