@@ -9,4 +9,6 @@ pub struct Beat {
     pub interval: Duration,
     /// Whether some input is for real-time actors, which answer without a commit. Then none should wait.
     pub has_real_time: bool,
+    /// Whether the node is overloaded, and its threads wait for a core. Upkeep would then take the time of its turns.
+    pub is_starved: bool,
 }

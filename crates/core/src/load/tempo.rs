@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
-use super::Mean;
+use super::{Mean, Overload};
 use crate::api::beat::Beat;
 use crate::api::config::Config;
+use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::log::{BUSY_LOOP, REAL_TIME_LINGERS};
 use crate::time::Instant;
 
@@ -20,6 +21,8 @@ pub(crate) struct Tempo {
     pub(crate) commit: Mean,
     since: Instant,
     real_time_until: Instant,
+    /// Whether the loop comes round a tick late, although it uses little CPU time.
+    pub(crate) lacks_a_core: bool,
 }
 
 impl Tempo {
@@ -27,8 +30,12 @@ impl Tempo {
         config.commit_interval / (1 << self.halvings)
     }
 
-    pub(crate) fn beat(&self, config: &Config, now: Instant) -> Beat {
-        Beat { interval: self.interval(config), has_real_time: now < self.real_time_until }
+    pub(crate) fn beat(&self, config: &Config, overload: &Overload, now: Instant) -> Beat {
+        Beat {
+            interval: self.interval(config),
+            has_real_time: now < self.real_time_until,
+            is_starved: self.lacks_a_core && overload.retry_after(now).is_some(),
+        }
     }
 
     /// The node has passed input on to a real-time actor, or has run one.
@@ -38,9 +45,10 @@ impl Tempo {
 
     /// Half the interval takes twice the CPU at most, so one step doesn't call for the step back. An interval
     /// much shorter than a commit gains little, and slow commits show that a disk or a machine is crowded.
-    pub(crate) fn tick(&mut self, config: &Config, now: Instant) {
+    pub(crate) fn tick(&mut self, config: &Config, peak_wait: Duration, now: Instant) {
         let span = now.since(std::mem::replace(&mut self.since, now));
         let busy = std::mem::take(&mut self.loop_cpu).div_duration_f64(span);
+        self.lacks_a_core = peak_wait >= TICK && busy < BUSY_LOOP;
         let (interval, commit) = (self.interval(config), self.commit.take().unwrap_or_default());
         if busy > BUSY_LOOP || commit > interval * 2 {
             self.halvings = self.halvings.saturating_sub(1);
@@ -64,12 +72,33 @@ mod tests {
             now = now + Duration::from_millis(100);
             tempo.loop_cpu = Duration::from_millis(loop_ms);
             tempo.commit.note(Duration::from_micros(commit_us));
-            tempo.tick(&config, now);
+            tempo.tick(&config, Duration::ZERO, now);
             tempo.interval(&config).as_micros()
         };
         assert_eq!([after(10, 100), after(20, 100), after(20, 100)], [1000, 500, 500]);
         assert_eq!([after(50, 100), after(70, 100), after(40, 100)], [500, 1000, 1000]);
         assert_eq!([after(99, 100), after(99, 100), after(10, 1600)], [2000, 2000, 2000]);
         assert_eq!([after(10, 900), after(10, 900), after(10, 2500)], [1000, 1000, 2000]);
+    }
+
+    #[test]
+    fn only_an_overloaded_node_whose_loop_is_late_and_not_busy_is_starved() {
+        let (config, span) = (Config::default(), Duration::from_secs(3));
+        let now = Instant(0) + span;
+        let mut overload = Overload::default();
+        (0..=30).for_each(|ticks| overload.note(span, true, Instant(0) + TICK * ticks));
+        let is_starved = |(overload, peak_wait, loop_cpu)| {
+            let mut tempo = Tempo { loop_cpu, ..Tempo::default() };
+            tempo.tick(&config, peak_wait, now);
+            tempo.beat(&config, overload, now).is_starved
+        };
+        let (calm, little) = (&Overload::default(), span / 10);
+        let nodes = [
+            (&overload, TICK, little),
+            (&overload, TICK, span),
+            (&overload, TICK / 2, little),
+            (calm, TICK, little),
+        ];
+        assert_eq!(nodes.map(is_starved), [true, false, false, false]);
     }
 }

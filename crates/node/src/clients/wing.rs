@@ -107,6 +107,7 @@ impl Wing {
         let now = Instant::now();
         self.translator.acks_by = now + shared.ack_delay;
         self.translator.is_loop_stuck = shared.pulse.has_stopped(now);
+        self.translator.is_starved = shared.commands.beat.lock().is_starved;
         for (after, connection, action) in mem::take(&mut self.waiting) {
             self.act(shared, after, connection, action);
         }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use decant_core::ids::ConnectionId;
 
-use super::Table;
+use super::{Table, find};
 use crate::connection::{Connection, Stage, Unread};
 
 /// A client is told after a whole round of waiting, which is well before it would dial.
@@ -39,7 +39,12 @@ impl Backlog {
     /// Notes a round with unread input, and returns the wait to tell of, if it is time to.
     fn note_round(&mut self, now: Instant) -> Option<u32> {
         let has_waited = std::mem::replace(&mut self.is_waiting, true);
-        if !has_waited || self.until.is_some_and(|until| now < until) {
+        has_waited.then(|| self.begin_wait(now))?
+    }
+
+    /// Returns the seconds of the next wait, unless the last one still lasts.
+    fn begin_wait(&mut self, now: Instant) -> Option<u32> {
+        if self.until.is_some_and(|until| now < until) {
             return None;
         }
         let span = |seconds: u8| Duration::from_secs(seconds.into());
@@ -54,6 +59,10 @@ impl Table {
     /// Plans a round, because some input is left unread.
     pub(super) fn expect_backlog(&mut self, now: Instant) {
         self.next_round.get_or_insert(now + ROUND);
+    }
+
+    pub(crate) fn begin_wait(&mut self, id: ConnectionId, now: Instant) -> Option<u32> {
+        find(&mut self.slots, id)?.backlog.begin_wait(now)
     }
 
     /// The clients to tell, each with the seconds to wait. Call it once in each pass.
