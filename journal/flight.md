@@ -94,6 +94,8 @@ wait of 0.79 s, or 3.3 times its median. The next thing to try is that drain on 
 
 ## What still starves
 
+*[Starvation](starvation.md) has the causes, and their mends.*
+
 `starved-uploads.toml` and `slow-owner.toml` passed every check, the second with 587 MB in its largest node. `starved.toml` failed twice, on a machine with a load of about 100 and of about 50. Both times a node had 0.21 cores,
 the drain was not done after 90 s, and nothing was lost. The largest node had 649 and 557 MB, and the nodes answered 2,750 and 700 messages a second.
 
