@@ -69,7 +69,7 @@ struct Open {
     /// When one was last acknowledged.
     advanced_at: Micros,
     /// When it last heard of a rewind, or of a failure through a narrow window. No acknowledgement
-    /// may overtake either, however many deliveries are before it.
+    /// may overtake either, however many deliveries are before it. Without a quota, no ask overtakes an answer either.
     unblocked_at: Micros,
     delivered_at: Micros,
     /// The answers that a real-time actor may still take back, each with the number of its ask.
@@ -330,17 +330,22 @@ impl World {
         ensure!(open.is_some(), OnceInOrder, "p{number} got a delivery on closed {channel:?}");
         let index = open.expect("just checked").log;
         self.check_pause_in_deliveries(number, channel)?;
+        let is_blocking = match delivery {
+            Delivery::Failed { .. } => true,
+            Delivery::Answer { .. } => self.plan.config.tuning.credit.quota_bytes == 0,
+            Delivery::Push(_) | Delivery::Rewound { .. } => false,
+        };
+        if is_blocking && self.plan.delivers_one_at_a_time() {
+            let now = self.now();
+            let open = self.players.all[number].channels.get_mut(&channel);
+            open.expect("just checked").unblocked_at = now;
+        }
         let log = &mut self.players.logs[index];
         let (turn, to) = match delivery {
             Delivery::Answer { to, body } => (Note::read(&body).stamp, Some(to)),
             Delivery::Push(message) => (Note::read(&message.body).stamp, None),
             Delivery::Failed { to, .. } => {
                 log.failed.push(log.base + to);
-                if self.plan.delivers_one_at_a_time() {
-                    let now = self.now();
-                    let open = self.players.all[number].channels.get_mut(&channel);
-                    open.expect("just checked").unblocked_at = now;
-                }
                 return Ok(());
             }
             Delivery::Rewound { ran } => {
