@@ -22,11 +22,12 @@ No workload keeps such a time. A patch that sets one is still applied to a clone
 ## What `heavy-state` waits for now
 
 One run on 32 quiet cores, cut to 26 s and without the kill, had the ids' change and traced the scheduler and the disk. Its main number was 28 ms.
+Two such runs without tracing, on fresh seeds, had 21.7 and 19.8 ms, at 302 and 304 µs a message. They had other changes too, and the older figures are from whole runs on other days.
 
-**We had guessed that large uploads and log writes stall the disk. They don't.** In 14 s the disk went four times for over 4 ms without finishing a request. The longest, 9 ms, followed the discard of
-a deleted log file. Two, of 5 and 7 ms, followed the writeback of 8 MB of the page cache. So uploads were not paced.
+**We had guessed that large uploads and log writes stall the disk. The trace shows none that did.** In 14 s the disk went four times for over 4 ms without finishing a request. The longest, 9 ms, followed the discard of
+a deleted log file. Two, of 5 and 7 ms, followed the writeback of 8 MB of the page cache. So uploads were not paced. But one untraced run had a sync of 55 ms before its drain, whose cause we don't know. A little later it would have set the main number.
 
-Four of the five worst waits, of 23 to 34 ms, overlapped only short things: a fence of 6 or 7 ms, commits of 4 to 8, and waits of 4 ms for a core behind the S3 server or a bulk worker. In the worst, the loop also slept for
+Four of the five worst waits, of 23 to 34 ms, overlapped a load on a bulk worker, or else only short things: a fence of 6 or 7 ms, commits of 4 to 8, and waits of 4 ms for a core behind the S3 server or a bulk worker. In the worst, the loop also slept for
 5 ms until a quick worker woke it, probably on a lock. The fifth was that discard.
 
 Its CPU time goes to the message's path. In a busy profile, a blob's copies, the comparison of a room's members and the appending to images took 1% or less each.
@@ -39,8 +40,9 @@ Its two busiest rooms get a message every 200 µs, and their handler takes 110. 
 | --- | --- | --- |
 | 12 cores, files in memory, and a tenth or less of the other load | 156, and 158 to 161 | 35, 32 |
 | all of it on 32 cores, on a host that took a core away | 187 to 189 | 1,661 |
+| the same, whole, on a host that took nine cores away | not traced | 73,725 |
 
-In the second, the rooms were behind before any drain. In a loop of its own, a turn's changes to the data take 16 to 23 µs, and took up to 47 on a busy machine. So we believe that most of the difference is the core's other hardware thread.
+In the last two, the rooms were behind before any drain. No run on 32 quiet cores was had. In a loop of its own, a turn's changes to the data take 16 to 23 µs, and took up to 47 on a busy machine. So we believe that most of the difference is the core's other hardware thread.
 None of these gives such a room the tenth of a core that it lacks:
 
 | option | figures | verdict |
