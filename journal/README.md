@@ -114,6 +114,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [Three versions in turn](runs-in-turn.md): the release, 06a217cc and 3d5ad915 side by side, and the lab's share of the gain.
 - [Runs of the fleet](runs-of-the-fleet.md): each run behind the figures of 6cfe74cc, up to 1,000 nodes, with those that failed or were cut off.
 - [Large fleets](large-fleets.md): hot rooms that the lab starved, and the work of each node that grew with their number.
+- [Light nodes](light-nodes.md): what an idle node costs, why the largest fleets still miss, and upkeep in step, which lost.
 - [The floor](floor.md): what a message costs without Decant, and our ratio to that.
 - [Top rates](throughput.md): one room, eight nodes, and a drain beside Pekko. *Partly superseded.*
 - [Pekko and Restate](peers.md): one load with durable state on all three, and what made it hard to be fair.
