@@ -66,7 +66,7 @@ At 6faaef59, 212 of 213 mutants were caught. A drain at the usual pace had becom
 | 500028448 | Mailboxes passed one message at a time, and a channel waited for the credit of its player's other channels. | Their acknowledgements count as its progress, so a standstill still fails (dd33d87b). |
 | 500087543 | A connection had room for one message, and that was for an actor that waited for the object store. | The messages behind it count as needing the store too (dd33d87b). |
 | 610004538 | A forwarder's kernel was slow twice, and the second fault ended first. An old steering then took effect after a newer one, and a door stayed out of reach. | Steerings take effect in order, as on the real forwarder's one thread. |
-| 610036891 | With a quota of nothing, an ask waits until its player has read all answers. Those came one at a time, among pushes, for 5.5 s. | In such plans a wait counts from the last answer on that channel, so a standstill still fails. |
+| 610036891 | With a quota of nothing, an ask waits until its player has read all answers. Those came one at a time, among pushes, for 5.5 s. | In such plans a wait counts from the last answer on that channel. The wait before each answer is judged too, so a standstill still fails. |
 
 ## Not mended
 

@@ -336,6 +336,9 @@ impl World {
             Delivery::Push(_) | Delivery::Rewound { .. } => false,
         };
         if is_blocking && self.plan.delivers_one_at_a_time() {
+            if matches!(delivery, Delivery::Answer { .. }) {
+                self.check_wait_so_far(number, channel)?;
+            }
             let now = self.now();
             let open = self.players.all[number].channels.get_mut(&channel);
             open.expect("just checked").unblocked_at = now;

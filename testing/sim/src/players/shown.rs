@@ -31,6 +31,17 @@ impl World {
         Ok(())
     }
 
+    /// An answer begins a new wait, so the one before it is judged first. Otherwise a late answer would excuse itself.
+    pub(super) fn check_wait_so_far(&self, number: usize, channel: Channel) -> Verdict {
+        let open = &self.players.all[number].channels[&channel];
+        let Some(&(sent_at, was_awake)) = open.waiting.front() else { return Ok(()) };
+        let since = sent_at.max(self.queued_until(number, channel)).max(open.unblocked_at);
+        let waited = self.now() - since;
+        let is_in_time = waited < GENTLE_WAIT || !self.plan.is_prompt(was_awake);
+        ensure!(is_in_time, Undisturbed, "p{number} waited {waited} us for an answer");
+        Ok(())
+    }
+
     /// The actor has gone back to a save that has the channel's messages up to `ran`.
     pub(super) fn on_rewind(&mut self, number: usize, channel: Channel, ran: u64) -> Verdict {
         let index = self.players.all[number].channels[&channel].log;
