@@ -40,6 +40,24 @@ The budget alone took the drain of `overload-300.toml` from 13.0 to 9.8 s.
 The trial looked in every fifth tick, and counted that as one. That would have put off the word that mail waits, on which an owner relies before it takes a client for away. So the kept code looks
 in the ticks that send this word, and counts the ticks between.
 
+## Before and after
+
+These ran at the same time on 32 cores, and the load generators lagged by up to 1.4 s. The new build still had the drain that stays in a hurry. `starved` took its own quota, which varied from 0.13 to 0.24 cores.
+
+| | e0fdf6fe | with the mends |
+| --- | --- | --- |
+| `starved`: checks | two of three runs **failed** | three passed |
+| its drain, s | 31, 37, 84 | 19, 22, 22 |
+| its answers a second | 1,709, 1,680, 1,014 | 8,607, 6,137, 3,361 |
+| `overload-300`: drain, s | 11.7, 10.3 | 7.1, 7.9, 8.3 |
+| `starved-rooms`: the worst wait, in medians | 4.8 | 5.4 |
+| `starved-uploads`, `slow-owner` | | passed |
+
+The old build's drain in `overload-300` was within its 15 s here too, so the 16.6 s of a0b3bcc4 may have been a bad run.
+
+A fourth run of `starved` with the mends, at `--quota 0.12`, **failed** a check although it drained in 31 s. Its report was not kept, so which check is unknown. Three more at that quota passed, on a loaded machine
+and with the trial's switches. So did one at 0.1 cores, which drained in 41 s, and one at 0.07, in 78 s.
+
 ## What lost
 
 - **Fewer threads.** A quota lets only one or two cores run in each period, so we woke one worker, and one thread for the sockets. Beside the first two mends that took the answers from 2,052 to 5,016 a second,
