@@ -115,10 +115,12 @@ class Prober:
         letter = {**ask, "name": "cause", "body": {"kind": "letter", "id": "", "by": "", "to": "", "value": 0}}
         await self.expect("access", "a forged letter", [self.hello(), join, letter], "failed denied", "failed unknown")
 
-        owner = await self.open(self.hello("owner", session="shared", epoch=1), join)
+        # An actor remembers the session of an earlier episode, and would refuse its channel's number.
+        session = os.urandom(4).hex()
+        owner = await self.open(self.hello("owner", session=session, epoch=1), join)
         owners_socket, binding = self.sockets[-1], (await owner("joined"))["binding"]
         resume = {"type": "resume", "actor": join["actor"], "binding": binding, "ack": 0, "received": 0}
-        theft = [self.hello("thief", session="shared", epoch=2), resume, {**ask, "seq": 1}]
+        theft = [self.hello("thief", session=session, epoch=2), resume, {**ask, "seq": 1}]
         await self.expect("access", "another's session", theft, "closed expired", "closed denied", "error denied")
         owners_socket.send({**ask, "seq": 1})
         got = await owner("answer", "closed", "error")
