@@ -988,10 +988,47 @@ Except by a salvage, no run lost, repeated or reordered an acknowledged message,
 
 85. **Time bounds failed while the machine was overloaded.** The audits' waits were up to 7.8 s where 5 are promised, and 5.7 s where 2 are. In all but one the load itself had stalled, though often for under half of the wait.
     Five of the recorder's runs had no raised priority and met round trips of 0.1 to 1 s between nodes. They didn't settle within 100 s, and waits reached 68 s. Clients of the first two were taken for away.
-    In 596619 a join also expired, an ask never got its failure, and status counted 30 of 34 parked inputs. We put all this down to the overload, and didn't trace it. From 767458 on, the recorder's clients had a higher priority than its nodes, as the audit's do.
+    In 596619 a join also expired, an ask never got its failure, and status counted 30 of 34 parked inputs. We put all this down to the overload, and [traced those three later](#tracing-two-open-findings). From 767458 on, the recorder's clients had a higher priority than its nodes, as the audit's do.
 86. **A plain panic put honest handlers in quarantine,** so that 304 and 1,233 later messages failed as `halted`. The thread that names the frames of a first panic holds the standard library's lock on backtraces, on busy cores for 23 s.
     A first panic at another place slept on that lock in its turn, and the watchdog took that for a hang. 03102ea4 mends it, and it didn't show at 50c96a50.
 87. **Three more mistakes of the recorder.** It took TypeScript's `leave` for the acknowledgement of asks that the library had refused at the call; such a message must now never run.
     It didn't allow that a plain client of a hung real-time actor is closed when that actor's node dies. And it gave up on Rust's `flush` when that named a tell that had panicked on order.
 88. **After one restore, some ledger didn't answer.** For 60 s no round of fresh clients got all 72 answers within 3 s, while status showed no problem and the logs no warning. The audit didn't keep which ledger that was, or what came instead.
-    It does now, and three more restores passed at once. So that backup's content is unchecked, and this is open.
+    It does now, and three more restores passed at once. So that backup's content is unchecked, and this is [still open](#tracing-two-open-findings).
+
+## Tracing two open findings
+
+Both were traced with programs built like those of 50c96a50. Nothing in the runtime was changed.
+
+**596619 was very likely the recorder's mistake.** Only its printed verdict was kept, so this rests on the times in that and on an imitation.
+The recorder gives its clients 70 s to finish. Then it counts the parked inputs, and ends 8 s later if all is quick, whether they have finished or not. In that run 27 tasks had not.
+
+The expired join and the unanswered ask were of the same client. That repeated the join at 222.3 s, over 120 s after its first copy, so it was rightly closed.
+The ask had been sent at 108.4 s, and so after that first copy. If it too got through only at 222 s, its failure was due 30 s later, and the record ended at about 244 s.
+The count began at about 220 s, and was compared with every input that was sent to be parked, also those that ran afterwards.
+
+To test that, one client was kept away from a cluster with no faults, while it went on sending.
+
+| the client comes back | the recorder waits for it | asks without their failure | parked inputs |
+| --- | --- | --- | --- |
+| just before the count | no | 3 | as expected |
+| just after the count | no | 3 | 136 counted, 138 expected |
+| as in the first row | yes | 0 | as expected |
+
+The second run also missed a timer that was due after the end. So these three checks mean nothing in a run whose clients haven't finished. The recorder is unchanged.
+Why the client was out of touch for so long is not known. It gives up a dial after 1 s, and round trips between nodes then took up to 1 s.
+
+**The cause of 88 was not found.** The backup was not kept. The audit also counted a failed dial or a refused login as a missing answer, so it is not certain that an actor was silent.
+
+| guess | what speaks against it |
+| --- | --- |
+| It follows from the seed's episodes. | The seed was played again, to see what came instead, and passed. That doesn't undo its failure, since a seed doesn't fix the ring. |
+| The moves that follow a restore strand an actor that is waking. | In 288 restores of 24 backups on six real nodes, all 72 ledgers answered in the first round. The backups were taken under load and beside a drain, some just after a death. These restores checked only that the ledgers went on. The simulator passed 1,291 restores on six nodes, where it usually has as many as a log has replicas. |
+| An actor waits for a slow link to a node of the old cluster, which its sessions still name. | Mail for an unknown node is dropped, and only a link that is up can be slow. |
+| A node refused logins as overloaded. | Status would have said so until 2 s after the last long wait, and it said nothing. |
+| An actor was halted or quarantined, or its object unreadable. | Status names each of those. |
+| A node stood still, or its log did. | Each began a segment every 15 s, within 0.3 s of its time, and none was given up. |
+| The audit lacked the CPU time for 72 handshakes in 5 s. | A round needs 0.3 to 0.4 s of it. Just afterwards the audit judged a record that needs 11 s in at most 58 s, so it had a fifth of a core. But this isn't ruled out: at a load of 170, one round spent 3.3 s on its dials and under 0.2 s on its answers. |
+
+89. **A second `hostile` episode within two minutes crashed the audit** (seeds 773104 and 773108). It reused a session's name and its channel's number, which the actor rightly refused.
+    It now draws the name, and 773108 passed its four episodes.
