@@ -21,7 +21,7 @@ const BATCH_BYTES: usize = 256 << 10;
 const LOOKS_PER_CONNECTION: usize = 5;
 /// How many of the connections that can't move yet are looked at again in each pick.
 const UNMOVABLE_LOOKS: usize = 256;
-const PACKETS_PER_PASS: usize = 256;
+const PACKETS_AT_ONCE: usize = 256;
 /// A connection is frozen only after this long without a packet. By then the kernel has long
 /// handled the last one, and the answer has most likely been written, so the player waits for
 /// nothing.
@@ -100,7 +100,7 @@ impl Diversion {
     pub(super) fn steer_packets(&mut self, kernel: &Kernel, buffer: &mut [u8]) {
         let now = Instant::now();
         self.readable = true;
-        for _ in 0..PACKETS_PER_PASS {
+        for _ in 0..PACKETS_AT_ONCE {
             let Some(packet) = self.tap.read(buffer) else { return self.readable = false };
             self.steering.steer(packet, kernel, now);
         }

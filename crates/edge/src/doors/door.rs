@@ -44,11 +44,20 @@ impl Door {
         });
     }
 
-    /// Steers the packets that have come, and then picks a batch if one is wanted.
-    pub(super) fn poll(&mut self, table: &mut Tables, kernel: &Kernel, buffer: &mut [u8]) {
+    /// Steers the packets that have come, about `until` then at most, and picks a batch if one is wanted.
+    pub(super) fn poll(
+        &mut self,
+        table: &mut Tables,
+        kernel: &Kernel,
+        buffer: &mut [u8],
+        until: Instant,
+    ) {
         let Some(diversion) = &mut self.diversion else { return };
         let began = Instant::now();
         diversion.steer_packets(kernel, buffer);
+        while diversion.readable && Instant::now() < until {
+            diversion.steer_packets(kernel, buffer);
+        }
         if !diversion.readable {
             let until = diversion.steering.holds_since().unwrap_or(began);
             table.note_passage(self.ownership.door.0, Some(until));

@@ -52,6 +52,8 @@ pub(crate) struct Doors {
     has_reports: bool,
     /// Whether the taps have been read in this pass.
     steered: bool,
+    /// When that last ended.
+    steered_at: Instant,
     buffer: Vec<u8>,
 }
 
@@ -80,6 +82,7 @@ impl Doors {
             worker: worker.map_err(cannot("start a thread"))?,
             has_reports: false,
             steered: false,
+            steered_at: Instant::now(),
             buffer: vec![0; MAX_PACKET_BYTES],
         })
     }
@@ -103,10 +106,13 @@ impl Doors {
         if mem::replace(&mut self.steered, true) {
             return;
         }
+        // The taps get as long as the rest of a pass, or their backlog would grow whenever passes do.
+        let until = Instant::now() + self.steered_at.elapsed().min(READ_EVERY);
         for door in self.open.values_mut() {
-            door.poll(table, &self.kernel, &mut self.buffer);
+            door.poll(table, &self.kernel, &mut self.buffer, until);
             door.check_handshakes(&self.worker);
         }
+        self.steered_at = Instant::now();
     }
 
     pub(crate) fn flush(&mut self, table: &mut Table, now: Instant) {
