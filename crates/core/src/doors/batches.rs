@@ -4,7 +4,9 @@
 use std::fmt;
 use std::time::Duration;
 
-use crate::api::tuning::doors::{BATCH_SIZES, BATCH_TIMEOUTS, RECENT_BATCHES, REMEMBERED_BATCHES};
+use crate::api::tuning::doors::{
+    BATCH_SIZES, BATCH_TIMEOUTS, LEAST_BATCHES, RECENT_BATCHES, REMEMBERED_BATCHES,
+};
 use crate::context::Context;
 use crate::load::{Urgency, Work};
 use crate::time::Instant;
@@ -12,6 +14,8 @@ use crate::time::Instant;
 #[derive(Debug, Default)]
 pub(super) struct Batches {
     sockets: usize,
+    /// How many players the door had when it was diverted.
+    pub(super) door_size: Option<usize>,
     /// When each released batch was picked, and for how long the source held it.
     batches: Vec<(Instant, Duration)>,
 }
@@ -42,9 +46,11 @@ impl Batches {
         due_within(cx, Urgency::Floor, slowest * 2)
     }
 
-    /// Whether so many doors with batches as slow as these meet the deadline, and keep their batches small.
+    /// Whether so many doors with batches as slow as these meet the deadline. Larger batches are cheaper than
+    /// another door, whose packets would all pass through one thread for as long as it is leaving.
     pub(super) fn are_enough(&self, cx: &Context, doors: usize) -> bool {
-        self.size_for_the_floor(cx) <= 2 * BATCH_SIZES.0 * doors
+        let useful = self.door_size.map_or(usize::MAX, |size| size / LEAST_BATCHES);
+        self.size_for_the_floor(cx) <= useful.clamp(2 * BATCH_SIZES.0, BATCH_SIZES.1) * doors
     }
 
     pub(super) fn add(&mut self, sockets: usize, picked: Instant, released: Instant) {

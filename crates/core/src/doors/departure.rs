@@ -373,7 +373,7 @@ impl Departure {
                 if self.ready.is_some_and(|(_, room)| room < players) {
                     return self.fail(cx, gateway, "the target has no room for its connections");
                 }
-                self.diverted = true;
+                (self.diverted, self.batches.door_size) = (true, Some(players));
                 self.rest(cx, Duration::ZERO);
             }
             (DoorEvent::Failed(reason), Stage::Diverting) => self.fail(cx, gateway, &reason),

@@ -35,11 +35,15 @@ impl Source {
     }
 
     fn diverted() -> Self {
+        Self::diverted_with(9)
+    }
+
+    fn diverted_with(players: usize) -> Self {
         let mut source = Self::waiting();
-        source.hear(Answer::Ready { room: 9 });
+        source.hear(Answer::Ready { room: players });
         assert_eq!(source.after_ms(0), [DoorAction::Divert]);
         // The target has room for the players, though not for the strangers.
-        source.handle(DoorEvent::Diverted { connections: 900, players: 9 });
+        source.handle(DoorEvent::Diverted { connections: 100 * players, players });
         source
     }
 
@@ -202,8 +206,8 @@ fn a_node_answers_for_a_door_no_longer_than_its_lease() {
 
 #[test]
 fn further_doors_leave_at_once_while_batches_are_too_slow_for_the_deadline() {
-    let doors_needed = |held_ms| {
-        let mut source = Source::diverted();
+    let doors_needed = |players, held_ms| {
+        let mut source = Source::diverted_with(players);
         let batch = source.send_batch();
         source.stall_ms(held_ms);
         source.hear(Answer::Restored(batch));
@@ -212,5 +216,6 @@ fn further_doors_leave_at_once_while_batches_are_too_slow_for_the_deadline() {
         cx.plan_pace(Holdings { bytes: 0, share: 0.0, clients: 9000 });
         (1..).find(|doors| departure.keeps_the_pace(cx, *doors)).unwrap()
     };
-    assert_eq!([4, 20, 60].map(doors_needed), [1, 2, 5]);
+    assert_eq!([4, 20, 60].map(|held_ms| doors_needed(1, held_ms)), [1, 2, 5]);
+    assert_eq!([60, 430, 1280].map(|held_ms| doors_needed(3000, held_ms)), [1, 2, 5]);
 }
