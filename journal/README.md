@@ -82,6 +82,7 @@ Where a later decision has replaced an earlier one, a note in italics says so, a
 - [The tempo, and a node's path](tempo.md): committing by load, TLS records, sharing sockets among threads, and why the loop is the limit.
 - [A drain's worst waits](worst-waits.md): why an overloaded drain cut clients off, and what sets the main number of a healthy one.
 - [Commits, wake-ups and the bytes between nodes](links.md): what a beat costs, shared syncs, huge pages again, and why the log is not compressed.
+- [Large nodes and large rooms](big-nodes.md): placing threads in vain, leaving doors that overloaded one thread, and the price of a send.
 - [Fewer bytes between nodes](abbreviations.md): a dictionary of the game's names, which leaks nothing.
 - [Logins, and a player's memory](logins.md): what the first thread and the queues took.
 - [A node on many cores](cores.md): wings of sockets, prefetching, and a gateway that is lent, in place of a loop for each core.
