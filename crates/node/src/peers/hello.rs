@@ -41,7 +41,7 @@ impl Greeter {
         if newest < PEER_VERSIONS.0 || oldest > PEER_VERSIONS.1 {
             return Err(invalid(format!(
                 "it speaks versions {oldest} to {newest} of the peer protocol, and this node {} to \
-                 {}; upgrade by one release at a time",
+                 {}; stop all nodes to change between these releases of Decant",
                 PEER_VERSIONS.0, PEER_VERSIONS.1
             )));
         }
@@ -68,7 +68,7 @@ mod tests {
         };
         assert!(check((newest, newest + 1)).is_ok() && check((0, oldest)).is_ok());
         for versions in [(0, oldest - 1), (newest + 1, newest + 1)] {
-            assert!(check(versions).unwrap_err().to_string().contains("one release at a time"));
+            assert!(check(versions).unwrap_err().to_string().contains("stop all nodes"));
         }
     }
 }
