@@ -37,6 +37,11 @@ fn a_cluster_of_format_10_that_stopped_cleanly_goes_on() -> Result<()> {
 }
 
 #[test]
+fn a_cluster_of_format_11_that_stopped_cleanly_goes_on() -> Result<()> {
+    go_on_from(11)
+}
+
+#[test]
 fn a_backup_of_format_8_is_restored() -> Result<()> {
     restore_from(8)
 }
@@ -49,6 +54,11 @@ fn a_backup_of_format_9_is_restored() -> Result<()> {
 #[test]
 fn a_backup_of_format_10_is_restored() -> Result<()> {
     restore_from(10)
+}
+
+#[test]
+fn a_backup_of_format_11_is_restored() -> Result<()> {
+    restore_from(11)
 }
 
 fn go_on_from(format: u32) -> Result<()> {
