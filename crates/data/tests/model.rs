@@ -464,3 +464,44 @@ fn a_patch_of_bytes_has_only_those_that_changed() {
         assert_eq!((follower, patch.len()), (new, 6 + count));
     }
 }
+
+/// The snapshot of a logged state relies on this.
+#[test]
+fn no_form_of_patch_lets_a_leap_second_through() {
+    use chrono::Timelike;
+    use decant_data::{List, Map};
+    fn is_refused<T: Data>(of: impl Fn(Vec<chrono::DateTime<chrono::Utc>>) -> T) {
+        let time = |nth: i64| chrono::DateTime::from_timestamp(60 * nth + 30, 0).unwrap();
+        let leap = time(0).with_nanosecond(1_500_000_000).unwrap();
+        for (count, place) in
+            [(0, 0..0), (1, 0..1), (99, 0..0), (99, 50..51), (99, 9..60), (99, 99..99)]
+        {
+            let old = Vec::from_iter((0..count).map(time));
+            let mut new = old.clone();
+            new.splice(place, [leap]);
+            let refusal = diff(&of(new), &of(old)).unwrap_err();
+            assert!(refusal.to_string().contains("leap second"), "{refusal}");
+        }
+    }
+    is_refused(|all| all);
+    is_refused(List::from_iter);
+    is_refused(|all| List::from_iter(all.into_iter().map(|it| (1, Some(it)))));
+    is_refused(|all| Map::from_iter((0..).zip(all)));
+    is_refused(|all| BTreeMap::from_iter((0..).zip(all)));
+}
+
+#[test]
+fn bytes_come_back_wherever_two_of_them_change() {
+    for length in [1, 15, 16, 17, 33, 255, 256, 275] {
+        let old = Bytes::from(vec![0; length]);
+        for (first, second) in
+            (0..length).flat_map(|first| (first..length).map(move |it| (first, it)))
+        {
+            let mut new = old.to_vec();
+            (new[first], new[second]) = (1, 2);
+            let (new, mut follower) = (Bytes::from(new), old.clone());
+            patch::apply(&mut follower, &diff(&new, &old).unwrap()).unwrap();
+            assert_eq!(follower, new);
+        }
+    }
+}
