@@ -9,13 +9,13 @@ from ..faults.stage import Stage
 NAMES = ["n1", "n2", "n3"]
 
 
-def violations(before, after):
-    """The health and actors of n3 at each reading of `settled`, and from the last one on. The others have 1,000 actors."""
+def violations(before, after, n2_before=1000):
+    """The health and actors of n3 at each reading of `settled`, and from the last one on. The others end with 1,000 actors."""
     readings = itertools.chain(before, itertools.repeat(after))
     now = next(readings)
 
     def get(node, path):
-        state, actors = now if node == "n3" else ("well", 1000)
+        state, actors = now if node == "n3" else ("well", n2_before if node == "n2" and now != after else 1000)
         return {"health": {"state": state}, "actors": actors} if path == "/v1/status" else {"doors": []}
 
     def settled():
@@ -42,3 +42,6 @@ class Shares(unittest.TestCase):
 
     def test_it_is_reported_if_the_cluster_is_then_called_settled_without_that(self):
         self.assertEqual(violations([("emptying", 0)] * 2, ("well", 0)), ["unsettled"])
+
+    def test_a_node_that_becomes_well_excuses_no_other(self):
+        self.assertEqual(violations([("emptying", 0), ("emptying", 0), ("well", 0)], ("well", 1000), n2_before=0), ["unsettled"])

@@ -70,11 +70,16 @@ class Stage:
     def check_shares(self):
         """A cluster that calls itself settled has given every node that isn't sick, new or uncordoned, its part of actors and doors."""
         statuses = self.statuses()
+        sick = sick_among(statuses)
         # A node that has only just become well was no part of what was called settled.
-        while self.sick_when_settled - sick_among(statuses):
+        self.judge_shares({node: status for node, status in statuses.items() if node not in sick | self.sick_when_settled})
+        if self.sick_when_settled - sick:
             self.mend()
-            statuses = self.statuses()
-        statuses = {node: status for node, status in statuses.items() if node not in sick_among(statuses)}
+            self.check_shares()
+
+    def judge_shares(self, statuses):
+        if not statuses:
+            return
         actors = [status["actors"] for status in statuses.values() if status]
         owners = [door["owner"] for door in (self.cluster.get(self.nodes[0], "/v1/cluster") or {}).get("doors", [])]
         doors = [owners.count(node) for node in statuses]
