@@ -273,6 +273,7 @@ fn assert_every_rare_path_was_reached(totals: &Totals) {
         "answers taken back",
         "backfills",
         "clean stops",
+        "clients' mail that a link dropped",
         "compactions",
         "deaths with a long tail",
         "drains without the store",

@@ -216,6 +216,6 @@ fn further_doors_leave_at_once_while_batches_are_too_slow_for_the_deadline() {
         cx.plan_pace(Holdings { bytes: 0, share: 0.0, clients: 9000 });
         (1..).find(|doors| departure.keeps_the_pace(cx, *doors)).unwrap()
     };
-    assert_eq!([4, 20, 60].map(|held_ms| doors_needed(1, held_ms)), [1, 2, 5]);
+    assert_eq!([4, 20, 60].map(|held_ms| doors_needed(9, held_ms)), [1, 2, 5]);
     assert_eq!([60, 430, 1280].map(|held_ms| doors_needed(3000, held_ms)), [1, 2, 5]);
 }

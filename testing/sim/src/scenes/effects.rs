@@ -60,15 +60,17 @@ fn an_endless_effect_holds_a_drain_only_briefly_and_then_runs_at_the_new_owner()
 
 #[test]
 fn an_effect_runs_again_as_soon_as_its_node_is_dead_however_often_its_actor_has_moved() {
-    tell(|world| {
+    fn die_after_moves(world: &mut World, hosts: &[usize]) -> Verdict {
         let seat = start_effect(world, 4 * SECOND)?;
-        [2, 3].into_iter().try_for_each(|host| world.place(SAVED, host))?;
+        hosts.iter().try_for_each(|host| world.place(SAVED, *host))?;
         world.power_off(1)?;
         world.longest_waits([seat], 3 * SECOND)?;
         expect_starts(world, 2)?;
         world.longest_waits([seat], 4 * SECOND)?;
         expect_starts(world, 2)
-    });
+    }
+    tell(|world| die_after_moves(world, &[2]));
+    tell(|world| die_after_moves(world, &[2, 3]));
 }
 
 #[test]
