@@ -10,10 +10,17 @@ use crate::api::tuning::liveness::WATCHERS;
 use crate::cluster::view::{Member, View};
 use crate::ids::NodeId;
 
-/// The dead members, if they are too many to recover each as if it were the only one.
-pub(super) fn many_dead(view: &View) -> Option<Vec<NodeId>> {
-    let dead = view.members().filter(|it| it.standing == Standing::Dead).map(Member::id);
-    Some(Vec::from_iter(dead)).filter(|dead| dead.len() > WATCHERS)
+/// Whether the dead members are too many to recover each as if it were the only one.
+fn are_many_dead(view: &View) -> bool {
+    view.member_count() - view.totals.living > WATCHERS
+}
+
+/// Whether many are dead, and some of them still own shards. Removing a record then would change the
+/// coordinators and the targets of the others.
+pub(super) fn is_under_way(view: &View) -> bool {
+    let owns_shards =
+        |it: &Member| it.standing == Standing::Dead && view.holding(it.id()).owned > 0;
+    are_many_dead(view) && view.members().any(owns_shards)
 }
 
 /// The active node that has started under the name of `dead`.
@@ -29,9 +36,9 @@ fn next_run<'a>(view: &'a View, dead: &Identity) -> Option<&'a Member> {
 pub(super) fn coordinator(
     view: &View,
     dead: &Identity,
-    are_many_dead: bool,
     is_passed_over: impl Fn(NodeId) -> bool,
 ) -> Option<NodeId> {
+    let are_many_dead = are_many_dead(view);
     let (after, turn) = match next_run(view, dead).filter(|_| are_many_dead) {
         Some(run) if run.is_well() && !is_passed_over(run.id()) => return Some(run.id()),
         Some(run) => (run.id(), 0),
@@ -62,7 +69,12 @@ impl Targets {
         if let Some(run) = next_run(view, dead) {
             return Some(Self { nodes: vec![run.id()], part: 1.0 });
         }
-        let (all_dead, active) = (many_dead(view)?, Vec::from_iter(view.active().map(Member::id)));
+        if !are_many_dead(view) {
+            return None;
+        }
+        let all_dead = view.members().filter(|it| it.standing == Standing::Dead);
+        let all_dead = Vec::from_iter(all_dead.map(Member::id));
+        let active = Vec::from_iter(view.active().map(Member::id));
         let place = all_dead.binary_search(&dead.id).ok()?.checked_rem(active.len())?;
         let nodes = Vec::from_iter(active.iter().copied().skip(place).step_by(all_dead.len()));
         let part = 1.0 / (active.len() + all_dead.len()) as f64 / nodes.len() as f64;
