@@ -104,6 +104,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [A node that restarted itself could die of SIGPIPE](sigpipe-in-a-restart.md)
 - [A node that was "safe to switch off" took actors and replicas again](drained-node-comes-back.md)
 - [A node that was late took in more chat than it counted](a-late-pass-took-in-too-much-chat.md)
+- [A node that was paused while all nodes stopped rewound its real-time actors](a-pause-used-up-the-wait-for-saves.md)
 - [A node that was short of CPU time reported a silent player late](a-starved-node-noticed-silence-late.md)
 - [A node that would come back was listed as drained](a-node-that-would-come-back-was-listed-as-drained.md)
 - [A node tried only once to save its memory of the directory](memory-saved-only-once.md)

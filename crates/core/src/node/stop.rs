@@ -10,7 +10,7 @@
 
 use crate::api::directory::Txn;
 use crate::api::operator::{Notice, Standing};
-use crate::api::tuning::recovery::{TIME_TO_CATCH_UP, WAIT_FOR_LAST_CHECKPOINTS};
+use crate::api::tuning::recovery::{TICKS_TO_CATCH_UP, WAIT_FOR_LAST_CHECKPOINTS};
 use crate::cluster::writes::Write;
 use crate::context::Context;
 use crate::driver::RestartReason;
@@ -30,8 +30,8 @@ enum Step {
     Telling(Write),
     /// Some other node is to stay.
     Told,
-    /// Real-time actors are being saved, until this time at most.
-    CatchingUp(Instant),
+    /// Real-time actors are being saved, for this many more ticks at most.
+    CatchingUp(u32),
     Cutting,
     /// The log has ended with this batch.
     Uploading(Index, LastCheckpoint),
@@ -64,11 +64,10 @@ impl Stop {
                 cx.notice(Notice::Info("all nodes stop, so this one saves its actors".into()));
                 host.save_all();
                 self.deadline = self.deadline.max(cx.after(WAIT_FOR_LAST_CHECKPOINTS));
-                Step::CatchingUp(cx.after(TIME_TO_CATCH_UP))
+                Step::CatchingUp(TICKS_TO_CATCH_UP)
             }
-            Step::CatchingUp(until) if host.have_all_caught_up() || cx.is_past(until) => {
-                Step::Cutting
-            }
+            Step::CatchingUp(left) if left == 0 || host.have_all_caught_up() => Step::Cutting,
+            Step::CatchingUp(left) => Step::CatchingUp(left - 1),
             Step::Waiting(until)
                 if cx.is_past(until) || all_have(cx, |it| *it != StopRecord::Told) =>
             {

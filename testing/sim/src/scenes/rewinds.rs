@@ -282,6 +282,32 @@ fn no_match_goes_back_if_all_nodes_are_stopped_one_after_the_other() {
     });
 }
 
+/// The pause begins as the node asks its workers to save, and outlasts its wait for them.
+#[test]
+fn no_match_goes_back_if_its_node_is_paused_while_all_nodes_stop() {
+    let only_the_last_checkpoint = |it: &mut Plan| {
+        plan(it);
+        it.config.checkpoint_interval *= 1000;
+        it.config.garbage_interval *= 100;
+    };
+    tell_with(only_the_last_checkpoint, |world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.be_shown(seat, Deed::Push)?;
+        world.machines[HOME].turn_time = Some(20 * MILLISECOND);
+        (0..5).for_each(|host| world.order(host, Command::Stop { within_ms: 60_000 }));
+        let saves = |world: &World| world.machines[HOME].last_info.starts_with("all nodes stop");
+        world.until("the stop", saves)?;
+        let until = world.now() + 4 * SECOND;
+        world.machines.iter_mut().for_each(|machine| machine.paused_until = until);
+        world.until("the end", |world| world.running().is_empty())?;
+
+        (0..5).for_each(|host| world.start(host));
+        world.until_acknowledged(seat)?;
+        ensure!(world.rewinds(seat) == 0, Rewinds, "it went back after a clean stop");
+        Ok(())
+    });
+}
+
 #[test]
 fn a_match_runs_ahead_again_once_its_log_has_replicas_that_stay() {
     tell(|world| {

@@ -48,6 +48,8 @@ pub(crate) struct Machine {
     pub(crate) finds_only_the_missing: bool,
     pub(crate) doors_fail_until: Micros,
     pub(crate) slow_workers_until: Micros,
+    /// The last line that its node has logged as information.
+    pub(crate) last_info: String,
     pub(crate) no_store_until: Micros,
     /// In a story, until when it can write to the object store and not read it.
     pub(crate) no_gets_until: Micros,
@@ -111,6 +113,7 @@ impl World {
             finds_only_the_missing: false,
             doors_fail_until: 0,
             slow_workers_until: 0,
+            last_info: String::new(),
             no_store_until: 0,
             no_gets_until: 0,
             gets_take: 0,
@@ -409,8 +412,10 @@ impl World {
             Action::Notice(Notice::Answered(_)) => {}
             Action::Notice(notice) => {
                 self.note(|| format!("n{host} {notice:?}"));
-                if let Notice::Warning(warning) = &notice {
-                    self.hear_warning(host, warning)?;
+                match &notice {
+                    Notice::Warning(warning) => self.hear_warning(host, warning)?,
+                    Notice::Info(line) => self.machines[host].last_info.clone_from(line),
+                    _ => {}
                 }
                 let Notice::Move { step, peer, .. } = notice else {
                     return self.ambush(host, None);

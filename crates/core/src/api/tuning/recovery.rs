@@ -23,7 +23,8 @@ pub(crate) const SEAL_PAUSE: Duration = secs(1);
 /// How many records are read between two looks at the clock.
 pub(crate) const RECORDS_PER_LOOK: usize = 256;
 /// When all nodes stop, a real-time actor has this long to be saved before its node's last checkpoint.
-pub(crate) const TIME_TO_CATCH_UP: Duration = secs(3);
+/// It is counted in ticks, so that a pause of the node doesn't use it up.
+pub(crate) const TICKS_TO_CATCH_UP: u32 = 30;
 /// A node then has at least this long for that checkpoint, and waits as long for the others' to be committed.
 pub(crate) const WAIT_FOR_LAST_CHECKPOINTS: Duration = secs(15);
 /// A recovery that opens no shard for this long is named as a problem.
