@@ -58,6 +58,16 @@ An idle node would also no longer notice that its disk is slow.
 
 ## A second coordinator
 
-`the_shards_of_a_lost_zone_are_spread_over_all_other_nodes` fails for 3 of its first 240 seeds, such as 110, and for 7 with the first trial. We traced one of the 7. Three of five recoveries ended half a second before the others.
+`the_shards_of_a_lost_zone_are_spread_over_all_other_nodes` failed for 3 of its first 240 seeds, such as 110, and for 7 with the first trial. We traced one of the 7. Three of five recoveries ended half a second before the others.
 The dead were then no longer *many*, so `recovery/spread.rs` named other coordinators for the last two. Those began again, cut the shards small and raced the first. One node ended with 0.14 of the actors, where the mean is 0.1.
-That costs needless moves and an uneven spread, and it is not mended.
+Seeds 110, 143 and 197 all had such late coordinators.
+
+**The fix.** While many are dead, their records stay until none of them owns a shard. So coordinators and targets stay the same, and the story passes for its first 600 seeds.
+A stuck recovery must not keep the others' logs for good, so a record waits for at most `failure_timeout` after its lease. That also bounds the cost: replicas are freed that much later.
+A recovery that is slower still can get a second coordinator, as can one that began before the dead were many.
+
+| turned down | why |
+| --- | --- |
+| Each view remembers who died together. | A node that has just started would remember others, and two nodes could each leave a recovery to the other. |
+| Watchers take turns for single deaths too. | The targets would still change with each removal, and it changes the commonest recovery. |
+| The records wait for up to 10 s. | `disks_that_go_back_together_by_one_checkpoint_stop_their_actors` failed. A stuck recovery got its next coordinator just as the operator had agreed to a salvage with the first. |
