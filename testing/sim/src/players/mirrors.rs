@@ -39,7 +39,7 @@ impl World {
         whole: bool,
         body: &[u8],
     ) -> Verdict {
-        self.count_against_rate(number, body.len());
+        self.count_against_rate(number, body.len())?;
         let mirror = self.mirror(number, channel);
         ensure!(mirror.is_some(), Views, "p{number} got a view on {channel:?}, unasked");
         let old = mirror.expect("just checked").sight.take();
@@ -75,13 +75,16 @@ impl World {
     }
 
     /// Only views are large enough to overdraw a player's rate. Nothing is promised until that debt is paid.
-    fn count_against_rate(&mut self, number: usize, bytes: usize) {
+    fn count_against_rate(&mut self, number: usize, bytes: usize) -> Verdict {
         let rate = Rate::per_second(self.plan.config.access.player.delivered_bytes_per_second);
         let (now, player) = (self.now(), &mut self.players.all[number]);
         let debt = player.viewed.take(SubjectId::of(""), bytes as u64, rate, Instant(now));
         if !debt.is_zero() {
-            player.over_its_rate_until = now + debt.as_micros() as Micros;
+            let mut channels = self.players.all[number].channels.keys();
+            channels.try_for_each(|channel| self.check_wait_so_far(number, *channel))?;
+            self.players.all[number].over_its_rate_until = now + debt.as_micros() as Micros;
         }
+        Ok(())
     }
 
     /// Only a quarantine of all of an actor's tasks stops this game's views.

@@ -312,17 +312,19 @@ impl World {
         }
         if ack > log.acknowledged {
             log.acknowledged = ack;
-            self.advance_those_behind(number, channel);
+            self.advance_those_behind(number, channel)?;
         }
         self.settle_answers(number, channel, ack)
     }
 
     /// A channel's progress is also that of the player's others which wait for its credit.
-    fn advance_those_behind(&mut self, number: usize, channel: Channel) {
+    fn advance_those_behind(&mut self, number: usize, channel: Channel) -> Verdict {
         let (now, flows) = (self.now(), self.players.all[number].links.values());
         for other in Vec::from_iter(flows.flat_map(|it| self.waiting_for_credit_of(*it, channel))) {
+            self.check_wait_so_far(number, other)?;
             self.players.all[number].channels.entry(other).and_modify(|it| it.advanced_at = now);
         }
+        Ok(())
     }
 
     fn on_delivery(&mut self, number: usize, channel: Channel, delivery: Delivery) -> Verdict {

@@ -31,14 +31,14 @@ impl World {
         Ok(())
     }
 
-    /// An answer begins a new wait, so the one before it is judged first. Otherwise a late answer would excuse itself.
+    /// Whatever begins a new wait has the one before it judged first. Otherwise it would excuse an earlier standstill.
     pub(super) fn check_wait_so_far(&self, number: usize, channel: Channel) -> Verdict {
-        let open = &self.players.all[number].channels[&channel];
+        let Some(open) = self.players.all[number].channels.get(&channel) else { return Ok(()) };
         let Some(&(sent_at, was_awake)) = open.waiting.front() else { return Ok(()) };
         let since = sent_at.max(self.queued_until(number, channel)).max(open.unblocked_at);
         let waited = self.now() - since;
         let is_in_time = waited < GENTLE_WAIT || !self.plan.is_prompt(was_awake);
-        ensure!(is_in_time, Undisturbed, "p{number} waited {waited} us for an answer");
+        ensure!(is_in_time, Undisturbed, "p{number} waited {waited} us on {channel:?}");
         Ok(())
     }
 
