@@ -75,6 +75,7 @@ On the busy hosts of run 7, that timeout also ended 75 links to live members.
 
 **Mended later, and tested only in the simulator.** Nodes whose uploads failed, and their neighbours, proved the store every 2 s in place of 30. Over half of the requests that failed in run 4 were such proofs, so they fed an overload.
 A proven node now writes and reads one object instead. A read that has taken 500 ms also goes to a neighbour. [A second read by the node itself](attempts/hedge-on-another-connection.patch) was not kept, since it may reach the same member.
+That first went too far: a bucket that came back from an outage as a copy was used for up to 30 s, where a proof had followed at once. So a node that the store has itself refused for 2 s proves it again. Its neighbours don't.
 A slow member of the store still makes its nodes empty themselves, which is more work for it.
 
 ## The earlier run, repeated

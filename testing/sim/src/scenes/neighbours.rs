@@ -671,6 +671,35 @@ fn nodes_that_doubt_the_store_add_little_to_its_load() {
     );
 }
 
+/// A bucket that fails over may come back as a copy, to which the node would go on writing until its next proof.
+#[test]
+fn a_node_proves_its_store_as_soon_as_an_outage_is_over() {
+    tell_with(
+        |plan| plan.config.checkpoint_interval = Duration::from_secs(1),
+        |world| {
+            world.place(SAVED, 2)?;
+            let (seat, node) = (world.sit(SAVED)?, world.status(2)?.id);
+            let last_challenge = |world: &World| {
+                let number = |key: &String| {
+                    key.strip_prefix(&format!("proofs/{node}-"))?.parse::<u32>().ok()
+                };
+                world.objects.proofs.keys().filter_map(number).max()
+            };
+            let first = last_challenge(world);
+            while last_challenge(world) == first {
+                world.run_for(SECOND)?;
+            }
+            world.run_for(3 * SECOND)?;
+            let before = last_challenge(world);
+            world.machines[2].no_store_until = world.now() + 10 * SECOND;
+            // A request at the outage's very end may take 6 s to fail.
+            world.longest_waits([seat], 17 * SECOND)?;
+            ensure!(last_challenge(world) > before, Garbage, "it has begun no proof");
+            Ok(())
+        },
+    );
+}
+
 fn require_health(world: &mut World, seat: Seat) -> Verdict {
     for _ in 0..60 {
         world.ask(seat, Deed::Nothing)?;

@@ -65,7 +65,7 @@ pub(crate) const PIN_LASTS: Duration = secs(30);
 /// The time between two proofs that all nodes share one store. A node that has failed one tries
 /// again six times as soon.
 pub(crate) const PROVE_EVERY: Duration = secs(30);
-/// The time between two proofs of an unproven node, while it or its neighbour has trouble with the store.
+/// The time between two proofs of a node that the store has refused for so long, or that doubts it and is unproven.
 pub(crate) const PROVE_AGAIN_AFTER: Duration = secs(2);
 /// How many nodes' verdicts on the store count.
 pub(crate) const WITNESSES: usize = 5;

@@ -139,9 +139,9 @@ impl Proof {
     }
 
     /// This node or a neighbour has trouble with the store. That may be an overload, so a proven node
-    /// doesn't put the witnesses to work.
+    /// puts the witnesses to work only for an outage of its own, after which a copy may answer.
     pub(crate) fn doubt(&mut self, cx: &mut Context) {
-        if !cx.store.is_proven {
+        if !cx.store.is_proven || cx.store.refuses_for(cx.now.instant) > PROVE_AGAIN_AFTER {
             self.due = self.due.min(self.began + PROVE_AGAIN_AFTER);
         } else if self.probe.is_needed(cx) {
             let key = receipt_key(cx.me.id, self.number, cx.me.id);
