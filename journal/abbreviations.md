@@ -31,6 +31,23 @@ The dictionary is the game's own schema, so it is no secret, and a frame's size 
 While a release that changes names rolls out, the links between old and new nodes carry plain frames. So do frames over 16 KB and mail that waits for its link, since their
 node has no time to spare. Credit counts a frame's plain length, which is what it takes of its receiver's memory.
 
+## What it costs
+
+Runs in turn with e0fdf6fe showed that a message of `drain-one` had become dearer. These are one run of each commit on 32 quiet cores, with one seed.
+
+| commit | CPU time, µs | median, ms | bytes | main number, ms |
+| --- | --- | --- | --- | --- |
+| e0fdf6fe | 163 | 4.83 | 1,387 | 99 |
+| fa785400, with the lines for credit | 171 | 5.04 | 1,408 | 78 |
+| 7b283777 | 173 | 5.06 | 1,403 | 23 |
+| 0b95eb1f, with the dictionary and shorter patches | 172 | 5.08 | 1,131 | 40 |
+| 6294b14b, whose spare threads end sooner | 177 | 5.34 | 1,138 | 23 |
+| fd2adb41 | 174 | 5.23 | 1,129 | 23 |
+
+Profiles of the first and the last put 3.7 µs a message on the dictionary, 2 more on the clients' threads and 1 on the store's writer. No other function grew by over 1 µs.
+The dictionary stays, since the 270 bytes that it saves cost more than that. The step to fa785400 is unexplained, and the load generators' CPU time rose by as much there.
+The main numbers of 40 to 99 ms were not traced. The first run's control was worse than its drain.
+
 ## What is left
 
 The goal is out of reach with this workload. With tables of ids as well, we estimate 900 bytes. The game's own values, in two copies of the log and in the mail, are over 400, and headers 140.
