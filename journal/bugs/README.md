@@ -197,6 +197,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [An absence rewound its actor at every sweep](an-absence-rewound-at-every-sweep.md)
 - [An actor stayed held after it had closed the client that held it](a-hold-outlasted-its-client.md)
 - [An actor stayed held for a plain client that had hung up](a-hold-waited-for-a-client-that-had-hung-up.md)
+- [An actor that had moved away kept its room for mail at the source](a-departed-actor-kept-room-for-mail.md)
 - [An actor that went on took channels for open that were closed as halted](a-halt-left-ghosts.md)
 - [An actor took a client for away because its old node was gone](away-for-an-old-node.md)
 - [An actor took a client for away whose new node had asked to join](an-absence-overtook-a-join.md)

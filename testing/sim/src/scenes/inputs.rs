@@ -500,3 +500,31 @@ fn an_actor_that_writes_for_a_player_hears_no_more_of_a_panic_than_the_player_wo
         );
     }
 }
+
+/// The source keeps its copy, and the mail in that, until its view shows that the move has settled.
+#[test]
+fn an_actor_that_has_left_keeps_no_room_for_mail_from_those_that_stay() {
+    let room_for_one_message = |plan: &mut Plan| {
+        let credit = &mut plan.config.tuning.credit;
+        (credit.allowance_bytes, credit.mail_pool_bytes) = (0, 1);
+        plan.config.sleep_after = Duration::from_secs(30);
+    };
+    tell_with(room_for_one_message, |world| {
+        [SAVED, KEEPER].into_iter().try_for_each(|actor| world.place(actor, 1))?;
+        let (staying, leaving) = (world.sit_at(0, SAVED)?, world.sit_at(0, KEEPER)?);
+        world.slow_actor = Some((address(KEEPER), 20 * MILLISECOND));
+        for delay in 0..20 {
+            (0..20).try_for_each(|_| world.send_from(leaving, Deed::Nothing))?;
+            world.run_for((100 + 2 * delay) * MILLISECOND)?;
+            world.order_move(KEEPER, 2)?;
+            world.until_step("accepted")?;
+            world.machines[1].watch_lags_until = world.now() + 4 * SECOND;
+            world.until_step("handed")?;
+            let [wait] = world.longest_waits([staying], 2 * SECOND)?;
+            ensure!(wait < SECOND, Undisturbed, "a wait of {wait} µs");
+            world.run_for(3 * SECOND)?;
+            world.place(KEEPER, 1)?;
+        }
+        Ok(())
+    });
+}

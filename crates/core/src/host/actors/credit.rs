@@ -19,7 +19,7 @@ use crate::api::tuning::credit::{
 
 use crate::context::Context;
 use crate::host::shard::Shards;
-use crate::ids::{ActorId, StreamId};
+use crate::ids::{ActorId, Range, StreamId};
 use crate::log::Log;
 use crate::mail::{Envelope, Expiry, Mail, Numbered, Origin, Outgoing, SessionMail};
 use crate::pool::Pool;
@@ -111,7 +111,7 @@ impl Credit {
         self.mail.draw(&mut account.drawn.mail, beyond.sum());
     }
 
-    /// Gives back all that a lost actor has drawn. Those whom it has turned away go on waiting.
+    /// Gives back all that a lost or departed actor has drawn. Those whom it has turned away go on waiting.
     pub(super) fn suspend(&mut self, account: &mut Account) {
         let lines = account.lines.take();
         self.close(account);
@@ -219,6 +219,14 @@ impl Actors {
             self.make_urgent(id);
         }
         self.make_ready(id);
+    }
+
+    /// Gives back what the actors of a shard have drawn, once its target runs them. Their copies here never
+    /// empty their mailboxes, and stay for as long as the directory is late.
+    pub(in crate::host) fn return_credit(&mut self, range: Range) {
+        for id in Vec::from_iter(self.ids(range)) {
+            self.credit.suspend(&mut self.by_id.get_mut(&id).expect("it was just listed").account);
+        }
     }
 
     /// How much of an actor's letters one receiver may leave unacknowledged.
