@@ -58,6 +58,8 @@ pub(crate) struct Operator {
     pub(crate) stopping: BTreeMap<NodeId, Micros>,
     /// The nodes that have taken an order to stop. Once all have, each stops and starts again.
     told_to_stop: BTreeSet<NodeId>,
+    /// Those that have seen that all were told. They stop even if another node joins afterwards.
+    pub(crate) sure_to_stop: BTreeSet<NodeId>,
     /// The nodes that have just said that their logs have every turn.
     pub(crate) saved: BTreeSet<NodeId>,
     /// Whether a node of the old game has stopped without saying so.
@@ -371,7 +373,7 @@ impl World {
     /// Asks the nodes, and says what keeps the cluster from being at rest.
     pub(crate) fn unrest(&mut self) -> Result<Option<String>, Violation> {
         self.ask_for_statuses()?;
-        let Operator { drains, statuses, doubts, told_to_stop, .. } = &self.operator;
+        let Operator { drains, statuses, doubts, told_to_stop, sure_to_stop, .. } = &self.operator;
         if let Some(host) = drains.keys().next() {
             return Ok(Some(format!("n{host} is still draining: {:?}", statuses.get(host))));
         }
@@ -381,7 +383,9 @@ impl World {
         {
             return Ok(Some(format!("n{host} is busy: {:?}", statuses.get(host))));
         }
-        if statuses.values().all(|status| told_to_stop.contains(&status.id)) {
+        if statuses.values().all(|status| told_to_stop.contains(&status.id))
+            || statuses.values().any(|status| sure_to_stop.contains(&status.id))
+        {
             return Ok(Some("all nodes were told to stop, and have yet to".into()));
         }
         let problems: Vec<_> = statuses.values().flat_map(|status| &status.problems).collect();

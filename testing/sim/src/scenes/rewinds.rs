@@ -295,8 +295,8 @@ fn no_match_goes_back_if_its_node_is_paused_while_all_nodes_stop() {
         world.be_shown(seat, Deed::Push)?;
         world.machines[HOME].turn_time = Some(20 * MILLISECOND);
         (0..5).for_each(|host| world.order(host, Command::Stop { within_ms: 60_000 }));
-        let saves = |world: &World| world.machines[HOME].last_info.starts_with("all nodes stop");
-        world.until("the stop", saves)?;
+        let node = world.node_on(HOME).expect("it runs");
+        world.until("the stop", |world| world.operator.sure_to_stop.contains(&node))?;
         let until = world.now() + 4 * SECOND;
         world.machines.iter_mut().for_each(|machine| machine.paused_until = until);
         world.until("the end", |world| world.running().is_empty())?;

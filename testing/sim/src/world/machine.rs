@@ -48,8 +48,6 @@ pub(crate) struct Machine {
     pub(crate) finds_only_the_missing: bool,
     pub(crate) doors_fail_until: Micros,
     pub(crate) slow_workers_until: Micros,
-    /// The last line that its node has logged as information.
-    pub(crate) last_info: String,
     pub(crate) no_store_until: Micros,
     /// In a story, until when it can write to the object store and not read it.
     pub(crate) no_gets_until: Micros,
@@ -113,7 +111,6 @@ impl World {
             finds_only_the_missing: false,
             doors_fail_until: 0,
             slow_workers_until: 0,
-            last_info: String::new(),
             no_store_until: 0,
             no_gets_until: 0,
             gets_take: 0,
@@ -414,7 +411,9 @@ impl World {
                 self.note(|| format!("n{host} {notice:?}"));
                 match &notice {
                     Notice::Warning(warning) => self.hear_warning(host, warning)?,
-                    Notice::Info(line) => self.machines[host].last_info.clone_from(line),
+                    Notice::Info(line) if line.starts_with("all nodes stop") => {
+                        self.operator.sure_to_stop.insert(id);
+                    }
                     _ => {}
                 }
                 let Notice::Move { step, peer, .. } = notice else {
