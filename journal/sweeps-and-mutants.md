@@ -58,6 +58,25 @@ At 6faaef59, 212 of 213 mutants were caught. A drain at the usual pace had becom
 | 402035645 | A player couldn't finish while five of six disks had failed, and a node lacked the directory. [Mended since](bugs/a-detour-only-through-the-listed.md). |
 | 403017301, 403027222, 403038962 | The simulated operator panicked, since its list of nodes to ask was empty. It had gone on to its last checks between an order to stop all nodes and that stop. It now waits for the stop, if every node has taken the order (dc16eef7, b9f94fbc). |
 
+## The sweeps from 620000000
+
+These ran at the lowest priority on a busy machine, so they came to 44,000 seeds, and not to 100,000. Four failed, none by a loss, a repeat or a reordering of anything that was acknowledged.
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| 72af2051 | 14,000, from 620000000 | 1 |
+| cbac64e5 | 18,000, from 620014000 | 3 |
+| 96d1ee94 | 12,000, from 620032000 | 0 |
+
+| seed | what happened | outcome |
+| --- | --- | --- |
+| 620003232 | A real-time actor went back after all nodes had stopped in order. | [Mended](bugs/a-pause-used-up-the-wait-for-saves.md). |
+| 620016457 | A player waited 4.8 s for room in its node's pool for mail. | [Mended](bugs/a-departed-actor-kept-room-for-mail.md). |
+| 620030640 | A node that was safe to switch off opened a log again. | [Not mended](#not-mended). |
+| 620031215 | A timer ran after the cluster seemed at rest. | The simulator was wrong. |
+
+A thousand more from 621000000 passed at cbac64e5, and a thousand from 621001000 with all these fixes.
+
 ## Where the simulator was wrong
 
 | seed | what happened | the change |
@@ -67,8 +86,13 @@ At 6faaef59, 212 of 213 mutants were caught. A drain at the usual pace had becom
 | 500087543 | A connection had room for one message, and that was for an actor that waited for the object store. | The messages behind it count as needing the store too (dd33d87b). |
 | 610004538 | A forwarder's kernel was slow twice, and the second fault ended first. An old steering then took effect after a newer one, and a door stayed out of reach. | Steerings take effect in order, as on the real forwarder's one thread. |
 | 610036891 | With a quota of nothing, an ask waits until its player has read all answers. Those came one at a time, among pushes, for 5.5 s. | In such plans a wait counts from the last answer on that channel. The wait before each answer is judged too, so a standstill still fails. |
+| 620031215 | A node joined just after the others had begun to stop together. They stayed for 15 s more, and the simulator took that for rest. | It waits while any node has begun such a stop. A second reader calls that as strict. |
 
 ## Not mended
 
 In seed 610022590, at 50c96a50, a drain stood still for 30 s, which the simulator calls a false alarm. Three nodes stayed, and one of them had been slow for 3 s. So a log went back to the draining node until the slow
 one was tried again. A shorter wait beside drains would be one more rule for choosing replicas, and the drain met its deadline. It is a [limit](../docs/known-issues.md#bounds-on-time-assume-cores-of-a-nodes-own). The check is unchanged, so a sweep can still meet it.
+
+In seed 620030640, at cbac64e5, a drain ended while no other node could take a door, so the node kept its doors, which had no connections. A second later another node could. The drained node then
+opened an empty log to move a door, and was listed as draining again, while its status still said safe. The check calls that a breach of `NothingLost`, though the node had no actor and no other node's replica.
+A mend must decide who moves a drained node's doors, since a move needs its source's lease. It is a [known bug](../docs/known-issues.md#bugs). The check is unchanged, so a sweep can still meet it.
