@@ -58,6 +58,40 @@ The old build's drain in `overload-300` was within its 15 s here too, so the 16.
 A fourth run of `starved` with the mends, at `--quota 0.12`, **failed** a check although it drained in 31 s. Its report was not kept, so which check is unknown. Three more at that quota passed, on a loaded machine
 and with the trial's switches. So did one at 0.1 cores, which drained in 41 s, and one at 0.07, in 78 s.
 
+## The failed run at 0.12 cores
+
+We ran it six more times, with reports, on a shared machine.
+
+| where | the generators' lag, p99 | reconnects |
+| --- | --- | --- |
+| 20 busy cores | 0.2 s, 0.2 s | 0, 0 |
+| the same at a load of over 150, with trial waits before a dial | 1.3 s, 1.0 s | **18, 477** |
+| two cores, and so one generator | 5.8 s, 8.5 s | **1,872, 1,472** |
+
+No other check failed. A report keeps five examples. One of the twenty was a login that was closed before its welcome. The others came 6 to 9 s after the squeeze's end, with "this client hardly uses its credit".
+The nodes then work off 100 s of backlog, and a generator that lacks CPU time falls behind with its sockets.
+
+In the last two runs each client noted when it read its `credit`. In all nine examples it read that together with the error, and its generator had not emptied its sockets since the squeeze's end, 6 s before.
+So the node did what the limit on credit says, and the fault is the lab's. The reported lag hides some of it, since it times only what a generator sends.
+That may be what failed the first run, whose generators lagged too, but nothing proves it. Nothing was changed.
+
+## Testing the pings
+
+`e2e/tests/clients/starved.rs` starves one node by pausing it, under asks to 3,000 actors. A proxy sees the Rust, TypeScript and C# libraries go from 2 s between pings to 8 s, and back after the recovery.
+A plain client gets only pongs, and nobody reconnects. Three cases of `heartbeats.script` have the libraries' side. All of that worked as it was.
+
+The first tries used a quota, and found that a node can be starved without knowing it. These are single runs of 60 s, with a test build:
+
+| nodes | load | cores for each | `behind` after a pong |
+| --- | --- | --- | --- |
+| one | 1,600 asks a second at 20 actors | 0.005, 0.01, 0.02 | never |
+| three | the same | 0.02 | on some nodes; at 0.04 on none |
+| one | 1,000 or 3,000 actors | 0.01, 0.02 | never |
+| one with `cores = 1` | 3,000 actors | 0.005, 0.01, 0.02 | never at the first; waits of 8 s after 60 and 28 s at the others |
+
+Where a single node never said it, its status named no problem, or didn't come. The cause is untraced. By reading, a wait in a lane is noted only when a visit begins, and a wait at the workers never is.
+Slow commits count only while they overlap.
+
 ## What lost
 
 - **Fewer threads.** A quota lets only one or two cores run in each period, so we woke one worker, and one thread for the sockets. Beside the first two mends that took the answers from 2,052 to 5,016 a second,

@@ -11,6 +11,7 @@ mod rewinds;
 mod rust_talker;
 mod silence;
 mod slow_links;
+mod starved;
 mod talk;
 mod views;
 mod watchers;

@@ -29,10 +29,10 @@ use crate::{
     talk::{Order, Report, Talk, Talker},
 };
 
-const CLIENTS: usize = 3;
+pub(crate) const CLIENTS: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(30);
 
-fn libraries(cluster: &Cluster, door: &str) -> Result<Vec<Box<dyn Talker>>> {
+pub(crate) fn libraries(cluster: &Cluster, door: &str) -> Result<Vec<Box<dyn Talker>>> {
     let doors = [door.to_owned()];
     Ok(vec![
         Box::new(Program::start(cluster, &doors, "library-in-node")?),
@@ -41,7 +41,7 @@ fn libraries(cluster: &Cluster, door: &str) -> Result<Vec<Box<dyn Talker>>> {
     ])
 }
 
-fn each_resumed(reports: &[Report], times: u64) -> Result<()> {
+pub(crate) fn each_resumed(reports: &[Report], times: u64) -> Result<()> {
     for Report { name, resumes, .. } in reports {
         ensure!(*resumes == times, "{name} resumed {resumes} times");
     }
