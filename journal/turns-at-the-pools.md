@@ -20,6 +20,10 @@ Once the pool of output had been empty, large room was given out only at a tick,
 13f92359 replaces that order with one line of connections. Room goes to the first as soon as it is free. A large delivery keeps its place while smaller ones pass it, and those count in a reserve of their own, of half the pool's size.
 A view's change grows while it waits, so one that has outgrown its room asks for twice as much. The stories are in `sim/src/scenes/downloads.rs`.
 
+Half was too little. Mirrors hold their room in the pool while they wait for their actor's rate of catching up, and views of just over 1 MiB no longer fitted the reserve. So the gateway dropped twelve more of them,
+and the actor had to pay for those again. Sixty such mirrors took about 6 s, against 5.1 s before. The reserve is again as large as the pool, less the overdraft.
+The pool can be overdrawn after the reserve was given out, so both together can hold one largest delivery more than they could.
+
 ## A pause comes late
 
 A client that sends beyond its window is paused by the loop, but its socket is read on another thread. A test of memory allows 100 MB, and had 92 to 112 MB at first, and later 102 once in 31 runs. The pause came late in two ways.

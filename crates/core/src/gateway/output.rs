@@ -190,7 +190,9 @@ impl Connection {
             let has_room = has_turn || held < most.min(tuning.allowance_bytes + free);
             return has_room.then_some(Source::Pool);
         }
-        let fits = bytes <= credit.reserve.free(size / 2) / RESERVE_PARTS;
+        // The reserve is as large as the pool, less what that is overdrawn by.
+        let reserve = credit.reserve.free(credit.output.free(2 * size).min(size));
+        let fits = bytes <= reserve / RESERVE_PARTS;
         (others == 0 && held <= tuning.allowance_bytes && fits).then_some(Source::Reserve)
     }
 
