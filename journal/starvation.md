@@ -73,7 +73,8 @@ The nodes then work off 100 s of backlog, and a generator that lacks CPU time fa
 
 In the last two runs each client noted when it read its `credit`. In all nine examples it read that together with the error, and its generator had not emptied its sockets since the squeeze's end, 6 s before.
 So the node did what the limit on credit says, and the fault is the lab's. The reported lag hides some of it, since it times only what a generator sends.
-That may be what failed the first run, whose generators lagged too, but nothing proves it. Nothing was changed.
+Six more ran beside two others on 32 cores, much as the first run had. Three **failed** in this way, with 79, 104 and 340 reconnects, the first of them at a reported lag of only 0.3 s.
+So this is likely what failed the first run too. Nothing was changed.
 
 ## Testing the pings
 
