@@ -1032,3 +1032,80 @@ Why the client was out of touch for so long is not known. It gives up a dial aft
 
 89. **A second `hostile` episode within two minutes crashed the audit** (seeds 773104 and 773108). It reused a session's name and its channel's number, which the actor rightly refused.
     It now draws the name, and 773108 passed its four episodes.
+
+## After abbreviations and hedged reads
+
+Somebody who wrote none of the runtime played the audit and the recorder with fresh seeds, on 12 cores of a busy machine. The disks were in memory, and nodes had `cores = 4` and no link-time optimization.
+Except in one run, the audit sent 900 messages a second to 3,000 actors a node. All 203 of its episodes were played at 72af2051. The last fixes end at ddd0725c.
+
+Of 41 runs, 8 failed. Except by a salvage, none lost, repeated or reordered an acknowledged message, and none showed two owners or a wrong answer. No seed was run again.
+
+The recorder gained what the new code needs. Its checker still noticed all 13 planted errors.
+
+- Its states have a `Blob`, `Bytes` and `chrono` times, whose digest each turn checks. Only 346400 and 636860 lacked them. The port of the last check had no `Blob`, though N5 names one.
+- In *slow reads*, one node's reads of the store take 6 to 8 s, or all nodes' take 0.5 to 1.3 s. With one slow node and no other fault, the longest wait was 0.54 s. 79822 judged no waits, by mistake.
+- In *crowd*, 1,200 plain TLS clients move with their doors, while 100 others reconnect every few seconds. They dial 40 at a time, so this tests no rush of logins.
+- In *starve*, nodes get 12 to 30% of the CPU time that they used. No wait is judged. Raw clients got only 22 `behind` frames in two runs, so those are barely tested.
+
+| commit | seed | what | turns | verdict |
+| --- | --- | --- | --- | --- |
+| 72af2051 | 293498 | the audit, 21 episodes | 611,634 | passed |
+| 72af2051 | 348166 | the audit, 21 episodes | 762,431 | passed |
+| 72af2051 | 346400 | the recorder: deaths | 154,819 | passed |
+| 72af2051 | 636860 | the recorder: storms | 156,153 | **failed** (91) |
+| 72af2051 | 79822 | the recorder: slow reads | 114,723 | passed |
+| 72af2051 | 94841 | the recorder: no doors | 138,244 | passed |
+| 72af2051 | 650858 | the audit, 20 episodes | 740,479 | passed |
+| 72af2051 | 28900 | the audit, 21 episodes | 918,138 | passed |
+| 72af2051 | 375832 | the recorder: crowd | 20,839 | **failed** (92) |
+| 72af2051 | 828357 | the recorder: front | 131,527 | **failed** (91) |
+| 72af2051 | 711534 | the audit, 20 episodes | 572,083 | passed |
+| 72af2051 | 258970 | the audit, 20 episodes | 694,015 | passed |
+| 72af2051 | 522114 | the recorder: starve | 225,709 | passed |
+| 72af2051 | 836161 | the recorder: bursts | 122,336 | passed |
+| 72af2051 | 989810 | the audit, 20 episodes | 673,995 | passed |
+| 72af2051 | 345756 | the audit, 20 episodes | 572,854 | passed |
+| 72af2051 | 342953 | the recorder: hangs | 88,671 | **failed** (91) |
+| 72af2051 | 124377 | the recorder: salvage | 18,818 | passed |
+| 72af2051 | 314441 | the audit, 7 episodes | 278,834 | **failed** (90) |
+| 72af2051 | 254159 | the recorder: old disks | 0 | **failed** (90) |
+| 72af2051 | 379918 | the audit, 20 episodes | 562,428 | passed |
+| 72af2051 | 60528 | the audit, 13 episodes without doors | 231,880 | passed |
+| 72af2051 | 79916 | the recorder: starved of | 127,035 | passed |
+| 72af2051 | 407953 | the recorder: crowd | 427,118 | passed |
+| 72af2051 | 619932 | the recorder: long | 92,434 | passed |
+| 72af2051 | 198984 | the recorder: slow reads | 124,456 | passed |
+| 72af2051 | 791877 | the audit, 20 episodes | 545,257 | **failed** (74) |
+| 72af2051 | 740124 | the recorder: old disks | 127,315 | passed |
+| 72af2051 | 744997 | the recorder: storms | 129,579 | passed |
+| 72af2051 | 370954 | the audit, 10 episodes at full load | 374,244 | passed |
+| 96d1ee94 | 862537 | the recorder: starve | 205,808 | passed |
+| 96d1ee94 | 327121 | the recorder: hangs | 88,513 | **failed** (57) |
+| 96d1ee94 | 525744 | the recorder: front | 134,330 | passed |
+| 96d1ee94 | 905489 | the audit, 23 episodes | 468,869 | passed |
+| ddd0725c | 773670 | the recorder: storms | 123,546 | passed |
+| ddd0725c | 142551 | the recorder: deaths | 149,209 | passed |
+| ddd0725c | 988662 | the recorder: front | 131,545 | passed |
+| ddd0725c | 120230 | the recorder: bursts | 118,102 | passed |
+| ddd0725c | 36912 | the audit, 15 episodes | 692,981 | passed |
+| ddd0725c | 484429 | the recorder: crowd | 404,951 | passed |
+| ddd0725c | 76987 | the audit, 15 episodes | 480,513 | passed |
+
+**The earlier findings.**
+
+- **74 showed again, and is the runtime's.** A node was paused four times for about 2 s, and cut off 1.5 s later. It was given up after 4.9 s, and a client waited 6.2 s where 5 are promised.
+  The cores were not full. [The known issues](../docs/known-issues.md#bounds-on-time-assume-cores-of-a-nodes-own) have this limit.
+- **57** showed as one `on_back` that waited behind a hung turn, as documented. That turn was abandoned after 8.5 s, not 5. Probably it spun, since the watchdog leaves out a thread's wait for a core.
+- **88** did not show.
+
+**New findings.**
+
+90. **Another program used up the machine's threads** for three minutes, at a load of up to 3,200. In 254159 the nodes exited at their start with that error. In 314441 a node logged its start 21 s late, so the episode was given up.
+    791877 played that run's 20 episodes instead.
+91. **Three more mistakes of the recorder.** A second person read each correction. Two were then tightened as that reader asked.
+    - In 636860 it didn't uncordon two drained nodes after their restarts, so a third rightly waited for room. It now does.
+    - In 828357 it took C#'s `Flush` for the acknowledgement of an ask that the library had refused on a closed channel. Such an ask must now never run, as in 87.
+    - In 342953 a join was closed as `expired` while its actor's node had just died and half of the objects were hidden. That fits a [join in doubt](../docs/client-protocol.md#joins-in-doubt), but the reason was not recorded.
+      The recorder now allows this only with that reason. It has not happened again.
+92. **The first crowd overloaded the recorder.** It began 1,300 handshakes within seconds, stalled for longer than a dial may last, and dialled again for ever. So its raw clients were stuck, late or taken for away,
+    and one never came back to hear of a rewind. The libraries, in processes of their own, were still answered. With 40 dials at a time, 407953 moved 14,859 sockets.
