@@ -277,6 +277,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [One player's timers filled a node by way of many actors](timers-spread-over-actors.md)
 - [One player's timers filled a node, and its parked inputs stopped others](timers-filled-a-node.md)
 - [One stall made the libraries slow to leave a node that died in the next 30 s](a-stall-slowed-the-next-failover.md)
+- [Clients' own TCP waited for a minute after a door's move between starved nodes](tcp-waits-after-a-starved-move.md)
 - [One untagged enum made each check read a whole large state](one-untagged-enum-slowed-every-check.md)
 - [One wall clock that was ahead fired timers early](clock-ahead.md)
 - [One wrong bit in a manifest restored every actor empty](unchecked-manifest.md)

@@ -42,7 +42,7 @@ The other runs say less:
 
 - `starved.toml` with the cap took a quota of only 0.056 cores by itself, and **failed**: its drain missed the deadline, and 9 clients left a node that was silent for a minute.
   One pair at that quota then favoured the cap, which passed with a drain of 63 s and 34,468 dials. The run without it drained in 89 s, and two connected clients never got their rooms' last answers,
-  although the cluster was idle by then. The lab counted 126 unanswered and 2 errors of state. That is untraced, and a known issue. It **failed**, with 40 reconnects and 36,384 dials.
+  although the cluster was idle by then. The lab counted 126 unanswered and 2 errors of state. That is a known issue, which we later [traced to TCP](tcp-waits-after-a-starved-move.md). It **failed**, with 40 reconnects and 36,384 dials.
 - Eight runs of `starved-balancer.toml` and two of `sick-node.toml` crowded one machine. All eight **failed**, with quotas from 0.16 to 0.53 cores, so they can't be compared. Half had a share of 0.6.
   The four capped ones made 24,000 to 46,000 dials, missed the drain's deadline, and had no reconnect. The others had mostly lower quotas, 17,000 to 22,000 dials, and 19 to 1,250 reconnects.
   `sick-node` passed with the cap, and **failed** without it, with 3,230 reconnects. None of these failures is traced.
