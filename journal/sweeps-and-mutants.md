@@ -77,6 +77,15 @@ These ran at the lowest priority on a busy machine, so they came to 44,000 seeds
 
 A thousand more from 621000000 passed at cbac64e5, and a thousand from 621001000 with all these fixes.
 
+## The sweep from 622000000
+
+At bcc2ff1c, two of 100,000 fresh seeds failed, each by a wait. Neither is mended, and no check was changed. All 224 mutants were caught at 42c89a18.
+
+| seed | what happened |
+| --- | --- |
+| 622034301 | A player waited 3.06 s. The plan's pool for mail had one byte, and a letter for a new actor held it for 3.8 s. That actor probably waited for an upload, since the plan had room for only 2 KB of idle actors. |
+| 622083088 | Recoveries never ended. One node had lost the object store for good, and all the others had restarted. They could not prove to it that they share its store. That is now a stated limit. |
+
 ## Where the simulator was wrong
 
 | seed | what happened | the change |
