@@ -138,6 +138,9 @@ pub(crate) struct StandingRecord {
     /// without it is written again as it was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) invites_clients: bool,
+    /// Whether other nodes keep refusing its shards, for want of room or of a build that runs them. It is left out likewise.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) keeps_surplus: bool,
     /// Goes up with each change, so that the record never repeats an earlier value.
     pub(crate) serial: u64,
 }
@@ -149,6 +152,7 @@ impl StandingRecord {
         health: Health::Well,
         knows_old_checkpoint: false,
         invites_clients: false,
+        keeps_surplus: false,
         serial: 0,
     };
 }

@@ -3,6 +3,9 @@
 //!
 //! A move is only made if it leaves the target lighter than the source was, so none is ever undone
 //! by the next.
+//!
+//! A target refuses a shard that it can't run, or has no room for. The source then offers others. If those are
+//! refused too, it says so in the directory, and the cluster counts as balanced without it. It goes on trying.
 
 use super::heavy::HeavyActors;
 use super::{Choice, canary, relieves};
@@ -18,7 +21,7 @@ use crate::handoff::{Ended, Handoffs};
 use crate::host::{Host, Shard};
 use crate::ids::{ActorId, NodeId, Range};
 use crate::load::{Cargo, Load};
-use crate::peer::handoff::Purpose;
+use crate::peer::handoff::{Objection, Purpose};
 use crate::placer;
 use crate::time::Instant;
 
@@ -31,21 +34,30 @@ pub(super) struct Balancer {
     /// How many offers in a row have failed, and when the next may be made.
     refusals: u32,
     next_offer: Instant,
+    /// The shards that a target couldn't take, and how many it couldn't since the last move.
+    unwanted: Vec<Range>,
+    unwanted_in_a_row: u32,
     heavy: HeavyActors,
 }
 
 /// Whether every active node has about its share, as far as moves can see to that: nothing moves to
 /// a node that couldn't read its state.
 pub(crate) fn is_balanced(view: &View) -> bool {
-    is_within(view, SHARE_TOLERANCE * LENIENCE) && canary::are_settled(view)
+    let gives = |node: &Identity| can_give(view, node);
+    is_within(view, SHARE_TOLERANCE * LENIENCE, gives) && canary::are_settled(view, gives)
 }
 
-fn is_within(view: &View, units: f64) -> bool {
+fn can_give(view: &View, node: &Identity) -> bool {
+    view.standing_record(node.id).is_none_or(|it| !it.keeps_surplus)
+}
+
+/// Only the surplus of a node that `gives` counts.
+fn is_within(view: &View, units: f64, gives: impl Fn(&Identity) -> bool) -> bool {
     let (shares, slack) = (Shares::of(view), units * shares::move_unit(view));
     let by_surplus = |a: &(_, f64), b: &(_, f64)| a.1.total_cmp(&b.1);
     let all = Vec::from_iter(shares.surpluses());
-    let (fullest, emptiest) =
-        (all.iter().copied().max_by(by_surplus), all.iter().copied().min_by(by_surplus));
+    let fullest = all.iter().copied().filter(|(node, _)| gives(node)).max_by(by_surplus);
+    let emptiest = all.iter().copied().min_by(by_surplus);
     let Some(((giver, most), (taker, least))) = fullest.zip(emptiest) else { return true };
     let is_even =
         |surplus: f64, lack: f64| surplus.max(lack) <= slack || surplus.min(lack) < NOTHING;
@@ -55,7 +67,7 @@ fn is_within(view: &View, units: f64) -> bool {
     }
     // For each release of the game, the node with the largest surplus.
     let mut fullest: Vec<&Identity> = Vec::new();
-    for node in shares::regular(view) {
+    for node in shares::regular(view).filter(|it| gives(it)) {
         match fullest.iter_mut().find(|it| it.is_alike(node)) {
             Some(other) if shares.surplus(node) > shares.surplus(other) => *other = node,
             Some(_) => {}
@@ -96,11 +108,11 @@ impl Balancer {
             return merge(cx, host);
         }
         let may_offer = cx.is_past(self.next_offer);
-        if may_offer && let Some(choice) = canary::next(cx, host, handoffs) {
+        if may_offer && let Some(choice) = canary::next(cx, host, handoffs, &mut self.unwanted) {
             return Some(choice);
         }
-        if !is_within(&cx.view, SHARE_TOLERANCE) {
-            let shared = may_offer.then(|| share_out(cx, host, handoffs));
+        if !is_within(&cx.view, SHARE_TOLERANCE, |_| true) {
+            let shared = may_offer.then(|| share_out(cx, host, handoffs, &mut self.unwanted));
             // Shares stay uneven for good if a node is at its `max_actors`.
             return shared.flatten().or_else(|| self.heavy.next(cx, host, handoffs));
         }
@@ -108,16 +120,27 @@ impl Balancer {
         let heavy = self.heavy.next(cx, host, handoffs);
         let choice =
             heavy.or_else(|| merge(cx, host)).or_else(|| return_stray(cx, host, may_offer));
-        if choice.is_none() && canary::are_settled(&cx.view) {
+        if choice.is_none() && canary::are_settled(&cx.view, |_| true) {
+            (self.unwanted, self.unwanted_in_a_row) = (Vec::new(), 0);
             self.next_look = cx.after(cx.config.tuning.placement.survey_every);
         }
         choice
     }
 
+    /// One unwanted shard may be an exception.
+    pub(super) fn keeps_surplus(&self) -> bool {
+        self.unwanted_in_a_row > 1
+    }
+
     pub(super) fn note(&mut self, cx: &mut Context, ended: &Ended) {
-        if ended.result.is_ok() {
-            self.refusals = 0;
-            return;
+        match ended.result {
+            Ok(_) => return (self.refusals, self.unwanted_in_a_row) = (0, 0),
+            Err(Objection::Unfit(_) | Objection::Full) if !cx.is_cordoned() => {
+                self.unwanted.retain(|it| !it.overlaps(ended.range));
+                self.unwanted.push(ended.range);
+                self.unwanted_in_a_row = self.unwanted_in_a_row.saturating_add(1);
+            }
+            Err(_) => {}
         }
         self.refusals = cx.config.tuning.placement.most_backoffs.min(self.refusals + 1);
         let wait = (cx.config.tuning.placement.backoff * self.refusals).mul_f64(cx.random.f64());
@@ -130,7 +153,12 @@ impl Balancer {
 }
 
 /// Gives part of this node's surplus to the emptiest node.
-fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choice> {
+fn share_out(
+    cx: &mut Context,
+    host: &Host,
+    handoffs: &Handoffs,
+    unwanted: &mut Vec<Range>,
+) -> Option<Choice> {
     let (shares, unit) = (Shares::of(&cx.view), shares::move_unit(&cx.view));
     let idle = host.shards().filter(|shard| shard.is_idle());
     let mine = idle.map(|it| it.record().range.share()).sum::<f64>() - shares.due(&cx.me);
@@ -143,7 +171,7 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
     let lacks = Vec::from_iter(lacks.map(|(_, units)| units));
     let units_lacking: f64 = lacks.iter().sum();
     let is_fuller = |(node, surplus): &(&Identity, f64)| {
-        *surplus > mine + unit / 1000.0 && cx.me.can_relieve(node)
+        *surplus > mine + unit / 1000.0 && cx.me.can_relieve(node) && can_give(&cx.view, node)
     };
     let fuller = shares.surpluses().filter(is_fuller).take(units_lacking.ceil() as usize).count();
     if !cx.view.member(cx.me.id).is_some_and(|it| it.takes_actors() && shares::is_regular(it))
@@ -164,7 +192,7 @@ fn share_out(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choic
     let count = ((mine / wanted) as usize)
         .min(lacks.iter().filter(|it| *it * unit * OVERSIZE >= wanted).count());
     let purpose = Purpose::Balance(shares.due(taker.identity()) + allowed);
-    give(host, Piece { wanted, largest, count }, target, purpose)
+    give(host, unwanted, Piece { wanted, largest, count }, target, purpose)
 }
 
 /// The shares of what a node is about to give away.
@@ -183,10 +211,20 @@ impl Piece {
     }
 }
 
-/// Moves a shard that is such a piece, or first splits one off.
-pub(super) fn give(host: &Host, piece: Piece, target: NodeId, purpose: Purpose) -> Option<Choice> {
+/// Moves a shard that is such a piece, or first splits one off. The `unwanted` are offered again once no other is left.
+pub(super) fn give(
+    host: &Host,
+    unwanted: &mut Vec<Range>,
+    piece: Piece,
+    target: NodeId,
+    purpose: Purpose,
+) -> Option<Choice> {
     let Piece { wanted, largest, count } = piece;
-    let idle = || host.shards().filter(|shard| shard.is_idle()).map(|shard| shard.record());
+    if host.shards().all(|shard| unwanted.contains(&shard.record().range)) {
+        unwanted.clear();
+    }
+    let may_go = |shard: &&Shard| shard.is_idle() && !unwanted.contains(&shard.record().range);
+    let idle = || host.shards().filter(may_go).map(|shard| shard.record());
     let by_share = |a: &ShardRecord, b: &ShardRecord| a.range.share().total_cmp(&b.range.share());
     let fitting = idle().filter(|shard| shard.range.share() <= largest).max_by(by_share);
     let larger = idle().filter(|shard| shard.range.share() > largest).min_by(by_share);

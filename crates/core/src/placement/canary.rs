@@ -13,15 +13,17 @@ use crate::cluster::view::View;
 use crate::context::Context;
 use crate::handoff::Handoffs;
 use crate::host::Host;
+use crate::ids::Range;
 use crate::load::Cargo;
 use crate::peer::handoff::Purpose;
 use crate::placer;
 
-/// Whether no canary needs to receive or give away a shard.
-pub(super) fn are_settled(view: &View) -> bool {
+/// Whether no node that `gives` owes a canary a shard, or is a canary with one too many.
+pub(super) fn are_settled(view: &View, gives: impl Fn(&Identity) -> bool) -> bool {
     canaries(view).all(|it| {
         let shares = Shares::of(view);
-        giver(view, &shares, it).is_none() && !must_give(view, &shares, it)
+        let is_owed = giver(view, &shares, it).is_some_and(&gives);
+        !(is_owed || (gives(it) && must_give(view, &shares, it)))
     })
 }
 
@@ -45,7 +47,12 @@ fn must_give(view: &View, shares: &Shares, canary: &Identity) -> bool {
 }
 
 /// This node's next step towards giving each canary its share, if it has one to take.
-pub(super) fn next(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option<Choice> {
+pub(super) fn next(
+    cx: &mut Context,
+    host: &Host,
+    handoffs: &Handoffs,
+    unwanted: &mut Vec<Range>,
+) -> Option<Choice> {
     if handoffs.departing().next().is_some() || canaries(&cx.view).next().is_none() {
         return None;
     }
@@ -53,11 +60,17 @@ pub(super) fn next(cx: &mut Context, host: &Host, handoffs: &Handoffs) -> Option
     if cx.me.canary_share().is_some() {
         must_give(&cx.view, &shares, &cx.me).then_some(())?;
         let target = placer::pick_by_share(cx, std::iter::empty(), takes_from(&cx.me))?;
-        return balance::give(host, Piece::about(unit), target, Purpose::Required);
+        return balance::give(host, unwanted, Piece::about(unit), target, Purpose::Required);
     }
     let is_mine = |it: &&Identity| giver(&cx.view, &shares, it).is_some_and(|it| it.id == cx.me.id);
     let is_willing = |it: &&Identity| !cx.peers.refuses(it.id, Cargo::Shard, cx.now.instant);
     let canary = canaries(&cx.view).filter(is_mine).find(is_willing)?;
     let wanted = (-shares.surplus(canary) * 0.99 / OVERSIZE).min(unit);
-    balance::give(host, Piece::about(wanted), canary.id, Purpose::Balance(shares.due(canary)))
+    balance::give(
+        host,
+        unwanted,
+        Piece::about(wanted),
+        canary.id,
+        Purpose::Balance(shares.due(canary)),
+    )
 }

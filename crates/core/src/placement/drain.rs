@@ -81,6 +81,7 @@ pub(crate) struct Drain {
     pub(crate) lacks_the_store: bool,
     pub(crate) knows_old_checkpoint: bool,
     pub(super) invites_clients: bool,
+    pub(super) keeps_surplus: bool,
     /// This node's standing as the directory records it.
     record: Option<StandingRecord>,
     writing: Option<(Write, StandingRecord)>,
@@ -293,9 +294,15 @@ impl Drain {
         let asks = self.health == Health::Emptying && last.health != Health::Emptying;
         let is_denied = asks && !health::is_under_the_cap(&cx.view, self.lacks_the_store);
         let health = if is_denied { Health::Sick } else { self.health };
-        let Self { knows_old_checkpoint, invites_clients, .. } = *self;
-        let wanted =
-            StandingRecord { standing, health, knows_old_checkpoint, invites_clients, ..last };
+        let Self { knows_old_checkpoint, invites_clients, keeps_surplus, .. } = *self;
+        let wanted = StandingRecord {
+            standing,
+            health,
+            knows_old_checkpoint,
+            invites_clients,
+            keeps_surplus,
+            ..last
+        };
         if wanted == last {
             return;
         }

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use decant_core::ids::Range;
 use decant_wire::Code;
 
 use super::releases::{expect_waiting, upgrade};
-use super::stage::tell_with;
+use super::stage::{tell_balanced, tell_with};
 use crate::Plan;
 use crate::agenda::SECOND;
-use crate::check::Verdict;
+use crate::check::{Verdict, Violation, ensure};
 use crate::game::{Deed, RealTime};
 use crate::world::{Host, World};
 
@@ -83,5 +84,43 @@ fn a_field_that_the_release_added_outlasts_turns_sleeps_and_crashes_of_the_old_g
         world.ask_and_let_sleep(PLAIN, Deed::Nothing)?;
         world.place(PLAIN, 1)?;
         world.sit_at(0, PLAIN).map(drop)
+    });
+}
+
+/// All nodes run the release, and so many awake actors use it. Returns the share of an old node that joins them.
+fn share_of_an_old_newcomer(world: &mut World, outgrown: u32) -> Result<f64, Violation> {
+    world.running().into_iter().try_for_each(|host| upgrade(world, host))?;
+    let seats = (0..outgrown).map(|actor| world.sit(actor)).collect::<Result<Vec<_>, _>>()?;
+    seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Outgrow))?;
+    world.operator.upgraded = false;
+    let old = world.add_machine();
+    world.start(old);
+    let began = world.now();
+    world.run_for(SECOND)?;
+    world.wait_until("the cluster doesn't settle", World::unrest)?;
+    ensure!(world.now() < began + 30 * SECOND, Progress, "the cluster settles late");
+    let share = |it: &Range| (it.last.0 - it.first.0) as f64 / u128::MAX as f64;
+    let share = world.status(old)?.ranges.iter().map(share).sum();
+    seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Nothing))?;
+    expect_waiting(world, &[])?;
+    upgrade(world, old).map(|()| share)
+}
+
+fn plan_many_actors(it: &mut Plan) {
+    plan(it);
+    (it.nodes, it.actors, it.config.sleep_after) = (3, 60, Duration::from_secs(600));
+}
+
+#[test]
+fn a_cluster_settles_though_an_old_node_can_run_hardly_any_of_its_shards() {
+    tell_balanced(plan_many_actors, |world| share_of_an_old_newcomer(world, 60).map(drop));
+}
+
+#[test]
+fn an_old_node_gets_its_share_from_the_shards_that_it_can_run() {
+    tell_balanced(plan_many_actors, |world| {
+        let percent = (share_of_an_old_newcomer(world, 1)? * 100.0) as u32;
+        ensure!(percent >= 22, Progress, "it has only {percent}% of all actors");
+        Ok(())
     });
 }
