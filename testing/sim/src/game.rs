@@ -121,6 +121,8 @@ pub(crate) enum Deed {
     Shout(usize),
     /// Has its ask answered with so many bytes. Only stories do this.
     Fetch(usize),
+    /// Never returns, in yet another handler. Only stories do this.
+    Freeze,
 }
 
 /// An input that an actor brings on itself.
@@ -138,7 +140,10 @@ impl Deed {
     }
 
     pub(crate) fn fails(&self) -> bool {
-        matches!(self, Self::Refuse | Self::Hoard | Self::Spoil | Self::Panic | Self::Hang)
+        matches!(
+            self,
+            Self::Refuse | Self::Hoard | Self::Spoil | Self::Panic | Self::Hang | Self::Freeze
+        )
     }
 
     /// Whether it fails even when the bugs are mended, and every node runs this version.
@@ -154,7 +159,8 @@ impl Deed {
     }
 
     pub(crate) fn may_fail(&self) -> bool {
-        self.always_fails() || matches!(self, Self::Hang | Self::Bug | Self::OnlyIn(_))
+        self.always_fails()
+            || matches!(self, Self::Hang | Self::Freeze | Self::Bug | Self::OnlyIn(_))
     }
 }
 
@@ -172,7 +178,11 @@ impl Note {
 
     pub(crate) fn message(&self) -> Message {
         let body = postcard::to_stdvec(self).expect("a note can be encoded");
-        let name = if self.deed == Deed::Hang { "hang" } else { "note" };
+        let name = match self.deed {
+            Deed::Hang => "hang",
+            Deed::Freeze => "freeze",
+            _ => "note",
+        };
         Message { name: name.into(), body: body.into() }
     }
 }
@@ -293,7 +303,7 @@ impl Actor<'_> {
             }));
             return Ok(None);
         }
-        if deed == Deed::Hang && !is_mended {
+        if matches!(deed, Deed::Hang | Deed::Freeze) && !is_mended {
             self.state.stir(TurnId(turn.random.u64(..)));
             self.witness.history().hangs = true;
             return Err(Failure::new(Code::Denied, "nobody should ever see this"));

@@ -291,11 +291,13 @@ async fn close_backup(State(node): Here, Body(body): Body<CloseBackupRequest>) -
 
 async fn quarantined(State(node): Here) -> Answer<Json<Vec<Quarantined>>> {
     let entries = node.directory()?.entries(QUARANTINE).into_iter();
-    let all = entries.map(|(key, value)| {
-        let it = serde_json::from_str(&value).unwrap_or(Quarantine::ForAll(value));
-        let (message, player) = (it.task().into(), it.player().map(Into::into));
-        let sender = it.caller().and_then(Caller::sender).map(ToString::to_string);
-        Quarantined { actor: key[QUARANTINE.len()..].into(), message, player, sender }
+    let all = entries.flat_map(|(key, value)| {
+        let quarantine = serde_json::from_str(&value).unwrap_or(Quarantine::ForAll(value));
+        Vec::from_iter(quarantine.parts().iter().map(|it| {
+            let (message, player) = (it.task().into(), it.player().map(Into::into));
+            let sender = it.caller().and_then(Caller::sender).map(ToString::to_string);
+            Quarantined { actor: key[QUARANTINE.len()..].into(), message, player, sender }
+        }))
     });
     Ok(Json(all.collect()))
 }

@@ -143,12 +143,17 @@ pub const DROP: &str = "(drop)";
 pub const VIEW: &str = "(view)";
 /// How the task of running an effect begins.
 const EFFECT: &str = "(effect ";
-/// In a quarantine, this stands for every task of the actor.
+/// In a quarantine, this stands for all of the actor's handlers and effects.
 pub const EVERY_TASK: &str = "*";
 
 /// Whether this is [`LOAD`], [`SAVE`] or [`DROP`].
 pub fn is_state_task(task: &str) -> bool {
     [LOAD, SAVE, DROP].contains(&task)
+}
+
+/// The task itself if no input brings it, or else [`EVERY_TASK`]. Only quarantines of one family are merged.
+fn family_of(task: &str) -> &str {
+    if is_state_task(task) || task == VIEW { task } else { EVERY_TASK }
 }
 
 /// The task of running the effect with this name.
@@ -174,6 +179,8 @@ pub enum Quarantine {
     ForSender { task: String, sender: Address },
     /// Besides what the other one stops, the actor doesn't run [`DROP`].
     Leaking { besides: Box<Quarantine> },
+    /// Each of these holds. At most one is of handlers and effects, and that comes first.
+    Several { each: Vec<Quarantine> },
 }
 
 /// Each actor's quarantine. A thread that hangs keeps the version that it began with for good, so
@@ -191,13 +198,23 @@ impl Quarantine {
         }
     }
 
-    /// The name of a handler or of another task, or [`EVERY_TASK`].
+    /// The quarantines that it consists of, but for a leak. Each has one task.
+    pub fn parts(&self) -> &[Self] {
+        match self {
+            Self::Several { each } => each,
+            Self::Leaking { besides } => besides.parts(),
+            one => std::slice::from_ref(one),
+        }
+    }
+
+    /// The name of a handler or of another task, or [`EVERY_TASK`]. Of several it is the first.
     pub fn task(&self) -> &str {
         match self {
             Self::ForAll(task) | Self::ForPlayer { task, .. } | Self::ForSender { task, .. } => {
                 task
             }
             Self::Leaking { besides } => besides.task(),
+            Self::Several { each } => each.first().map_or("", Self::task),
         }
     }
 
@@ -208,6 +225,7 @@ impl Quarantine {
             Self::ForPlayer { player, .. } => Some(Caller::Player(player)),
             Self::ForSender { sender, .. } => Some(Caller::Actor(sender)),
             Self::Leaking { besides } => besides.caller(),
+            Self::Several { each } => each.first()?.caller(),
         }
     }
 
@@ -218,21 +236,21 @@ impl Quarantine {
 
     /// Names that caller, for the end of a sentence.
     pub(crate) fn for_whom(&self) -> String {
-        match self {
-            Self::ForAll(_) => String::new(),
-            Self::ForPlayer { player, .. } => format!(" for the player {player:?}"),
-            Self::ForSender { sender, .. } => format!(" for letters from {sender}"),
-            Self::Leaking { besides } => besides.for_whom(),
+        match self.caller() {
+            Some(Caller::Player(player)) => format!(" for the player {player:?}"),
+            Some(Caller::Actor(sender)) => format!(" for letters from {sender}"),
+            _ => String::new(),
         }
     }
 
     pub(crate) fn stops(&self, task: &str, caller: Caller) -> bool {
-        let is_its_task = [task, EVERY_TASK].contains(&self.task());
+        let is_its_task = [task, family_of(task)].contains(&self.task());
         match self {
             Self::ForAll(_) => is_its_task,
             Self::ForPlayer { player, .. } => is_its_task && caller.player() == Some(player),
             Self::ForSender { sender, .. } => is_its_task && caller.sender() == Some(sender),
             Self::Leaking { besides } => task == DROP || besides.stops(task, caller),
+            Self::Several { each } => each.iter().any(|it| it.stops(task, caller)),
         }
     }
 
@@ -248,6 +266,16 @@ impl Quarantine {
             (_, DROP) => return leaking(self.clone()),
             _ => {}
         }
+        let mut each = self.parts().to_vec();
+        match each.iter_mut().find(|it| family_of(it.task()) == family_of(other.task())) {
+            Some(kin) => *kin = kin.widened_to(other),
+            None => each.push(other.clone()),
+        }
+        each.sort_by_key(|it| family_of(it.task()) != EVERY_TASK);
+        if each.len() == 1 { each.remove(0) } else { Self::Several { each } }
+    }
+
+    fn widened_to(&self, other: &Self) -> Self {
         let task = if self.task() == other.task() { self.task() } else { EVERY_TASK };
         let caller = self.caller().filter(|it| Some(*it) == other.caller());
         Self::new(task.into(), caller.unwrap_or(Caller::Other))
@@ -269,4 +297,31 @@ pub struct Hung {
     pub sender: Option<Address>,
     /// Whether that player has to be kept from this handler on all actors.
     pub bars_player: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The tasks that stop after hangs in these, with the quarantine read back as the directory has it.
+    fn stopped_after(hangs: &[&str]) -> Vec<&'static str> {
+        let each = hangs.iter().map(|&task| Quarantine::new(task.into(), Caller::Other));
+        let text = serde_json::to_string(&each.reduce(|old, new| old.and(&new))).unwrap();
+        let quarantine: Quarantine = serde_json::from_str(&text).unwrap();
+        let tasks = ["say", "look", "(effect pay)", LOAD, SAVE, DROP, VIEW];
+        tasks.into_iter().filter(|task| quarantine.stops(task, Caller::Other)).collect()
+    }
+
+    #[test]
+    fn hangs_in_two_handlers_stop_all_handlers_and_effects_and_nothing_else() {
+        assert_eq!(stopped_after(&["say", "kick"]), ["say", "look", "(effect pay)"]);
+        assert_eq!(stopped_after(&["(effect mail)", "say"]), ["say", "look", "(effect pay)"]);
+    }
+
+    #[test]
+    fn any_other_task_stays_in_quarantine_beside_them_and_widens_none() {
+        assert_eq!(stopped_after(&[SAVE, "say"]), ["say", SAVE]);
+        assert_eq!(stopped_after(&["say", DROP, VIEW, LOAD]), ["say", LOAD, DROP, VIEW]);
+        assert_eq!(stopped_after(&["say", SAVE, "kick"]), ["say", "look", "(effect pay)", SAVE]);
+    }
 }

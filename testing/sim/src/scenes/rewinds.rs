@@ -408,6 +408,35 @@ fn a_turn_that_panics_or_hangs_takes_back_no_other() {
     });
 }
 
+/// The quarantine is then of all handlers. The unsaved state must still be saved and loaded.
+#[test]
+fn nor_does_a_second_hang_in_another_handler() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        for flaw in [Deed::Hang, Deed::Freeze] {
+            world.keep_asking(seat, SECOND / 10)?;
+            world.be_shown(seat, Deed::Push)?;
+            world.ask(seat, flaw)?;
+        }
+        ensure!(world.rewinds(seat) == 0, Rewinds, "it went back");
+        world.run_for(SECOND)?;
+        world.lift_quarantines()
+    });
+}
+
+#[test]
+fn a_large_actor_whose_handlers_are_all_in_quarantine_can_move() {
+    tell(|world| {
+        let seat = world.sit_at_home(WALLET)?;
+        for deed in [Deed::Resize(100_000), Deed::Hang, Deed::Freeze] {
+            world.ask(seat, deed)?;
+        }
+        world.run_for(SECOND)?;
+        world.place(WALLET, HOME + 1)?;
+        world.lift_quarantines()
+    });
+}
+
 /// A slow timer's turn is unsaved when the node is told to save all. The next visit saves it, runs more timers,
 /// and hangs. No client is owed an acknowledgement, which would keep that visit from sending an interim.
 #[test]
