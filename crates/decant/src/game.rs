@@ -1,6 +1,6 @@
 //! A game: its kinds of actor, its effects and its version.
 
-use std::{collections::BTreeMap, path::Path, process::ExitCode, sync::Arc};
+use std::{any::TypeId, collections::BTreeMap, path::Path, process::ExitCode, sync::Arc};
 
 use decant_core::api::game::{self as protocol, Instance, LoadError, catching};
 use decant_core::api::views::ViewKind;
@@ -10,6 +10,7 @@ use decant_schema::{Schema, clients::Interface};
 use crate::builtin::{desk::Desk, part::Part};
 use crate::effect::{Effects, Runner};
 use crate::instance::Kind;
+use crate::namesakes::{Listed, Taker};
 use crate::state::version_of;
 use crate::{Actor, Address, Code, Failure, Inbox, Job, Jobs, Message, NodeError, Sender};
 
@@ -20,6 +21,7 @@ pub struct Game {
     version: u32,
     kinds: Kinds,
     effects: Effects,
+    listed: Listed,
 }
 
 impl Game {
@@ -29,7 +31,12 @@ impl Game {
     /// raises a kind's [`VERSION`](Actor::VERSION) or adds a kind, then going back from it stops the
     /// actors of that kind that it has saved, until it returns.
     pub fn new(version: u32) -> Self {
-        Self { version, kinds: Kinds::default(), effects: Effects::default() }
+        Self {
+            version,
+            kinds: Kinds::default(),
+            effects: Effects::default(),
+            listed: Listed::default(),
+        }
     }
 
     /// Adds a kind of actor.
@@ -48,7 +55,9 @@ impl Game {
             "the state of a {kind} is at version {}, so raise the version in `Game::new`",
             A::VERSION
         );
-        let taken = self.kinds.0.insert(kind, Arc::new(Inbox::<A>::of_kind(Kinds::default())));
+        let inbox = Inbox::<A>::of_kind(Kinds::default());
+        inbox.types().for_each(|(name, id)| self.listed.add(Taker::Kind(kind), name, id));
+        let taken = self.kinds.0.insert(kind, Arc::new(inbox));
         assert!(taken.is_none(), "two kinds of actor are named {kind:?}");
         self
     }
@@ -90,6 +99,7 @@ impl Game {
         F: Future<Output = E::Reply> + Send + 'static,
     {
         self.effects.add(run);
+        self.listed.add(Taker::Effect, E::NAME, TypeId::of::<E>());
         self
     }
 
@@ -131,7 +141,9 @@ impl Game {
 #[doc(hidden)]
 impl From<Game> for App {
     fn from(game: Game) -> Self {
-        let (schema, Game { version, kinds, effects }) = (game.schema(), game);
+        let (schema, Game { version, mut kinds, effects, listed }) = (game.schema(), game);
+        let listed = Arc::new(listed);
+        kinds.0.values_mut().for_each(|kind| *kind = kind.among(listed.clone()));
         let types = kinds.0.values().map(|kind| kind.type_name()).collect();
         let kinds = Arc::new(kinds.with::<Jobs>().with::<Part>().with::<Desk>());
         let effects = Arc::new(Runner(effects, kinds.clone()));
@@ -160,7 +172,7 @@ impl Kinds {
         self.named(kind).map_err(|reason| Failure::new(Code::Unknown, reason))?.check(message, from)
     }
 
-    /// Whether this actor has a handler for an undelivered message of this name.
+    /// Whether this actor has a handler for an undelivered effect of this name.
     pub(crate) fn takes_back(&self, address: &Address, name: &str) -> bool {
         self.0.get(address.kind()).is_some_and(|kind| kind.takes_back(name))
     }

@@ -1,10 +1,13 @@
 //! Which messages an actor takes, and from whom.
 
+use std::{any::TypeId, sync::Arc};
+
 use bytes::Bytes;
 use decant_wire::typed;
 
 use crate::exposed::Exposed;
 use crate::game::Kinds;
+use crate::namesakes::{Listed, Taker};
 use crate::shapes::{Role, Shapes};
 use crate::state::State;
 use crate::view::{HasView, Viewing};
@@ -21,17 +24,20 @@ pub struct Inbox<A: Actor> {
     // An actor has a handful of messages, and comparing that many names is cheaper than hashing
     // one.
     handlers: Vec<Handler<A>>,
-    answers: Vec<(&'static str, RunAnswer<A>)>,
+    answers: Vec<(&'static str, TypeId, RunAnswer<A>)>,
     pub(crate) shapes: Shapes,
     pub(crate) exposed: Exposed,
-    returns: Vec<(&'static str, RunUndelivered<A>)>,
+    returns: Vec<(&'static str, TypeId, RunUndelivered<A>)>,
     pub(crate) view: Option<Viewing<A>>,
     /// For Decant's own actors, the kinds that they write to.
     pub(crate) game: Kinds,
+    /// It is empty until the game is complete.
+    pub(crate) listed: Arc<Listed>,
 }
 
 struct Handler<A: Actor> {
     name: &'static str,
+    id: TypeId,
     audience: Audience,
     run: Run<A>,
     check: fn(&[u8], Sender) -> Result<(), Failure>,
@@ -85,8 +91,9 @@ impl<A: Actor> Inbox<A> {
     where
         A: HandleAnswer<M>,
     {
-        assert!(!self.takes_answer(M::NAME), "{} lists two answers to {:?}", A::KIND, M::NAME);
-        self.answers.push((M::NAME, run_answer::<A, M>));
+        let is_new = self.answer_handler(M::NAME).is_err();
+        assert!(is_new, "{} lists two answers to {:?}", A::KIND, M::NAME);
+        self.answers.push((M::NAME, TypeId::of::<M>(), run_answer::<A, M>));
         self.shapes.add::<M::Reply>(Role::Answer, M::NAME);
         self.shapes.add::<A::Then>(Role::Then, M::NAME);
         self
@@ -99,10 +106,10 @@ impl<A: Actor> Inbox<A> {
     where
         A: HandleUndelivered<M>,
     {
-        let is_new = self.undelivered_handler(M::NAME).is_err();
+        let is_new = self.returns.iter().all(|(name, ..)| *name != M::NAME);
         assert!(is_new, "{} lists two handlers for an undelivered {:?}", A::KIND, M::NAME);
         self.shapes.add::<M>(Role::Undelivered, M::NAME);
-        self.returns.push((M::NAME, run_undelivered::<A, M>));
+        self.returns.push((M::NAME, TypeId::of::<M>(), run_undelivered::<A, M>));
         self
     }
 
@@ -130,7 +137,8 @@ impl<A: Actor> Inbox<A> {
     {
         assert!(!self.takes(M::NAME), "{} lists two messages named {:?}", A::KIND, M::NAME);
         let check = |body: &[u8], from: Sender| read::<M>(body, from).map(drop);
-        self.handlers.push(Handler { name: M::NAME, audience, run: run::<A, M>, check });
+        let id = TypeId::of::<M>();
+        self.handlers.push(Handler { name: M::NAME, id, audience, run: run::<A, M>, check });
         self.shapes.add::<M>(Role::Message, M::NAME);
         self.shapes.add::<M::Reply>(Role::Reply, M::NAME);
         if audience > Audience::Actors {
@@ -141,12 +149,13 @@ impl<A: Actor> Inbox<A> {
 
     /// Takes the answers to [asks](Context::ask_untyped) whose types the actor doesn't know.
     pub(crate) fn untyped_answer(&mut self, name: &'static str, run: RunAnswer<A>) {
-        self.answers.push((name, run));
+        self.answers.push((name, TypeId::of::<()>(), run));
     }
 
     pub(crate) fn of_kind(game: Kinds) -> Self {
-        let (handlers, answers, returns, shapes, exposed) = Default::default();
-        let mut inbox = Self { handlers, answers, returns, shapes, exposed, view: None, game };
+        let (handlers, answers, returns, shapes, exposed, listed) = Default::default();
+        let mut inbox =
+            Self { handlers, answers, returns, shapes, exposed, view: None, game, listed };
         A::register(&mut inbox);
         if let crate::Create::OnlyBy(names) = A::CREATE
             && let Some(name) = names.iter().find(|name| !inbox.takes(name))
@@ -160,8 +169,13 @@ impl<A: Actor> Inbox<A> {
         self.handlers.iter().any(|handler| handler.name == name)
     }
 
-    pub(crate) fn takes_answer(&self, name: &str) -> bool {
-        self.answer_handler(name).is_ok()
+    /// The name and the type of each message that it takes.
+    pub(crate) fn types(&self) -> impl Iterator<Item = (&'static str, TypeId)> {
+        self.handlers.iter().map(|handler| (handler.name, handler.id))
+    }
+
+    pub(crate) fn takes_answer<M: Message>(&self) -> bool {
+        self.answers.iter().any(|(_, id, _)| *id == TypeId::of::<M>())
     }
 
     pub(crate) fn handler(&self, name: &str, from: Sender) -> Result<Run<A>, Failure> {
@@ -193,21 +207,27 @@ impl<A: Actor> Inbox<A> {
     }
 
     pub(crate) fn answer_handler(&self, name: &str) -> Result<RunAnswer<A>, Failure> {
-        let found = self.answers.iter().find(|(asked, _)| *asked == name);
-        found.map(|(_, run)| *run).ok_or_else(|| {
+        let found = self.answers.iter().find(|(asked, ..)| *asked == name);
+        found.map(|(.., run)| *run).ok_or_else(|| {
             Failure::new(Code::Unknown, format!("a {} takes no answer to {name:?}", A::KIND))
         })
     }
 
-    pub(crate) fn undelivered_handler(&self, name: &str) -> Result<RunUndelivered<A>, Failure> {
-        let found = self.returns.iter().find(|(told, _)| *told == name);
-        found.map(|(_, run)| *run).ok_or_else(|| {
-            let reason = format!(
-                "a {} doesn't take {name:?} back; list it with `inbox.undelivered`",
-                A::KIND
-            );
-            Failure::new(Code::Unknown, reason)
-        })
+    /// The handler for the message of this name that was sent to `taker`.
+    pub(crate) fn undelivered_handler(
+        &self,
+        taker: Taker,
+        name: &str,
+    ) -> Result<RunUndelivered<A>, Failure> {
+        let advice = match self.returns.iter().find(|(told, ..)| *told == name) {
+            Some(&(_, id, run)) if !self.listed.has_another(taker, name, id) => return Ok(run),
+            Some(_) => "its `inbox.undelivered` is for another type of that name",
+            None => "list it with `inbox.undelivered`",
+        };
+        Err(Failure::new(
+            Code::Unknown,
+            format!("a {} doesn't take {name:?} back; {advice}", A::KIND),
+        ))
     }
 }
 

@@ -12,12 +12,16 @@ use decant_wire::typed;
 use crate::builtin::{desk::Desk, desk::Forwarded, part::Part};
 use crate::effect::Returned;
 use crate::exposed::Exposed;
+use crate::namesakes::{Listed, Taker};
 use crate::shapes::Role;
 use crate::state::State;
 use crate::{Actor, Client, Code, Context, Create, Failure, Inbox, Message, Sender, SessionId};
 
 /// Makes and loads the actors of one kind.
 pub(crate) trait Kind: Send + Sync {
+    /// The same kind, in a game that lists these types.
+    fn among(&self, listed: Arc<Listed>) -> Arc<dyn Kind>;
+
     fn create(self: Arc<Self>) -> Box<dyn Instance>;
     fn load(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, LoadError>;
     fn import(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, LoadError>;
@@ -36,6 +40,12 @@ pub(crate) trait Kind: Send + Sync {
 }
 
 impl<A: Actor> Kind for Inbox<A> {
+    fn among(&self, listed: Arc<Listed>) -> Arc<dyn Kind> {
+        let mut inbox = Self::of_kind(self.game.clone());
+        inbox.listed = listed;
+        Arc::new(inbox)
+    }
+
     fn is_real_time(&self) -> bool {
         A::REAL_TIME
     }
@@ -61,7 +71,7 @@ impl<A: Actor> Kind for Inbox<A> {
     }
 
     fn takes_back(&self, name: &str) -> bool {
-        self.undelivered_handler(name).is_ok()
+        self.undelivered_handler(Taker::Effect, name).is_ok()
     }
 
     fn check(&self, message: (&str, &[u8]), from: Sender) -> Result<(), Failure> {
@@ -164,7 +174,8 @@ impl<A: Actor> Instance for Typed<A> {
             {
                 let Returned { name, work, why } = typed::read(&message.body)
                     .map_err(|why| Role::Undelivered.malformed(&message.name, &why.to_string()))?;
-                inbox.undelivered_handler(&name)?(&mut state.actor.live, &work, address, &why, cx)?;
+                let run = inbox.undelivered_handler(Taker::Effect, &name)?;
+                run(&mut state.actor.live, &work, address, &why, cx)?;
             }
             Call::Message { from, message, ask } => {
                 return inbox.handler(&message.name, from)?(state, &message.body, ask, cx);
@@ -189,7 +200,7 @@ impl<A: Actor> Instance for Typed<A> {
                 inbox.answer_handler(&then.name)?(&mut state.actor.live, answer, &then.body, cx)?;
             }
             Call::Undelivered { to, message, why } => {
-                let run = inbox.undelivered_handler(&message.name)?;
+                let run = inbox.undelivered_handler(Taker::Kind(to.kind()), &message.name)?;
                 run(&mut state.actor.live, &message.body, to, why, cx)?;
             }
         }

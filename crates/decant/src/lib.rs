@@ -50,6 +50,7 @@ mod instance;
 #[doc(hidden)]
 pub mod internals;
 mod later;
+mod namesakes;
 mod reference;
 mod shapes;
 mod state;

@@ -2,6 +2,7 @@
 
 mod dice;
 mod handlers;
+mod namesakes;
 mod realtime;
 mod releases;
 mod rewinds;
