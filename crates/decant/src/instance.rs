@@ -147,11 +147,9 @@ impl<A: Actor> Typed<A> {
         let (session, client, body) = Forwarded::open(&letter.body)?;
         let admitted = self.state.actor.live.admit(turn.address, &client);
         admitted.map_err(|reason| Failure::new(Code::Denied, reason))?;
-        let message = &decant_wire::Message { name: letter.name.clone(), body };
-        self.turn(
-            Call::Message { from: Sender::Session(session, &client), message, ask: true },
-            turn,
-        )
+        let from = Sender::Session(session, &client);
+        let cx = &mut Context::new(turn, &self.inbox, from);
+        self.inbox.handler(&letter.name, from)?(&mut self.state, &body, true, cx)
     }
 }
 
@@ -178,6 +176,11 @@ impl<A: Actor> Instance for Typed<A> {
                 run(&mut state.actor.live, &work, address, &why, cx)?;
             }
             Call::Message { from, message, ask } => {
+                if let Sender::Session(session, client) = from
+                    && !state.started
+                {
+                    cx.unannounced_sender = Some((session, client));
+                }
                 return inbox.handler(&message.name, from)?(state, &message.body, ask, cx);
             }
             Call::Join { session, client } | Call::Admit { session, client } => {

@@ -6,8 +6,7 @@ use super::run::Run;
 use super::runtime_state::RuntimeState;
 use super::turn::Input;
 use super::{Actor, Setup};
-use crate::api::game::{Call, Client, no_such_actor};
-use crate::ids::SessionId;
+use crate::api::game::{Call, no_such_actor};
 
 impl RuntimeState {
     /// What the game gets in place of `call`, if anything. An `Err` is the result of the turn.
@@ -27,12 +26,6 @@ impl RuntimeState {
             Call::Join { .. } | Call::Message { .. } => Err(no_such_actor()),
             _ => Ok(None),
         }
-    }
-
-    /// The clients that were only admitted, since the actor didn't exist.
-    pub(super) fn early_clients(&self) -> Vec<(SessionId, &Client)> {
-        let sessions = (!self.started).then_some(&self.sessions.all).into_iter().flatten();
-        sessions.filter(|(_, it)| it.is_open()).map(|(id, it)| (*id, &it.client)).collect()
     }
 }
 

@@ -78,6 +78,7 @@ impl RuntimeState {
         match input {
             Input::Letter(letter) => letter.content.can_go_back(),
             Input::Retry(id) => self.parking.get(*id).is_some_and(|it| it.input.can_go_back()),
+            Input::Introduce(id) => self.sessions.get(*id).is_some_and(|it| it.is_early()),
             _ => matches!(input, Input::Send { .. } | Input::Join { .. }),
         }
     }
@@ -86,6 +87,11 @@ impl RuntimeState {
     pub(super) fn fail(&mut self, input: Input, why: Failure, sink: &mut Sink) {
         let (unrun, instigator) = (self.unrun(&input), self.instigator_of(&input));
         let missed = self.missed_firings(&input, self.time);
+        if let Input::Introduce(session) = input
+            && self.tells_its_sender(&input)
+        {
+            return self.sessions.abandon(session, why, sink.out);
+        }
         self.consume(&input, sink);
         if let Input::Timer(id) = input
             && let Some(Repeat::Skipping { failed, .. }) =

@@ -120,6 +120,7 @@ impl Mailbox {
     pub(super) fn put_back(&mut self, input: Input) {
         match input {
             Input::Timer(_) | Input::Retry(_) | Input::GiveUp(_) | Input::Discard(_) => {}
+            Input::Introduce(_) => {}
             Input::Letter(_) | Input::EffectDone { .. } | Input::CloseStream(_) => {
                 self.from_within.push_front(input);
             }
@@ -140,12 +141,17 @@ impl Mailbox {
         !self.postponed.is_empty()
     }
 
+    pub(super) fn postpones(&self, session: SessionId) -> bool {
+        self.postponed.contains_key(&Origin::Session(session))
+    }
+
     /// A join is dropped instead, since its gateway repeats it until it is answered.
     pub(super) fn postpone(&mut self, input: Input) {
         let origin = match input {
-            Input::Leave { session, .. } | Input::Away(session) | Input::Back(session) => {
-                Some(Origin::Session(session))
-            }
+            Input::Leave { session, .. }
+            | Input::Away(session)
+            | Input::Back(session)
+            | Input::Introduce(session) => Some(Origin::Session(session)),
             _ => input.origin(),
         };
         if let Some(origin) = origin {
@@ -286,6 +292,7 @@ impl Actor {
             return self.halt().is_none() || is_for_writer;
         };
         let known = self.runtime.sessions.get(id).filter(|it| Some(it.binding) == binding);
+        let is_attach = matches!(envelope.mail, Mail::Session(.., SessionMail::Attach { .. }));
         let why = match self.halt() {
             Some(Halt::WaitsForReader(_)) => return false,
             Some(Halt::WaitsForRelease(_)) if setup.knows_newer_release => return false,
@@ -294,6 +301,8 @@ impl Actor {
                 Some(session) if session.binding == VOID => went_back(),
                 _ => expired(),
             },
+            // Its introduction has the gateway attach again.
+            None if known.is_some_and(|it| it.is_early()) && is_attach => return false,
             None => match known.and_then(|it| it.expiry_of_change(&envelope.mail)) {
                 None | Some(Expiry::Valid) => return true,
                 Some(Expiry::Renewable) => return false,
@@ -480,6 +489,10 @@ impl Actor {
 
     /// The input that is next, unless the `group` must be logged before that can run.
     pub(super) fn next_input(&mut self, run: &mut Run, group: &Group) -> Option<Input> {
+        if let Some(id) = self.runtime.sessions.next_to_introduce(|id| !self.mailbox.postpones(id))
+        {
+            return Some(Input::Introduce(id)).filter(|input| group.takes(input));
+        }
         let retry = self.runtime.parking.next_to_try(self.runtime.life);
         // A letter that may run now isn't given up before it has been tried.
         let is_due = |(due, input): &(WallTime, Input)| {
@@ -553,7 +566,7 @@ impl Actor {
             Input::CloseStream(receiver) => self.runtime.letters.can_close(receiver),
             Input::Retry(_) | Input::GiveUp(_) | Input::Discard(_) => true,
             Input::Letter(_) | Input::Timer(_) | Input::Reset | Input::Delete => true,
-            Input::DeleteForGood | Input::LastTurn | Input::Import => true,
+            Input::DeleteForGood | Input::LastTurn | Input::Import | Input::Introduce(_) => true,
         }
     }
 

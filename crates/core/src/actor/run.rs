@@ -202,7 +202,6 @@ impl Actor {
                 caller.player(),
                 (run.terms.room_for_letters, run.terms.room_to_linger),
             ),
-            early_clients: &runtime.early_clients(),
             missed_firings: runtime.missed_firings(&input, time),
             random: fastrand::Rng::with_seed(seed),
             outputs: Vec::new(),
@@ -250,6 +249,12 @@ impl Actor {
                 self.runtime.check_room(run.runner.setup, &turn.input, why);
             }
             self.unsaved.iter_mut().for_each(|unsaved| unsaved.note(&turn));
+            if !self.runtime.started && turn.ran_handler() && self.runtime.sessions.any_open() {
+                let creator =
+                    if let Input::Send { session, .. } = turn.input { Some(session) } else { None };
+                encode_into(entries, &Entry::Creating(creator));
+                self.runtime.sessions.note_creation(creator);
+            }
             turn.strip();
             let (ends, entry) = (turn.ends_actor(), Entry::Turn(turn));
             encode_into(entries, &entry);

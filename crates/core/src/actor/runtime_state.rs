@@ -164,6 +164,7 @@ impl RuntimeState {
             self.is_real_time = setup.game.is_real_time(&self.address);
             let Sessions { all, feed, .. } = &mut self.sessions;
             all.values_mut().for_each(|session| session.await_holder(feed));
+            self.sessions.line_up_introductions();
             self.letters.doubt_all();
         }
     }
@@ -295,14 +296,15 @@ impl RuntimeState {
                 self.forget_asks_of(session);
             }
             Input::Away(session) => sessions.with(session, |it, feed| {
-                it.away = Some(0);
+                it.set_away(true);
                 it.tell(feed, News::Farewell, out);
             }),
             Input::Back(session) => sessions.with(session, |it, feed| {
-                it.away = None;
+                it.set_away(false);
                 // This shows the gateway whether it missed a broadcast since it attached.
                 it.tell(feed, News::Ack, out);
             }),
+            Input::Introduce(session) => sessions.introduce(session, out),
             Input::Letter(ref letter) => {
                 let (letters, mut post) = self.post(sink.key, out);
                 letters.ran(&mut post, letter);

@@ -58,11 +58,11 @@ pub(super) fn kept_weight(message: &Message) -> usize {
 }
 
 /// Whether the failure of this input's turn would reach a player, or the actor that has sent it.
-fn can_be_told(input: &Input, is_a_players: bool) -> bool {
+fn can_be_told((input, call): (&Input, Call), is_a_players: bool) -> bool {
     match input {
         Input::Letter(letter) => letter.content.can_go_back(),
-        Input::Send { .. } | Input::Join { .. } => is_a_players,
-        _ => false,
+        Input::Send { .. } => is_a_players,
+        _ => is_a_players && matches!(call, Call::Join { .. }),
     }
 }
 
@@ -114,7 +114,7 @@ impl RuntimeState {
             }
             _ => None,
         });
-        let Some(ban) = bar.filter(|_| can_be_told(input, true)) else { return Ok(()) };
+        let Some(ban) = bar.filter(|_| can_be_told((input, call), true)) else { return Ok(()) };
         let reason = format!("it sets a timer whose handler is barred: {}", ban.reason);
         Err(Failure::new(Code::Denied, reason))
     }
@@ -143,7 +143,7 @@ impl RuntimeState {
         // What a game makes of a small message is its own choice, and counts from the next turn on.
         let is_full = self.lingering_bytes() + bytes.min(input.weight()) > room;
         let is_over = |it| self.tabs.of(it) + parked.of(it) + bytes > TAB_ALLOWANCE_BYTES;
-        let what = if bytes == 0 || !can_be_told(input, player.is_some()) {
+        let what = if bytes == 0 || !can_be_told((input, call), player.is_some()) {
             return Ok(());
         } else if self.parked_for_nobody() >= room {
             "parked inputs"

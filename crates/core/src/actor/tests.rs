@@ -186,7 +186,6 @@ impl Node {
             node: "n1",
             generation: Generation(1),
             backlogged: &[],
-            early_clients: &[],
             missed_firings: 0,
             random: fastrand::Rng::with_seed(0),
             outputs: Vec::new(),

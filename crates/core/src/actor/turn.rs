@@ -74,6 +74,8 @@ pub(crate) enum Input {
     LastTurn,
     /// An operator has given the actor its state. No handler runs.
     Import,
+    /// The game gets the join, the absence or the return that it is [owed](super::introductions).
+    Introduce(SessionId),
 }
 
 impl Input {
@@ -140,6 +142,9 @@ pub(crate) enum Entry<'a> {
     Whole(#[serde(with = "serde_bytes")] &'a [u8]),
     /// A change to the game's state. It fits only the state that has this hash.
     Patch(StateHash, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// The next turn creates the actor, by a message of this session if by any. All others are
+    /// [early](super::introductions). Up to format 11, that turn included their joins.
+    Creating(Option<SessionId>),
     /// Only from format 8: a change to the state, as a [`delta`](super::delta).
     #[serde(skip)]
     Delta(&'a [u8]),
@@ -240,17 +245,21 @@ impl RuntimeState {
     /// What the game sees of an input, if anything.
     pub(super) fn call_for<'a>(&'a self, input: &'a Input) -> Option<Call<'a>> {
         let client = |session| self.sessions.get(session).map(|it| &it.client);
+        let known =
+            |session| self.sessions.get(session).filter(|it| it.is_known()).map(|it| &it.client);
         Some(match *input {
             Input::Join { session, ref client, .. } => Call::Join { session, client },
             Input::Send { session, ask, ref message, .. } => {
                 Call::Message { from: Sender::Session(session, client(session)?), message, ask }
             }
             Input::Leave { session, ref why } => {
-                let open = self.sessions.get(session).filter(|it| it.is_open())?;
+                let open =
+                    self.sessions.get(session).filter(|it| it.is_open() && !it.is_early())?;
                 Call::Leave { session, client: &open.client, why }
             }
-            Input::Away(session) => Call::Away { session, client: client(session)? },
-            Input::Back(session) => Call::Back { session, client: client(session)? },
+            Input::Away(session) => Call::Away { session, client: known(session)? },
+            Input::Back(session) => Call::Back { session, client: known(session)? },
+            Input::Introduce(session) => self.sessions.get(session)?.introduction(session)?,
             Input::Timer(id) => tell(Sender::Timer(id), &self.timers.get(&id)?.message),
             Input::EffectDone { effect, ref result, .. } => {
                 self.effects.get(&effect).filter(|it| it.is_awaited)?;
@@ -277,6 +286,7 @@ impl RuntimeState {
             Input::Join { client, .. } => Some(client),
             Input::Send { session, .. }
             | Input::Leave { session, .. }
+            | Input::Introduce(session)
             | Input::Away(session)
             | Input::Back(session) => self.sessions.get(*session).map(|it| &it.client),
             _ => None,

@@ -192,7 +192,8 @@ pub enum Call<'a> {
     /// A client wants a session. An `Err` refuses it.
     Join { session: SessionId, client: &'a Client },
     /// The same at an actor that doesn't exist, and that a join doesn't [create](Game::creates).
-    /// The state that it leaves is dropped.
+    /// The state that it leaves is dropped. If this client's message creates the actor, that call stands
+    /// for its join too. Otherwise a [`Join`](Self::Join) follows the creation.
     Admit { session: SessionId, client: &'a Client },
     /// An operator deletes the actor after this turn.
     Delete,
@@ -257,8 +258,6 @@ pub struct Turn<'a> {
     pub generation: Generation,
     /// The receivers that have left so much unacknowledged that no more may be sent to them.
     pub backlogged: &'a [Address],
-    /// If the turn creates the actor, the clients that were [admitted](Call::Admit) before.
-    pub early_clients: &'a [(SessionId, &'a Client)],
     /// If the turn is a firing of a timer that [skips](Repeat::Skipping), how many it stands in for.
     pub missed_firings: u64,
     /// The turn's only source of randomness. The ids of timers and effects must come from a part of

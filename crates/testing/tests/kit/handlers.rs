@@ -105,7 +105,7 @@ impl Handle<Do> for Diary {
             Do::Cancel => cx.cancel(self.timer.unwrap()),
             Do::Relay(to, note) => cx.tell(&to, note),
             Do::Consult(to, note) => cx.ask(&to, note, "answer".into()),
-            Do::Mumble(to) => cx.tell(&to, Garbage(0.5)),
+            Do::Mumble(to) => cx.tell(&to, Unlisted),
             Do::Fetch => _ = cx.effect(Fetch),
             Do::Shout => cx.broadcast(&note("hear ye")),
             Do::Ramble => {

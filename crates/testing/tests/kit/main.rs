@@ -1,6 +1,7 @@
 //! The test kit, and what a game sees of the runtime through it.
 
 mod dice;
+mod early_clients;
 mod handlers;
 mod namesakes;
 mod realtime;

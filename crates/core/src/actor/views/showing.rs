@@ -105,7 +105,8 @@ impl Views {
                 sessions.get(id).filter(|it| it.is_open() && it.binding == watcher.binding);
             gone.extend(session.is_none().then_some(id));
             let Some((session, base)) = session.zip(watcher.flow.version()) else { continue };
-            let is_absent = session.away.is_some() || session.is_revoked(showing.setup);
+            let is_absent =
+                session.away.is_some() || session.is_early() || session.is_revoked(showing.setup);
             let work = showing.work();
             if is_absent || work > SHOWING_BYTES {
                 watcher.flow = Flow::CatchingUp(base);
