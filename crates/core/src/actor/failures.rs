@@ -7,7 +7,7 @@
 use decant_wire::{Code, Delivery, Failure};
 
 use super::Setup;
-use super::parking::{Parked, Unrun, may_have_run, may_run_later, waits_in_line};
+use super::parking::{Parked, Unrun, may_have_run, may_run_later, waits_for_room, waits_in_line};
 use super::runtime_state::{Asker, RuntimeState, Sink};
 use super::turn::Input;
 use crate::api::game::Repeat;
@@ -74,7 +74,7 @@ impl RuntimeState {
     }
 
     /// Whether its sender hears of it if the input's handler panics.
-    fn tells_its_sender(&self, input: &Input) -> bool {
+    pub(super) fn tells_its_sender(&self, input: &Input) -> bool {
         match input {
             Input::Letter(letter) => letter.content.can_go_back(),
             Input::Retry(id) => self.parking.get(*id).is_some_and(|it| it.input.can_go_back()),
@@ -118,6 +118,11 @@ impl RuntimeState {
             }
             (_, Some(unrun)) if goes_back(&unrun) => self.send_back(unrun, why, sink),
             (_, Some(unrun)) => self.parking.add(unrun, instigator, why, self.time),
+            (Input::Away(id) | Input::Back(id) | Input::Introduce(id), _)
+                if waits_for_room(&why) =>
+            {
+                self.sessions.note_missed_news(id);
+            }
             // A later `on_away` or `on_back` says all that a late one would.
             (_, None) => {}
         }

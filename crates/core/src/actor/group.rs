@@ -158,7 +158,7 @@ impl Actor {
         let closes = |it: &Output| matches!(it, Output::Close { .. } | Output::End);
         let room_to_keep = || {
             let for_letters =
-                run.terms.room_for_letters.saturating_sub(runtime.letters.backlog_bytes());
+                run.terms.room_for_letters.least.saturating_sub(runtime.letters.backlog_bytes());
             for_letters.min(run.terms.room_to_linger.saturating_sub(runtime.lingering_bytes()))
         };
         runtime.started

@@ -74,6 +74,15 @@ impl Sessions {
         self.line_up_introductions();
     }
 
+    /// Notes that the game couldn't take the news of an absence or a return. The next sweep lines that up again.
+    pub(super) fn note_missed_news(&mut self, id: SessionId) {
+        self.with(id, |session, _| session.acquaintance = Acquaintance::Mistaken);
+        self.to_introduce
+            .iter()
+            .position(|it| *it == id)
+            .map(|place| self.to_introduce.remove(place));
+    }
+
     pub(super) fn owe_introductions(&self) -> bool {
         self.all.iter().any(|(id, it)| it.introduction(*id).is_some())
     }

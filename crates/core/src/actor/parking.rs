@@ -9,6 +9,8 @@
 //! behind it, so that they keep their order. A line is bounded in size and in time. All other parked
 //! inputs hold up nothing, and stay for as long as it takes. So they are bounded at their source, by
 //! [tabs](super::tabs).
+//!
+//! An input whose turn has met a backlogged receiver only *waits for room*, and is tried again by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -82,8 +84,18 @@ pub(super) struct Parking {
     /// Those whose try has to wait for overdue turns. That is no failure, so nothing gives them up.
     #[serde(skip)]
     postponed: BTreeSet<ParkedId>,
+    /// Those that wait for room, by their reasons, which name the receivers.
+    #[serde(skip)]
+    waits_for_room: BTreeMap<String, WaitForRoom>,
     /// What an operator wants done with the letters in line up to this one, if they can't run.
     order: Option<(ParkedId, ParkedAction)>,
+}
+
+/// The inputs that wait for room at one receiver. They are tried one by one, until one finds none.
+#[derive(Debug, Default)]
+struct WaitForRoom {
+    inputs: BTreeSet<ParkedId>,
+    may_be_over: bool,
 }
 
 /// Whether no handler ran, so that another build or a lifted quarantine may run the input.
@@ -95,6 +107,17 @@ pub(super) fn may_run_later(why: &Failure) -> bool {
 /// Why a timer or a result is parked that has had no try yet.
 pub(super) fn waits_for_its_turn() -> Failure {
     Failure::new(Code::Halted, "it waits, since many turns of its handler are overdue")
+}
+
+const WAITS_FOR_ROOM: &str = "it waits for a receiver that is halted or far behind: ";
+
+/// Why an input is parked whose turn couldn't write to this receiver.
+pub(super) fn waits_for_room_at(receiver: &Address) -> Failure {
+    Failure::new(Code::Limited, format!("{WAITS_FOR_ROOM}{receiver}"))
+}
+
+pub(super) fn waits_for_room(why: &Failure) -> bool {
+    why.code == Code::Limited && why.reason.starts_with(WAITS_FOR_ROOM)
 }
 
 /// Why a letter is parked that has had no try yet.
@@ -219,11 +242,9 @@ impl Parking {
         if why == waits_for_its_turn() {
             self.postpone(id);
         }
-        if let Some(Parked { input: Unrun::Timer { firings, .. }, why: last, .. }) =
-            self.inputs.get_mut(&id)
-        {
-            (*firings, *last) = (*firings + 1, why);
-            return;
+        if let Some(Parked { input: Unrun::Timer { firings, .. }, .. }) = self.inputs.get_mut(&id) {
+            *firings += 1;
+            return self.change_reason(id, why);
         }
         if let Some((sender, weight)) = input.place_in_line().filter(|_| may_run_later(&why)) {
             self.lines.entry(sender.clone()).or_default().insert(id);
@@ -233,12 +254,46 @@ impl Parking {
         if let Some(weight) = input.stranded_weight() {
             self.stranded_bytes += weight;
             self.tabs.add(&instigator, weight);
-            if let Unrun::Letter { from, .. } = &input {
-                *self.stranded_from.entry(from.clone()).or_default() += weight;
-            }
         }
         self.last = id;
         self.inputs.insert(id, Parked { input, instigator, since, why, is_ordered: false });
+        self.list_by_reason(id);
+    }
+
+    /// An answer that only waits for room must not make its sender backlogged, since it may wait for that very one.
+    fn list_by_reason(&mut self, id: ParkedId) {
+        let Some(Parked { input, why, .. }) = self.inputs.get(&id) else { return };
+        if waits_for_room(why) {
+            let wait = self.waits_for_room.entry(why.reason.clone()).or_default();
+            wait.inputs.insert(id);
+            wait.may_be_over = false;
+        } else if let (Unrun::Letter { from, .. }, Some(weight)) = (input, input.stranded_weight())
+        {
+            *self.stranded_from.entry(from.clone()).or_default() += weight;
+        }
+    }
+
+    fn unlist_by_reason(&mut self, id: ParkedId) {
+        let Some(Parked { input, why, .. }) = self.inputs.get(&id) else { return };
+        if waits_for_room(why) {
+            let wait = self.waits_for_room.get_mut(&why.reason);
+            if wait.is_some_and(|it| it.inputs.remove(&id) && it.inputs.is_empty()) {
+                self.waits_for_room.remove(&why.reason);
+            }
+        } else if let (Unrun::Letter { from, .. }, Some(weight)) = (input, input.stranded_weight())
+        {
+            let bytes = self.stranded_from.get_mut(from).expect("it was counted");
+            *bytes -= weight;
+            if *bytes == 0 {
+                self.stranded_from.remove(from);
+            }
+        }
+    }
+
+    fn change_reason(&mut self, id: ParkedId, why: Failure) {
+        self.unlist_by_reason(id);
+        self.inputs.entry(id).and_modify(|parked| parked.why = why);
+        self.list_by_reason(id);
     }
 
     /// Takes out an input that has run. Of a repeating timer that is one firing.
@@ -256,12 +311,14 @@ impl Parking {
         if !may_run_later(&why) {
             self.leave_line(id);
         }
-        self.inputs.entry(id).and_modify(|parked| (parked.why, parked.is_ordered) = (why, false));
+        self.inputs.entry(id).and_modify(|parked| parked.is_ordered = false);
+        self.change_reason(id, why);
     }
 
     pub(super) fn remove(&mut self, id: ParkedId) -> Option<Parked> {
         self.leave_line(id);
         self.end_try(id);
+        self.unlist_by_reason(id);
         let parked = self.inputs.remove(&id)?;
         if let Unrun::Timer { id: timer, .. } = parked.input {
             self.timers.remove(&timer);
@@ -269,13 +326,6 @@ impl Parking {
         if let Some(weight) = parked.input.stranded_weight() {
             self.stranded_bytes -= weight;
             self.tabs.remove(&parked.instigator, weight);
-            if let Unrun::Letter { from, .. } = &parked.input {
-                let bytes = self.stranded_from.get_mut(from).expect("it was counted");
-                *bytes -= weight;
-                if *bytes == 0 {
-                    self.stranded_from.remove(from);
-                }
-            }
         }
         Some(parked)
     }
@@ -323,6 +373,20 @@ impl Parking {
         self.to_try.iter_mut().for_each(|to_try| to_try.append(&mut self.postponed));
     }
 
+    pub(super) fn has_waits_for_room(&self) -> bool {
+        !self.waits_for_room.is_empty()
+    }
+
+    pub(super) fn note_room_but_at(&mut self, full: &[Address]) {
+        let full = BTreeSet::from_iter(full.iter().map(|it| waits_for_room_at(it).reason));
+        self.waits_for_room.iter_mut().for_each(|(why, it)| it.may_be_over = !full.contains(why));
+    }
+
+    fn next_with_room(&self) -> Option<ParkedId> {
+        let waits = self.waits_for_room.values().filter(|it| it.may_be_over);
+        waits.filter_map(|it| it.inputs.first()).min().copied()
+    }
+
     pub(super) fn try_all_again(&mut self) {
         (self.to_try, self.postponed) = Default::default();
     }
@@ -348,9 +412,10 @@ impl Parking {
         alone.chain(self.lines.values().filter_map(BTreeSet::first)).copied()
     }
 
-    /// How many inputs are to be tried, at most.
+    /// How many inputs are to be tried now.
     pub(super) fn untried(&self) -> usize {
-        self.to_try.as_ref().map_or(self.inputs.len(), BTreeSet::len)
+        let with_room = usize::from(self.next_with_room().is_some());
+        self.to_try.as_ref().map_or(self.inputs.len(), |it| it.len() + with_room)
     }
 
     pub(super) fn next_to_try(&mut self, life: Life) -> Option<ParkedId> {
@@ -358,7 +423,7 @@ impl Parking {
             let to_try = self.not_held_up().filter(|id| !self.inputs[id].needs_order(life));
             self.to_try = Some(to_try.collect());
         }
-        self.to_try.as_ref()?.first().copied()
+        self.to_try.as_ref()?.first().copied().or_else(|| self.next_with_room())
     }
 }
 
@@ -430,6 +495,28 @@ mod tests {
         assert_eq!(tried_after(None), [1, 3]);
         assert_eq!(tried_after(Some(ParkedId(3))), [3]);
         assert!([2, 4].into_iter().all(|id| tried_after(Some(ParkedId(id))).is_empty()));
+    }
+
+    #[test]
+    fn answers_that_wait_for_room_at_their_sender_are_tried_in_turn_and_never_take_that_room() {
+        let (parking, bank): (_, Address) = (&mut Parking::default(), "bank/1".parse().unwrap());
+        let (life, why) = (Life::default(), waits_for_room_at(&bank));
+        assert_eq!(parking.next_to_try(life), None);
+        for _ in 0..3 {
+            let content = Content::Answer { then: message(), answer: Ok(Default::default()), life };
+            let answer = Unrun::Letter { from: bank.clone(), content };
+            parking.add(answer, Instigator::default(), why.clone(), WallTime(0));
+        }
+        parking.note_room_but_at(&[bank]);
+        assert_eq!((parking.next_to_try(life), parking.backlogged(1).count()), (None, 0));
+        parking.note_room_but_at(&[]);
+        assert_eq!(parking.next_to_try(life), Some(ParkedId(1)));
+        parking.note_failure(ParkedId(1), Failure::new(Code::Panicked, ""));
+        assert_eq!(parking.next_to_try(life), Some(ParkedId(2)));
+        parking.note_failure(ParkedId(2), why);
+        assert_eq!((parking.next_to_try(life), parking.backlogged(1).count()), (None, 1));
+        parking.remove_all(|_| true);
+        assert!(!parking.has_waits_for_room() && parking.stranded_from.is_empty());
     }
 
     #[test]

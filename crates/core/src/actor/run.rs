@@ -10,7 +10,7 @@ use decant_wire::{Code, Failure};
 use super::fan_out::{deliveries_of, payer_of};
 use super::group::Group;
 use super::interim::Outlet;
-use super::parking::waits_for_its_turn;
+use super::parking::{waits_for_its_turn, waits_for_room_at};
 use super::runtime_state::Sink;
 use super::sessions::Sessions;
 use super::state::{Culprit, GameRunner, State};
@@ -193,22 +193,29 @@ impl Actor {
         }
         let address = &runtime.address;
         let culprit = Culprit { address, handler: call.name(), caller };
+        let refused_by = &Default::default();
+        let backlogged = &match input {
+            // It can't wait, and no other turn follows it.
+            Input::LastTurn => Vec::new(),
+            _ => runtime.backlogged(caller.player(), run.terms),
+        };
         let turn = Turn {
             address,
             time,
             node: &setup.node,
             generation: run.generation,
-            backlogged: &runtime.backlogged(
-                caller.player(),
-                (run.terms.room_for_letters, run.terms.room_to_linger),
-            ),
+            backlogged,
+            refused_by,
             missed_firings: runtime.missed_firings(&input, time),
             random: fastrand::Rng::with_seed(seed),
             outputs: Vec::new(),
         };
         let start = run.begin_turn(runtime, &input, (call, caller));
         let ran = state.run_handler(run.runner, culprit, call, turn);
-        let ran = ran.map_err(|why| runtime.hide_panic(setup, &input, why, "the handler panicked"));
+        let ran = ran.map_err(|why| match refused_by.take() {
+            Some(receiver) if !runtime.tells_its_sender(&input) => waits_for_room_at(&receiver),
+            _ => runtime.hide_panic(setup, &input, why, "the handler panicked"),
+        });
         let is_untouched = matches!(ran, Ok(Err(_)));
         let result = ran.flatten().and_then(|mut turn| {
             check_size(turn.answer.as_ref(), &turn.outputs)?;

@@ -10,9 +10,9 @@ use decant_wire::{Address, Code, Failure, Message};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use super::Setup;
 use super::runtime_state::RuntimeState;
 use super::turn::Input;
+use super::{Setup, Terms};
 use crate::api::access::SubjectId;
 use crate::api::game::{Call, Output, Repeat};
 use crate::api::tuning::credit::{
@@ -80,19 +80,26 @@ impl RuntimeState {
 
     /// The receivers that a turn for this `player` may send no more to: those that are behind, and those
     /// whose letters keep coming back to be parked, unless that is other players' doing.
-    pub(super) fn backlogged(
-        &self,
-        player: Option<&str>,
-        (for_letters, room): (usize, usize),
-    ) -> Vec<Address> {
-        let (mut all, limit) =
-            (self.letters.backlogged(for_letters), room / RECEIVERS_TO_FILL_PARKING);
+    pub(super) fn backlogged(&self, player: Option<&str>, terms: &Terms) -> Vec<Address> {
+        let mut all = self.letters.backlogged(&terms.room_for_letters);
+        let limit = terms.room_to_linger / RECEIVERS_TO_FILL_PARKING;
         if self.parked_for_nobody() >= limit
             || player.is_some_and(|it| self.parking.tabs.of(it) > TAB_ALLOWANCE_BYTES)
         {
             all.extend(self.parking.backlogged(limit).cloned());
         }
         all
+    }
+
+    /// Has the inputs tried again whose receivers have room now. Whether one has, whose letters keep coming
+    /// back, depends on the input's player. So that is left to a try in each sweep.
+    pub(super) fn end_waits_for_room(&mut self, terms: &Terms, is_sweep: bool) {
+        if self.parking.has_waits_for_room() {
+            let mut full = self.letters.backlogged(&terms.room_for_letters);
+            let limit = terms.room_to_linger / RECEIVERS_TO_FILL_PARKING;
+            full.extend(self.parking.backlogged(limit).filter(|_| !is_sweep).cloned());
+            self.parking.note_room_but_at(&full);
+        }
     }
 
     /// What is parked and on no tab, so that any turn may be its source.

@@ -186,6 +186,7 @@ impl Node {
             node: "n1",
             generation: Generation(1),
             backlogged: &[],
+            refused_by: &Default::default(),
             missed_firings: 0,
             random: fastrand::Rng::with_seed(0),
             outputs: Vec::new(),

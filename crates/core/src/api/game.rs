@@ -1,5 +1,6 @@
 //! The game, as the protocol sees it: actors without their types.
 
+use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -258,6 +259,9 @@ pub struct Turn<'a> {
     pub generation: Generation,
     /// The receivers that have left so much unacknowledged that no more may be sent to them.
     pub backlogged: &'a [Address],
+    /// The last of those that the handler has tried to write to. If it then panics, that counts as the
+    /// backlog's doing, and an input whose sender can't be told is tried again once there is room.
+    pub refused_by: &'a RefCell<Option<Address>>,
     /// If the turn is a firing of a timer that [skips](Repeat::Skipping), how many it stands in for.
     pub missed_firings: u64,
     /// The turn's only source of randomness. The ids of timers and effects must come from a part of

@@ -1,5 +1,6 @@
 //! The test kit, and what a game sees of the runtime through it.
 
+mod backlogs;
 mod dice;
 mod early_clients;
 mod handlers;

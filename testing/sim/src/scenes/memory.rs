@@ -143,6 +143,32 @@ fn the_more_actors_write_to_a_silent_one_the_less_each_may_leave_waiting() {
 }
 
 #[test]
+fn a_silent_actor_that_holds_the_whole_pool_leaves_room_for_letters_to_others() {
+    const WRITERS: u32 = 40;
+    let adjust = |plan: &mut Plan| {
+        plan.actors = WRITERS + 2;
+        plan.config.letter_backlog_bytes = 500_000;
+    };
+    tell_with(adjust, |world| {
+        let [silent, other] = [WRITERS, WRITERS + 1];
+        world.put_to_bed(silent)?;
+        world.put_to_bed(other)?;
+        let seats = world.sit_at_each(1, 0..WRITERS)?;
+        world.objects.down_until = u64::MAX;
+        for &seat in &seats {
+            world.ask(seat, Deed::Flood(silent))?;
+        }
+        let before = world.history().backlogged;
+        for _ in 0..6 {
+            world.ask(seats[0], Deed::Tell(other, Deed::bulk().into()))?;
+        }
+        let refused = world.history().backlogged - before;
+        ensure!(refused == 1, Progress, "{refused} of 6 letters of 100 KB were refused");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_large_letter_reaches_an_actor_that_sleeps_as_soon_as_it_can() {
     let adjust = |plan: &mut Plan| {
         (plan.config.max_idle_bytes, plan.config.tuning.credit.mail_pool_bytes) = (0, 1);

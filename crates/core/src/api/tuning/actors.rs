@@ -6,6 +6,8 @@ use super::secs;
 
 /// What one stream of letters may have on its way, and so in its receiver's mailbox.
 pub(crate) const LETTER_WINDOW_BYTES: usize = 256 << 10;
+/// A node counts the backlog of a stream by its receiver, once it is larger than this.
+pub(crate) const SMALL_BACKLOG_BYTES: usize = 8 << 10;
 /// What an ask that waits for its answer counts as, with what the game is likely to keep for it.
 pub(crate) const DEFERRED_ASK_BYTES: usize = 1 << 10;
 /// A client whose deliveries are dropped at its close is still told of this many failures.

@@ -11,8 +11,9 @@
 use std::collections::VecDeque;
 
 use super::Actors;
+use super::laggards::{Backlogs, Laggards};
 use super::slot::Slot;
-use crate::actor::{Backlog, WaitingLine};
+use crate::actor::{Backlog, LetterRoom, WaitingLine};
 use crate::api::tuning::credit::{
     Credit as Tuning, LETTER_BACKLOGS_PER_NODE, LINGERING_BYTES, LINGERING_POOL_BYTES,
 };
@@ -29,6 +30,7 @@ pub(super) struct Credit {
     mail: Pool,
     letters: Pool,
     lingering: Pool,
+    laggards: Laggards,
 
     /// The actors that have turned senders away, which each tick looks at.
     listed: VecDeque<ActorId>,
@@ -51,6 +53,7 @@ pub(super) struct Account {
 struct Drawn {
     mail: usize,
     letters: usize,
+    by_receiver: Backlogs,
     lingering: usize,
 }
 
@@ -63,6 +66,10 @@ enum Call {
 
 fn mail_pool_bytes(cx: &Context) -> usize {
     cx.config.pool_bytes(cx.config.tuning.credit.mail_pool_bytes)
+}
+
+fn letter_pool_bytes(cx: &Context) -> usize {
+    cx.config.pool_bytes(cx.config.letter_backlog_bytes.saturating_mul(LETTER_BACKLOGS_PER_NODE))
 }
 
 impl Credit {
@@ -122,13 +129,15 @@ impl Credit {
     pub(super) fn close(&mut self, account: &mut Account) {
         self.mail.draw(&mut account.drawn.mail, 0);
         self.letters.draw(&mut account.drawn.letters, 0);
+        self.laggards.count(&mut account.drawn.by_receiver, Backlogs::default());
         self.lingering.draw(&mut account.drawn.lingering, 0);
 
         *account = Account::default();
     }
 
     /// Counts anew what an actor holds, after a visit.
-    pub(super) fn count(&mut self, tuning: &Tuning, slot: &mut Slot) {
+    pub(super) fn count(&mut self, cx: &Context, slot: &mut Slot) {
+        let tuning = &cx.config.tuning.credit;
         let (Some(actor), account) = (&slot.actor, &mut slot.account) else { return };
         account.postponed = actor.postponed_origins().collect();
         account.held = Backlog::ALL.map(|it| actor.backlog_bytes(it));
@@ -138,6 +147,8 @@ impl Credit {
         self.draw_mail(tuning, account);
         let beyond = actor.letter_backlog_bytes().saturating_sub(tuning.allowance_bytes);
         self.letters.draw(&mut account.drawn.letters, beyond);
+        self.laggards.share = letter_pool_bytes(cx) / LETTER_BACKLOGS_PER_NODE;
+        self.laggards.count(&mut account.drawn.by_receiver, actor.letter_backlogs().collect());
         let lingering = actor.lingering_bytes().saturating_sub(tuning.allowance_bytes);
         self.lingering.draw(&mut account.drawn.lingering, lingering);
     }
@@ -230,13 +241,14 @@ impl Actors {
     }
 
     /// How much of an actor's letters one receiver may leave unacknowledged.
-    pub(in crate::host) fn room_for_letters(&self, cx: &Context) -> usize {
-        let most = cx.config.letter_backlog_bytes;
-        let free = self
-            .credit
-            .letters
-            .free(cx.config.pool_bytes(most.saturating_mul(LETTER_BACKLOGS_PER_NODE)));
-        (cx.config.tuning.credit.allowance_bytes + free).max(1).min(most)
+    pub(in crate::host) fn room_for_letters(&self, cx: &Context) -> LetterRoom {
+        let (Credit { letters, laggards, .. }, most) =
+            (&self.credit, cx.config.letter_backlog_bytes);
+        let pool = letter_pool_bytes(cx);
+        let [least, usual] = [pool, pool.saturating_add(laggards.excess_bytes())].map(|pool| {
+            (cx.config.tuning.credit.allowance_bytes + letters.free(pool)).max(1).min(most)
+        });
+        LetterRoom { usual, least, laggards: laggards.all() }
     }
 
     /// How much lingering work an actor may have.

@@ -2,6 +2,7 @@
 
 mod agenda;
 mod credit;
+mod laggards;
 mod retention;
 mod slot;
 mod state;
@@ -232,7 +233,7 @@ impl Actors {
         actor.copy_unsaved(&mut slot.unsaved);
         slot.holds_ended_state = actor.holds_ended_state() && actor.has_all_its_turns();
         slot.actor = Some(actor);
-        self.credit.count(&cx.config.tuning.credit, self.by_id.get_mut(&id).expect("it is awake"));
+        self.credit.count(cx, self.by_id.get_mut(&id).expect("it is awake"));
     }
 
     /// Stops an actor whose image is missing or unreadable. It is never started empty.
