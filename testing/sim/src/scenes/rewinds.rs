@@ -420,7 +420,8 @@ fn nor_does_a_second_hang_in_another_handler() {
         }
         ensure!(world.rewinds(seat) == 0, Rewinds, "it went back");
         world.run_for(SECOND)?;
-        world.lift_quarantines()
+        world.lift_quarantines()?;
+        world.run_for(SECOND)
     });
 }
 
@@ -433,7 +434,8 @@ fn a_large_actor_whose_handlers_are_all_in_quarantine_can_move() {
         }
         world.run_for(SECOND)?;
         world.place(WALLET, HOME + 1)?;
-        world.lift_quarantines()
+        world.lift_quarantines()?;
+        world.run_for(SECOND)
     });
 }
 
