@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{pack::pack, unpack::unpack};
+use super::{
+    pack::pack,
+    unpack::{unpack, unpack_view},
+};
 use crate::{Binding, Channel, Code, DecodeError, Delivery, DoorFrame, Failure, Message};
 
 #[derive(Serialize, Deserialize)]
@@ -164,7 +167,7 @@ impl From<DoorFrame> for Object {
             DoorFrame::Credit { channel, upto } => Self::Credit { channel, upto },
             DoorFrame::Busy { millis } => Self::Busy { millis },
             DoorFrame::View { channel, version, whole, confirm, body } => {
-                Self::View { channel, version, whole, confirm, body: unpack(&body) }
+                Self::View { channel, version, whole, confirm, body: unpack_view(&body) }
             }
             DoorFrame::Stale { channel, why: Failure { code, reason } } => {
                 Self::Stale { channel, code, reason }

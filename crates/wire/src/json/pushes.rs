@@ -4,7 +4,7 @@ use std::io::Write;
 
 use bytes::Bytes;
 
-use super::{encode_body, encode_door, write};
+use super::{encode_body, encode_door, unpack::unpack_view, write};
 use crate::{Channel, Delivery, DoorFrame, Message};
 
 /// Writes what [`encode_door`] does.
@@ -22,7 +22,8 @@ impl DoorWriter {
         if let DoorFrame::View { channel: Channel(channel), version, whole, confirm, body } = frame
         {
             self.last_view.take_if(|(last, _)| last != body);
-            let (_, body) = self.last_view.get_or_insert_with(|| (body.clone(), encode_body(body)));
+            let (_, body) =
+                self.last_view.get_or_insert_with(|| (body.clone(), write(&unpack_view(body))));
             return write!(out, r#"{{"type":"view","channel":{channel},"version":{version},"#)
                 .and(write!(out, r#""whole":{whole},"confirm":{confirm},"body":{body}}}"#))
                 .expect("writing to memory doesn't fail");

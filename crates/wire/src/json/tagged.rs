@@ -22,3 +22,15 @@ pub(super) fn looks_like_tag(key: &[u8]) -> bool {
     let signs = key.iter().take_while(|byte| **byte == b'$').count();
     signs > 0 && [FLOAT, SOME].iter().any(|tag| tag.as_bytes() == &key[signs - 1..])
 }
+
+/// How a view spells a key that is a nil inside this many `Some`.
+pub(super) fn nil_key(somes: u8) -> String {
+    if somes == 0 { "$none".into() } else { format!("$none{somes}") }
+}
+
+/// Whether a key is spelled like that, with any number of further `$` in front.
+pub(super) fn looks_like_nil_key(key: &str) -> bool {
+    let digits =
+        key.strip_prefix('$').and_then(|it| it.trim_start_matches('$').strip_prefix("none"));
+    digits.is_some_and(|it| it.bytes().all(|byte| byte.is_ascii_digit()))
+}

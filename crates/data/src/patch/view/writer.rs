@@ -126,9 +126,7 @@ impl<'a> Input<'a> {
         let steps = &mut Items::default();
         match self.tag() {
             SET => match self.new_value() {
-                list if matches!(item::take(&mut { list }), Some(Item::List(_))) => {
-                    steps.add_step(REPLACE, 1).extend(list);
-                }
+                value if is_array_in_json(value) => steps.add_step(REPLACE, 1).extend(value),
                 value => return out.extend(value),
             },
             MEMBERS => self.members(steps),
@@ -204,7 +202,7 @@ impl<'a> Row<'a> {
         }
         while !input.eat(END) {
             let fits_a_path = match sort {
-                MEMBERS => matches!(item::take(&mut { input.rest }), Some(Item::Text(_))),
+                MEMBERS => is_plain_text(item::take(&mut { input.rest })),
                 _ => input.eat(EDIT),
             };
             if !fits_a_path {
@@ -225,8 +223,18 @@ fn is_plain(mut key: &[u8]) -> bool {
     match item::take(&mut key) {
         Some(Item::Unsigned(number)) => u32::try_from(number).is_ok(),
         Some(Item::Signed(number)) => i32::try_from(number).is_ok(),
-        other => matches!(other, Some(Item::Text(_))),
+        other => is_plain_text(other),
     }
+}
+
+/// Some keys that begin with `$` are escaped in JSON.
+fn is_plain_text(key: Option<Item>) -> bool {
+    matches!(key, Some(Item::Text(text)) if !text.starts_with(b"$"))
+}
+
+/// As a patch, such a value would pass for a list of steps.
+fn is_array_in_json(mut value: &[u8]) -> bool {
+    matches!(item::take(&mut value), Some(Item::List(_) | Item::Bytes(_) | Item::Extension(_)))
 }
 
 impl<'a> Rows<'a> {
