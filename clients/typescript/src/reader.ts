@@ -12,6 +12,8 @@ const FLOATS = 125;
 export class Reader {
   /** If there is one, it gets each struct and collection that a codec makes from these bytes. */
   made: Set<object> | undefined = undefined;
+  /** How many fields were skipped, since only a newer game has them. */
+  skippedFields = 0;
 
   constructor(
     readonly body: Uint8Array,
@@ -50,6 +52,12 @@ export class Reader {
         this.advance(1 + this.extensionLength(this.byte()));
       } else this.value();
     }
+  }
+
+  /** Skips the value of a field that the types lack. */
+  skipField(): void {
+    this.skippedFields++;
+    this.skip();
   }
 
   isAtList(): boolean {

@@ -16,15 +16,6 @@ namespace Decant.Typed
             this.length = length;
         }
 
-        /// <summary>Removes what a splice does, and returns where its new items go.</summary>
-        public static int BeginSplice(List<T> items, Step step, Patch patch)
-        {
-            if (step != Step.Splice) throw Patch.Misfit();
-            var at = (int)patch.Input.Integer(0, (ulong)items.Count);
-            items.RemoveRange(at, (int)patch.Input.Integer(0, (ulong)(items.Count - at)));
-            return at;
-        }
-
         public override bool Equals(List<T> one, List<T> other) => one.SequenceEqual(other, item);
         public override int GetHashCode(List<T> items) => items.Aggregate(0, (hash, it) => unchecked(31 * hash + item.GetHashCode(it)));
         internal override List<T> Read(Reader input) => Checked(ReadItems(input));
@@ -57,7 +48,9 @@ namespace Decant.Typed
 
         internal override List<T> Resize(List<T> items, Step step, Patch patch)
         {
-            items.InsertRange(BeginSplice(items, step, patch), ReadItems(patch.Input));
+            var at = patch.BeginSplice(step, items.Count, out var removed);
+            items.RemoveRange(at, removed);
+            items.InsertRange(at, ReadItems(patch.Input));
             return patch.Changes.Since(patch.Changes.Count++, Checked(items));
         }
 
@@ -155,7 +148,10 @@ namespace Decant.Typed
 
         internal override Dictionary<K, V> Enter(Dictionary<K, V> map, Reader keys, Patch patch)
         {
+            var skipped = keys.SkippedFields;
             var at = keys.Read(key);
+            // A new row is set as a changed one is, and its key may differ in just the field that was skipped.
+            if (keys.SkippedFields > skipped && map.ContainsKey(at) && patch.IsAtNewValue()) throw Patch.Misfit();
             var before = patch.Changes.Count;
             Put(map, at, map.TryGetValue(at, out var known) ? patch.Apply(value, known) : patch.Create(value), before, patch.Changes);
             return map;

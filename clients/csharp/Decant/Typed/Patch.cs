@@ -36,6 +36,24 @@ namespace Decant.Typed
             return Input.Read(codec);
         }
 
+        /// <summary>Whether what comes next replaces its value whole. It is not for the cell of a table.</summary>
+        public bool IsAtNewValue()
+        {
+            var at = Input.At;
+            var isNew = !Input.IsAtList || (Input.ListLength() > 0 && Input.ListLength() > 0 && ReadStep() == Step.Replace);
+            Input.At = at;
+            return isNew;
+        }
+
+        /// <summary>Reads where a splice begins among so many items, and how many it removes.</summary>
+        public int BeginSplice(Step step, int length, out int removed)
+        {
+            if (step != Step.Splice) throw Misfit();
+            var at = (int)Input.Integer(0, (ulong)length);
+            removed = (int)Input.Integer(0, (ulong)(length - at));
+            return at;
+        }
+
         /// <summary>Drops what comes next, which is for a field that only a newer game has.</summary>
         public void Skip() => (column ?? Input).PassOver();
 

@@ -23,6 +23,8 @@ namespace Decant.Typed
         public int At { get; set; }
         /// <summary>If there is one, it hears of each object that is made from these bytes.</summary>
         public Changes Changes { get; set; }
+        /// <summary>How many fields were skipped, since only a newer game has them.</summary>
+        public int SkippedFields { get; private set; }
         public bool IsAtList => Tag >> 4 == 9 || Tag == 0xdc || Tag == 0xdd;
         public bool IsAtMap => Tag >> 4 == 8 || Tag == 0xde || Tag == 0xdf;
         public bool IsAtBinary => Tag >= 0xc4 && Tag <= 0xc6;
@@ -115,6 +117,13 @@ namespace Decant.Typed
             value[2] -= (byte)somes;
             somes = 0;
             return value[2] == 0 ? new byte[] { 0xc0 } : value;
+        }
+
+        /// <summary>Skips the value of a field that the types lack.</summary>
+        public void SkipField()
+        {
+            SkippedFields++;
+            PassOver();
         }
 
         /// <summary>Skips a value, and returns a reader that is at it.</summary>

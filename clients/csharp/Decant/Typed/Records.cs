@@ -35,7 +35,7 @@ namespace Decant.Typed
             for (int index = 0, count = input.MapLength(); index < count; index++)
             {
                 var at = index < Fields.Length && input.Take(Fields[index].Key) ? index : Find(input);
-                if (at < 0) input.PassOver();
+                if (at < 0) input.SkipField();
                 else
                 {
                     value = ReadField(Fields[at], value, input);
@@ -108,7 +108,14 @@ namespace Decant.Typed
         internal override T Read(Reader input)
         {
             // A later release may give fields to a struct that has none.
-            if (Fields.Length == 0) input.PassOver();
+            if (Fields.Length == 0 && input.IsAtMap)
+            {
+                for (var left = input.MapLength(); left > 0; left--)
+                {
+                    input.PassOver();
+                    input.SkipField();
+                }
+            }
             else if (input.ListLength() != Fields.Length) throw Reader.Expected($"a tuple of {Fields.Length}");
             var value = Create();
             foreach (var field in Fields) value = field.Read(value, input);

@@ -61,9 +61,16 @@ namespace Decant.Typed
 
         internal override byte[] Resize(byte[] value, Step step, Patch patch)
         {
-            var bytes = new List<byte>(value);
-            bytes.InsertRange(ListCodec<byte>.BeginSplice(bytes, step, patch), patch.Input.Binary());
-            return patch.Changes.Since(patch.Changes.Count++, bytes.ToArray());
+            var at = patch.BeginSplice(step, value.Length, out var removed);
+            byte[] inserted = patch.Input.Binary(), spliced = value;
+            // A patch has a splice for each run that has changed, and only its last changes the length.
+            if (inserted.Length != removed)
+            {
+                Array.Resize(ref spliced, value.Length - removed + inserted.Length);
+                Array.Copy(value, at + removed, spliced, at + inserted.Length, value.Length - at - removed);
+            }
+            inserted.CopyTo(spliced, at);
+            return patch.Changes.Since(patch.Changes.Count++, spliced);
         }
     }
 }

@@ -135,8 +135,13 @@ export class MapCodec implements Codec<Map<unknown, unknown>> {
   }
 
   enter(map: Map<unknown, unknown>, keys: Reader, patch: Patch): void {
+    const { skippedFields } = keys;
     const key = this.key.read(keys);
     const old = map.get(key);
+    // A new row is set as a changed one is, and its key may differ in just the field that was skipped.
+    if (old !== undefined && keys.skippedFields > skippedFields && patch.isAtNewValue()) {
+      throw keysMerge();
+    }
     const before = patch.changes.count;
     const next = patch.apply(this.value, old);
     if (patch.changes.count === before) return;

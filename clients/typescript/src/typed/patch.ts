@@ -52,6 +52,13 @@ export class Patch {
     return value;
   }
 
+  /** Whether what comes next replaces its value whole. It is not for the cell of a table. */
+  isAtNewValue(): boolean {
+    const ahead = new Reader(this.input.body, this.input.at);
+    if (!ahead.isAtList()) return true;
+    return ahead.listLength() > 0 && ahead.listLength() > 0 && ahead.value() === Step.replace;
+  }
+
   /** Drops what comes next, which is for a field that only a newer game has. */
   skip(): void {
     (this.#cell?.column ?? this.input).skip();

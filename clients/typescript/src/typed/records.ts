@@ -53,7 +53,7 @@ export class StructCodec implements Codec<Fields> {
       else field = find(fields, input);
       try {
         if (field) value[field.name] = field.codec.read(input);
-        else input.skip();
+        else input.skipField();
       } catch (error) {
         throw within(field?.name ?? "an unknown field", error);
       }

@@ -106,9 +106,11 @@ const bytes: Codec = {
     if (step !== Step.splice) throw misfit();
     const [start, end] = patch.range(value.length);
     const inserted = bytes.read(patch.input) as Uint8Array;
-    const spliced = concat([value.subarray(0, start), inserted, value.subarray(end)]);
-    patch.changes.touch(spliced);
-    return spliced;
+    // A patch has a splice for each run that has changed, and only its last changes the length.
+    if (inserted.length === end - start) value.set(inserted, start);
+    else value = concat([value.subarray(0, start), inserted, value.subarray(end)]);
+    patch.changes.touch(value);
+    return value;
   },
   read(input) {
     const value = input.value();
@@ -133,7 +135,12 @@ const opaque: Codec = {
 /** A struct without braces. A later release may give it fields. */
 const empty: Codec = {
   read(input) {
-    input.skip();
+    if (input.isAtMap()) {
+      for (let left = input.mapLength(); left > 0; left--) {
+        input.skip();
+        input.skipField();
+      }
+    } else if (input.listLength() > 0) throw new RangeError("a struct was expected");
     return {};
   },
   write: (output, _, depth) => output.startList(0, depth + 1),
