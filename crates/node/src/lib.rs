@@ -36,6 +36,7 @@ mod development;
 mod effects;
 mod error;
 mod event_loop;
+mod features;
 mod files;
 mod findings;
 mod forwarder;
