@@ -50,10 +50,17 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
 
     /// The same as [`new`](Self::new), with an error instead of a panic.
     pub fn try_new(value: &T) -> Result<Self> {
-        let first = Self::from_bytes(codec::write_raw(value)?)?;
+        Self::read_back(codec::write_raw(value)?)
+    }
+
+    fn read_back(written: Vec<u8>) -> Result<Self> {
+        let first = Self::from_bytes(written)?;
         // What the type writes and doesn't read is left out, or it would pass for another release's field.
         match first.shrunk()? {
-            Some(bytes) => Self::load(bytes),
+            Some(bytes) => {
+                drop(first);
+                Self::load(bytes)
+            }
             None => Ok(first),
         }
     }
@@ -69,12 +76,12 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
 
     /// A copy of the value, read from its bytes.
     pub fn to_inner(&self) -> T {
-        codec::read(&self.0.bytes).expect("these bytes were read before")
+        codec::read_leniently(&self.0.bytes).expect("these bytes were read before")
     }
 
     fn from_bytes(bytes: Vec<u8>) -> Result<Self> {
         let bytes = Bytes::from(bytes.into_boxed_slice());
-        Ok(Self(Arc::new(ReadBack { value: codec::read(&bytes)?, bytes })))
+        Ok(Self(Arc::new(ReadBack { value: codec::read_leniently(&bytes)?, bytes })))
     }
 
     /// It fails if the next update would lose a part, as it would a field that only another release has.
@@ -104,7 +111,7 @@ fn has_all_parts(new: &[u8], old: &[u8]) -> bool {
     places(old).into_iter().all(|old| new.any(|new| new == old))
 }
 
-/// For each item, a hash of the names that lead to it and of whether it is a text, as a variant is. They are sorted.
+/// For each item, a hash of the names that lead to it and of whether it is a text, as a variant is, or a `Some` around a nil. They are sorted.
 fn places(mut bytes: &[u8]) -> Vec<u64> {
     struct Container {
         place: u64,
@@ -127,7 +134,11 @@ fn places(mut bytes: &[u8]) -> Vec<u64> {
             outer.items_left -= 1;
             outer.entry
         });
-        places.push(place ^ u64::from(matches!(item, Item::Text(_))));
+        places.push(match item {
+            Item::Text(_) => place ^ 1,
+            Item::SomeNil(somes) => place ^ (u64::from(somes) << 1),
+            _ => place,
+        });
         let (items_left, is_map) = match item {
             Item::List(count) => (count.into(), false),
             Item::Map(count) => (2 * u64::from(count), true),
@@ -223,11 +234,14 @@ impl<'de, T: Serialize + DeserializeOwned> de::Visitor<'de> for Visitor<T> {
 
     /// The bytes that a game has saved.
     fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Opaque<T>, E> {
-        Opaque::load(bytes.into()).map_err(E::custom)
+        codec::restore_numbers(bytes.into())
+            .and_then(|it| Opaque::load(it.into()))
+            .map_err(E::custom)
     }
 
     /// A client's value. Its own bytes aren't kept, since they may have more than the game can see.
     fn visit_newtype_struct<D: Deserializer<'de>>(self, from: D) -> Result<Opaque<T>, D::Error> {
-        Opaque::try_new(&T::deserialize(from)?).map_err(de::Error::custom)
+        let written = codec::write_raw(&T::deserialize(from)?);
+        written.and_then(Opaque::read_back).map_err(de::Error::custom)
     }
 }

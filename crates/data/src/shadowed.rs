@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::cache::NODE_LINES;
 use crate::carried::Carried;
-use crate::codec::{self, Reader, Unknown};
+use crate::codec::{self, Reader, Source};
 use crate::shape::Builder;
 use crate::{Data, Result, patch};
 
@@ -57,7 +57,7 @@ impl<T: Data> Shadowed<T> {
         let mut reader = Reader::new(bytes, 0, Self::unknown_fields());
         let mut state = Self::new(T::deserialize(&mut reader)?);
         codec::check_spelling(&state.live, bytes, &reader.parsed)?;
-        state.good.carried = Carried::of_fields(reader.unknown.carried());
+        state.good.carried = Carried::of_fields(reader.source.carried());
         state.good.is_logged = true;
         Ok(state)
     }
@@ -142,7 +142,7 @@ impl<T: Data> Shadowed<T> {
     }
 
     /// Any other root than a struct may be replaced whole, and has no place for carried fields then.
-    fn unknown_fields<'a>() -> Unknown<'a> {
-        if T::HAS_FIELDS { Unknown::Carry(Vec::new()) } else { Unknown::Refuse }
+    fn unknown_fields<'a>() -> Source<'a> {
+        if T::HAS_FIELDS { Source::State(Vec::new()) } else { Source::Saved }
     }
 }

@@ -263,7 +263,7 @@ fn only_a_retired_field_is_dropped_and_only_a_client_may_send_an_unknown_one() {
         codec::load::<Hero>(&unknown).unwrap_err().to_string(),
         "this build's `Hero` has no field `luck`"
     );
-    assert_eq!(codec::read(&unknown), Ok(hero()));
+    assert_eq!(codec::read_leniently(&unknown), Ok(hero()));
 
     #[data(retired = "mana")]
     struct Outer {
@@ -275,16 +275,19 @@ fn only_a_retired_field_is_dropped_and_only_a_client_may_send_an_unknown_one() {
 
 #[test]
 fn a_number_is_never_changed_to_fit_but_for_a_clients_rounding() {
-    assert!(codec::read::<f32>(&written(&((1 << 24) + 1))).is_err());
-    assert!(codec::read::<f64>(&written(&u64::MAX)).is_err());
-    assert!(codec::read::<f32>(&written(&1e300)).is_err());
-    assert_eq!(codec::read(&written(&(0, i64::MIN, 0.1))), Ok((0_f32, i64::MIN as f32, 0.1_f32)));
+    assert!(codec::read_leniently::<f32>(&written(&((1 << 24) + 1))).is_err());
+    assert!(codec::read_leniently::<f64>(&written(&u64::MAX)).is_err());
+    assert!(codec::read_leniently::<f32>(&written(&1e300)).is_err());
+    assert_eq!(
+        codec::read_leniently(&written(&(0, i64::MIN, 0.1))),
+        Ok((0_f32, i64::MIN as f32, 0.1_f32))
+    );
     assert!(codec::load::<f32>(&written(&0.1)).is_err());
 }
 
 #[test]
 fn only_a_key_may_be_the_digits_of_an_integer() {
-    let read = |it: Value| codec::read::<BTreeMap<i8, i8>>(&written(&it));
+    let read = |it: Value| codec::read_leniently::<BTreeMap<i8, i8>>(&written(&it));
     assert_eq!(read(json!({ "-7": 1, "8": 2 })), Ok([(-7, 1), (8, 2)].into()));
     for wrong in [json!({ "07": 1 }), json!({ "+7": 1 }), json!({ "700": 1 }), json!({ "7": "1" })]
     {
@@ -323,7 +326,7 @@ fn an_opaque_value_keeps_nothing_of_a_clients_that_the_game_cannot_see() {
     }
     let sent = written(&json!({ "text": "hi", "admin": true }));
     assert_eq!(
-        saved(&codec::read::<Opaque<Said>>(&sent).unwrap()),
+        saved(&codec::read_leniently::<Opaque<Said>>(&sent).unwrap()),
         written(&json!({ "text": "hi" }))
     );
 }

@@ -68,3 +68,26 @@ fn a_number_is_not_taken_for_a_variant() {
     assert!(refusal.to_string().contains("would drop a part of its value"), "{refusal}");
     assert!(matches!(load::<Vec<Rank>>(json!(["Low", "High"])).unwrap()[..], [_, Rank::High]));
 }
+
+/// What `serde_json` writes for a number if it has the feature `arbitrary_precision`.
+fn numeral(digits: &str) -> HashMap<&'static str, &str> {
+    [("$serde_json::private::Number", digits)].into()
+}
+
+fn written(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    codec::write(&mut bytes, value).unwrap();
+    bytes
+}
+
+#[test]
+fn a_number_that_was_stored_as_its_digits_is_a_number_again() {
+    let digits = ["7", "-7", "18446744073709551615", "0.10", "0.10000000000000001", "1e300", "-0"];
+    let loaded: Opaque<Value> = codec::load(&written(&digits.map(numeral))).unwrap();
+    let numbers = json!([7, -7, u64::MAX, 0.1, 0.1, 1e300, -0.0]);
+    assert_eq!((&*loaded, written(&loaded)), (&numbers, written(&numbers)));
+    for digits in ["18446744073709551617", "0.12345678901234567890123", "1e999", "1e-999"] {
+        let refusal = codec::load::<Opaque<Value>>(&written(&numeral(digits))).unwrap_err();
+        assert!(refusal.to_string().contains("`arbitrary_precision`"), "{refusal}");
+    }
+}

@@ -211,7 +211,7 @@ fn a_conversion_finds_no_variant_or_field_by_its_place() {
     assert!(codec::convert::<OldItem>(&saved(vec![7_u8])).is_err());
     assert!(codec::convert::<OldItem>(&saved(BTreeMap::from([(0_u8, 7_u8)]))).is_err());
     assert!(codec::convert::<Rank>(&saved(Rank::Piece { file: 1 })).is_ok());
-    assert_eq!(codec::read(&saved(vec![7_u8])), Ok(OldItem { count: 7 }), "a client may");
+    assert_eq!(codec::read_leniently(&saved(vec![7_u8])), Ok(OldItem { count: 7 }), "a client may");
 }
 
 #[test]

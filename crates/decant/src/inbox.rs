@@ -234,8 +234,10 @@ impl<A: Actor> Inbox<A> {
 fn read<M: Message>(body: &[u8], from: Sender) -> Result<M, Failure> {
     match from {
         // A client may be ahead of the game, and nothing can keep its message until the game is.
-        Sender::Session(..) => typed::decode_from_client(body)
-            .map_err(|why| Role::Message.malformed(M::NAME, &why.to_string())),
+        Sender::Session(..) => typed::decode_from_client(body).map_err(|why| {
+            let code = if why.is_too_large() { Code::TooLarge } else { Code::Malformed };
+            Failure { code, ..Role::Message.malformed(M::NAME, &why.to_string()) }
+        }),
         _ => Role::Message.read(M::NAME, body),
     }
 }

@@ -44,7 +44,9 @@ impl Role {
     /// Reads what some build of the game wrote. It fails on a field that only another build has, since to
     /// run the message without that would lose it.
     pub(crate) fn read<T: Data>(self, name: &str, body: &[u8]) -> Result<T, Failure> {
-        typed::decode_whole(body).map_err(|why| self.malformed(name, &why.to_string()))
+        let decode =
+            if self == Self::Message { typed::decode_message } else { typed::decode_whole };
+        decode(body).map_err(|why| self.malformed(name, &why.to_string()))
     }
 
     pub(crate) fn malformed(self, name: &str, why: &str) -> Failure {

@@ -5,7 +5,7 @@ use std::ptr;
 
 use decant_data::codec;
 
-use crate::{Field, Format, Shape, Variant};
+use crate::{Definition, Field, Format, Shape, Variant};
 
 /// What is demanded of the new shape. Each demands more than the one before.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Hash)]
@@ -28,14 +28,18 @@ pub(crate) fn difference(
     new: &Shape,
     demand: Demand,
 ) -> Option<String> {
-    // A body without fields is read in any of its spellings.
-    let empty = Format::Struct(Vec::new());
-    let [before, after] = [old, new].map(|shape| match shape.resolve(&shape.root) {
-        Format::Unit if demand == Demand::Message => &empty,
-        _ => &shape.root,
-    });
     let (path, met) = Default::default();
-    Comparison { old, is_exact, new, path, met }.compare(before, after, demand).err()
+    Comparison { old, is_exact, new, path, met }.compare(&old.root, &new.root, demand).err()
+}
+
+/// Whether the new shape puts an option around a struct that needs no field.
+pub(crate) fn wraps_an_empty_struct(old: &Shape, new: &Shape) -> bool {
+    let is_optional = |it: &Field| !it.required || may_be_nil(old.resolve(&it.format));
+    match (old.resolve(&old.root), new.resolve(&new.root)) {
+        (Format::Struct(fields), Format::Option(_)) => fields.iter().all(is_optional),
+        (Format::Tuple(elements), Format::Option(_)) => elements.is_empty(),
+        _ => false,
+    }
 }
 
 struct Comparison<'a> {
@@ -57,17 +61,17 @@ impl<'a> Comparison<'a> {
         if !self.met.insert((ptr::from_ref(old), ptr::from_ref(new), demand)) {
             return Ok(());
         }
-        let retired = [retired(self.old, old_name), retired(self.new, new_name)];
+        let retired = || [retired(self.old, old_name), retired(self.new, new_name)];
         match (old, new) {
-            (Struct(old), Struct(new)) => self.fields(old, new, retired, demand),
+            (Struct(old), Struct(new)) => self.fields(old, new, retired(), demand),
             // A unit struct is a tuple of nothing.
             (Tuple(old), Struct(new)) if old.is_empty() && demand < Demand::Key => {
-                self.fields(&[], new, retired, demand)
+                self.fields(&[], new, retired(), demand)
             }
             (Struct(old), Tuple(new)) if new.is_empty() && demand < Demand::Key => {
-                self.fields(old, &[], retired, demand)
+                self.fields(old, &[], retired(), demand)
             }
-            (Enum(old), Enum(new)) => self.variants(old, new, retired, demand),
+            (Enum(old), Enum(new)) => self.variants(old, new, demand),
             (Option(old), Option(new)) => self.compare(old, new, demand),
             (List(old), List(new)) => self.within("[]", old, new, demand),
             (Set(old), Set(new)) => self.within("[key]", old, new, Demand::Key),
@@ -83,7 +87,7 @@ impl<'a> Comparison<'a> {
             }
             (Opaque, _) | (_, Opaque | Restricted(..)) if !self.is_exact => Ok(()),
             (Unit, Tuple(new)) if !self.is_exact && new.is_empty() => Ok(()),
-            (Unit, Struct(new)) if !self.is_exact => self.fields(&[], new, retired, demand),
+            (Unit, Struct(new)) if !self.is_exact => self.fields(&[], new, retired(), demand),
             (_, Option(inner)) if !may_be_nil(old) && !may_be_nil(self.new.resolve(inner)) => {
                 self.compare(old_name, inner, demand)
             }
@@ -152,21 +156,11 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    fn variants(
-        &mut self,
-        old: &'a [Variant],
-        new: &'a [Variant],
-        retired: [&[String]; 2],
-        demand: Demand,
-    ) -> Verdict {
+    fn variants(&mut self, old: &'a [Variant], new: &'a [Variant], demand: Demand) -> Verdict {
         old.iter().try_for_each(|Variant { name, format }| {
             match (format, new.iter().find(|it| it.name == *name).map(|it| &it.format)) {
                 (_, None) => self.object("variant", name, "is gone"),
                 (None, Some(None)) => Ok(()),
-                // The enum lists the retired fields of its variants.
-                (Some(Format::Struct(old)), Some(Some(Format::Struct(new)))) => {
-                    self.at(name, |it| it.fields(old, new, retired, demand))
-                }
                 (Some(old), Some(Some(new))) => self.within(name, old, new, demand),
                 _ => self.object("variant", name, "has gained or lost its contents"),
             }
@@ -183,8 +177,15 @@ impl<'a> Comparison<'a> {
     }
 }
 
+/// The fields that a struct has retired. Those of a variant are listed by its enum.
 pub(crate) fn retired<'a>(shape: &'a Shape, format: &Format) -> &'a [String] {
-    shape.definition(format).map_or(&[], |it| &it.retired)
+    let is_its = |it: &Variant| it.format.as_ref().is_some_and(|it| ptr::eq(it, format));
+    let has_it =
+        |it: &&Definition| matches!(&it.format, Format::Enum(all) if all.iter().any(is_its));
+    shape
+        .definition(format)
+        .or_else(|| shape.types.iter().find(has_it))
+        .map_or(&[], |it| &it.retired)
 }
 
 /// An option around such a format would read its nil as `None`.
@@ -213,7 +214,7 @@ fn fits(old: &Format, new: &Format, demand: Demand) -> bool {
         | (Char | String, String) => true,
         (Restricted(_, wider), Restricted(..)) => **wider == *new,
         // After a rollback the old build would spell a text its own way, and so change or merge it.
-        (Restricted(..), String) if demand > Demand::Message => false,
+        (Restricted(..), String) => false,
         (Restricted(_, wider), _) => fits(wider, new, demand),
         // A number of 128 bits is written as bytes.
         (Unsigned(..128) | Signed(..128), Unsigned(128) | Signed(128))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::compare::{Demand, difference};
+use crate::compare::{Demand, difference, wraps_an_empty_struct};
 use crate::versions::misread_field;
 use crate::{Part, Schema, Shape};
 
@@ -45,7 +45,7 @@ pub enum Conflict {
     /// A state of another `VERSION` would be migrated without an error, and to other values.
     #[error(
         "{part} disagrees with its `Actor::VERSION` {other}: {difference}. A migration would change \
-         it unnoticed. Undo that, or give the field a new name"
+         it unnoticed. Mend that, or give the field a new name"
     )]
     ChangedAcrossVersions { part: Part, other: u32, difference: String },
     /// An actor that has used what is new is sent to the nodes of a higher version.
@@ -113,6 +113,10 @@ impl History {
 
     fn breach(&self, part: &Part, shape: &Shape, demand: Demand) -> Option<(u32, String)> {
         let against = |(since, old): &(u32, Shape), is_exact| {
+            // A handler takes a nil for a message without fields, as `typed::decode_message` says.
+            if matches!(part, Part::Message { .. }) && wraps_an_empty_struct(old, shape) {
+                return Some((*since, "that version would take a `None` for the message".into()));
+            }
             Some((*since, difference(old, is_exact, shape, demand)?))
         };
         match of(&self.exact, part) {
@@ -122,7 +126,12 @@ impl History {
                 let breaches = of(&self.traced, part).iter().map(|it| against(it, false));
                 breaches.collect::<Option<Vec<_>>>()?.pop()
             }
-            exact => exact.iter().rev().find_map(|it| against(it, true)),
+            // The rules may have been milder when the latest shape was admitted. Its successors may differ as it does.
+            [earlier @ .., latest] => against(latest, true).or_else(|| {
+                let is_read =
+                    |it: &&(u32, Shape)| difference(&it.1, true, &latest.1, demand).is_none();
+                earlier.iter().rev().filter(is_read).find_map(|it| against(it, true))
+            }),
         }
     }
 

@@ -25,6 +25,9 @@ types! {
     struct Maybe { health: Option<u32> }
     #[data(retired = "health")] struct Retired {}
     struct Bare {}
+    struct Unit;
+    struct Health(Option<u32>);
+    struct Wrapped { health: Health }
     struct Party<Id, T> { id: Id, heroes: T }
     enum Tree<T> { Fork(Vec<Tree<T>>), Leaf(T) }
 }
@@ -50,6 +53,7 @@ fn an_added_field_keeps_its_value_in_every_version() {
         (raised::<Hale, Frail>(), "health"),
         (raised::<Hale, Unset>(), "health"),
         (raised::<Full, Maybe>(), "health"),
+        (raised::<Hale, Wrapped>(), "health"),
         (raised::<Tree<Hale>, Tree<Option<Frail>>>(), "Leaf.health"),
         (raised::<Map<u8, Option<Hale>>, Map<u128, Frail>>(), "[].health"),
         (raised::<Party<u64, [Hale; 2]>, Party<u8, List<Frail>>>(), "heroes[].health"),
@@ -71,6 +75,19 @@ fn an_added_field_is_not_lost_in_a_map_or_an_opaque_value() {
         assert!(said.contains("would lack the added field `health`"), "{said:?}");
     }
     assert_eq!(raised::<Needed, Map<String, u32>>() + &raised::<Tree<u8>, Opaque<u8>>(), "");
+}
+
+#[test]
+fn an_added_field_that_is_gone_must_be_retired() {
+    for said in [raised::<Hale, Bare>(), raised::<Hale, Unit>()] {
+        assert!(said.contains("lacks the added field `health`"), "{said:?}");
+    }
+}
+
+#[test]
+fn the_bytes_of_a_wide_integer_are_not_given_another_meaning() {
+    let said = raised::<Party<i128, u8>, Party<u128, u8>>();
+    assert!(said.contains("`id` was i128, whose bytes would pass for u128"), "{said:?}");
 }
 
 #[test]

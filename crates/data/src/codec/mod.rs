@@ -1,5 +1,7 @@
 //! Values as MessagePack with named fields.
 
+mod budget;
+mod numerals;
 mod reader;
 mod writer;
 
@@ -7,7 +9,9 @@ use std::collections::HashSet;
 
 use serde::{Serialize, de::DeserializeOwned};
 
-pub(crate) use self::reader::{Reader, Unknown};
+use self::budget::Budget;
+pub use self::numerals::restore_numbers;
+pub(crate) use self::reader::{Reader, Source};
 pub(crate) use self::writer::Writer;
 use crate::shape::Builder;
 use crate::{Data, Error, Result};
@@ -40,7 +44,7 @@ pub(crate) const UNUSED: &str = "$decant::unused";
 pub fn save<T: Data>(out: &mut Vec<u8>, value: &T, most_bytes: usize) -> Result {
     let start = out.len();
     if save_unread(out, value, most_bytes)?.has_displayed {
-        check_same(value, &T::deserialize(&mut Reader::new(&out[start..], 0, Unknown::Refuse))?)?;
+        check_same(value, &T::deserialize(&mut Reader::new(&out[start..], 0, Source::Saved))?)?;
     }
     Ok(())
 }
@@ -65,7 +69,7 @@ pub(crate) fn check_same<T: Data>(value: &T, read_back: &T) -> Result {
 
 /// Reads what some build has saved. It fails on a field that `T` neither has nor has retired.
 pub fn load<T: Data>(bytes: &[u8]) -> Result<T> {
-    let mut reader = Reader::new(bytes, 0, Unknown::Refuse);
+    let mut reader = Reader::new(bytes, 0, Source::Saved);
     let value = T::deserialize(&mut reader)?;
     // Only the entries of a collection can merge.
     if reader.entries > 1 {
@@ -85,7 +89,7 @@ pub(crate) fn check_spelling<T: Data>(value: &T, bytes: &[u8], parsed: &[&[u8]])
     if again == bytes {
         return Ok(());
     }
-    let mut reader = Reader::new(&again, 0, Unknown::Refuse);
+    let mut reader = Reader::new(&again, 0, Source::Saved);
     T::deserialize(&mut reader)?;
     let kept: HashSet<_> = HashSet::from_iter(reader.parsed);
     if parsed.iter().all(|it| kept.contains(it)) {
@@ -99,14 +103,23 @@ pub(crate) fn check_spelling<T: Data>(value: &T, bytes: &[u8], parsed: &[&[u8]])
 
 /// Loads what was saved from another type. It also fails if two elements or keys would become one.
 pub fn convert<T: Data>(bytes: &[u8]) -> Result<T> {
-    let mut reader = Reader::new(bytes, 0, Unknown::Refuse);
+    convert_from(Source::Saved, bytes)
+}
+
+/// The same for what an operator has written, which may have a client's spellings.
+pub fn import<T: Data>(bytes: &[u8]) -> Result<T> {
+    convert_from(Source::Operator, bytes)
+}
+
+fn convert_from<'a, T: Data>(source: Source<'a>, bytes: &'a [u8]) -> Result<T> {
+    let mut reader = Reader::new(bytes, 0, source);
     let (value, entries, mut again) = (T::deserialize(&mut reader)?, reader.entries, Vec::new());
     check_spelling(&value, bytes, &reader.parsed)?;
     save(&mut again, &{ value }, usize::MAX)?;
-    let mut reader = Reader::new(&again, 0, Unknown::Refuse);
+    let mut reader = Reader::new(&again, 0, Source::Saved);
     let value = T::deserialize(&mut reader)?;
     if reader.entries < entries {
-        return Err(Error::new("two elements of a set or two keys of a map would become one"));
+        return Err(keys_merge());
     }
     Ok(value)
 }
@@ -125,9 +138,47 @@ pub fn write_at_most<T: Serialize + ?Sized>(
     value.serialize(&mut Writer::new(out, most_bytes).with_unused_fields())
 }
 
-/// Reads any serde value, and skips the fields that it lacks.
+/// Reads what a game wrote as any serde type, and skips the fields that this lacks.
 pub fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    T::deserialize(&mut Reader::new(bytes, 0, Unknown::Skip))
+    T::deserialize(&mut Reader::new(bytes, 0, Source::Game))
+}
+
+/// The same, but it fails if two keys would so become one.
+pub fn read_every_row<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    read_part(bytes, 0).map(|(value, _)| value)
+}
+
+/// The same for a value that is `levels` below its root. It also says whether the value may lack something that the bytes have.
+pub(crate) fn read_part<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+    levels: usize,
+) -> Result<(T, bool)> {
+    let mut reader = Reader::new(bytes, levels, Source::Game);
+    let (value, mut again) = (T::deserialize(&mut reader)?, Vec::new());
+    if !reader.has_skipped && reader.parsed.is_empty() {
+        return Ok((value, false));
+    }
+    write(&mut again, &value)?;
+    if again == bytes {
+        return Ok((value, false));
+    }
+    let mut second = Reader::new(&again, levels, Source::Game);
+    T::deserialize(&mut second)?;
+    if second.entries < reader.entries { Err(keys_merge()) } else { Ok((value, true)) }
+}
+
+/// Reads any serde value in any of its spellings, and skips the fields that it lacks.
+pub fn read_leniently<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    T::deserialize(&mut Reader::new(bytes, 0, Source::Client))
+}
+
+/// The same for bytes that nobody vouches for. It fails as [too large](Error::is_too_large) before the value takes much more memory than they do.
+pub fn read_untrusted<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let mut reader = Reader::new(bytes, 0, Source::Client);
+    reader.budget = Budget::for_bytes(bytes.len());
+    let value = T::deserialize(&mut reader);
+    // A type's own code may have reworded that error, or swallowed it.
+    reader.budget.check().and(value)
 }
 
 /// Writes what will go into a [`RAW`] newtype.
@@ -138,7 +189,7 @@ pub(crate) fn write_raw<T: Serialize>(value: &T) -> Result<Vec<u8>> {
     if writer.deepest > RAW_LEVELS {
         return Err(Error::new(format!("it nests over {RAW_LEVELS} levels deep")));
     }
-    Ok(bytes)
+    restore_numbers(bytes.into()).map(Vec::from)
 }
 
 /// Whether a serializer or a deserializer with this error is the one of this module.
@@ -159,6 +210,11 @@ pub(crate) fn check_limits<T: Data>(writer: &Writer) -> Result {
 #[cold]
 pub(crate) fn too_deep() -> Error {
     Error::new(format!("it nests over {MAX_LEVELS} levels deep; keep a long chain in a `Vec`"))
+}
+
+#[cold]
+pub(crate) fn keys_merge() -> Error {
+    Error::new("two elements of a set or two keys of a map would become one")
 }
 
 #[cold]

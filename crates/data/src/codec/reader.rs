@@ -6,25 +6,30 @@ use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
 use serde::de::value::SeqDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, Error as _, Unexpected, Visitor};
 
-use super::{MAX_LEVELS, RAW, cut_short, too_deep};
+use super::{Budget, MAX_LEVELS, RAW, cut_short, too_deep};
 use crate::item::{self, Item};
 use crate::{Error, Result};
 
 type Names = &'static [&'static str];
 
-/// What becomes of a field that the type neither has nor has retired.
-pub(crate) enum Unknown<'de> {
-    /// It is skipped, as a client's is.
-    Skip,
-    /// It is an error, since to go on without it would lose it.
-    Refuse,
-    /// The root's are collected, each as the bytes of its name and its value. Others are refused.
-    Carry(Vec<&'de [u8]>),
+/// Whose bytes are read. That alone decides what the reader forgives.
+pub(crate) enum Source<'de> {
+    /// Some build of the game saved them. A field that the type neither has nor has retired is an error, since to go
+    /// on without it would lose it.
+    Saved,
+    /// The same, but such fields of the root are collected, each as the bytes of its name and its value.
+    State(Vec<&'de [u8]>),
+    /// A game wrote them, and the reader wants only the fields that its type has. So a client reads a view.
+    Game,
+    /// A client wrote them. Beside unknown fields, it may have any of serde's other spellings of a value.
+    Client,
+    /// An operator wrote them. They may have those spellings too, but an unknown field is a typo.
+    Operator,
 }
 
-impl<'de> Unknown<'de> {
+impl<'de> Source<'de> {
     pub(crate) fn carried(&self) -> &[&'de [u8]] {
-        if let Self::Carry(fields) = self { fields } else { &[] }
+        if let Self::State(fields) = self { fields } else { &[] }
     }
 }
 
@@ -43,7 +48,10 @@ pub(crate) struct Reader<'de> {
     /// The name that the innermost struct or enum gave. `#[data]` lists the retired fields in it,
     /// each after a slash, since serde has no other way to tell a reader of them.
     owner: &'static str,
-    pub(crate) unknown: Unknown<'de>,
+    pub(crate) source: Source<'de>,
+    pub(super) budget: Budget,
+    /// Whether a field was skipped.
+    pub(super) has_skipped: bool,
     /// How many entries the lists, sets and maps so far have had.
     pub(super) entries: u64,
     /// The saved texts that a type has parsed, as a `Uuid` does, and may write in another way.
@@ -53,7 +61,7 @@ pub(crate) struct Reader<'de> {
 impl<'de> Reader<'de> {
     /// A reader of a value that is `levels` below its root.
     #[inline]
-    pub(crate) fn new(bytes: &'de [u8], levels: usize, unknown: Unknown<'de>) -> Self {
+    pub(crate) fn new(bytes: &'de [u8], levels: usize, source: Source<'de>) -> Self {
         Self {
             rest: bytes,
             held: None,
@@ -64,7 +72,9 @@ impl<'de> Reader<'de> {
             owner: "",
             entries: 0,
             parsed: Vec::new(),
-            unknown,
+            source,
+            has_skipped: false,
+            budget: Budget::UNLIMITED,
         }
     }
 
@@ -73,27 +83,56 @@ impl<'de> Reader<'de> {
         self.visit(item, to)
     }
 
-    /// Whether a game wrote the bytes. Serde's other ways to read a value are for clients alone, since
-    /// in saved bytes they would hide that a type has changed.
+    /// Serde's other ways to read a value are for outsiders alone. In a game's bytes they would hide that a type has changed.
     #[inline]
-    fn is_saved(&self) -> bool {
-        !matches!(self.unknown, Unknown::Skip)
+    fn is_lenient(&self) -> bool {
+        matches!(self.source, Source::Client | Source::Operator)
     }
 
     fn parse<V: Visitor<'de>>(&mut self, to: V) -> Result<V::Value> {
         let item = self.take()?;
-        if let (Item::Text(text), true) = (item, self.is_saved()) {
+        if let (Item::Text(text), false) = (item, self.is_lenient()) {
             self.parsed.push(text);
         }
-        self.visit(item, to)
+        let places = match item {
+            Item::List(count) => count,
+            Item::Map(count) => Budget::places_for(count),
+            _ => 0,
+        };
+        self.visit_with(places, item, to)
+    }
+
+    /// Reads the named fields of a struct or a variant. In another release it may have had no braces.
+    #[inline]
+    fn fields<V: Visitor<'de>>(&mut self, to: V) -> Result<V::Value> {
+        match self.take()? {
+            Item::List(0) => self.visit(Item::Map(0), to),
+            Item::List(_) if !self.is_lenient() => Err(Error::invalid_type(Unexpected::Seq, &to)),
+            other => self.visit(other, to),
+        }
+    }
+
+    /// Reads a struct, a variant or an array that has nothing in it. In another release it may have fields.
+    fn no_fields(&mut self, expected: &dyn de::Expected) -> Result {
+        match self.take()? {
+            Item::List(0) | Item::Bytes([]) => Ok(()),
+            Item::Nil if self.is_lenient() => Ok(()),
+            Item::Map(count) => self.within(count, 0, |fields| {
+                while de::MapAccess::next_entry::<String, de::IgnoredAny>(fields)?.is_some() {}
+                Ok(())
+            }),
+            Item::Nil => Err(Error::invalid_type(Unexpected::Unit, expected)),
+            _ => Err(Error::invalid_type(Unexpected::Other("another value"), expected)),
+        }
     }
 
     #[inline]
-    fn visit_fields<V: Visitor<'de>>(&mut self, item: Item<'de>, to: V) -> Result<V::Value> {
-        match item {
-            Item::List(_) if self.is_saved() => Err(Error::invalid_type(Unexpected::Seq, &to)),
-            other => self.visit(other, to),
-        }
+    fn tuple<V: Visitor<'de>>(&mut self, length: usize, to: V) -> Result<V::Value> {
+        let item = match length {
+            0 => self.no_fields(&to).map(|()| Item::List(0))?,
+            _ => self.take()?,
+        };
+        self.visit_list(0, item, to)
     }
 
     /// JSON has no other keys than texts, so a key may be an integer's digits.
@@ -102,7 +141,7 @@ impl<'de> Reader<'de> {
         let item = match self.take()? {
             Item::Unsigned(number) => return to.visit_u64(number),
             // JavaScript has one sort of number, and `Math.round(-0.3)` is -0.
-            Item::F64(0.0) if !self.is_saved() => Item::Unsigned(0),
+            Item::F64(0.0) if self.is_lenient() => Item::Unsigned(0),
             text @ Item::Text(digits) if self.last.len() == self.key.len() => {
                 parse_integer(digits).unwrap_or(text)
             }
@@ -119,8 +158,8 @@ impl<'de> Reader<'de> {
             Item::F32(number) => return to.visit_f32(number),
             Item::F64(number) if digits == f64::MANTISSA_DIGITS => return to.visit_f64(number),
             // Most clients have no narrower float, so theirs is rounded.
-            Item::F64(number) if number.is_finite() => match self.unknown {
-                Unknown::Skip => (number as f32).is_finite(),
+            Item::F64(number) if number.is_finite() => match self.source {
+                Source::Client => (number as f32).is_finite(),
                 _ => f64::from(number as f32) == number,
             },
             Item::Unsigned(number) => fits(number),
@@ -142,6 +181,17 @@ impl<'de> Reader<'de> {
         value
     }
 
+    /// Tells an operator where to look.
+    #[cold]
+    fn within_field(&self, mut key: &[u8], why: Error) -> Error {
+        match (&self.source, item::take(&mut key)) {
+            (Source::Operator, Some(Item::Text(name))) => {
+                Error::new(format!("in {:?}: {why}", String::from_utf8_lossy(name)))
+            }
+            _ => why,
+        }
+    }
+
     /// Passes over the value of a field that the type lacks.
     #[cold]
     fn pass_field(&mut self) -> Result {
@@ -149,9 +199,9 @@ impl<'de> Reader<'de> {
             return Err(Error::new("a field has no name"));
         };
         item::take_value(&mut self.rest).ok_or_else(cut_short)?;
-        match &mut self.unknown {
+        match &mut self.source {
             _ if self.owner.split('/').skip(1).any(|it| it.as_bytes() == name) => {}
-            Unknown::Carry(fields) if self.levels == 1 => {
+            Source::State(fields) if self.levels == 1 => {
                 fields.push(&self.key[..self.key.len() - self.rest.len()]);
             }
             _ => return Err(super::unknown_field(self.owner, name)),
@@ -189,17 +239,18 @@ impl<'de> Reader<'de> {
         Ok(self)
     }
 
-    /// Enters a list or a map, all of whose `count` entries must be read.
-    fn within<V: Visitor<'de>>(
+    /// Enters a list or a map, all of whose `count` entries must be read. A collection makes `places` for them.
+    fn within<T>(
         &mut self,
         count: u32,
-        visit: impl FnOnce(&mut Entries<'_, 'de>) -> Result<V::Value>,
-    ) -> Result<V::Value> {
+        places: u32,
+        visit: impl FnOnce(&mut Entries<'_, 'de>) -> Result<T>,
+    ) -> Result<T> {
         if self.levels >= MAX_LEVELS {
             return Err(too_deep());
         }
         self.levels += 1;
-        let mut entries = Entries { reader: self, left: count };
+        let mut entries = Entries { reader: self, left: count, places: [places; 2] };
         let (value, left) = (visit(&mut entries), entries.left);
         self.levels -= 1;
         match value {
@@ -209,17 +260,33 @@ impl<'de> Reader<'de> {
     }
 
     /// A client may send a list of small numbers as bytes.
-    fn visit_list<V: Visitor<'de>>(&mut self, item: Item<'de>, to: V) -> Result<V::Value> {
+    fn visit_list<V: Visitor<'de>>(
+        &mut self,
+        places: u32,
+        item: Item<'de>,
+        to: V,
+    ) -> Result<V::Value> {
         match item {
             Item::Bytes(bytes) => SeqDeserializer::new(bytes.iter().copied()).deserialize_any(to),
-            other => self.visit(other, to),
+            other => self.visit_with(places, other, to),
         }
     }
 
+    #[inline]
     fn visit<V: Visitor<'de>>(&mut self, item: Item<'de>, to: V) -> Result<V::Value> {
+        self.visit_with(0, item, to)
+    }
+
+    fn visit_with<V: Visitor<'de>>(
+        &mut self,
+        places: u32,
+        item: Item<'de>,
+        to: V,
+    ) -> Result<V::Value> {
+        self.budget.fill::<V::Value>()?;
         match item {
-            Item::List(count) => self.within::<V>(count, |entries| to.visit_seq(entries)),
-            Item::Map(count) => self.within::<V>(count, |entries| to.visit_map(entries)),
+            Item::List(count) => self.within(count, places, |entries| to.visit_seq(entries)),
+            Item::Map(count) => self.within(count, places, |entries| to.visit_map(entries)),
             Item::SomeNil(1) => to.visit_some(self.around(Item::Nil)?),
             Item::SomeNil(somes) => to.visit_some(self.around(Item::SomeNil(somes - 1))?),
             scalar => visit_scalar(scalar, to),
@@ -285,7 +352,7 @@ macro_rules! wide {
     ($($method:ident => $visit:ident($type:ty),)*) => {$(
         fn $method<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
             match self.take()? {
-                Item::F64(0.0) if !self.is_saved() => to.visit_u64(0),
+                Item::F64(0.0) if self.is_lenient() => to.visit_u64(0),
                 Item::Bytes(bytes) => match bytes.try_into() {
                     Ok(bytes) => to.$visit(<$type>::from_be_bytes(bytes)),
                     Err(_) => Err(Error::invalid_length(bytes.len(), &"16 bytes")),
@@ -319,7 +386,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     fn deserialize_identifier<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
         match self.take()? {
             name @ Item::Text(_) => visit_scalar(name, to),
-            _ if self.is_saved() => Err(Error::new(format!(
+            _ if !self.is_lenient() => Err(Error::new(format!(
                 "this build's `{}` finds another value in place of a field's or a variant's name",
                 super::type_in(self.owner)
             ))),
@@ -348,13 +415,18 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
-        match self.unknown {
-            Unknown::Skip => self.any(to),
+        match self.source {
+            Source::Client => self.any(to),
+            Source::Game => {
+                self.has_skipped = true;
+                self.take_raw().and_then(|_| to.visit_unit())
+            }
             _ => self.pass_field().and_then(|()| to.visit_unit()),
         }
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        self.budget.fill::<V::Value>()?;
         match self.take()? {
             Item::Nil => to.visit_none(),
             some @ Item::SomeNil(_) => self.visit(some, to),
@@ -362,20 +434,13 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         }
     }
 
-    /// Another release may have given it fields.
     fn deserialize_unit_struct<V: Visitor<'de>>(
         self,
         name: &'static str,
         to: V,
     ) -> Result<V::Value> {
-        self.owned_by(name, |reader| match reader.take()? {
-            Item::List(0) => to.visit_unit(),
-            Item::Map(count) => reader.within::<V>(count, |fields| {
-                while de::MapAccess::next_entry::<String, de::IgnoredAny>(fields)?.is_some() {}
-                to.visit_unit()
-            }),
-            other => reader.visit(other, to),
-        })
+        self.owned_by(name, |reader| reader.no_fields(&to))?;
+        to.visit_unit()
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(
@@ -383,8 +448,15 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         name: &'static str,
         to: V,
     ) -> Result<V::Value> {
-        if name == RAW && self.is_saved() {
-            return to.visit_bytes(&self.take_raw()?);
+        if name == RAW && !matches!(self.source, Source::Client) {
+            let raw = self.take_raw()?;
+            return match (&self.source, raw) {
+                // Any serde code may have written it, in any spelling.
+                (Source::Game, Cow::Borrowed(raw)) => {
+                    to.visit_newtype_struct(&mut Reader::new(raw, self.levels, Source::Client))
+                }
+                (_, raw) => to.visit_bytes(&raw),
+            };
         }
         match self.take()? {
             item if name == MSGPACK_EXT_STRUCT_NAME => self.visit(item, to),
@@ -394,34 +466,33 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
 
     fn deserialize_map<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
         let item = self.take()?;
-        if let Item::Map(count) = item {
-            self.entries += u64::from(count);
-        }
-        self.visit(item, to)
+        let count = if let Item::Map(count) = item { count } else { 0 };
+        self.entries += u64::from(count);
+        self.visit_with(Budget::places_for(count), item, to)
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
         let item = self.take()?;
-        self.entries += match item {
-            Item::Bytes(bytes) => bytes.len() as u64,
-            Item::List(count) => count.into(),
+        let count = match item {
+            Item::Bytes(bytes) => bytes.len() as u32,
+            Item::List(count) => count,
             _ => 0,
         };
-        self.visit_list(item, to)
+        self.entries += u64::from(count);
+        self.visit_list(Budget::places_for(count), item, to)
     }
 
-    fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, to: V) -> Result<V::Value> {
-        let item = self.take()?;
-        self.visit_list(item, to)
+    fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, to: V) -> Result<V::Value> {
+        self.owned_by("array", |reader| reader.tuple(length, to))
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
         self,
-        _: &'static str,
-        _: usize,
+        name: &'static str,
+        length: usize,
         to: V,
     ) -> Result<V::Value> {
-        self.deserialize_tuple(0, to)
+        self.owned_by(name, |reader| reader.tuple(length, to))
     }
 
     fn deserialize_struct<V: Visitor<'de>>(
@@ -430,11 +501,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         _: Names,
         to: V,
     ) -> Result<V::Value> {
-        self.owned_by(name, |reader| match reader.take()? {
-            // In another release it may have been a unit struct.
-            Item::List(0) => reader.visit(Item::Map(0), to),
-            other => reader.visit_fields(other, to),
-        })
+        self.owned_by(name, |reader| reader.fields(to))
     }
 
     fn deserialize_enum<V: Visitor<'de>>(
@@ -443,8 +510,9 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         _: Names,
         to: V,
     ) -> Result<V::Value> {
+        self.budget.fill::<V::Value>()?;
         self.owned_by(name, |reader| match reader.take()? {
-            Item::Map(1) => reader.within::<V>(0, |it| to.visit_enum(Variant(it.reader, true))),
+            Item::Map(1) => reader.within(0, 0, |it| to.visit_enum(Variant(it.reader, true))),
             Item::Map(count) => Err(Error::invalid_length(count as usize, &"one variant")),
             name => to.visit_enum(Variant(reader.around(name)?, false)),
         })
@@ -454,6 +522,8 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
 struct Entries<'a, 'de> {
     reader: &'a mut Reader<'de>,
     left: u32,
+    /// The places for elements or keys, and for values, that the budget has yet to hear of.
+    places: [u32; 2],
 }
 
 impl<'de> de::SeqAccess<'de> for Entries<'_, 'de> {
@@ -462,6 +532,7 @@ impl<'de> de::SeqAccess<'de> for Entries<'_, 'de> {
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
+        self.reader.budget.make_places::<S::Value>(std::mem::take(&mut self.places[0]))?;
         seed.deserialize(&mut *self.reader).map(Some)
     }
 
@@ -479,7 +550,9 @@ impl<'de> de::MapAccess<'de> for Entries<'_, 'de> {
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value> {
-        seed.deserialize(&mut *self.reader)
+        self.reader.budget.make_places::<S::Value>(std::mem::take(&mut self.places[1]))?;
+        let key = self.reader.key;
+        seed.deserialize(&mut *self.reader).map_err(|why| self.reader.within_field(key, why))
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -510,20 +583,24 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
     type Error = Error;
 
     fn unit_variant(self) -> Result<()> {
-        if self.1 { de::Deserialize::deserialize(self.0) } else { Ok(()) }
+        match self {
+            Self(_, false) => Ok(()),
+            Self(reader, _) if reader.is_lenient() => de::Deserialize::deserialize(reader),
+            _ => {
+                Err(Error::invalid_type(Unexpected::NewtypeVariant, &"a variant without contents"))
+            }
+        }
     }
 
     fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value> {
         seed.deserialize(self.contents()?)
     }
 
-    fn tuple_variant<V: Visitor<'de>>(self, _: usize, to: V) -> Result<V::Value> {
-        self.contents()?.deserialize_tuple(0, to)
+    fn tuple_variant<V: Visitor<'de>>(self, length: usize, to: V) -> Result<V::Value> {
+        self.contents()?.tuple(length, to)
     }
 
     fn struct_variant<V: Visitor<'de>>(self, _: Names, to: V) -> Result<V::Value> {
-        let reader = self.contents()?;
-        let item = reader.take()?;
-        reader.visit_fields(item, to)
+        self.contents()?.fields(to)
     }
 }

@@ -49,14 +49,19 @@ impl<K: Key, V: Data> Data for Map<K, V> {
     fn edit(&mut self, edit: Edit) -> Result {
         let mut steps = edit.member_steps()?;
         let mut next = steps.key::<K>()?;
-        while let Some(key) = next {
+        while let Some((key, is_ambiguous)) = next {
             match self.0.search(&key).map(|(at, _)| at) {
                 // A patch's keys mostly come in order, so one search serves all those of a leaf.
                 Ok(at) if !steps.is_removal() => {
-                    next = Some(key);
+                    next = Some((key, is_ambiguous));
                     for (key, value) in self.0.rest_of_leaf_mut(at) {
-                        if next.as_ref() == Some(key) && !steps.is_removal() {
-                            steps.patch(|it| it.ok_or_else(Error::wrong_base)?.apply(value))?;
+                        if let Some((wanted, is_ambiguous)) = &next
+                            && wanted == key
+                            && !steps.is_removal()
+                        {
+                            steps.patch(|it| {
+                                it.ok_or_else(Error::wrong_base)?.apply_to_row(value, *is_ambiguous)
+                            })?;
                             next = steps.key()?;
                         }
                     }

@@ -56,11 +56,13 @@ macro_rules! map_methods {
         }
 
         fn edit(&mut self, edit: Edit) -> Result {
-            edit.members(|key, patch| match (key.read::<K>()?, patch) {
-                (key, None) => self.remove(&key).map(drop).ok_or_else(Error::wrong_base),
-                (key, Some(Patch::Set(value))) => value.read().map(|it| _ = self.insert(key, it)),
-                (key, Some(patch)) => {
-                    patch.apply(self.get_mut(&key).ok_or_else(Error::wrong_base)?)
+            edit.members(|key, patch| {
+                let (key, is_ambiguous) = key.read_key::<K>()?;
+                match (self.get_mut(&key), patch) {
+                    (Some(row), Some(patch)) => patch.apply_to_row(row, is_ambiguous),
+                    (None, Some(Patch::Set(new))) => new.read().map(|it| _ = self.insert(key, it)),
+                    (None, Some(_)) => Err(Error::wrong_base()),
+                    (_, None) => self.remove(&key).map(drop).ok_or_else(Error::wrong_base),
                 }
             })
         }

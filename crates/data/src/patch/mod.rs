@@ -29,7 +29,7 @@ pub use self::forms::Scalars;
 pub(crate) use self::reader::Deferred;
 pub use self::reader::{Edit, Element, Patch, Sort, Value, Values, read, span};
 pub use self::writer::{Elements, Keys, Members, Splices, Writer};
-use crate::codec::Unknown;
+use crate::codec::Source;
 use crate::{Data, Result, codec};
 
 const SET: u8 = 0;
@@ -72,10 +72,10 @@ pub fn apply<T: Data>(value: &mut T, patch: &[u8]) -> Result {
 pub(crate) fn apply_with<'a, T: Data>(
     value: &mut T,
     patch: &'a [u8],
-    unknown: Unknown<'a>,
-) -> Result<Unknown<'a>> {
-    let mut reader = reader::Reader { rest: patch, values: None, levels: 0, unknown };
-    reader.whole(|patch| patch.apply(value)).map(|()| reader.unknown)
+    source: Source<'a>,
+) -> Result<Source<'a>> {
+    let mut reader = reader::Reader { rest: patch, values: None, levels: 0, source };
+    reader.whole(|patch| patch.apply(value)).map(|()| reader.source)
 }
 
 /// The value that a patch sets, if it replaces the old one whole.

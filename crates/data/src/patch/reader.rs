@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use super::{BYTES, EDIT, ELEMENTS, END, FORM, INSERT, KEYS, LIKE, MEMBERS, REMOVE, SET, SPLICE};
-use crate::codec::{self, MAX_LEVELS, Unknown, cut_short, too_deep, unknown_field};
+use crate::codec::{self, MAX_LEVELS, Source, cut_short, too_deep, unknown_field};
 use crate::item::{self, Item};
 use crate::{Data, Error, Result};
 
 /// Gives `take` the patch in these bytes, unless there are none. It must use the patch up.
 pub fn read<'a>(bytes: &'a [u8], take: impl FnOnce(Patch<'_, 'a>) -> Result) -> Result {
-    Reader { rest: bytes, values: None, levels: 0, unknown: Unknown::Refuse }.whole(take)
+    Reader { rest: bytes, values: None, levels: 0, source: Source::Saved }.whole(take)
 }
 
 /// The range that a splice removes from something of this length, if that has it.
@@ -96,7 +96,7 @@ pub(super) struct Reader<'a> {
     /// While `rest` repeats a form, the bytes from the row's next value on.
     pub(super) values: Option<&'a [u8]>,
     pub(super) levels: usize,
-    pub(super) unknown: Unknown<'a>,
+    pub(super) source: Source<'a>,
 }
 
 impl<'a> Reader<'a> {
@@ -179,7 +179,7 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     fn value_of(&self, bytes: &'a [u8]) -> Value<'a> {
-        let skips_unknown = matches!(self.unknown, Unknown::Skip);
+        let skips_unknown = matches!(self.source, Source::Game);
         Value { bytes, levels: self.levels as u32, skips_unknown }
     }
 
@@ -227,6 +227,15 @@ impl<'r, 'a> Patch<'r, 'a> {
         }
     }
 
+    /// Applies it to the row that a map has under its key, which [may stand for others](Value::read_key).
+    #[inline]
+    pub(crate) fn apply_to_row<T: Data>(self, row: &mut T, is_ambiguous: bool) -> Result {
+        match self {
+            Self::Set(_) if is_ambiguous => Err(codec::keys_merge()),
+            patch => patch.apply(row),
+        }
+    }
+
     /// Passes over it.
     pub fn skip(self) -> Result {
         let Self::Edit(edit) = self else { return Ok(()) };
@@ -251,8 +260,19 @@ impl<'a> Value<'a> {
     /// Reads it as [`codec::load`] does, with its levels counted from the root.
     #[inline]
     pub fn read<T: Data>(self) -> Result<T> {
-        let unknown = if self.skips_unknown { Unknown::Skip } else { Unknown::Refuse };
-        T::deserialize(&mut codec::Reader::new(self.bytes, self.levels as usize, unknown))
+        self.read_key().map(|(value, _)| value)
+    }
+
+    /// The same, and whether other keys might be read as this one, since `K` lacks a part of it.
+    ///
+    /// A patch sets a new row as it does a changed one. So with such a key, it must not replace a row.
+    #[inline]
+    pub(crate) fn read_key<K: Data>(self) -> Result<(K, bool)> {
+        let levels = self.levels as usize;
+        if self.skips_unknown {
+            return codec::read_part(self.bytes, levels);
+        }
+        Ok((K::deserialize(&mut codec::Reader::new(self.bytes, levels, Source::Saved))?, false))
     }
 }
 
@@ -274,8 +294,8 @@ impl ExactSizeIterator for Values<'_> {}
 impl<'a> MemberSteps<'_, 'a> {
     /// Each key must be followed by a call of [`patch`](Self::patch), and nothing may follow `None`.
     #[inline]
-    pub(crate) fn key<K: Data>(&mut self) -> Result<Option<K>> {
-        self.0.has_step().then(|| self.0.value()?.read()).transpose()
+    pub(crate) fn key<K: Data>(&mut self) -> Result<Option<(K, bool)>> {
+        self.0.has_step().then(|| self.0.value()?.read_key()).transpose()
     }
 
     #[inline]
@@ -297,7 +317,7 @@ impl<'a> Deferred<'a> {
 
     pub(crate) fn read(&self, take: impl FnOnce(Edit<'_, 'a>) -> Result) -> Result {
         let Self { steps: rest, values, levels, sort } = *self;
-        take(Edit { reader: &mut Reader { rest, values, levels, unknown: Unknown::Refuse }, sort })
+        take(Edit { reader: &mut Reader { rest, values, levels, source: Source::Saved }, sort })
     }
 }
 
@@ -352,10 +372,10 @@ impl<'r, 'a> Edit<'r, 'a> {
                 return each(index, reader.member()?);
             }
             reader.member()?.map_or(Ok(()), Patch::skip)?;
-            match &mut reader.unknown {
+            match &mut reader.source {
                 _ if retired.iter().any(|it| it.as_bytes() == name) => {}
-                Unknown::Skip => {}
-                Unknown::Carry(fields) if reader.levels == 1 => {
+                Source::Game => {}
+                Source::State(fields) if reader.levels == 1 => {
                     fields.push(&start[..start.len() - reader.rest.len()]);
                 }
                 _ => return Err(unknown_field(owner, name)),

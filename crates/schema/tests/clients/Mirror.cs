@@ -26,16 +26,21 @@ static class Program
 
     static void Main()
     {
-        var mirror = new Mirror<Game.All>(Game.Codecs.All, () => { throw new Exception("a patch didn't fit"); });
+        var mirror = new Mirror<Game.All>(Game.Codecs.All, () => { });
         mirror.Changed += (view, changes) => Console.WriteLine(
-            BitConverter.ToString(Game.Codecs.All.Encode(view).Bytes).Replace("-", "")
+            (changes.IsFirst ? "first " : "") + BitConverter.ToString(Game.Codecs.All.Encode(view).Bytes).Replace("-", "")
             + $" +{Sorted(changes.Added(view.Rows))} -{Sorted(changes.Removed(view.Rows))}"
             + $" ~{Sorted(changes.Updated(view.Rows))} {changes.Has(view.Zoo)}".ToLowerInvariant());
+        mirror.Stale += _ => Console.WriteLine("stale");
         for (string line; (line = Console.ReadLine()) != null;)
         {
-            var hex = line.Split(' ')[1];
-            var body = Enumerable.Range(0, hex.Length / 2).Select(at => Convert.ToByte(hex.Substring(2 * at, 2), 16));
-            mirror.Apply(line.StartsWith("whole", StringComparison.Ordinal), new Body(body.ToArray()));
+            foreach (var frame in line.Split(' '))
+            {
+                var hex = frame.Split(':')[1];
+                var body = Enumerable.Range(0, hex.Length / 2).Select(at => Convert.ToByte(hex.Substring(2 * at, 2), 16));
+                mirror.Apply(frame.StartsWith("whole", StringComparison.Ordinal), new Body(body.ToArray()));
+                if (mirror.HasView) break;
+            }
         }
     }
 }

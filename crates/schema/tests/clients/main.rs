@@ -1,8 +1,9 @@
 //! Compiles generated files with `tsc` and `mcs`, and runs them on the libraries that `make clients` builds.
 //!
 //! Each language's program mirrors the frames on its input. After each it writes its view back, with the
-//! changes that were reported.
+//! changes that were reported. If a patch may fail to fit, the whole view that the client would then ask for follows it.
 
+mod json;
 #[path = "../../../data/tests/turns/play.rs"]
 mod play;
 #[path = "../../../data/tests/turns/worlds.rs"]
@@ -11,12 +12,12 @@ mod worlds;
 #[allow(clippy::enum_variant_names, reason = "its names are meant to collide")]
 mod zoo;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use decant_data::{Data, codec, data, patch::view};
+use decant_data::{Data, Key, Map, codec, data, patch::view};
 use decant_schema::clients::{Interface, Kind};
 use fastrand::Rng;
 
@@ -24,8 +25,63 @@ use play::Play;
 
 type Rows = BTreeMap<u32, (f32, f32)>;
 
+#[data(key)]
+struct Spot {
+    x: u8,
+}
+
+/// The game's key has a field that the client's lacks.
+#[data(key)]
+struct SpotOnFloor {
+    x: u8,
+    floor: u8,
+}
+
+#[data]
+struct Chests<K: Key> {
+    sorted: BTreeMap<K, u8>,
+    shared: Map<K, (u8, u8)>,
+    open: BTreeSet<K>,
+}
+
+impl Chests<SpotOnFloor> {
+    fn stir(&mut self, r: &mut Rng) {
+        let (key, gold) = (SpotOnFloor { x: r.u8(..3), floor: r.u8(..2) }, r.u8(..));
+        self.sorted.retain(|_, _| r.bool());
+        self.shared.retain(|_, _| r.bool());
+        self.open.retain(|_| r.bool());
+        match r.u8(..3) {
+            0 => _ = self.sorted.insert(key, gold),
+            1 => _ = self.shared.insert(key, (gold, 0)),
+            _ => _ = self.open.insert(key),
+        }
+    }
+
+    /// What the client's types make of it, unless two keys become one.
+    fn seen(&self) -> Option<Chests<Spot>> {
+        let spot = |it: &SpotOnFloor| Spot { x: it.x };
+        let seen = Chests {
+            sorted: self.sorted.iter().map(|it| (spot(it.0), *it.1)).collect(),
+            shared: self.shared.iter().map(|it| (spot(it.0), *it.1)).collect(),
+            open: self.open.iter().map(spot).collect(),
+        };
+        Some(seen).filter(|it| it.count() == self.count())
+    }
+}
+
+impl<K: Key> Chests<K> {
+    fn new() -> Self {
+        Self { sorted: BTreeMap::new(), shared: Map::new(), open: BTreeSet::new() }
+    }
+
+    fn count(&self) -> usize {
+        self.sorted.len() + self.shared.len() + self.open.len()
+    }
+}
+
 #[data]
 struct All {
+    chests: Chests<Spot>,
     rows: Rows,
     world: worlds::shared::World,
     zoo: zoo::Zoo,
@@ -37,6 +93,7 @@ struct All {
 #[data]
 struct Sent {
     only_in_game: Rows,
+    chests: Chests<SpotOnFloor>,
     zoo: zoo::Zoo,
     world: worlds::shared::World,
     rows: Rows,
@@ -69,13 +126,28 @@ fn bytes_of(value: &impl Data) -> Vec<u8> {
     bytes
 }
 
-/// The lines of a program's input, each with the view that it leads to.
-fn frames() -> Vec<(String, All)> {
+struct Frame {
+    /// Without one, the whole view is sent.
+    patch: Option<Vec<u8>>,
+    whole: Vec<u8>,
+    /// Whether a client with the older types may need the whole view in place of the patch.
+    may_need_whole: bool,
+    /// What that client must show then. Without one it must be stale.
+    view: Option<All>,
+}
+
+fn frames() -> Vec<Frame> {
     let mut frames = Vec::new();
     for seed in 0..20 {
         let (r, size) = (&mut Rng::with_seed(seed), [2, 5, 5, 20][seed as usize % 4]);
         let (zoo, world) = Play::draw(r, size);
-        let mut sent = Sent { only_in_game: Rows::new(), zoo, world, rows: Rows::new() };
+        let mut sent = Sent {
+            only_in_game: Rows::new(),
+            chests: Chests::new(),
+            zoo,
+            world,
+            rows: Rows::new(),
+        };
         for turn in 0..30 {
             let old = sent.clone();
             (0..[0, 1, 5, 200][r.usize(..4)]).for_each(|_| sent.world.play(r, size));
@@ -85,13 +157,23 @@ fn frames() -> Vec<(String, All)> {
                 sent.rows.remove(&r.u32(..40));
             }
             sent.only_in_game = sent.rows.clone();
-            let (sort, body) = match view::diff(&sent, &old, usize::MAX).unwrap() {
-                _ if turn % 7 == 0 => ("whole", bytes_of(&sent)),
-                patch => ("patch", patch.unwrap_or(view::UNCHANGED.into())),
-            };
-            let hex = to_hex(&body);
-            let Sent { rows, world, zoo, .. } = sent.clone();
-            frames.push((format!("{sort} {hex}\n"), All { rows, world, zoo, only_in_client: 5 }));
+            (0..r.u8(..2)).for_each(|_| sent.chests.stir(r));
+            let patch = view::diff(&sent, &old, usize::MAX).unwrap();
+            let Sent { rows, world, zoo, chests, .. } = sent.clone();
+            frames.push(Frame {
+                patch: (turn % 7 > 0).then(|| patch.unwrap_or(view::UNCHANGED.into())),
+                whole: bytes_of(&sent),
+                may_need_whole: turn % 7 == 0
+                    || !chests.same(&old.chests)
+                    || chests.seen().is_none(),
+                view: chests.seen().map(|chests| All {
+                    chests,
+                    rows,
+                    world,
+                    zoo,
+                    only_in_client: 5,
+                }),
+            });
         }
     }
     frames
@@ -128,11 +210,18 @@ fn from_hex(hex: &str) -> All {
 /// `same_nans` are the encodings that are one value in the program's language.
 fn check_mirror(folder: &Path, program: &mut Command, same_nans: &[&str]) {
     let (frames, input) = (frames(), folder.join("frames"));
-    fs::write(&input, String::from_iter(frames.iter().map(|it| it.0.as_str()))).unwrap();
+    let line = |it: &Frame| {
+        let patch = it.patch.iter().map(|it| format!("patch:{}", to_hex(it)));
+        let whole = it.may_need_whole.then(|| format!("whole:{}", to_hex(&it.whole)));
+        Vec::from_iter(patch.chain(whole)).join(" ") + "\n"
+    };
+    fs::write(&input, String::from_iter(frames.iter().map(line))).unwrap();
     let output = run(program.current_dir(folder).stdin(File::open(input).unwrap())).unwrap();
     assert_eq!(output.lines().count(), frames.len());
-    for (at, (line, (_, view))) in output.lines().zip(&frames).enumerate() {
-        let (hex, reported) = line.split_once(' ').unwrap();
+    for (at, (line, frame)) in output.lines().zip(&frames).enumerate() {
+        assert_eq!(line == "stale", frame.view.is_none(), "frame {at}");
+        let Some(view) = &frame.view else { continue };
+        let (hex, reported) = line.trim_start_matches("first ").split_once(' ').unwrap();
         let [back, sent] = [hex, &to_hex(&bytes_of(view))].map(|hex| {
             from_hex(
                 &same_nans.iter().fold(hex.to_owned(), |it, nan| it.replace(nan, same_nans[0])),
@@ -140,12 +229,26 @@ fn check_mirror(folder: &Path, program: &mut Command, same_nans: &[&str]) {
         });
         let difference = view::diff(&back, &sent, usize::MAX).unwrap();
         assert_eq!(difference.map(|it| it.escape_ascii().to_string()), None, "frame {at}");
-        assert_eq!(reported, changes(frames[..at].last().map(|it| &it.1), view), "frame {at}");
+        let old = frames[..at].last().filter(|_| !line.starts_with("first "));
+        assert_eq!(reported, changes(old.and_then(|it| it.view.as_ref()), view), "frame {at}");
     }
 }
 
 fn in_checkout(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+#[test]
+fn rust_mirrors_every_shape() {
+    let mut mirror = None::<All>;
+    for (at, frame) in frames().into_iter().enumerate() {
+        let patched = mirror
+            .zip(frame.patch)
+            .and_then(|(mut it, patch)| view::apply(&mut it, &patch).ok().map(|()| it));
+        assert!(patched.is_some() || frame.may_need_whole, "frame {at}");
+        mirror = patched.or_else(|| decant_wire::typed::read(&frame.whole).ok());
+        assert!(mirror.same(&frame.view), "frame {at}");
+    }
 }
 
 #[test]

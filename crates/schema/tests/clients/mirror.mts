@@ -26,12 +26,24 @@ export async function onlyCompiled(client: Client): Promise<bigint> {
 const codec = bodiesOf(actors.__proto__("7").kind).view!;
 const mirror = new Mirror<All>(codec);
 const sorted = (keys: number[]) => keys.sort((a, b) => a - b).join();
+function follow(frame: string) {
+  const [sort, hex] = frame.split(":");
+  try {
+    return mirror.apply(sort === "whole", Buffer.from(hex, "hex"));
+  } catch (error) {
+    if (!(error instanceof RangeError)) throw error;
+  }
+}
 for (const line of readFileSync(0, "utf8").trim().split("\n")) {
-  const [sort, hex] = line.split(" ");
-  const changes = mirror.apply(sort === "whole", Buffer.from(hex, "hex"));
+  const [sent, whole] = line.split(" ");
+  const changes = follow(sent) ?? (whole && follow(whole));
+  if (!changes) {
+    console.log("stale");
+    continue;
+  }
   const { rows, zoo } = mirror.view!;
   console.log(
-    Buffer.from(encode(codec, mirror.view)).toString("hex"),
+    (changes.isFirst ? "first " : "") + Buffer.from(encode(codec, mirror.view)).toString("hex"),
     `+${sorted(changes.added(rows))} -${sorted(changes.removed(rows))}`,
     `~${sorted(changes.updated(rows))} ${changes.has(zoo)}`,
   );

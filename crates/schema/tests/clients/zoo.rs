@@ -80,11 +80,22 @@ pub(crate) struct Zoo {
     by_bytes: BTreeMap<Bytes, BTreeMap<(), u8>>,
     by_large: BTreeMap<u128, BTreeSet<Option<i64>>>,
     by_enum: BTreeMap<Map, Option<Map>>,
+    by_name: BTreeMap<String, BTreeMap<String, (u8, u8)>>,
+    by_nobody: BTreeMap<Option<Option<String>>, u8>,
     opaque: Option<Option<Opaque<serde_json::Value>>>,
 }
 
 fn any<T: Play>(random: &mut Rng) -> T {
     T::draw(random, 4)
+}
+
+/// Players choose names that JSON might take for something else.
+fn named<T>(r: &mut Rng, row: fn(&mut Rng) -> T) -> BTreeMap<String, T> {
+    let names = match r.u8(..4) {
+        0 => ["$none", "$none1", "$$some", "__proto__"],
+        _ => ["$some", "$float", "null", r#"{"$some":null}"#],
+    };
+    (0..r.u8(..5)).map(|_| (r.choice(names).unwrap().into(), row(r))).collect()
 }
 
 fn system(r: &mut Rng) -> System {
@@ -145,6 +156,11 @@ impl Play for Zoo {
             by_bytes: any(r),
             by_large: any(r),
             by_enum: [(map(r), None), (map(r), Some(map(r)))].into(),
+            by_name: named(r, |r| named(r, any)),
+            by_nobody: named(r, any)
+                .into_iter()
+                .map(|(name, it)| (any::<Option<Option<()>>>(r).map(|it| it.and(Some(name))), it))
+                .collect(),
             opaque: any(r),
         }
     }

@@ -14,9 +14,10 @@ message!(Poke, "poke" => u64);
 
 /// An actor of the kind `thing` with one handler.
 macro_rules! thing {
-    ($name:ident { $($fields:tt)* }, |$this:ident| $handler:expr $(, { $($more:tt)* })?) => {
+    ($(#[$option:meta])? $name:ident { $($fields:tt)* }, |$this:ident| $handler:expr $(, { $($more:tt)* })?) => {
         #[data]
-#[derive(Default)]
+        $(#[$option])?
+        #[derive(Default)]
         struct $name { $($fields)* }
 
         impl Actor for $name {
@@ -212,13 +213,18 @@ fn a_higher_version_alone_drops_no_field_of_a_state() {
     world.move_to(Game::new(2).actor::<Aliased>()).unwrap();
     assert_eq!(world.ask_as_actor(&Aliased::at(1), Poke), Ok(3));
 
-    thing!(Gemless { dollars: u64 }, |this| this.dollars, {
-        const VERSION: u32 = 3;
+    thing!(
+        #[data(retired = "gems")]
+        Gemless { dollars: u64 },
+        |this| this.dollars,
+        {
+            const VERSION: u32 = 3;
 
-        fn migrate(saved: Saved) -> Result<Self, String> {
-            saved.decode()
+            fn migrate(saved: Saved) -> Result<Self, String> {
+                saved.decode()
+            }
         }
-    });
+    );
     world.move_to(Game::new(3).actor::<Gemless>()).unwrap();
     assert_eq!(world.ask_as_actor(&Gemless::at(1), Poke), Ok(3));
 }

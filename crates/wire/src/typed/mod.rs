@@ -5,7 +5,7 @@ mod data;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-pub use decant_data::codec::{MAX_LEVELS, STACK_BYTES, read, write};
+pub use decant_data::codec::{MAX_LEVELS, STACK_BYTES, read_every_row as read, write};
 use decant_data::{Data, codec};
 use memchr::memmem;
 
@@ -82,14 +82,9 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Result<Bytes, BodyError> {
     Ok(if body.len() <= SMALL_BYTES { Bytes::copy_from_slice(&body) } else { body.into() })
 }
 
-/// Reads a body, and skips the fields that `T` lacks. If it needs no fields, `null` and `{}` mean the same.
+/// Reads a body in any spelling, and skips the fields that `T` lacks. If it needs no fields, `null` and `{}` mean the same.
 pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, BodyError> {
-    in_any_spelling(body, read)
-}
-
-/// Reads a body that some build of the game saved. To go on without a field of it would lose that, so this fails.
-pub fn decode_whole<T: Data>(body: &[u8]) -> Result<T, BodyError> {
-    in_any_spelling(body, codec::load)
+    in_any_spelling(body, codec::read_leniently)
 }
 
 fn in_any_spelling<T>(
@@ -104,7 +99,25 @@ fn in_any_spelling<T>(
     })
 }
 
-/// Reads a client's body, which may have no text that a `serde_json::Value` can't keep.
+/// Reads a body that some build of the game saved. To go on without a field of it would lose that, so this fails.
+pub fn decode_whole<T: Data>(body: &[u8]) -> Result<T, BodyError> {
+    codec::load(body)
+}
+
+/// The same for a letter's or a timer's message. In stored formats up to 11, a job or an imported timer has its operator's
+/// spelling, in which one without fields may be `null`.
+pub fn decode_message<T: Data>(body: &[u8]) -> Result<T, BodyError> {
+    decode_whole(if T::HAS_FIELDS && body == NULL { EMPTY_MAP } else { body })
+}
+
+/// Turns a body that an operator has written into the one that the game would save.
+pub fn respell<T: Data>(body: &[u8]) -> Result<Bytes, BodyError> {
+    let mut saved = Vec::new();
+    codec::save(&mut saved, &in_any_spelling(body, codec::import::<T>)?, usize::MAX)?;
+    Ok(saved.into())
+}
+
+/// Reads a client's body, which may take only so much memory, and have no text that a `serde_json::Value` can't keep.
 ///
 /// A game may make a key of any text, and each later change to that value could then fail.
 pub fn decode_from_client<T: DeserializeOwned>(body: &[u8]) -> Result<T, BodyError> {
@@ -112,7 +125,7 @@ pub fn decode_from_client<T: DeserializeOwned>(body: &[u8]) -> Result<T, BodyErr
     if FINDER.find(body).is_some() {
         return Err(BodyError::new(format!("the text {RESERVED_KEY:?} is reserved")));
     }
-    decode(body)
+    in_any_spelling(body, codec::read_untrusted)
 }
 
 /// Reads what an actor wrote. It had the type in hand, so a body that only just fits is of another.

@@ -8,7 +8,7 @@ mod reader;
 mod writer;
 
 use super::{Writer, apply_with};
-use crate::codec::{self, Unknown};
+use crate::codec::{self, Source};
 use crate::{Data, Error, Result};
 
 /// The patch that changes nothing.
@@ -38,7 +38,7 @@ pub fn diff<T: Data>(new: &T, old: &T, most_bytes: usize) -> Result<Option<Vec<u
 
 /// Applies a patch, and skips the fields that `T` lacks. After an error the value may be partly changed.
 pub fn apply<T: Data>(value: &mut T, patch: &[u8]) -> Result {
-    apply_with(value, &logged(patch)?, Unknown::Skip).map(drop)
+    apply_with(value, &logged(patch)?, Source::Game).map(drop)
 }
 
 /// The value that a client has after a whole view and these patches, all of which were made from a `T`.
