@@ -5,12 +5,12 @@ use std::{ops::Range, path::PathBuf};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{
-    GetOptions, GetResult, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt,
-    aws::AmazonS3, local::LocalFileSystem, path::Path,
+    GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, aws::AmazonS3,
+    local::LocalFileSystem, path::Path,
 };
 
 use crate::lanes::{Deadline, promptly};
-use crate::{Error, Options, bucket, folder};
+use crate::{Error, Options, bucket, folder, listing};
 
 /// S3 takes a thousand, but some servers delete one after the other, at milliseconds for each.
 const KEYS_IN_A_DELETE: usize = 100;
@@ -77,17 +77,11 @@ impl Backend {
     }
 
     /// The keys that start with `prefix`, in order, and their objects' sizes.
-    pub(crate) async fn list(&self, prefix: &str) -> Result<Vec<(String, u64)>, Error> {
-        let whole = format!("{}{prefix}", self.prefix);
-        let found = match &self.kind {
-            Kind::Bucket(store) => bucket::list(store, &whole).await?,
-            Kind::Folder(store, _) => folder::list(store, &self.prefix, prefix).await?,
+    pub(crate) async fn list(&self, prefix: &str) -> Result<Vec<listing::Entry>, Error> {
+        let mut entries = match &self.kind {
+            Kind::Bucket(store) => listing::bucket::list(store, &self.prefix, prefix).await?,
+            Kind::Folder(_, root) => listing::folder::list(root, prefix).await?,
         };
-        let entry = |object: ObjectMeta| {
-            let key = object.location.as_ref().strip_prefix(&self.prefix)?;
-            key.starts_with(prefix).then(|| (key.to_owned(), object.size))
-        };
-        let mut entries: Vec<_> = found.into_iter().filter_map(entry).collect();
         entries.sort_unstable();
         Ok(entries)
     }
@@ -111,7 +105,14 @@ impl Backend {
         let mut outcome = Ok(());
         while let Some(result) = results.next().await {
             match result.map_err(Error::from) {
-                Ok(_) | Err(Error::Missing) => {}
+                Ok(_) => {}
+                // A bucket deletes a missing object without a word. Its 404 is about the whole request.
+                Err(Error::Missing) if self.folder().is_some() => {}
+                Err(Error::Missing) => {
+                    return Err(Error::Unreachable(
+                        "it answers a request to delete with 404".into(),
+                    ));
+                }
                 Err(error) => outcome = outcome.and(Err(error)),
             }
         }
@@ -142,4 +143,43 @@ pub(crate) async fn read(object: GetResult, deadline: &Deadline) -> Result<Bytes
         deadline.note_progress();
     }
     Ok(bytes.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+    };
+
+    use super::*;
+    use crate::{AccessKey, BucketOptions};
+
+    impl Backend {
+        /// A bucket that gives these answers in turn.
+        pub(crate) fn answering(status: u16, bodies: Vec<String>) -> Self {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let endpoint = Some(format!("http://{}", listener.local_addr().unwrap()));
+            std::thread::spawn(move || {
+                for body in bodies {
+                    let (mut stream, _) = listener.accept().unwrap();
+                    BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
+                    let head = format!("Connection: close\r\nContent-Length: {}", body.len());
+                    write!(stream, "HTTP/1.1 {status} -\r\n{head}\r\n\r\n{body}").unwrap();
+                    // A close with a body still unread would reset the connection.
+                    _ = std::io::copy(&mut stream, &mut std::io::sink());
+                }
+            });
+            let access_key = Some(AccessKey { id: "id".into(), secret: "secret".into() });
+            let options =
+                BucketOptions { bucket: "b".into(), endpoint, access_key, ..Default::default() };
+            Self::new(Options::Bucket(options)).unwrap()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_delete_that_a_bucket_answers_with_404_has_failed() {
+        let deleted = Backend::answering(404, vec![String::new()]).delete(&["a".into()]).await;
+        assert!(deleted.as_ref().is_err_and(|why| why.to_string().contains("404")), "{deleted:?}");
+    }
 }

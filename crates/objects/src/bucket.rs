@@ -3,15 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use object_store::{
-    ClientConfigKey, ObjectMeta, RetryConfig, StaticCredentialProvider,
+    ClientConfigKey, RetryConfig, StaticCredentialProvider,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential, Checksum},
-    list::{PaginatedListOptions, PaginatedListStore},
 };
 
-use crate::{
-    BucketOptions, Error,
-    lanes::{CONNECTIONS, promptly},
-};
+use crate::{BucketOptions, Error, lanes::CONNECTIONS, listing};
 
 /// Servers close idle connections after 20 s or so, and a request that meets that moment fails.
 const IDLE: Duration = Duration::from_secs(10);
@@ -24,6 +20,7 @@ pub(crate) fn open(options: &BucketOptions) -> Result<(String, AmazonS3), Error>
         options.clone();
     let mut builder = AmazonS3Builder::from_env()
         .with_bucket_name(&bucket)
+        .with_http_connector(listing::bucket::Connector)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_config(Key::Client(ClientConfigKey::Timeout), NO_TIMEOUT)
         .with_config(Key::Client(ClientConfigKey::PoolIdleTimeout), format!("{IDLE:?}"))
@@ -55,17 +52,4 @@ pub(crate) fn open(options: &BucketOptions) -> Result<(String, AmazonS3), Error>
     }
     let store = builder.build().map_err(|why| Error::Options(Error::from(why).to_string()))?;
     Ok((address, store))
-}
-
-pub(crate) async fn list(store: &AmazonS3, prefix: &str) -> Result<Vec<ObjectMeta>, Error> {
-    let (mut found, mut page_token) = (Vec::new(), None);
-    loop {
-        let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-        let page = promptly(store.list_paginated(Some(prefix), options)).await?;
-        found.extend(page.result.objects);
-        page_token = page.page_token;
-        if page_token.is_none() {
-            return Ok(found);
-        }
-    }
 }

@@ -12,6 +12,7 @@ mod error;
 mod folder;
 mod key;
 mod lanes;
+mod listing;
 mod marker;
 mod requests;
 mod sign;
@@ -148,7 +149,7 @@ impl Objects {
 
     /// Starts a request. It is tried once, and ends within three seconds, plus a second for each
     /// 4 MB that it moves. Uploads get up to sixteen times that after others were late, and a read
-    /// up to sixty-four times that while its bytes keep coming. A list gets three seconds for each thousand keys that it finds, and a
+    /// up to sixty-four times that while its bytes keep coming. A list gets three seconds for each page, and a
     /// delete for each hundred keys.
     pub fn submit(&self, id: RequestId, request: ObjectRequest) {
         let (service, on_finished) = (self.service.clone(), self.on_finished.clone());

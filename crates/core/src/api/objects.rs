@@ -33,7 +33,7 @@ pub enum ObjectReply {
     Stored,
     /// The bytes that were asked for.
     Data(Bytes),
-    /// Each key with its object's size, in the order of the keys.
+    /// Every key, in order, with its object's size. That is 0 if it can't be read.
     Listed(Vec<(String, u64)>),
     /// None of the objects exists any more.
     Deleted,
