@@ -479,7 +479,8 @@ fn a_write_that_lands_late_does_not_bring_a_lifted_quarantine_back() {
         world.lift_quarantines()?;
         world.empty_limbo()?;
         assert_eq!(world.directory.quarantines().count(), 0);
-        Ok(())
+        world.lose_all_memory()?;
+        world.until("the result", |world| world.has_run(|it| matches!(it, Input::Effect(_))))
     });
 }
 
