@@ -1,5 +1,7 @@
 # Erasure beside a stopped actor
 
+**Superseded in part:** a damaged object is [no longer blanked](bugs/a-wrong-read-was-written-over-its-object.md).
+
 **The problem.** Data is erased by saving the living anew, and deleting the old object. [An actor whose bytes are damaged](bugs/deleted-data-stays-in-a-damaged-object.md) can't be saved anew,
 and kept its deleted neighbours in the store. [A halted actor](bugs/a-next-life-kept-deleted-data.md) got no snapshot, and kept its own earlier life.
 

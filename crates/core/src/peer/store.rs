@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::NodeId;
+use crate::ids::{ActorId, NodeId};
 use crate::stored::{Extent, ObjectId};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub(crate) enum GarbageAnswer {
     Pinned(u64),
     /// All that the sender has referred to since the pin, with the bytes that it uses now. An object is
     /// named with 0 as well if its log may need other bytes of it. Last come the extents of the actors that it can't load.
-    InUse(u64, Vec<(ObjectId, u64)>, Vec<Extent>),
+    InUse(u64, Vec<(ObjectId, u64)>, Vec<(ActorId, Extent)>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -1,44 +1,37 @@
-//! Erases the garbage in an object that can't be deleted, because actors that can't be loaded point into it.
+//! Erases the garbage in a sound object that can't be deleted, because actors that can't be loaded point into it.
 //!
 //! The object is written again under its own key, with zeros in place of all but those actors' bytes. So
-//! every pointer stays right, and an operator can still put the sound object back. Nothing else ever
-//! changes an object. No checksum can vouch for a damaged actor's bytes, so they are read twice.
+//! every pointer stays right. Nothing else ever changes an object.
+//!
+//! An object is left alone unless all that is kept passes its checksum. What reads as damage may be a fault
+//! on the way, however often it repeats, and the write would then destroy the only sound copy.
 
 use bytes::Bytes;
 
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::context::Context;
-use crate::stored::{Extent, ObjectId};
+use crate::ids::ActorId;
+use crate::stored::{Extent, ObjectId, unseal};
 
 pub(super) struct Blanking {
     object: ObjectId,
     len: u64,
-    kept: Vec<Extent>,
-    step: Step,
-}
-
-enum Step {
-    Waiting,
-    Reading(RequestId),
-    /// With the blanked bytes of the first read.
-    ReadingAgain(RequestId, Bytes),
-    Writing(RequestId),
+    kept: Vec<(ActorId, Extent)>,
+    /// The read, and then the write.
+    request: Option<RequestId>,
 }
 
 impl Blanking {
     /// For an object that is listed with this length, and of which no node or log needs more than `kept`.
-    pub(super) fn new(object: ObjectId, len: u64, kept: Vec<Extent>) -> Self {
-        Self { object, len, kept, step: Step::Waiting }
+    pub(super) fn new(object: ObjectId, len: u64, kept: Vec<(ActorId, Extent)>) -> Self {
+        Self { object, len, kept, request: None }
     }
 
     /// Returns whether it has ended. One that fails is left to the collector's next round.
     pub(super) fn advance(&mut self, cx: &mut Context) -> bool {
         let key = self.object.key();
-        let get = ObjectRequest::Get { key: key.clone(), range: None };
-        let (Step::Reading(request) | Step::ReadingAgain(request, _) | Step::Writing(request)) =
-            self.step
-        else {
-            self.step = Step::Reading(cx.request(get));
+        let Some(request) = self.request else {
+            self.request = Some(cx.request(ObjectRequest::Get { key, range: None }));
             return false;
         };
         if cx.store.failure(request).is_some() {
@@ -50,25 +43,50 @@ impl Blanking {
             Some(Some(ObjectReply::Data(data))) if data.len() as u64 == self.len => data,
             Some(_) => return true,
         };
-        let blanked = self.blank(&data);
-        self.step = match &self.step {
-            Step::Reading(_) if blanked != data => Step::ReadingAgain(cx.request(get), blanked),
-            Step::ReadingAgain(_, first) if *first == blanked => {
-                Step::Writing(cx.request(ObjectRequest::Put { key, parts: vec![blanked] }))
-            }
-            _ => return true,
-        };
+        let Some(blanked) = blank(&data, &self.kept).filter(|it| *it != data) else { return true };
+        self.request = Some(cx.request(ObjectRequest::Put { key, parts: vec![blanked] }));
         false
     }
+}
 
-    fn blank(&self, data: &[u8]) -> Bytes {
-        let mut blanked = vec![0; data.len()];
-        // The damage may be that the object was cut short.
-        let within = |offset: u64| data.len().min(offset as usize);
-        for extent in &self.kept {
-            let range = within(extent.offset.into())..within(extent.end());
-            blanked[range.clone()].copy_from_slice(&data[range]);
+/// The object with nothing but the `kept` extents, if all of those are sound.
+fn blank(object: &Bytes, kept: &[(ActorId, Extent)]) -> Option<Bytes> {
+    let mut blanked = vec![0; object.len()];
+    for (actor, extent) in kept {
+        let range = extent.offset as usize..extent.end() as usize;
+        let bytes = object.get(range.clone())?;
+        unseal(*actor, object.slice_ref(bytes))?;
+        blanked[range].copy_from_slice(bytes);
+    }
+    Some(blanked.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::NodeId;
+    use crate::stored::Object;
+
+    #[test]
+    fn only_an_object_whose_kept_bytes_are_sound_is_blanked() {
+        let mut object =
+            Object::new(ObjectId { written: 0, writer: NodeId(1), checkpoint: 1, part: 1 });
+        object.seal(ActorId(1), &Bytes::from("deleted").into());
+        let extent = object.seal(ActorId(2), &Bytes::from("living").into());
+        let (sound, start) = (object.into_parts().concat(), extent.offset as usize);
+        let blank = |read: &[u8]| blank(&Bytes::copy_from_slice(read), &[(ActorId(2), extent)]);
+
+        let expected = Bytes::from([&vec![0; start], &sound[start..]].concat());
+        for at in 0..sound.len() {
+            let mut wrong = sound.clone();
+            wrong[at] ^= 1;
+            assert_eq!(
+                blank(&wrong),
+                (at < start).then(|| expected.clone()),
+                "a wrong bit at {at}"
+            );
+            assert_eq!(blank(&sound[..at]), None, "cut at {at}");
         }
-        blanked.into()
+        assert_eq!(blank(&vec![0; sound.len()]), None);
     }
 }

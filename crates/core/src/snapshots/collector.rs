@@ -28,7 +28,7 @@ use crate::cluster::records;
 use crate::cluster::view::Member;
 use crate::cluster::writes::Write;
 use crate::context::Context;
-use crate::ids::NodeId;
+use crate::ids::{ActorId, NodeId};
 use crate::peer::store::{GarbageAnswer, GarbageQuestion};
 use crate::stored::{Extent, ObjectId, PREFIX};
 use crate::time::{Instant, WallTime};
@@ -77,7 +77,7 @@ struct Round {
     /// The objects of which some log may need other bytes than those in use.
     retired: BTreeSet<ObjectId>,
     /// The extents of the actors that can't be loaded.
-    unloadable: BTreeMap<ObjectId, Vec<Extent>>,
+    unloadable: BTreeMap<ObjectId, Vec<(ActorId, Extent)>>,
 }
 
 #[derive(Default)]
@@ -236,8 +236,8 @@ impl Collector {
                     *sum = sum.saturating_add(bytes);
                     round.retired.extend((bytes == 0).then_some(object));
                 }
-                for extent in unloadable {
-                    round.unloadable.entry(extent.object).or_default().push(extent);
+                for (actor, extent) in unloadable {
+                    round.unloadable.entry(extent.object).or_default().push((actor, extent));
                 }
             }
             _ => return,
@@ -395,9 +395,9 @@ impl Round {
 
     /// For the objects whose garbage is due to be erased, and of which only unloadable actors need anything.
     fn blankings(&mut self, cx: &Context) -> Vec<Blanking> {
-        let blanking = |(object, kept): (ObjectId, Vec<Extent>)| {
+        let blanking = |(object, kept): (ObjectId, Vec<(ActorId, Extent)>)| {
             let (len, bytes) = (*self.listed.get(&object)?, *self.in_use.get(&object)?);
-            let keeps_all = kept.iter().map(|it| u64::from(it.len)).sum::<u64>() == bytes
+            let keeps_all = kept.iter().map(|(_, it)| u64::from(it.len)).sum::<u64>() == bytes
                 && !self.retired.contains(&object);
             let is_due = bytes != len && age(cx, object) > cx.config.garbage_life();
             (keeps_all && is_due).then(|| Blanking::new(object, len, kept))

@@ -24,11 +24,9 @@ pub(crate) struct Objects {
     /// The objects whose reads fail, and those that can't be deleted.
     pub(crate) unreadable: BTreeSet<String>,
     pub(crate) undeletable: BTreeSet<String>,
-    /// The objects that are damaged or missing, as they were.
+    /// The objects that are damaged or missing, as they were. The fault may be only in the reads, so a write replaces these too.
     pub(crate) damaged: BTreeMap<String, Bytes>,
     pub(crate) was_damaged: bool,
-    /// Each damaged object as it was made.
-    damages: Vec<(String, Bytes)>,
     /// Puts and deletes that land only when the cluster has long forgotten them.
     pub(crate) limbo: Vec<ObjectRequest>,
     pub(crate) last_put: Micros,
@@ -106,12 +104,7 @@ impl Objects {
             1 => bytes.truncate(at),
             _ => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1),
         }
-        self.replace_by_damaged(key, bytes.into());
-    }
-
-    pub(crate) fn replace_by_damaged(&mut self, key: &str, bytes: Bytes) {
-        self.damages.push((key.into(), bytes.clone()));
-        self.stored.insert(key.into(), bytes);
+        self.stored.insert(key.into(), bytes.into());
     }
 
     fn serve(&mut self, mut request: ObjectRequest) -> Result<ObjectReply, ObjectError> {
@@ -229,7 +222,6 @@ impl World {
         asker: Option<(NodeId, RequestId)>,
         request: ObjectRequest,
     ) -> Verdict {
-        let mut repair = None;
         match &request {
             _ if is_of_proof(&request) => {}
             ObjectRequest::Put { key, parts } => {
@@ -237,19 +229,9 @@ impl World {
                 let fits = |old: &Bytes| is_blanked(old, &new);
                 let is_sound =
                     objects.damaged.get(key).or(objects.stored.get(key)).is_none_or(fits);
-                let keeps_damage = objects.damages.iter().any(|it| it.0 == *key && fits(&it.1));
-                ensure!(
-                    is_sound || keeps_damage,
-                    Contract,
-                    "the object {key} was written twice, differently"
-                );
-                // An operator whose repair is overwritten puts the object back again.
-                repair = objects
-                    .stored
-                    .get(key)
-                    .filter(|_| !is_sound && !objects.damaged.contains_key(key))
-                    .map(|it| (key.clone(), it.clone()));
+                ensure!(is_sound, Contract, "the object {key} was written twice, differently");
                 let is_changed = objects.stored.get(key).is_some_and(|old| *old != new);
+                self.objects.damaged.entry(key.clone()).and_modify(|sound| *sound = new.into());
                 self.totals.count("objects blanked", is_changed.into());
                 self.objects.last_put = self.now();
                 self.totals.count("objects put", 1);
@@ -264,7 +246,6 @@ impl World {
             ObjectRequest::List { .. } | ObjectRequest::Get { .. } => {}
         }
         let reply = self.objects.serve(request);
-        self.objects.stored.extend(repair);
         if let Some((node, id)) = asker {
             let delay = self.store_delay() / 8;
             self.linger(delay, Happening::Post(node, Event::Object(id, reply)));

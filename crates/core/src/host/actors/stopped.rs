@@ -3,7 +3,7 @@
 use decant_wire::Address;
 
 use crate::api::actors::ActorName;
-use crate::api::errors::Halt;
+use crate::api::errors::{DataError, Halt};
 use crate::api::warning::Warning;
 use crate::ids::ActorId;
 use crate::mail::{Envelope, Mail, Outgoing};
@@ -31,6 +31,10 @@ impl Stopped {
             Halt::WaitsForReader(_) | Halt::WaitsForRelease(_) => {
                 "start a node of such a build, and it goes on by itself".into()
             }
+            Halt::Unreadable(DataError::DamagedObject(_)) => format!(
+                "deleted data in it isn't erased until you put the object back, or see `decant actor show {name}`, \
+                 and then resume, reset or delete it"
+            ),
             Halt::Unreadable(_) | Halt::Broken(_) | Halt::TooManyParked => {
                 format!("see `decant actor show {name}`, and then resume, reset or delete it")
             }

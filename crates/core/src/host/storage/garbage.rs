@@ -3,7 +3,7 @@
 use super::Storage;
 use crate::host::actors::{Actors, Obstacle};
 use crate::host::parts::Parts;
-use crate::ids::Index;
+use crate::ids::{ActorId, Index};
 use crate::log::Log;
 use crate::peer::store::{GarbageAnswer, GarbageQuestion};
 use crate::stored::Extent;
@@ -42,7 +42,7 @@ impl Storage {
     }
 
     /// The extents that no compaction can upload anew, since some object of their actor is lost or unreadable.
-    fn unloadable_extents(&self, actors: &Actors) -> Vec<Extent> {
+    fn unloadable_extents(&self, actors: &Actors) -> Vec<(ActorId, Extent)> {
         let fetching = [Obstacle::Fetching, Obstacle::Recovering]
             .into_iter()
             .flat_map(|it| actors.blocked_by(it));
@@ -50,8 +50,8 @@ impl Storage {
             .filter(|id| self.fetches_in_vain(*id))
             .chain(actors.blocked_by(Obstacle::Lost));
         stuck
-            .filter_map(|id| self.catalog.get(id))
-            .flat_map(|it| Vec::from_iter(it.extents()))
+            .filter_map(|id| Some((id, self.catalog.get(id)?)))
+            .flat_map(|(id, place)| Vec::from_iter(place.extents().map(|extent| (id, extent))))
             .collect()
     }
 
