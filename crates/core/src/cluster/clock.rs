@@ -11,10 +11,14 @@
 //! A step ahead thus reaches every node for good. So a large one takes most clocks of a *panel*, which is
 //! the whole cluster unless that is large. A member of the panel whose neighbours alone call for the step
 //! asks the other members. Any other node asks one of them, and goes on from that one's time. All nodes
-//! use one panel, since among a thousand samples of their own one would be wrong.
+//! use one panel, since among a thousand samples of their own one would be wrong. The clocks must also be most of
+//! the [`Electorate`], which has the machines that are down too.
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
+use super::electorate::Electorate;
 use super::view::View;
 use crate::api::operator::Standing;
 use crate::api::tuning::fleet::CLOCK_PANEL;
@@ -24,6 +28,17 @@ use crate::api::tuning::liveness::{
 };
 use crate::ids::NodeId;
 use crate::time::{Instant, Now, WallTime};
+
+/// What a pong says of the time.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Times {
+    /// The machine's wall clock.
+    pub(crate) wall: WallTime,
+    /// The cluster's time, if the node knows it.
+    pub(crate) cluster: Option<WallTime>,
+    /// How many machines have a say in a large step.
+    pub(crate) electorate: usize,
+}
 
 /// How many microseconds a peer's wall clock is ahead of this node's monotonic one.
 #[derive(Debug, Clone, Copy)]
@@ -43,6 +58,7 @@ pub(crate) struct Clock {
     readings: BTreeMap<NodeId, Reading>,
     /// How many other members live. That is unknown until it has read the directory.
     others: Option<usize>,
+    pub(crate) electorate: Electorate,
     /// Bounds on the median of its own clock and the readings, if those are of most neighbours.
     median: Option<Median>,
     /// The same of the panel's clocks, if it is on the panel and has read most of them.
@@ -79,6 +95,7 @@ impl Clock {
             needs_pongs: false,
             readings: BTreeMap::new(),
             others: None,
+            electorate: Electorate::default(),
             median: None,
             median_of_panel: None,
             panel: Vec::new(),
@@ -150,14 +167,45 @@ impl Clock {
         self.others.is_none_or(|others| others < CLOCK_PANEL)
     }
 
-    /// What a pong says: this machine's wall clock, and the cluster's time.
-    pub(crate) fn for_a_peer(&self) -> (WallTime, Option<WallTime>) {
-        (self.own.wall, self.time)
+    pub(crate) fn knows_members(&self) -> bool {
+        self.others.is_some()
+    }
+
+    fn living(&self) -> usize {
+        self.others.unwrap_or(0) + 1
+    }
+
+    fn voters(&self) -> usize {
+        self.electorate.size(self.living(), self.own.instant)
+    }
+
+    pub(crate) fn for_a_peer(&self) -> Times {
+        Times { wall: self.own.wall, cluster: self.time, electorate: self.voters() }
+    }
+
+    /// What an operator should know of the clocks.
+    pub(crate) fn warnings(&self) -> impl Iterator<Item = String> {
+        let seconds = |lead: i128| {
+            (lead > LARGE_STEP.as_micros() as i128).then(|| (lead as f64 / 1e6).round())
+        };
+        let own = lead(self.own.wall, self.own.instant) - self.wall_lead;
+        let way = if own > 0 { "ahead of" } else { "behind" };
+        let overruled = seconds(own.abs()).map(|by| {
+            format!("its machine's clock is {by} s {way} its neighbours', and is overruled; look at NTP there")
+        });
+        let ahead = seconds(lead(self.time(), self.own.instant) - self.wall_lead).map(|by| {
+            format!("the cluster's clock is {by} s ahead of the machines', so timers run slow until those catch up")
+        });
+        let is_short = self.time.is_none() && self.living() <= self.voters() / 2;
+        let unknown = is_short.then(|| {
+            format!("it runs no turn until {} nodes are up to tell the time", self.voters() / 2 + 1)
+        });
+        [overruled, ahead, unknown].into_iter().flatten()
     }
 
     /// Takes in this machine's clocks, and returns them with the wall time corrected.
     pub(crate) fn read(&mut self, now: Now) -> Now {
-        let (own, before) = (lead(now.wall, now.instant), self.own);
+        let (own, before, voters) = (lead(now.wall, now.instant), self.own, self.voters());
         let tolerance = CLOCK_TOLERANCE.as_micros() as i128;
         let mut passed = now.instant.since(before.instant);
         // An event can be older than the last pass.
@@ -167,6 +215,13 @@ impl Clock {
             // Either clock may be the one that has jumped, so what was measured by them is void.
             (self.jumped_at, self.needs_pongs, passed) = (instant, true, passed.min(TICK));
             self.readings.clear();
+            self.find_median();
+        }
+        // Until then the living may include all nodes of an earlier run, beside those that replace them.
+        if self.time.is_some() {
+            self.electorate.note_living(self.living(), instant);
+        }
+        if self.voters() != voters {
             self.find_median();
         }
         let expected = self.time.map(|time| time + passed).max(self.witnessed);
@@ -210,10 +265,13 @@ impl Clock {
     pub(crate) fn hear(
         &mut self,
         peer: NodeId,
-        (wall, time): (WallTime, Option<WallTime>),
+        Times { wall, cluster, electorate }: Times,
         asked: Instant,
     ) {
-        time.into_iter().for_each(|time| self.witness(time));
+        cluster.into_iter().for_each(|time| self.witness(time));
+        if self.time.is_none() {
+            self.electorate.hear(electorate);
+        }
         if asked < self.jumped_at {
             return;
         }
@@ -246,7 +304,8 @@ impl Clock {
         let Some(others) = self.others else { return };
         self.median = self.median_among(others.min(CLOCKS_COMPARED), |_| true);
         self.median_of_panel = match self.panel.len() {
-            _ if self.is_small() => self.median_among(others, |_| true),
+            _ if self.is_small() => self.median_among(self.voters() - 1, |_| true),
+            _ if self.living() <= self.voters() / 2 => None,
             0 => None,
             others => self.median_among(others, |peer| self.panel.contains(peer)),
         };
@@ -308,7 +367,8 @@ mod tests {
         clock.follow_members(neighbours, &[]);
         clock.read(now(took, own + took));
         for (peer, wall) in (0..).zip(pongs) {
-            clock.hear(NodeId(peer), (WallTime(*wall), None), Instant(0));
+            let times = Times { wall: WallTime(*wall), cluster: None, electorate: 0 };
+            clock.hear(NodeId(peer), times, Instant(0));
             clock.begin_pass(clock.own);
         }
         clock

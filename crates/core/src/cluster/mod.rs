@@ -3,6 +3,7 @@
 pub(crate) mod clock;
 pub(crate) mod door_record;
 pub(crate) mod drains;
+pub(crate) mod electorate;
 pub(crate) mod front_record;
 pub(crate) mod lookups;
 mod members;

@@ -2,6 +2,7 @@
 
 use super::{Node, Stop};
 use crate::api::directory::DirectoryEvent;
+use crate::cluster::electorate::Electorate;
 use crate::cluster::view::Changes;
 use crate::context::Facts;
 use crate::driver::{Action, RestartReason};
@@ -50,6 +51,9 @@ impl Node {
             let others = cx.view.totals.living - usize::from(is_listed);
             // The first node to start again is alone, but can't commit until others have come.
             let others = others.max(cx.config.replicas / 2);
+            if !cx.clock.knows_members() {
+                cx.clock.electorate = Electorate::of(&cx.view, cx.config.replicas, cx.now.instant);
+            }
             cx.clock.follow_members(others, &changes.died);
         }
         if changes.is_snapshot {

@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::api::directory::Position;
+use crate::cluster::clock::Times;
 use crate::ids::{ConnectionId, NodeId, SessionId};
 use crate::load::Vitals;
 use crate::stored::ObjectId;
-use crate::time::WallTime;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LivenessMessage {
@@ -37,8 +37,7 @@ pub(crate) struct Bulletin {
     pub(crate) living: u64,
     /// How far its view of the directory has come. A node that stays behind that has a bad relay.
     pub(crate) position: Position,
-    /// Its machine's wall clock, and the cluster's time if it knows that.
-    pub(crate) times: (WallTime, Option<WallTime>),
+    pub(crate) times: Times,
     /// What it has last stored. A copy of the store that lacks it is stale.
     pub(crate) last_object: Option<ObjectId>,
     /// Whether a recovery that it coordinates is held up by something that others may not lack.

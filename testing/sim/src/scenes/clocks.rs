@@ -746,3 +746,44 @@ fn the_time_is_known_again_though_most_nodes_stay_off_after_a_stop_of_all() {
         },
     );
 }
+
+/// The machines with right clocks come back one by one, and each finds only a few members in the directory.
+#[test]
+fn no_timer_fires_early_because_only_the_few_machines_with_wrong_clocks_are_up() {
+    // The first machines are wrong, and the last ones crash.
+    for (nodes, wrong, crashing) in [(7, 2, 7), (7, 3, 7), (5, 2, 2)] {
+        tell_with(
+            |plan| plan.nodes = nodes,
+            |world| {
+                (0..wrong).for_each(|host| world.machines[host].wall_offset = 3600 * SECOND as i64);
+                world.run_for(2 * SECOND)?;
+                expect_timer_on_time(world, |world| {
+                    for host in nodes - crashing..nodes {
+                        let off_for = if host < wrong { 1 } else { 2 + host as u64 };
+                        world.crash(host, off_for * SECOND)?;
+                    }
+                    world.run_for(10 * SECOND)
+                })
+            },
+        );
+    }
+}
+
+#[test]
+fn status_names_a_clock_that_is_overruled_and_a_cluster_that_is_ahead() {
+    tell(|world| {
+        let hosts_that_say = |world: &mut World, words: &str| {
+            world.run_for(2 * SECOND)?;
+            world.ask_for_statuses()?;
+            let says =
+                |host: &usize| world.operator.statuses[host].warnings.concat().contains(words);
+            Ok(Vec::from_iter((0..5).filter(says)))
+        };
+        assert_eq!(hosts_that_say(world, "clock")?, [0; 0]);
+        world.machines[1].wall_offset = -3600 * SECOND as i64;
+        assert_eq!(hosts_that_say(world, "machine's clock is 3600 s behind")?, [1]);
+        set_all_clocks(world, -60);
+        assert_eq!(hosts_that_say(world, "cluster's clock is 60 s ahead")?, [0, 1, 2, 3, 4]);
+        Ok(())
+    });
+}

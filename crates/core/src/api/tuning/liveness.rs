@@ -52,6 +52,8 @@ pub(crate) const CLOCK_TOLERANCE: Duration = ms(100);
 pub(crate) const SLEW: u32 = 16;
 /// The cluster's clock steps further ahead than this only with most of all members' clocks.
 pub(crate) const LARGE_STEP: Duration = ms(1000);
+/// For this long, that includes the members that are down. After a stop of all nodes, turns wait for them.
+pub(crate) const ABSENT_CLOCKS_COUNT_FOR: Duration = ms(10_000);
 /// The longest that turns wait for pongs after a jump of their node's own clocks.
 pub(crate) const WAIT_AFTER_A_JUMP: Duration = ms(1000);
 /// How long the wall clock of a peer counts that is no neighbour.
