@@ -9,7 +9,9 @@ use object_store::{
     local::LocalFileSystem, path::Path,
 };
 
-use crate::lanes::{Deadline, promptly};
+use crate::hangs::Hangs;
+use crate::lanes::Deadline;
+use crate::patience::Patience;
 use crate::{Error, Options, bucket, folder, listing};
 
 /// S3 takes a thousand, but some servers delete one after the other, at milliseconds for each.
@@ -20,11 +22,15 @@ pub(crate) struct Backend {
     kind: Kind,
     /// Empty, or ends with a slash.
     prefix: String,
+    pub(crate) gets: Patience,
+    heads: Patience,
+    lists: Patience,
+    deletes: Patience,
 }
 
 enum Kind {
     Bucket(AmazonS3),
-    Folder(LocalFileSystem, PathBuf),
+    Folder(LocalFileSystem, PathBuf, Hangs),
 }
 
 impl Backend {
@@ -36,19 +42,24 @@ impl Backend {
             }
             Options::Folder(root) => {
                 let (prefix, store) = folder::open(&root)?;
-                (format!("file://{}", root.display()), Kind::Folder(store, root), prefix)
+                (
+                    format!("file://{}", root.display()),
+                    Kind::Folder(store, root, Hangs::default()),
+                    prefix,
+                )
             }
         };
         if !prefix.is_empty() {
             prefix.push('/');
         }
-        Ok(Self { address, kind, prefix })
+        let [gets, heads, lists, deletes] = Default::default();
+        Ok(Self { address, kind, prefix, gets, heads, lists, deletes })
     }
 
     /// The folder, if the store is one.
     pub(crate) fn folder(&self) -> Option<&PathBuf> {
         match &self.kind {
-            Kind::Folder(_, root) => Some(root),
+            Kind::Folder(_, root, _) => Some(root),
             Kind::Bucket(_) => None,
         }
     }
@@ -69,18 +80,26 @@ impl Backend {
         range: Option<Range<u64>>,
     ) -> Result<GetResult, Error> {
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        promptly(self.store().get_opts(&self.path(key)?, options)).await
+        let (store, path) = (self.store(), self.path(key)?);
+        let call = async move { Ok(store.get_opts(&path, options).await?) };
+        match &self.kind {
+            Kind::Bucket(_) => self.gets.limit(call).await,
+            Kind::Folder(.., hangs) => self.gets.limit(hangs.clone().watch(key.into(), call)).await,
+        }
     }
 
     pub(crate) async fn size(&self, key: &str) -> Result<u64, Error> {
-        Ok(promptly(self.store().head(&self.path(key)?)).await?.size)
+        let (store, path) = (self.store(), self.path(key)?);
+        self.heads.limit(async move { Ok(store.head(&path).await?.size) }).await
     }
 
     /// The keys that start with `prefix`, in order, and their objects' sizes.
     pub(crate) async fn list(&self, prefix: &str) -> Result<Vec<listing::Entry>, Error> {
         let mut entries = match &self.kind {
-            Kind::Bucket(store) => listing::bucket::list(store, &self.prefix, prefix).await?,
-            Kind::Folder(_, root) => listing::folder::list(root, prefix).await?,
+            Kind::Bucket(store) => {
+                listing::bucket::list(store, &self.lists, &self.prefix, prefix).await?
+            }
+            Kind::Folder(_, root, _) => listing::folder::list(root, prefix).await?,
         };
         entries.sort_unstable();
         Ok(entries)
@@ -91,7 +110,9 @@ impl Backend {
     pub(crate) async fn delete(&self, keys: &[String]) -> Result<(), Error> {
         let mut outcome = Ok(());
         for batch in keys.chunks(KEYS_IN_A_DELETE) {
-            match promptly(self.delete_batch(batch)).await {
+            let paths = batch.iter().map(|key| self.path(key)).collect::<Result<_, _>>()?;
+            let call = delete_batch(self.store(), paths, self.folder().is_some());
+            match self.deletes.limit(call).await {
                 Err(error) if error == Error::late() => return Err(error),
                 result => outcome = outcome.and(result),
             }
@@ -99,36 +120,37 @@ impl Backend {
         outcome
     }
 
-    async fn delete_batch(&self, keys: &[String]) -> Result<(), Error> {
-        let paths: Vec<_> = keys.iter().map(|key| self.path(key)).collect::<Result<_, _>>()?;
-        let mut results = self.store().delete_stream(stream::iter(paths).map(Ok).boxed());
-        let mut outcome = Ok(());
-        while let Some(result) = results.next().await {
-            match result.map_err(Error::from) {
-                Ok(_) => {}
-                // A bucket deletes a missing object without a word. Its 404 is about the whole request.
-                Err(Error::Missing) if self.folder().is_some() => {}
-                Err(Error::Missing) => {
-                    return Err(Error::Unreachable(
-                        "it answers a request to delete with 404".into(),
-                    ));
-                }
-                Err(error) => outcome = outcome.and(Err(error)),
-            }
-        }
-        outcome
-    }
-
-    fn store(&self) -> &dyn ObjectStore {
+    fn store(&self) -> Box<dyn ObjectStore> {
         match &self.kind {
-            Kind::Bucket(store) => store,
-            Kind::Folder(store, _) => store,
+            Kind::Bucket(store) => Box::new(store.clone()),
+            Kind::Folder(store, ..) => Box::new(store.clone()),
         }
     }
 
     fn path(&self, key: &str) -> Result<Path, Error> {
         Path::parse(format!("{}{key}", self.prefix)).map_err(|why| Error::Options(why.to_string()))
     }
+}
+
+async fn delete_batch(
+    store: Box<dyn ObjectStore>,
+    paths: Vec<Path>,
+    is_folder: bool,
+) -> Result<(), Error> {
+    let mut results = store.delete_stream(stream::iter(paths).map(Ok).boxed());
+    let mut outcome = Ok(());
+    while let Some(result) = results.next().await {
+        match result.map_err(Error::from) {
+            Ok(_) => {}
+            // A bucket deletes a missing object without a word. Its 404 is about the whole request.
+            Err(Error::Missing) if is_folder => {}
+            Err(Error::Missing) => {
+                return Err(Error::Unreachable("it answers a request to delete with 404".into()));
+            }
+            Err(error) => outcome = outcome.and(Err(error)),
+        }
+    }
+    outcome
 }
 
 /// The bytes of an object that was [opened](Backend::open).

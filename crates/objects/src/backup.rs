@@ -242,9 +242,14 @@ async fn get<T: Send + 'static>(
 ) -> Result<T, Error> {
     let read = || {
         let (this, key) = (from.clone(), key.clone());
-        from.lanes.download(Instant::now(), bytes, move |deadline| async move {
-            Ok(check(backend::read(this.backend.open(&key, None).await?, &deadline).await?))
-        })
+        from.lanes.download(
+            Instant::now(),
+            from.backend.gets.time(),
+            bytes,
+            move |deadline| async move {
+                Ok(check(backend::read(this.backend.open(&key, None).await?, &deadline).await?))
+            },
+        )
     };
     for _ in 0..TRIES {
         if let Some(sound) = patiently(read).await? {

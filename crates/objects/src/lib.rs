@@ -10,10 +10,12 @@ mod backup;
 mod bucket;
 mod error;
 mod folder;
+mod hangs;
 mod key;
 mod lanes;
 mod listing;
 mod marker;
+mod patience;
 mod requests;
 mod sign;
 
@@ -31,7 +33,9 @@ pub use crate::{backup::Backup, error::Error, marker::Marker};
 
 /// These only move bytes. Files are used, and large objects are signed, on further threads.
 const THREADS: usize = 2;
-/// Those end after this long without work. They take turns, so a trickle of requests would keep all alive
+/// A file that hangs keeps a few of those, so there may be more than the library's 512.
+const MOST_SPARE_THREADS: usize = 4096;
+/// They end after this long without work. They take turns, so a trickle of requests would keep all alive
 /// for the library's 10 s.
 const SPARE_THREADS_LAST: Duration = Duration::from_millis(500);
 
@@ -135,6 +139,7 @@ impl Objects {
         let service = Arc::new(Service::new(Backend::new(options)?));
         let mut runtime = Builder::new_multi_thread();
         runtime.worker_threads(THREADS).thread_keep_alive(SPARE_THREADS_LAST);
+        runtime.max_blocking_threads(MOST_SPARE_THREADS);
         let runtime = runtime.thread_name("objects").enable_all().build();
         let runtime = runtime.map_err(|why| Error::Unreachable(format!("no threads: {why}")))?;
         let threads = Threads { handle: runtime.handle().clone(), runtime: Some(runtime) };
@@ -148,7 +153,7 @@ impl Objects {
     }
 
     /// Starts a request. It is tried once, and ends within three seconds, plus a second for each
-    /// 4 MB that it moves. Uploads get up to sixteen times that after others were late, and a read
+    /// 4 MB that it moves. Requests get up to sixteen times that after others were late, and a read
     /// up to sixty-four times that while its bytes keep coming. A list gets three seconds for each page, and a
     /// delete for each hundred keys.
     pub fn submit(&self, id: RequestId, request: ObjectRequest) {

@@ -17,15 +17,21 @@ use object_store::{
 use serde::Deserialize;
 
 use super::Entry;
-use crate::{Error, lanes::promptly};
+use crate::{Error, patience::Patience};
 
 /// The objects under `root` whose keys start with `prefix`.
-pub(crate) async fn list(store: &AmazonS3, root: &str, prefix: &str) -> Result<Vec<Entry>, Error> {
+pub(crate) async fn list(
+    store: &AmazonS3,
+    patience: &Patience,
+    root: &str,
+    prefix: &str,
+) -> Result<Vec<Entry>, Error> {
     let (mut found, mut page_token, mut tokens) = (Vec::new(), None, HashSet::new());
-    let whole = format!("{root}{prefix}");
     loop {
         let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-        let page = promptly(store.list_paginated(Some(&whole), options)).await?;
+        let (store, whole) = (store.clone(), format!("{root}{prefix}"));
+        let call = async move { Ok(store.list_paginated(Some(&whole), options).await?) };
+        let page = patience.limit(call).await?;
         found.extend(page.result.objects.iter().filter_map(|object| {
             let key = object.location.as_ref().strip_prefix(root)?;
             key.starts_with(prefix).then(|| (key.to_owned(), object.size))
