@@ -139,7 +139,7 @@ pub fn main(app: App, interface: impl FnOnce(bool) -> Interface) -> ExitCode {
         _ => development::run(arguments.port, arguments.data, app),
     };
     let Err(error) = result else { return ExitCode::SUCCESS };
-    eprintln!("error: {error}");
+    logging::say_last(format!("error: {error}"));
     ExitCode::from(if matches!(error, Error::Config(_)) { 2 } else { 1 })
 }
 

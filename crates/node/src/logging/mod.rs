@@ -5,7 +5,9 @@ mod scope;
 
 use std::{
     io::{self, Write},
-    sync::Mutex,
+    sync::{Mutex, mpsc},
+    thread,
+    time::Duration,
 };
 
 use decant_core::api::operator::Notice;
@@ -23,6 +25,9 @@ use crate::tuning::stopping::QUEUED_LINES;
 /// At `debug` and below these libraries print what they carry, credentials included.
 const TALKATIVE: [&str; 9] =
     ["h2", "hyper", "hyper_util", "mio", "reqwest", "rustls", "tonic", "tower", "tungstenite"];
+
+/// How long the last lines wait for their reader.
+const LAST_WORDS_WITHIN: Duration = Duration::from_secs(2);
 
 static WRITER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 
@@ -90,9 +95,26 @@ pub(crate) fn start(config: &Log) -> Logs {
 
 /// Writes out the last lines, before the process ends or is replaced.
 pub(crate) fn finish() {
-    if let Ok(mut writer) = WRITER.lock() {
-        writer.take();
+    if let Ok(mut writer) = WRITER.lock()
+        && let Some(guard) = writer.take()
+    {
+        unless_unread(move || drop(guard));
     }
+}
+
+/// Prints why the process ends.
+pub(crate) fn say_last(line: String) {
+    unless_unread(move || eprintln!("{line}"));
+}
+
+/// A write to a pipe that nobody reads never ends, and must not keep the process from its end.
+fn unless_unread(write: impl FnOnce() + Send + 'static) {
+    let (end, ended) = mpsc::channel::<()>();
+    _ = thread::Builder::new().name("last-words".into()).spawn(move || {
+        write();
+        drop(end);
+    });
+    _ = ended.recv_timeout(LAST_WORDS_WITHIN);
 }
 
 pub(crate) fn log(notice: &Notice) {
@@ -110,6 +132,25 @@ pub(crate) fn log(notice: &Notice) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_process_ends_though_nobody_reads_its_log() {
+        const IS_CHILD: &str = "DECANT_TEST_LOGS_INTO_A_FULL_PIPE";
+        if std::env::var_os(IS_CHILD).is_some() {
+            let logs = start(&Log::default());
+            (0..10 * QUEUED_LINES).for_each(|line| tracing::warn!("line {line}"));
+            drop(logs);
+            say_last("it has failed".into());
+            std::process::exit(7);
+        }
+        let (_unread, pipe) = io::pipe().unwrap();
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command.args(["though_nobody_reads_its_log", "--nocapture"]).env(IS_CHILD, "1");
+        let mut child = command.stdout(pipe.try_clone().unwrap()).stderr(pipe).spawn().unwrap();
+        let (end, ended) = mpsc::channel();
+        thread::spawn(move || end.send(child.wait().unwrap().code()));
+        assert_eq!(ended.recv_timeout(Duration::from_secs(60)), Ok(Some(7)));
+    }
 
     #[test]
     fn an_entry_stays_one_line_whatever_it_quotes() {
