@@ -120,6 +120,8 @@ pub enum FrontAction {
     AnswerArp(Duration),
     /// Connect to a door through the tunnel. Reports `Probed`.
     Probe(Ownership),
+    /// Try to connect to a door, or to the public address. Reports `Knocked`.
+    Knock(SocketAddrV4),
     /// Wait this long for a packet to the public address. Reports `Listened`.
     Listen(Duration),
 }
@@ -136,8 +138,10 @@ pub enum FrontEvent {
     Announced(Generation, Result<(), String>),
     /// The door accepted the connection, or else why not.
     Probed(Ownership, Result<(), String>),
-    /// The wait is over. It `was_quiet` if no packet came.
-    Listened { was_quiet: bool },
+    /// It `was_answered` if anything came back from there, be it a reset.
+    Knocked { at: SocketAddrV4, was_answered: bool },
+    /// The wait is over. It `was_quiet` if no packet came. That is unknown if the driver couldn't listen.
+    Listened { was_quiet: Option<bool> },
 }
 
 /// The front, as an operator sees it.

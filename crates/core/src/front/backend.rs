@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::kernel::Kernel;
-use super::{host_of, relink};
+use super::{host_of, relink, voters};
 use crate::api::directory::FRONT;
 use crate::api::door::{DoorEvent, Ownership};
 use crate::api::front::{Layout, Steering};
@@ -151,7 +151,7 @@ impl Backend {
 
     fn report(&self, cx: &mut Context) {
         let host = host_of(&cx.me).expect("a node behind a front has an IPv4 address");
-        let silent = Vec::from_iter(self.silent(cx));
+        let (silent, voters) = (Vec::from_iter(self.silent(cx)), Vec::from_iter(voters(&cx.view)));
         for (&id, watch) in &self.watches {
             let report = NodeReport {
                 record: self.record.clone(),
@@ -159,7 +159,12 @@ impl Backend {
                 host,
                 doors: self.reported_doors.clone(),
                 silent: silent.clone(),
-                echo: watch.report.as_ref().map(|it| it.sent_at),
+                lease_until: watch
+                    .report
+                    .as_ref()
+                    .map(|it| (Instant(it.sent_at) + cx.config.lease).0),
+                voters: voters.len(),
+                is_voter: voters.contains(&cx.me.id),
             };
             cx.send(id, Traffic::Front(FrontMessage::FromNode(report.into())));
         }

@@ -8,9 +8,9 @@ pub(super) enum Ebb {
 }
 
 impl Ebb {
-    pub(super) fn listened(&mut self, was_quiet: bool) {
+    pub(super) fn listened(&mut self, was_quiet: Option<bool>) {
         if *self == Self::Listening {
-            *self = if was_quiet { Self::Quiet } else { Self::Unknown };
+            *self = if was_quiet == Some(true) { Self::Quiet } else { Self::Unknown };
         }
     }
 }

@@ -8,12 +8,12 @@
 //!
 //! ```text
 //! (holder A) ─▶ (holder A, leaving) ─▶ (holder B, source A) ─▶ (holder B)
-//!            A is told to stop      B claims               A hears no packet any more
+//!            A is told to stop      B claims               packets come to B, and none to A
 //! ```
 //!
 //! A cloud moves an address at a moment that nobody is told, and lets only its present machine send
 //! from it. So while the record names two forwarders, nodes send each reply to both, and B announces
-//! only once all nodes do. Between the last two writes a move needs no directory.
+//! only once all nodes do, and answer through its tunnel. Between the last two writes a move needs no directory.
 //!
 //! A forwarder that most nodes no longer hear is removed by another. It announces only while most
 //! nodes have heard it within the lease, which is shorter than that. See `docs/fronts.md`.
@@ -56,6 +56,12 @@ pub(crate) fn status(cx: &Context) -> Option<FrontStatus> {
 fn listed(view: &View) -> impl Iterator<Item = &Identity> {
     let live = view.members().filter(|it| it.standing != Standing::Dead);
     live.map(|it| it.identity()).filter(|it| it.terms.front.is_some())
+}
+
+/// Those of them that have a say in a forwarder's lease and its removal. A drained one may be switched off at any time.
+fn voters(view: &View) -> impl Iterator<Item = NodeId> {
+    let is_drained = |id| view.member(id).is_some_and(|it| it.standing == Standing::Drained);
+    listed(view).map(|it| it.id).filter(move |id| !is_drained(*id))
 }
 
 /// A node's end of the tunnel.

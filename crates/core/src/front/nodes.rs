@@ -2,10 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
-use std::time::Duration;
 
 use super::routes::Routes;
-use super::{host_of, listed};
+use super::{host_of, listed, voters};
 use crate::api::config::Identity;
 use crate::api::door::DoorId;
 use crate::cluster::view::View;
@@ -51,23 +50,22 @@ impl Nodes {
     }
 
     /// Whether no other forwarder can have removed this one. That takes most nodes' word that it is
-    /// silent, and most have heard it within their lease.
+    /// silent, and most have heard it within their lease. They say how many they are, since this view may be old.
     pub(super) fn grant_a_lease(&self, now: Instant) -> bool {
-        let has_heard = |node: &Identity, report: &NodeReport| {
-            let lease = Duration::from_millis(node.terms.lease_ms);
-            report.echo.is_some_and(|sent_at| now < Instant(sent_at) + lease)
-        };
-        self.most(has_heard) || (self.view.reachable && self.listed().next().is_none())
+        let grants = self.reports.values().filter(|it| it.lease_until > Some(now.0));
+        let votes = grants.clone().filter(|it| it.is_voter).count();
+        grants.map(|it| it.voters).max().is_some_and(|voters| 2 * votes > voters || voters == 0)
+    }
+
+    /// Whether the cluster is known to have no node that a client could reach.
+    pub(super) fn are_none(&self) -> bool {
+        self.view.reachable && self.ids().is_empty()
     }
 
     pub(super) fn have_lost(&self, forwarder: NodeId) -> bool {
-        self.most(|_, report| report.silent.contains(&forwarder))
-    }
-
-    fn most(&self, agrees: impl Fn(&Identity, &NodeReport) -> bool) -> bool {
         let agrees =
-            |node: &&Identity| self.reports.get(&node.id).is_some_and(|it| agrees(node, it));
-        2 * self.listed().filter(agrees).count() > self.listed().count()
+            |node: &NodeId| self.reports.get(node).is_some_and(|it| it.silent.contains(&forwarder));
+        2 * voters(&self.view).filter(agrees).count() > voters(&self.view).count()
     }
 
     /// A node that doesn't yet send its replies to the holder of this generation.

@@ -43,8 +43,11 @@ pub(crate) struct NodeReport {
     pub(crate) doors: Vec<Ownership>,
     /// The forwarders that it hasn't heard for the failure timeout.
     pub(crate) silent: Vec<NodeId>,
-    /// The receiver's last `sent_at`.
-    pub(crate) echo: Option<u64>,
+    /// Until when it grants the receiver a lease, by that one's clock.
+    pub(crate) lease_until: Option<u64>,
+    /// How many nodes have a say in that, by its view, and whether it is one of them.
+    pub(crate) voters: usize,
+    pub(crate) is_voter: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -53,8 +56,8 @@ pub(crate) struct ForwarderReport {
     pub(crate) record: FrontRecord,
     /// Microseconds by the sender's monotonic clock.
     pub(crate) sent_at: u64,
-    /// The generation at which it has taken the address.
-    pub(crate) announced: Option<Generation>,
+    /// The generation at which it has told the network, and whether a packet for the address has come to it since.
+    pub(crate) announced: Option<(Generation, bool)>,
     /// What an operator must know of it. A forwarder has no admin API, so a node shows these.
     pub(crate) problem: Option<String>,
     pub(crate) warning: Option<String>,

@@ -9,6 +9,7 @@ mod upkeep;
 
 use std::{
     io::{self, ErrorKind, Read},
+    net::SocketAddrV4,
     os::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixDatagram},
@@ -112,7 +113,17 @@ impl Front {
             }
             (FrontAction::AnswerArp(_), _) => {}
             (FrontAction::Withdraw(_), Announcer::Arp(arp)) => arp.release(address),
-            (FrontAction::Probe(ownership), _) => self.probe(ownership),
+            (FrontAction::Probe(ownership), _) => self.connect(ownership.door.0, move |result| {
+                FrontEvent::Probed(ownership, result.map_err(|why| why.to_string()))
+            }),
+            // While the address moves, the other forwarder gets a copy of the answer, and resets the connection.
+            (FrontAction::Knock(at), _) => self.connect(at, move |result| {
+                let was_answered = matches!(
+                    result.map_err(|why| why.kind()),
+                    Ok(()) | Err(ErrorKind::ConnectionReset | ErrorKind::ConnectionRefused)
+                );
+                FrontEvent::Knocked { at, was_answered }
+            }),
             // A node's event loop has no capabilities, and nor would a thread that it starts.
             (action, _) => {
                 self.errands.send(action).expect("the thread lives as long as the front")
@@ -120,12 +131,13 @@ impl Front {
         }
     }
 
-    fn probe(&self, ownership: Ownership) {
-        let event = move |result: io::Result<()>| {
-            FrontEvent::Probed(ownership, result.map_err(|why| why.to_string()))
-        };
+    fn connect(
+        &self,
+        to: SocketAddrV4,
+        event: impl Fn(io::Result<()>) -> FrontEvent + Copy + Send + 'static,
+    ) {
         let report = self.report.clone();
-        if let Err(error) = spawn("decant-probe", move || report(event(probe(ownership.door.0)))) {
+        if let Err(error) = spawn("decant-probe", move || report(event(probe(to)))) {
             (self.report)(event(Err(error)));
         }
     }
@@ -182,7 +194,7 @@ fn run_errand(
         (&FrontAction::Listen(span), _) => {
             let was_quiet = is_quiet(config, span)
                 .inspect_err(|why| tracing::warn!("can't listen for the front's packets: {why}"));
-            return Some(FrontEvent::Listened { was_quiet: was_quiet.unwrap_or(false) });
+            return Some(FrontEvent::Listened { was_quiet: was_quiet.ok() });
         }
         _ => unreachable!("this machine has no errand such as {action:?}"),
     };

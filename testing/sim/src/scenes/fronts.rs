@@ -3,6 +3,7 @@
 use decant_core::ForwarderEnding;
 use decant_core::api::front::Layout;
 use decant_core::api::operator::{Command, Phase};
+use decant_core::time::Instant;
 
 use super::stage::{SAVED, tell_with};
 use crate::agenda::{Micros, SECOND};
@@ -40,6 +41,12 @@ impl World {
         self.until("a way to every door", |world| world.door_out_of_reach().is_none())?;
         self.front.must_be_whole = true;
         Ok(())
+    }
+
+    /// Whether it has its lease, without which it answers no ARP.
+    fn is_ready(&self, forwarder: usize) -> bool {
+        let process = self.front.machines[forwarder].process.as_ref();
+        process.is_some_and(|it| it.status(Instant(self.now())).is_ready)
     }
 
     fn until_left(&mut self, forwarder: usize) -> Verdict {
@@ -129,6 +136,74 @@ fn a_forwarder_stays_while_the_cloud_still_sends_it_the_address() {
         world.expect_to_stay(holder, 8 * SECOND, "the network still sends")?;
         world.until_left(holder)
     });
+}
+
+#[test]
+fn a_forwarder_does_not_take_its_players_silence_for_the_move_of_the_address() {
+    tell(|world, [holder, _]| {
+        (world.front.cloud_lag, world.front.is_idle) = (10 * SECOND, true);
+        world.tell_to_leave(holder);
+        world.expect_to_stay(holder, 8 * SECOND, "the network still sends")?;
+        world.until_left(holder)
+    });
+}
+
+#[test]
+fn the_address_does_not_move_to_a_forwarder_whose_tunnel_is_blocked() {
+    tell(|world, [holder, reserve]| {
+        world.front.machines[reserve].no_tunnel_until = world.now() + 10 * SECOND;
+        world.tell_to_leave(holder);
+        world.expect_to_stay(holder, 8 * SECOND, "has not taken the address")?;
+        let problems = world.all_problems()?;
+        ensure!(problems.contains("through its tunnel"), Progress, "status has {problems:?}");
+        world.until_left(holder)
+    });
+}
+
+#[test]
+fn a_holder_without_the_directory_keeps_its_lease_while_most_nodes_are_replaced() {
+    tell(|world, [holder, _]| {
+        world.front.must_be_whole = false;
+        world.front.machines[holder].no_directory_until = world.now() + 20 * SECOND;
+        for host in 0..3 {
+            world.crash(host, SECOND)?;
+            world.run_for(5 * SECOND)?;
+        }
+        ensure!(world.is_ready(holder), Progress, "it has lost its lease");
+        world.until_whole()
+    });
+}
+
+#[test]
+fn a_holders_lease_depends_on_no_drained_node() {
+    tell(|world, [holder, _]| {
+        let sixth = world.add_machine();
+        world.start(sixth);
+        world.run_for(2 * SECOND)?;
+        for host in 0..3 {
+            world.order_drain(host, Command::Drain);
+            world.until_safe(host, 30 * SECOND)?;
+        }
+        world.cut_all_from_the_directory(10 * SECOND);
+        (0..3).try_for_each(|host| world.power_off(host))?;
+        world.run_for(8 * SECOND)?;
+        ensure!(world.is_ready(holder), Progress, "it has lost its lease");
+        Ok(())
+    });
+}
+
+/// It may be a stranger, or have been left over from a cluster that was restored elsewhere.
+#[test]
+fn a_forwarder_that_has_no_nodes_takes_no_address() {
+    let mut plan = super::stage::plan(0);
+    plan.config.front = Some(layout());
+    let mut world = World::new(plan, crate::Trace::Story);
+    world.start_front();
+    let alone = world.add_forwarder(layout());
+    world.run_for(10 * SECOND).unwrap();
+    assert_eq!((world.front.at, world.is_ready(alone)), (None, false));
+    world.tell_to_leave(alone);
+    world.until_left(alone).unwrap();
 }
 
 #[test]

@@ -34,6 +34,9 @@ pub(crate) struct Machine {
     pub(crate) no_directory_until: Micros,
     pub(crate) no_links_until: Micros,
     pub(crate) slow_kernel_until: Micros,
+    pub(crate) no_tunnel_until: Micros,
+    /// Whether a forwarder's own packet for the address has come since it last listened.
+    was_knocked_at: bool,
 }
 
 #[derive(Default)]
@@ -47,6 +50,8 @@ pub(crate) struct Front {
     flips: Vec<(Micros, usize)>,
     /// How long after a hook has returned the cloud moves the address, if not before.
     pub(crate) cloud_lag: Micros,
+    /// In a story, whether no client sends a packet.
+    pub(crate) is_idle: bool,
     /// With a shared front, the machines that the balancer sends packets to.
     pub(crate) targets: Vec<Host>,
     /// A node whose kernel takes no new steering.
@@ -93,6 +98,8 @@ impl World {
             no_directory_until: 0,
             no_links_until: 0,
             slow_kernel_until: 0,
+            no_tunnel_until: 0,
+            was_knocked_at: false,
         });
         number
     }
@@ -119,7 +126,7 @@ impl World {
         let node = self.node_on(host).filter(|node| self.doors.is_open(door, *node))?;
         let Steering { senders, exit, second_exit, .. } = self.front.kernels.get(&node)?;
         let is_let_in = senders.contains(&here) && machine.kernel.senders.contains(there);
-        let is_linked = machine.no_links_until <= self.now();
+        let is_linked = machine.no_links_until.max(machine.no_tunnel_until) <= self.now();
         (is_let_in && is_linked && [*exit, *second_exit].contains(&Some(here)))
             .then_some((node, host))
     }
@@ -144,7 +151,7 @@ impl World {
 
     pub(super) fn steer_node(&mut self, node: NodeId, action: FrontAction) {
         if let FrontAction::Listen(span) = action {
-            let was_quiet = !self.front.targets.contains(&self.hosts[&node]);
+            let was_quiet = Some(!self.front.targets.contains(&self.hosts[&node]));
             let event = Event::Front(FrontEvent::Listened { was_quiet });
             return self.agenda.after(span.as_micros() as Micros, Happening::Post(node, event));
         }
@@ -268,11 +275,27 @@ impl World {
                 let reached = self.route_from(number, ownership.door).map(drop);
                 (MILLISECOND, FrontEvent::Probed(ownership, reached.ok_or("no answer".into())))
             }
-            FrontAction::Listen(span) => (
-                span.as_micros() as Micros,
-                FrontEvent::Listened { was_quiet: self.front.at != Some(number) },
-            ),
-            FrontAction::Withdraw(_) | FrontAction::AnswerArp(_) => return None,
+            FrontAction::Knock(at) => {
+                let is_public = self.plan.config.front.is_some_and(|it| it.address == at);
+                if let Some(holder) = self.front.at.filter(|it| is_public && *it != number) {
+                    self.front.machines[holder].was_knocked_at = true;
+                }
+                let was_answered = self.route_from(number, DoorId(at)).is_some();
+                (MILLISECOND, FrontEvent::Knocked { at, was_answered })
+            }
+            FrontAction::Listen(span) => {
+                let was_knocked_at =
+                    std::mem::take(&mut self.front.machines[number].was_knocked_at);
+                let was_quiet =
+                    Some(!was_knocked_at && (self.front.is_idle || self.front.at != Some(number)));
+                (span.as_micros() as Micros, FrontEvent::Listened { was_quiet })
+            }
+            // As with BGP, the address then leads nowhere.
+            FrontAction::Withdraw(_) => {
+                self.front.at.take_if(|at| *at == number);
+                return None;
+            }
+            FrontAction::AnswerArp(_) => return None,
         })
     }
 }

@@ -1,5 +1,7 @@
 //! When a forwarder takes the public address, and when it is rid of it.
 
+use std::net::SocketAddrV4;
+
 use super::{Forwarder, Order};
 use crate::api::front::FrontAction;
 use crate::api::operator::Notice;
@@ -22,7 +24,7 @@ impl Forwarder {
             (Some(self.me.id), self.record.name(self.record.holder).unwrap_or_default());
         let is_giving = self.record.source == me && self.ebb != Ebb::Quiet;
         Some(match self.nodes.one_behind(self.record.generation) {
-            _ if is_giving && self.is_relieved() => {
+            _ if is_giving && self.is_announced_elsewhere() => {
                 format!("the network still sends {} here, not to {holder}", self.layout.address)
             }
             Some(node) if is_giving => {
@@ -38,8 +40,23 @@ impl Forwarder {
     }
 
     /// Whether the record's holder is another forwarder, which has told the network.
+    fn is_announced_elsewhere(&self) -> bool {
+        self.taken_by_another.is_some_and(|(generation, _)| generation == self.record.generation)
+    }
+
+    /// Whether packets come to that one too.
     fn is_relieved(&self) -> bool {
-        self.taken_by_another == Some(self.record.generation)
+        self.taken_by_another == Some((self.record.generation, true))
+    }
+
+    pub(super) fn problem_as_holder(&self, now: Instant) -> Option<String> {
+        if self.record.holder != Some(self.me.id) {
+            None
+        } else if !self.nodes.grant_a_lease(now) {
+            Some("too few nodes answer it, so it neither announces the address nor answers ARP; see to the network".into())
+        } else {
+            self.record.source.and(self.trial.problem(&self.kernel.applied))
+        }
     }
 
     /// Whether a holder can leave the address to its source, since it can't have told the network yet.
@@ -59,23 +76,45 @@ impl Forwarder {
         if !(is_holder || is_source) || self.is_relieved() {
             return self.withdraw();
         }
+        if self.is_announced_elsewhere() {
+            // The new holder waits for a packet, and there may be no client to send one.
+            return self.knock(self.layout.address);
+        }
         if !self.nodes.grant_a_lease(now) {
             return;
         }
-        // Without a source, players wait already, and no slow node may add to that.
-        let replies_come =
-            self.record.source.is_none() || self.nodes.one_behind(generation).is_none();
         let is_new = self.announcement.as_ref().is_none_or(|it| it.generation != generation);
         let may_announce = is_holder && (self.order == Order::Stay || !self.can_hand_back());
-        if may_announce && is_new && replies_come {
+        // Without a source, players wait already, and no slow node may add to that.
+        if may_announce && is_new && (self.record.source.is_none() || self.try_tunnel()) {
             self.announcement = Some(Announcement::new(generation, now));
         }
         if let Some(announcement) = &mut self.announcement {
             let is_due = may_announce && announcement.begin(now);
+            let has_told = announcement.has_succeeded && announcement.generation == generation;
             self.act(FrontAction::AnswerArp(PING_INTERVAL));
+            if has_told && self.record.source.is_some() && self.trial.arrival.begin() {
+                self.act(FrontAction::Listen(FRONT_QUIET_TIME));
+            }
             if is_due {
                 self.act(FrontAction::Announce(generation));
             }
+        }
+    }
+
+    /// Returns whether every node's replies come here.
+    fn try_tunnel(&mut self) -> bool {
+        if self.nodes.one_behind(self.record.generation).is_some() {
+            return false;
+        }
+        let untried = self.trial.untried(&self.kernel.applied);
+        untried.iter().for_each(|door| self.knock(*door));
+        untried.is_empty()
+    }
+
+    fn knock(&mut self, at: SocketAddrV4) {
+        if self.trial.knock(at) {
+            self.act(FrontAction::Knock(at));
         }
     }
 

@@ -1,12 +1,14 @@
 //! A forwarder: a machine that runs no actors, steers clients' packets, and may hold the address.
 
 mod address;
+mod trial;
 mod writing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::net::SocketAddrV4;
 
+use self::trial::{Check, Trial};
 use self::writing::Writing;
 use super::announcement::Announcement;
 use super::ebb::Ebb;
@@ -62,8 +64,9 @@ pub struct Forwarder {
     /// Who waits for the result of each door's probe.
     askers: BTreeMap<DoorId, NodeId>,
     announcement: Option<Announcement>,
-    /// The last generation at which another forwarder is known to have taken the address.
-    taken_by_another: Option<Generation>,
+    trial: Trial,
+    /// The newest [`ForwarderReport::announced`] of another forwarder.
+    taken_by_another: Option<(Generation, bool)>,
     ebb: Ebb,
     writing: Writing,
     order: Order,
@@ -92,6 +95,7 @@ impl Forwarder {
             repairs: Repairs::default(),
             askers: BTreeMap::new(),
             announcement: None,
+            trial: Trial::default(),
             taken_by_another: None,
             ebb: Ebb::Unknown,
             writing: Writing::default(),
@@ -211,7 +215,7 @@ impl Forwarder {
                 Some(if self.order == Order::Stay { Ending::Removed } else { Ending::Left });
         }
         if record.generation != self.record.generation {
-            self.ebb = Ebb::Unknown;
+            (self.ebb, self.trial) = (Ebb::Unknown, Trial::default());
         }
         (self.record, self.resteer, self.next_tick) = (record.clone(), true, Instant(0));
     }
@@ -261,7 +265,14 @@ impl Forwarder {
                     self.answer_probe(asker, ownership, result);
                 }
             }
-            FrontEvent::Listened { was_quiet } => self.ebb.listened(was_quiet),
+            // Only the new holder can tell who has answered at the public address.
+            FrontEvent::Knocked { at, was_answered } => {
+                self.trial.knocked(at, was_answered && at != self.layout.address)
+            }
+            FrontEvent::Listened { was_quiet } => {
+                self.ebb.listened(was_quiet);
+                self.trial.arrival.end(was_quiet == Some(false));
+            }
         }
     }
 
@@ -272,12 +283,16 @@ impl Forwarder {
         let report = ForwarderReport {
             record: self.record.clone(),
             sent_at: now.0,
-            announced: announcement.filter(|it| it.has_succeeded).map(|it| it.generation),
-            problem: self.repairs.problem(now).or(failure),
+            announced: announcement
+                .filter(|it| it.has_succeeded)
+                .map(|it| (it.generation, self.trial.arrival == Check::Passed)),
+            problem: self.repairs.problem(now).or(failure).or_else(|| self.problem_as_holder(now)),
             warning: self
                 .obstacle()
                 .map(|why| format!("it was told to stop, but {why}"))
-                .or(self.repairs.warning(now)),
+                .or(self.repairs.warning(now))
+                .or((!self.nodes.view.reachable)
+                    .then(|| "it doesn't reach the directory, so the address can't move".into())),
         };
         let others = self.record.forwarders.iter().map(|it| it.id).filter(|id| *id != self.me.id);
         for peer in Vec::from_iter(others.chain(self.nodes.ids())) {

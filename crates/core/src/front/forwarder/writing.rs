@@ -80,7 +80,7 @@ impl Forwarder {
         match self.order {
             Order::Stay if next.is_vacant() && self.is_fit(now) => next.claim(me),
             Order::Stay => {}
-            Order::Leave if is_needed => {
+            Order::Leave if is_needed && !self.nodes.are_none() => {
                 next.forwarders.iter_mut().for_each(|it| it.is_leaving |= it.id == me)
             }
             Order::Leave | Order::Abandon => next.remove(me),
