@@ -18,7 +18,7 @@ pub(super) struct Feed {
     lasting: VecDeque<Lasting>,
     /// The total weight of all lasting broadcasts so far, including the forgotten ones.
     lasting_bytes: u64,
-    newest: Newest,
+    pub(super) newest: Newest,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,11 +35,16 @@ impl Feed {
     }
 
     /// Adds a broadcast. With a key, it replaces the last one of that name and key.
-    pub(super) fn push(&mut self, key: Option<String>, message: Message) {
+    pub(super) fn push(
+        &mut self,
+        key: Option<String>,
+        message: Message,
+        is_in_a_round: impl FnOnce(u64) -> bool,
+    ) {
         let (position, bytes_before) = (self.end, self.lasting_bytes);
         self.end += 1;
         if let Some(key) = key {
-            self.newest.insert(position, key, message);
+            self.newest.insert(position, (key, message), is_in_a_round);
         } else {
             self.lasting_bytes += message_weight(&message) as u64;
             self.lasting.push_back(Lasting { position, bytes_before, message });
@@ -51,10 +56,16 @@ impl Feed {
         self.newest.spare_if(of, is_needed);
     }
 
-    /// The first broadcast that is kept from `from` up to `until`, with its position.
-    pub(super) fn first_between(&self, from: u64, until: u64) -> Option<(u64, &Message)> {
+    /// The first broadcast from `from` up to `until` that is kept for a client whose [round](super::newest) ends
+    /// before `round_end`, with its position.
+    pub(super) fn first_between(
+        &self,
+        from: u64,
+        until: u64,
+        round_end: u64,
+    ) -> Option<(u64, &Message)> {
         let lasting = self.lasting_from(from).map(|it| (it.position, &it.message));
-        let both = lasting.into_iter().chain(self.newest.first_from(from));
+        let both = lasting.into_iter().chain(self.newest.first_in(from..until, round_end));
         both.min_by_key(|(position, _)| *position).filter(|(position, _)| *position < until)
     }
 
@@ -71,7 +82,7 @@ impl Feed {
 
     /// An estimate for the broadcasts that newer ones replace, which takes no walk through them.
     pub(super) fn newest_bytes_between(&self, from: u64, until: u64) -> usize {
-        let first = self.newest.first_from(from).map_or(until, |(position, _)| position);
+        let first = self.newest.first_in(from..until, 0).map_or(until, |(position, _)| position);
         self.newest.bytes_of(until.saturating_sub(first) as usize)
     }
 

@@ -45,6 +45,12 @@ pub(crate) enum Shed {
     AllOf(SubjectId),
 }
 
+impl Shed {
+    fn bound(order: Option<Self>) -> usize {
+        if let Some(Self::DownTo(bytes)) = order { bytes } else { usize::MAX }
+    }
+}
+
 /// What a node tells all its actors.
 #[derive(Default, Clone)]
 pub(crate) struct Limits {
@@ -158,7 +164,10 @@ impl Actor {
             let why = Failure::new(Code::TooSlow, reason);
             self.mailbox.from_within.push_front(Input::Leave { session, why });
         }
-        let retained = add_up(setup, shares);
+        let mut retained = add_up(setup, shares);
+        // What only a round needs has the room that is left, and so closes nobody.
+        let most = setup.retention.push_bytes.min(Shed::bound(order));
+        retained.all.pushes += sessions.trim_owed(most.saturating_sub(retained.all.pushes));
         let growth = retained.all.answers.saturating_sub(sessions.meter.answers);
         if growth > 0 {
             setup.retention.answered.fetch_add(growth, Relaxed);
@@ -293,7 +302,7 @@ fn take_too_slow(
             it.player == Some(player) && it.own + it.in_feed > allowance
         });
     }
-    let ordered = if let Some(Shed::DownTo(bytes)) = order { bytes } else { usize::MAX };
+    let ordered = Shed::bound(order);
     // The node's memory is taken even by what may have been confirmed.
     for (limit, counts_doubted) in [(setup.retention.push_bytes, false), (ordered, true)] {
         let counted = |it: &Share| if counts_doubted { *it } else { it.without_doubts() };

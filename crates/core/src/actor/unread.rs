@@ -6,6 +6,7 @@
 //! whatever is on its way.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use decant_wire::{Delivery, Failure, Message};
 use serde::{Deserialize, Serialize};
@@ -35,10 +36,13 @@ pub(super) struct Unread {
     /// How many of `own` the last tidying left.
     #[serde(skip)]
     tidied: usize,
+    /// Where the client's last [round](super::newest) ends.
+    #[serde(skip)]
+    round_end: Place,
 }
 
 /// A place between two deliveries.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
 struct Place {
     /// The number of the delivery before it.
     seq: u64,
@@ -92,6 +96,7 @@ impl Unread {
             newest,
             last_failure: 0,
             tidied: 0,
+            round_end: Place::default(),
         }
     }
 
@@ -119,6 +124,30 @@ impl Unread {
     /// Whether its part of the feed has ended, and it lacks the broadcast at this position.
     pub(super) fn ends_with_unread(&self, position: u64) -> bool {
         self.until.is_some_and(|until| (self.read.cursor..until).contains(&position))
+    }
+
+    /// Begins a [round](super::newest) that ends with the last delivery, if all of the one before was `delivered`.
+    pub(super) fn begin_round(&mut self, feed: &Feed, delivered: u64) {
+        let is_left = |(seq, _)| seq <= self.round_end.seq;
+        if !self.after(feed, delivered).next().is_some_and(is_left) {
+            self.end_round();
+            self.round_end = Place { seq: self.last_seq(feed), cursor: self.feed_end(feed) };
+        }
+    }
+
+    pub(super) fn end_round(&mut self) {
+        self.round_end = Place::default();
+        self.newest.trim_owed(Vec::new(), 0);
+    }
+
+    /// The positions of the broadcasts in its round that the client isn't known to have.
+    pub(super) fn round(&self) -> Range<u64> {
+        self.read.cursor..self.round_end.cursor
+    }
+
+    /// The weight of its own pushes that only its round needs.
+    pub(super) fn owed_bytes(&self) -> usize {
+        self.newest.owed_bytes()
     }
 
     fn feed_end(&self, feed: &Feed) -> u64 {
@@ -178,7 +207,7 @@ impl Unread {
     /// Adds a push that replaces the last one of its name and key.
     pub(super) fn push_newest(&mut self, feed: &Feed, key: String, message: Message) {
         let seq = self.add(feed, None);
-        self.newest.insert(seq, key, message);
+        self.newest.insert(seq, (key, message), |old| old <= self.round_end.seq);
         if self.own.len() > 2 * self.tidied + SPARE_MARKS {
             self.tidy(feed);
         }
@@ -199,7 +228,8 @@ impl Unread {
             own.lasting.is_some()
                 || self.newest_at(own.after.seq).is_some()
                 || next.is_none_or(|next| {
-                    feed.first_between(own.after.cursor, next.after.cursor).is_some()
+                    feed.first_between(own.after.cursor, next.after.cursor, self.round_end.cursor)
+                        .is_some()
                 })
         };
         let mut needed = (0..self.own.len()).map(is_needed).collect::<Vec<_>>().into_iter();
@@ -208,7 +238,7 @@ impl Unread {
     }
 
     fn newest_at(&self, seq: u64) -> Option<&Message> {
-        self.newest.first_from(seq).filter(|(found, _)| *found == seq).map(|(_, message)| message)
+        self.newest.first_in(seq..seq + 1, self.round_end.seq + 1).map(|(_, message)| message)
     }
 
     /// The last place that isn't past the delivery `seq`, and how many of `own` come before it.
@@ -241,6 +271,9 @@ impl Unread {
             self.answer_bytes = self.answer_bytes.map(|it| it - answer_weight(&delivery));
         }
         self.newest.forget_before(read.seq + 1);
+        if self.round_end.seq <= read.seq {
+            self.end_round();
+        }
         self.tidied = self.tidied.min(self.own.len());
         if self.own.is_empty() {
             self.own.shrink_to(4);
@@ -258,7 +291,7 @@ impl Unread {
         std::iter::from_fn(move || {
             loop {
                 if let Some((position, message)) =
-                    feed.first_between(at.cursor, self.limit(feed, index))
+                    feed.first_between(at.cursor, self.limit(feed, index), self.round_end.cursor)
                 {
                     at = Place { seq: at.seq + (position + 1 - at.cursor), cursor: position + 1 };
                     return Some((at.seq, Delivery::Push(message.clone())));
@@ -298,7 +331,7 @@ mod tests {
                 expected.retain(|(_, other, _)| slot.1.is_none() || *other != slot);
                 expected.push((seq, slot.clone(), Delivery::Push(message.clone())));
                 match slot {
-                    (true, key) => feed.push(key, message),
+                    (true, key) => feed.push(key, message, |_| false),
                     (false, Some(key)) => unread.push_newest(&feed, key, message),
                     (false, None) => unread.push(&feed, Delivery::Push(message)),
                 }
