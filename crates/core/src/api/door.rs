@@ -78,9 +78,9 @@ pub enum DoorAction {
     Divert,
     /// Choose a batch of at most this many, stop reading it and hold its packets. Reports `Picked`.
     Pick(usize),
-    /// Save the state of the batch's sockets, and close them without sending a packet. Reports
-    /// `Frozen`.
-    Freeze,
+    /// Cut the batch down to at most this many: the later ones go on here, and are picked again. Save the state of
+    /// the batch's sockets, and close them without sending a packet. Reports `Frozen`.
+    Freeze(usize),
     /// Give the batch back: its connections go on here, under the ids that they had.
     Thaw,
     /// Forget the batch for good. From now on its packets, and those of new connections, are
@@ -121,7 +121,7 @@ pub enum DoorEvent {
     /// The batch, which may be empty. `left` more are here, ready or not. The driver counts
     /// unfinished handshakes among them, for a bounded time.
     Picked { connections: Vec<ConnectionId>, left: usize },
-    /// An image for each picked connection, or `None` if it has ended.
+    /// An image for each connection of the batch, or `None` if it has ended.
     Frozen(Vec<Option<Bytes>>),
     /// An id for each image.
     Restored(Vec<ConnectionId>),

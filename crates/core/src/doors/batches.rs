@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use crate::api::tuning::doors::{
-    BATCH_SIZES, BATCH_TIMEOUTS, LEAST_BATCHES, RECENT_BATCHES, REMEMBERED_BATCHES,
+    BATCH_BYTES, BATCH_SIZES, BATCH_TIMEOUTS, LEAST_BATCHES, RECENT_BATCHES, REMEMBERED_BATCHES,
 };
 use crate::context::Context;
 use crate::load::{Urgency, Work};
@@ -25,10 +25,10 @@ impl Batches {
         self.batches.iter().rev().take(count).map(|&(_, held)| held)
     }
 
-    pub(super) fn timeout(&self, cx: &Context, retries: u32) -> Duration {
+    pub(super) fn timeout(&self, cx: &Context, bytes: usize, retries: u32) -> Duration {
         let slowest = self.holds(RECENT_BATCHES).max().unwrap_or_default().max(cx.pressure.peak());
         (slowest * 4)
-            .max(BATCH_TIMEOUTS.0)
+            .max(BATCH_TIMEOUTS.0 * (1 + bytes / BATCH_BYTES) as u32)
             .saturating_mul(2u32.saturating_pow(retries))
             .min(BATCH_TIMEOUTS.1)
     }

@@ -15,7 +15,7 @@ use super::move_id;
 use crate::api::door::{DoorAction, DoorEvent, Ownership};
 use crate::api::operator::{Notice, Phase};
 use crate::api::tuning::doors::{
-    DIVERT_TIMEOUT, MAX_RETRIES, PINGS_WHILE_READY, SILENCE_TIMEOUT, SLOW_STEP,
+    BATCH_BYTES, DIVERT_TIMEOUT, MAX_RETRIES, PINGS_WHILE_READY, SILENCE_TIMEOUT, SLOW_STEP,
 };
 use crate::api::tuning::liveness::TICK;
 use crate::api::warning::Warning;
@@ -71,6 +71,8 @@ pub(super) struct Departure {
     diverted: bool,
     /// The batch that is on its way, with what the gateway knew of each.
     batch: Vec<(ConnectionId, Option<Bytes>)>,
+    /// The size of its message.
+    batch_bytes: usize,
     number: BatchNumber,
     released: BatchNumber,
     /// How many batches were taken back since the last release.
@@ -96,6 +98,7 @@ impl Departure {
             unanswered: 0,
             diverted: false,
             batch: Vec::new(),
+            batch_bytes: 0,
             number: BatchNumber(0),
             released: BatchNumber(0),
             retries: 0,
@@ -228,8 +231,7 @@ impl Departure {
             Stage::Resting(until) if !cx.is_past(until) => cx.wake_at(until),
             Stage::Resting(_) if cx.may_do(Work::Clients, Urgency::Awaited) => {
                 self.enter(cx, Stage::Picking);
-                let most = self.batches.next_size(cx).min(gateway.most_to_export(cx));
-                self.act(cx, DoorAction::Pick(most));
+                self.act(cx, DoorAction::Pick(self.batches.next_size(cx)));
             }
             Stage::Sent { restored } if !self.is_parked => self.watch_batch(cx, gateway, restored),
             // No node speaks for frozen connections, so they thaw before their actors miss them.
@@ -275,7 +277,7 @@ impl Departure {
     }
 
     fn watch_batch(&mut self, cx: &mut Context, gateway: &mut Gateway, restored: bool) {
-        let deadline = self.since + self.batches.timeout(cx, self.retries);
+        let deadline = self.since + self.batches.timeout(cx, self.batch_bytes, self.retries);
         if cx.is_past(deadline) {
             self.retry(cx, gateway, "the target didn't restore them in time");
         } else if restored {
@@ -408,12 +410,12 @@ impl Departure {
         left: usize,
     ) {
         (self.idle, self.picked_at) = (connections.is_empty(), cx.now.instant);
-        cx.pace.spend(Work::Clients, connections.len() as f64);
         // Even an empty batch goes if it is the first: its release sends new connections on.
         if !self.is_idle() {
-            self.batch = connections.into_iter().map(|id| (id, gateway.export(cx, id))).collect();
+            self.export(cx, gateway, connections);
+            cx.pace.spend(Work::Clients, self.batch.len() as f64);
             self.enter(cx, Stage::Freezing);
-            self.act(cx, DoorAction::Freeze);
+            self.act(cx, DoorAction::Freeze(self.batch.len()));
         } else if left > 0 {
             self.rest(cx, cx.config.tuning.doors.empty_pick_interval);
         } else {
@@ -421,6 +423,19 @@ impl Departure {
             self.act(cx, DoorAction::Yield);
             self.send(cx, Request::TakeAddress);
             self.enter(cx, Stage::Announcing);
+        }
+    }
+
+    /// Makes the batch of as many of these as fit, and of one at least.
+    fn export(&mut self, cx: &mut Context, gateway: &mut Gateway, picked: Vec<ConnectionId>) {
+        let mut bytes = 0;
+        for id in picked {
+            let session = gateway.export(cx, id);
+            bytes += session.as_ref().map_or(0, Bytes::len);
+            self.batch.push((id, session));
+            if bytes > BATCH_BYTES.unbounded_shr(self.retries) {
+                break;
+            }
         }
     }
 
@@ -435,6 +450,8 @@ impl Departure {
                 None => session.into_iter().for_each(|session| gateway.discard(cx, &session)),
             }
         }
+        let parts = frozen.iter().flat_map(|it| it.session.iter().chain([&it.socket]));
+        self.batch_bytes = parts.map(Bytes::len).sum();
         self.number.0 += 1;
         self.send(cx, Request::Restore(self.number, frozen));
         self.enter(cx, Stage::Sent { restored: false });

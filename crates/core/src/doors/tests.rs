@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use decant_wire::{Binding, Channel, ClientFrame, Message};
 
 use super::address::DoorAddress;
 use super::departure::{Departure, Ending};
+use crate::api::client::{ClientEvent, Grant};
 use crate::api::config::{Config, Identity};
 use crate::api::door::{DoorAction, DoorEvent, DoorId, Ownership};
 use crate::context::Context;
@@ -72,7 +74,7 @@ impl Source {
         assert!((0..3).any(|_| matches!(self.after_ms(1)[..], [.., DoorAction::Pick(_)])));
         self.handle(DoorEvent::Picked { connections: vec![ConnectionId(1)], left: 8 });
         self.handle(DoorEvent::Frozen(vec![Some(Bytes::new())]));
-        assert_eq!(self.after_ms(0), [DoorAction::Freeze]);
+        assert_eq!(self.after_ms(0), [DoorAction::Freeze(1)]);
         self.batches += 1;
         BatchNumber(self.batches)
     }
@@ -218,4 +220,34 @@ fn further_doors_leave_at_once_while_batches_are_too_slow_for_the_deadline() {
     };
     assert_eq!([4, 20, 60].map(|held_ms| doors_needed(9, held_ms)), [1, 2, 5]);
     assert_eq!([60, 430, 1280].map(|held_ms| doors_needed(3000, held_ms)), [1, 2, 5]);
+}
+
+#[test]
+fn a_batch_is_cut_by_its_clients_unacknowledged_messages_and_shrinks_after_a_failure() {
+    let (mut source, channel) = (Source::diverted(), Channel(1));
+    let backends = Vec::from_iter((0..9).map(ConnectionId));
+    for &id in &backends {
+        let grant = Grant { backend: true, ..Grant::unrestricted(format!("{id:?}")) };
+        let (session, has_pass, speaks_json) = (Some("server".into()), false, false);
+        let (actor, binding) = ("room/1".parse().unwrap(), Binding(1));
+        let message = Message { name: "m".into(), body: vec![0; 300_000].into() };
+        let frames = [
+            ClientFrame::Resume { channel, actor, binding, ack: 0, received: 0 },
+            ClientFrame::Send { channel, seq: None, received: 0, ask: false, message },
+        ];
+        let opened =
+            ClientEvent::Opened { grant, has_pass, session, epoch: 1, window: 0, speaks_json };
+        for event in [opened].into_iter().chain(frames.map(ClientEvent::Frame)) {
+            source.gateway.recall(&mut source.cx).handle(&mut source.cx, id, event);
+        }
+    }
+    for size in [4, 2, 1] {
+        source.hear(Answer::Ready { room: 9 });
+        assert!((0..3).any(|_| matches!(source.after_ms(1)[..], [.., DoorAction::Pick(_)])));
+        source.handle(DoorEvent::Picked { connections: backends.clone(), left: 0 });
+        assert_eq!(source.after_ms(0), [DoorAction::Freeze(size)]);
+        assert_eq!(source.gateway.connection_count(), 9 - size as u64);
+        source.handle(DoorEvent::Frozen(vec![Some(Bytes::new()); size]));
+        assert_eq!(source.after_ms(10_000)[0], DoorAction::Thaw);
+    }
 }

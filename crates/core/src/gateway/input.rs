@@ -326,13 +326,4 @@ impl Gateway {
             self.fail(cx, id, why);
         }
     }
-
-    /// How many connections can be exported together without making one message of them too large.
-    pub(crate) fn most_to_export(&self, cx: &Context) -> usize {
-        if self.shared.credit.has_plenty_of_input(cx) {
-            return usize::MAX;
-        }
-        let largest = self.connections.values().map(|it| it.input.drawn).max().unwrap_or(0);
-        (pool_bytes(cx) / largest.max(1)).max(SUBJECTS_TO_FILL_POOL)
-    }
 }

@@ -191,10 +191,6 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn most_to_export(&mut self, cx: &mut Context) -> usize {
-        self.recall(cx).most_to_export(cx)
-    }
-
     pub(crate) fn export(&mut self, cx: &mut Context, id: ConnectionId) -> Option<Bytes> {
         self.recall(cx).export(cx, id)
     }

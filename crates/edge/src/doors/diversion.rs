@@ -170,6 +170,15 @@ impl Diversion {
         }
     }
 
+    /// Lets all but the first `most` of the batch go on until the next pick.
+    pub(super) fn cut_batch(&mut self, most: usize, table: &mut Tables, kernel: &Kernel) {
+        for candidate in self.batch.drain(most.min(self.batch.len())..).rev() {
+            table.thaw(candidate.connection.id, None);
+            self.steering.stop_holding(candidate.connection, kernel);
+            self.waiting.push_front(candidate);
+        }
+    }
+
     /// An image for each connection of the batch that has not ended.
     pub(super) fn freeze(&mut self, table: &mut Tables) -> Vec<Option<Bytes>> {
         let images = self.batch.iter().map(|candidate| table.freeze(candidate.connection.id));

@@ -95,8 +95,9 @@ impl Door {
             .push_back(EdgeEvent::Door(self.ownership, DoorEvent::Picked { connections, left }));
     }
 
-    pub(super) fn freeze(&mut self, table: &mut Tables) {
+    pub(super) fn freeze(&mut self, most: usize, table: &mut Tables, kernel: &Kernel) {
         let Some(diversion) = &mut self.diversion else { return };
+        diversion.cut_batch(most, table, kernel);
         // The protocol must hear of the batch before it hears that one of them has closed.
         let position = table.events.len();
         let event = DoorEvent::Frozen(diversion.freeze(table));

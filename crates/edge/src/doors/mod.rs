@@ -204,7 +204,7 @@ impl Doors {
             DoorAction::Pick(most) => {
                 door.diversion.iter_mut().for_each(|it| it.pick_wanted = Some(most))
             }
-            DoorAction::Freeze => door.freeze(table),
+            DoorAction::Freeze(most) => door.freeze(most, table, &self.kernel),
             DoorAction::Thaw => {
                 door.diversion.iter_mut().for_each(|it| it.thaw(table, &self.kernel))
             }

@@ -41,7 +41,7 @@ impl Tables<'_> {
         if number == 0 { self.first } else { &mut self.others.lend(number).table }
     }
 
-    /// The open connections of a door, with their clients' addresses, wing by wing.
+    /// The connections of a door, with their clients' addresses, wing by wing.
     pub(super) fn at_door(&mut self, door: SocketAddrV4) -> Vec<(ConnectionId, SocketAddrV4)> {
         let mut all = Vec::new();
         (0..self.wings()).for_each(|number| all.extend(self.wing(number).at_door(door)));

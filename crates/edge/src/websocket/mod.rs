@@ -22,7 +22,7 @@ pub enum Kind {
     /// Any bytes.
     Binary,
     /// A request comes twice: its head, so that its token can be checked, and then all of it. What is
-    /// sent is the whole response, and ends the connection.
+    /// sent is the whole response. The connection ends once its client has acknowledged that.
     Http,
 }
 
@@ -58,6 +58,8 @@ enum Stage {
     Calling(usize),
     /// The owner has all of the call, and has yet to respond.
     Called,
+    /// The response is on its way.
+    Responded,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -88,7 +90,7 @@ impl WebSocket {
             Stage::Open => self.read_frame(max_message_bytes),
             Stage::Ended => Ok(Step::Ended),
             Stage::Calling(bytes) => Ok(self.read_call(bytes, max_message_bytes)),
-            Stage::Called => {
+            Stage::Called | Stage::Responded => {
                 self.input.clear();
                 Ok(Step::Starved)
             }
@@ -107,7 +109,7 @@ impl WebSocket {
         let opcode = match kind {
             Kind::Text => Opcode::Text,
             Kind::Binary => Opcode::Binary,
-            Kind::Http => return self.respond(payload),
+            Kind::Http => return self.respond(payload, Stage::Responded),
         };
         if self.stage == Stage::Open {
             frame::put(&mut self.output, opcode, payload);
@@ -118,6 +120,14 @@ impl WebSocket {
         if self.stage == Stage::Open {
             frame::put(&mut self.output, Opcode::Ping, &[]);
         }
+    }
+
+    pub(crate) fn is_call(&self) -> bool {
+        matches!(self.stage, Stage::Calling(_) | Stage::Called | Stage::Responded)
+    }
+
+    pub(crate) fn has_responded(&self) -> bool {
+        self.stage == Stage::Responded
     }
 
     /// The input that has not become a message yet.
@@ -156,7 +166,7 @@ impl WebSocket {
                 let why = Failure::new(Code::Unavailable, reason);
                 self.output.extend(call::failure_response("503 Service Unavailable", &why));
             }
-            Stage::Ended => {}
+            Stage::Responded | Stage::Ended => {}
         }
         self.stage = Stage::Ended;
         self.unfinished = None;
@@ -177,7 +187,7 @@ impl WebSocket {
                 Step::Message(Kind::Http, Bytes::copy_from_slice(&self.input[..head]))
             }
             Some(Opening::Call(_, Err(response))) => {
-                self.respond(&response);
+                self.respond(&response, Stage::Ended);
                 Step::Ended
             }
         })
@@ -185,7 +195,7 @@ impl WebSocket {
 
     fn read_call(&mut self, bytes: usize, most_bytes: usize) -> Step {
         if bytes > most_bytes {
-            self.respond(&call::too_large(most_bytes));
+            self.respond(&call::too_large(most_bytes), Stage::Ended);
             Step::Ended
         } else if self.input.len() < bytes {
             Step::Starved
@@ -195,8 +205,9 @@ impl WebSocket {
         }
     }
 
-    fn respond(&mut self, response: &[u8]) {
-        if std::mem::replace(&mut self.stage, Stage::Ended) != Stage::Ended {
+    fn respond(&mut self, response: &[u8], next: Stage) {
+        if !matches!(self.stage, Stage::Responded | Stage::Ended) {
+            self.stage = next;
             self.output.extend_from_slice(response);
             self.input = BytesMut::new();
         }

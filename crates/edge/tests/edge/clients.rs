@@ -1,6 +1,7 @@
 //! Clients that share no code with the edge: tungstenite over rustls.
 
 use std::{
+    io::Write,
     net::{SocketAddr, TcpStream},
     sync::{Arc, LazyLock},
     time::Duration,
@@ -57,4 +58,11 @@ pub(crate) fn assert_echoes(client: &mut Client, message: impl Into<Message>) {
     let message = message.into();
     client.send(message.clone()).unwrap();
     assert!(client.read().unwrap() == message, "the echo differs");
+}
+
+/// Sends 30 KB of a message of 1 MB, and leaves the edge time to give it a permit.
+pub(crate) fn begin_large_message(client: &mut Client) {
+    let header = [&[0x82, 0xff][..], &1_000_000_u64.to_be_bytes(), &[0; 4]].concat();
+    client.get_mut().write_all(&[header, vec![0; 30_000]].concat()).unwrap();
+    std::thread::sleep(Duration::from_millis(50));
 }

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_core::ids::ConnectionId;
+use decant_core::{api::access::SubjectId, ids::ConnectionId};
 use decant_edge::{EdgeConfig, EdgeEvent, Kind, Limits};
 use rustls::{
     ClientConnection, HandshakeKind, NamedGroup,
@@ -415,4 +415,53 @@ fn a_crowd_whose_turns_are_shared_among_threads_is_served_in_order() {
     for (number, (client, _)) in crowd.iter_mut().enumerate() {
         (0..3).for_each(|n| assert_eq!(client.read().unwrap(), message(number, n).into()));
     }
+}
+
+#[test]
+fn a_call_stays_open_until_its_client_has_the_whole_response() {
+    let server = server();
+    let (mut caller, id) = server.call(server.address);
+    server.with(move |edge| edge.send(id, Kind::Http, &vec![7; 4_000_000]));
+    // Longer than a closing connection is given.
+    thread::sleep(Duration::from_millis(2500));
+    assert!(server.events.try_recv().is_err(), "its owner no longer counts it");
+    assert_eq!(caller.read_to_end(&mut Vec::new()).unwrap(), 4_000_000);
+    assert!(matches!(server.next(), EdgeEvent::Closed(closed) if closed == id));
+}
+
+#[test]
+fn a_call_that_waits_for_its_response_is_not_silent() {
+    let server =
+        Server::start(config(Limits { silence: Duration::from_millis(200), ..Limits::default() }));
+    let (_caller, id) = server.call(server.address);
+    server.with(move |edge| edge.watch(id, false));
+    assert!(server.events.recv_timeout(Duration::from_secs(1)).is_err());
+}
+
+#[test]
+fn a_client_that_reads_steadily_gets_its_last_words_behind_a_long_backlog() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| {
+        (0..400).for_each(|_| edge.send(id, Kind::Binary, &[1; 10_000]));
+        edge.close(id);
+    });
+    for _ in 0..400 {
+        assert_eq!(client.read().unwrap().len(), 10_000);
+        thread::sleep(Duration::from_millis(10));
+    }
+    assert!(client.read().unwrap().is_close());
+}
+
+#[test]
+fn an_upload_whose_path_has_died_does_not_keep_its_subjects_next_one_waiting() {
+    let server = server();
+    let connect = |number: u8| {
+        let (client, id) = server.connect();
+        server.with(move |edge| edge.set_subject(id, SubjectId::of(&number.to_string())));
+        client
+    };
+    let mut dead = Vec::from_iter((0..5).map(connect));
+    dead.iter_mut().for_each(clients::begin_large_message);
+    assert_echoes(&mut connect(0), vec![7; 100_000]);
 }

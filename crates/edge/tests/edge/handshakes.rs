@@ -192,7 +192,7 @@ fn a_hello_that_is_there_at_the_moment_of_a_pick_moves_with_its_socket() {
     if connections.is_empty() {
         a.act(DoorAction::Thaw);
     } else {
-        let DoorEvent::Frozen(images) = a.ask(DoorAction::Freeze) else { panic!("no images") };
+        let DoorEvent::Frozen(images) = a.ask(DoorAction::Freeze(12)) else { panic!("no images") };
         b.ask(DoorAction::Restore(images.into_iter().flatten().collect()));
         a.release(&b);
         assert!(matches!(b.0.next(), EdgeEvent::Message { tag: 0, .. }));

@@ -8,7 +8,10 @@ use std::{
     time::Duration,
 };
 
-use decant_core::api::door::{DoorAction, DoorEvent};
+use decant_core::api::{
+    access::SubjectId,
+    door::{DoorAction, DoorEvent},
+};
 use decant_edge::{EdgeEvent, Kind, Limits};
 use rustls::version::{TLS12, TLS13};
 
@@ -270,7 +273,7 @@ fn a_silence_goes_on_through_a_move() {
     a.divert_to(&b);
     let moved = loop {
         a.ask(DoorAction::Pick(1));
-        let DoorEvent::Frozen(images) = a.ask(DoorAction::Freeze) else { panic!("no images") };
+        let DoorEvent::Frozen(images) = a.ask(DoorAction::Freeze(12)) else { panic!("no images") };
         let restored = b.ask(DoorAction::Restore(images.into_iter().flatten().collect()));
         a.release(&b);
         let DoorEvent::Restored(connections) = restored else { panic!("{restored:?}") };
@@ -283,4 +286,31 @@ fn a_silence_goes_on_through_a_move() {
     b.0.with(move |edge| edge.send(moved, Kind::Text, b""));
     client.get_mut().read_exact(&mut frame).unwrap();
     assert_eq!(frame, [0x81, 0], "it was pinged again");
+}
+
+#[test]
+fn a_response_that_is_on_its_way_moves_with_its_door() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let (mut caller, id) = a.0.call(DOOR);
+    a.0.with(move |edge| edge.send(id, Kind::Http, &vec![7; 1_000_000]));
+    assert_eq!(a.move_door(&b), 1);
+    assert_eq!(caller.read_to_end(&mut Vec::new()).unwrap(), 1_000_000);
+}
+
+#[test]
+fn subjects_that_moved_away_in_large_messages_can_send_others_at_their_old_node() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let connect = |number: u8| {
+        let mut client = clients::connect(DOOR);
+        assert_echoes(&mut client, "hello");
+        let EdgeEvent::Message { connection, .. } = a.0.next() else { panic!("no message") };
+        a.0.with(move |edge| edge.set_subject(connection, SubjectId::of(&number.to_string())));
+        client
+    };
+    let mut movers = Vec::from_iter((0..5).map(connect));
+    movers.iter_mut().for_each(clients::begin_large_message);
+    assert_eq!(a.move_door(&b), 5);
+    drop(movers);
+    b.move_door(&a);
+    assert_echoes(&mut connect(0), vec![7; 100_000]);
 }

@@ -123,7 +123,9 @@ impl Host {
         let DoorEvent::Picked { left, .. } = self.ask(DoorAction::Pick(12)) else {
             panic!("no pick")
         };
-        let DoorEvent::Frozen(images) = self.ask(DoorAction::Freeze) else { panic!("no images") };
+        let DoorEvent::Frozen(images) = self.ask(DoorAction::Freeze(12)) else {
+            panic!("no images")
+        };
         let images: Vec<Bytes> = images.into_iter().flatten().collect();
         match target.ask(DoorAction::Restore(images)) {
             DoorEvent::Restored(connections) => (connections.len(), left),

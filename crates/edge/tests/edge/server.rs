@@ -1,6 +1,7 @@
 //! An edge on a thread of its own, which echoes every message.
 
 use std::{
+    io::{Read, Write},
     net::SocketAddr,
     sync::{Arc, Mutex, mpsc},
     thread,
@@ -11,7 +12,7 @@ use decant_core::{
     api::door::{DoorAction, DoorEvent},
     ids::ConnectionId,
 };
-use decant_edge::{Edge, EdgeConfig, EdgeEvent, Limits, Proxies};
+use decant_edge::{Edge, EdgeConfig, EdgeEvent, Kind, Limits, Proxies};
 use mio::{Events, Poll, Token, Waker};
 
 use crate::clients::{self, PATIENCE};
@@ -81,6 +82,17 @@ impl Server {
         self.events.recv_timeout(PATIENCE).expect("an event")
     }
 
+    /// Makes a call at this address, and learns its id.
+    pub(crate) fn call(&self, address: SocketAddr) -> (impl Read + use<>, ConnectionId) {
+        let tls = clients::tls(&rustls::version::TLS13);
+        let mut caller = rustls::StreamOwned::new(tls, clients::dial(address));
+        caller.write_all(b"POST /v1/call/room/7/look HTTP/1.1\r\n\r\n").unwrap();
+        match self.next() {
+            EdgeEvent::Message { connection, .. } => (caller, connection),
+            other => panic!("expected a call, got {other:?}"),
+        }
+    }
+
     /// Connects a client, and learns its id from its first message.
     pub(crate) fn connect(&self) -> (clients::Client, ConnectionId) {
         let mut client = clients::connect(self.address);
@@ -127,7 +139,10 @@ fn run(
                 continue;
             }
             if let EdgeEvent::Message { connection, tag, kind, ref payload } = event {
-                edge.send(connection, kind, payload);
+                // A call's response is left to its test.
+                if kind != Kind::Http {
+                    edge.send(connection, kind, payload);
+                }
                 if tag != 0 {
                     continue;
                 }

@@ -174,8 +174,9 @@ impl World {
                 let (connections, left) = (batch.clone(), live.len() - batch.len());
                 (Some(DoorEvent::Picked { connections, left }), batch)
             }
-            DoorAction::Freeze => {
-                let batch = self.take_batch(key);
+            DoorAction::Freeze(most) => {
+                let mut batch = self.take_batch(key);
+                batch.drain(most.min(batch.len())..).try_for_each(|id| self.revive(id))?;
                 (Some(DoorEvent::Frozen(batch.iter().map(|&id| self.freeze(id)).collect())), batch)
             }
             DoorAction::Restore(images) => {

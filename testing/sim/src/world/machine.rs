@@ -382,7 +382,8 @@ impl World {
                 self.post(host, Event::LinkChecked { node, is_acknowledged });
             }
             Action::Door(ownership, action) => {
-                let moves_sockets = matches!(action, Freeze | Restore(_) | Release | Wake | Yield);
+                let moves_sockets =
+                    matches!(action, Freeze(_) | Restore(_) | Release | Wake | Yield);
                 self.work_door(id, ownership, action)?;
                 if moves_sockets {
                     self.ambush(host, None)?;

@@ -36,6 +36,9 @@ pub(crate) const ANNOUNCE_AGAIN_AFTER: (Duration, Duration) = (secs(2), secs(120
 /// A player waits for the whole of its batch, on both nodes, so a batch is small. It grows only
 /// where round trips are so long that small ones couldn't keep the pace.
 pub(crate) const BATCH_SIZES: (usize, usize) = (12, 512);
+/// A batch ends with the connection that takes what the gateway exports beyond this. Each retry halves it, and a
+/// larger batch has a longer time.
+pub(crate) const BATCH_BYTES: usize = 1 << 20;
 /// A door takes about this many batches however large they may be, since each leaves the busy sockets out.
 pub(crate) const LEAST_BATCHES: usize = 4;
 /// A batch times out before its clients would begin to retransmit. If the nodes or recent batches

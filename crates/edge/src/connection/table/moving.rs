@@ -56,25 +56,26 @@ pub(crate) enum Movability {
 }
 
 impl Table {
-    /// The open connections of a door, with their clients' addresses.
+    /// The connections of a door, with their clients' addresses.
     pub(crate) fn at_door(
         &self,
         door: SocketAddrV4,
     ) -> impl Iterator<Item = (ConnectionId, SocketAddrV4)> {
         self.slots.iter().filter_map(move |slot| {
-            let connection = slot.connection.as_ref().filter(|c| c.stage != Stage::Closing)?;
+            let connection = slot.connection.as_ref().filter(|it| !it.has_said_all())?;
             connection.flow.filter(|flow| flow.door == door).map(|flow| (slot.id, flow.client))
         })
     }
 
     /// A connection that `is_overdue` may keep its door from leaving no longer.
     pub(crate) fn movability(&mut self, id: ConnectionId, is_overdue: bool) -> Movability {
-        let connection = find(&mut self.slots, id).filter(|c| c.stage != Stage::Closing);
+        let connection = find(&mut self.slots, id).filter(|it| !it.has_said_all());
         let Some(connection) = connection else { return Movability::Ended };
         // Its owner keeps its hello until it can check that, and the hello wouldn't move along.
         let awaits_login = connection.tag == 0 && connection.paused;
         let stream = &mut connection.stream;
         if !awaits_login
+            && connection.stage != Stage::Closing
             && stream.tls.as_mut().is_none_or(|tls| tls.is_at_rest())
             && repair::is_established(&connection.socket)
         {
@@ -84,7 +85,7 @@ impl Table {
             return Movability::Ready { bytes };
         }
         // Only a client that stops halfway through a handshake message gets this far, or one whose
-        // provider doesn't answer.
+        // provider doesn't answer, or one that was closed behind a long backlog.
         if is_overdue {
             self.end(id, &End::Hangup);
             return Movability::Ended;
@@ -114,6 +115,7 @@ impl Table {
     /// Lets a connection go on here, from its image if it was frozen.
     pub(crate) fn thaw(&mut self, id: ConnectionId, image: Option<Bytes>) {
         if let Some(image) = image {
+            self.buffers.give_back(id);
             match self.restore(&image) {
                 Ok(dormant) => self.wake(id, dormant),
                 Err(error) => self.lose(id, &error),

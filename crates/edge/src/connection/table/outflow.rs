@@ -60,6 +60,21 @@ impl Connection {
         }
     }
 
+    /// The output that its client's end has yet to acknowledge.
+    pub(super) fn undelivered_bytes(&self) -> usize {
+        self.stream.unsent_bytes() + self.sending().unacknowledged_bytes
+    }
+
+    pub(super) fn is_stuck(&self) -> bool {
+        self.outflow(&self.sending()) == Outflow::Stuck
+    }
+
+    /// What its client's end has taken since this was last asked.
+    pub(super) fn take_progress(&mut self) -> u64 {
+        let left = self.sending().unacknowledged_bytes as u64;
+        std::mem::replace(&mut self.untaken_bytes, left).saturating_sub(left)
+    }
+
     /// Whether its client is taking much output at this very moment, or waits for this thread to write it.
     pub(super) fn is_downloading(&self) -> bool {
         let sending = self.sending();
@@ -74,12 +89,10 @@ impl Table {
         let Some(connection) = find(&mut self.slots, id) else { return };
         if connection.stage == Stage::Live {
             let sending = connection.sending();
-            let left = sending.unacknowledged_bytes as u64;
-            let before = std::mem::replace(&mut connection.untaken_bytes, left);
             // TCP's acknowledgements wait in a late passage too.
             let outflow =
                 if has_late_packets { Outflow::Queued } else { connection.outflow(&sending) };
-            let taken_bytes = before.saturating_sub(left);
+            let taken_bytes = connection.take_progress();
             let held_bytes = connection.stream.output_memory();
             let quiet_for = connection.quiet_for();
             let check = Check { outflow, held_bytes, taken_bytes, quiet_for };

@@ -172,7 +172,9 @@ impl Table {
             if std::mem::take(&mut quiet.may_be_longer) {
                 quiet.since = connection.last_input().map_or(quiet.since, |it| it.min(quiet.since));
             }
-            if has_late_packets || connection.is_kept_from_answering() {
+            // A call can't be pinged, so only a response that is stuck shows that its client has gone.
+            let is_call = connection.stream.websocket.is_call() && !connection.is_stuck();
+            if has_late_packets || is_call || connection.is_kept_from_answering() {
                 quiet.free_since = now;
             } else if quiet.due(step) <= now {
                 connection.presence.is_silent = true;
