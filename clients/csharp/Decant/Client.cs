@@ -16,7 +16,7 @@ namespace Decant
     /// </summary>
     public sealed class Client : IDisposable
     {
-        /// <summary>How long a closing client goes on trying. The actors forget its session after the same time.</summary>
+        /// <summary>How long a closing client goes on without progress. The actors forget its session after the same time.</summary>
         const double LingerMs = 120000;
 
         /// <summary>Nothing is sent between two polls, so a longer pause counts only this much against a time limit.</summary>
@@ -33,7 +33,8 @@ namespace Decant
         readonly Pending ended = new Pending();
         /// <summary>The game's callbacks that are due. If one throws, the rest wait for the next poll.</summary>
         readonly Queue<Action> callbacks = new Queue<Action>();
-        Task<string> renewal;
+        /// <summary>The fetches under way, each with the number of the token that it is to replace.</summary>
+        readonly List<KeyValuePair<long, Task<string>>> fetches = new List<KeyValuePair<long, Task<string>>>();
         double polledAt, connectBy, closeBy = Session.Never;
         bool isPolling;
 
@@ -99,9 +100,11 @@ namespace Decant
             try
             {
                 DiscountPause();
+                // After a long pause, a refusal that has come meanwhile would otherwise find the fetch overdue.
+                FinishFetches();
                 driver.Poll();
                 RunCallbacks();
-                if (renewal != null && renewal.IsCompleted) FinishRenewal();
+                FinishFetches();
                 GiveUpIfDue();
                 RunCallbacks();
             }
@@ -112,8 +115,8 @@ namespace Decant
         }
 
         /// <summary>
-        /// Leaves every channel, and disconnects once all that was sent has run. Go on polling until then. If the
-        /// cluster can't be reached it gives up after two minutes, and what is open ends as Expired.
+        /// Leaves every channel, and disconnects once all that was sent has run. Go on polling until then. It gives
+        /// up after two minutes in which nothing was acknowledged, and what is open ends as Expired.
         /// The call fails unless every message of the open channels has run. It also fails for a channel that has
         /// ended earlier with a tell that never ran, unless another call has said so.
         /// </summary>
@@ -197,6 +200,7 @@ namespace Decant
             if (news is SessionEvent.OfChannel ofChannel)
             {
                 var channel = channels[ofChannel.Channel];
+                if (news is SessionEvent.Acked && closeBy != Session.Never) closeBy = polledAt + LingerMs;
                 if (news is SessionEvent.Closed closed)
                 {
                     channels.Remove(closed.Channel);
@@ -225,7 +229,8 @@ namespace Decant
         void HandleNotice(DoorFrame.Notice notice)
         {
             if (notice is DoorFrame.Moved moved) Node = moved.Node;
-            else if (notice is DoorFrame.Expiring && renewToken != null) renewal = renewal ?? FetchToken();
+            else if (notice is DoorFrame.Expiring && renewToken != null)
+                fetches.Add(new KeyValuePair<long, Task<string>>(driver.Session.TokenNumber, FetchToken()));
             else if (notice is DoorFrame.RenewFailed refusal)
                 RenewalFailure = new DecantException(Scope.Message, refusal.Code, refusal.Reason);
             else if (notice is DoorFrame.Renewed)
@@ -238,10 +243,20 @@ namespace Decant
         /// <summary>Being async, this puts an exception that the game throws at once into the task too.</summary>
         async Task<string> FetchToken() => await renewToken().ConfigureAwait(false);
 
-        void FinishRenewal()
+        void FinishFetches()
         {
-            var finished = renewal;
-            renewal = null;
+            while (fetches.Count > 0)
+            {
+                var place = fetches.FindLastIndex(it => it.Value.IsCompleted);
+                if (place < 0) return;
+                var fetch = fetches[place];
+                fetches.RemoveAt(place);
+                if (driver.Session.TokenNumber <= fetch.Key) TakeFetched(fetch.Value);
+            }
+        }
+
+        void TakeFetched(Task<string> finished)
+        {
             try
             {
                 SetToken(finished.GetAwaiter().GetResult());

@@ -17,6 +17,7 @@ namespace Decant
         /// Fetches a new token, whenever the door says that the old one is about to expire. If it fails, it is
         /// called again at the door's next reminder. Without it, call <see cref="Client.SetToken"/> in time.
         /// It is also called if the old one is denied on a later connection, and then has 10 s to save the session.
+        /// What it brings is dropped if another token was set meanwhile.
         /// </summary>
         public Func<Task<string>> RenewToken { get; set; }
 

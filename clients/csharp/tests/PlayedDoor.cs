@@ -16,9 +16,9 @@ namespace Decant.Tests
         readonly Client client;
         readonly Channel room, hall;
 
-        PlayedDoor()
+        PlayedDoor(Func<Task<string>> renewToken = null)
         {
-            client = new Client(new Config { Doors = new[] { "ws://door" }, Token = "t", OpenSocket = url => this });
+            client = new Client(new Config { Doors = new[] { "ws://door" }, Token = "t", OpenSocket = url => this, RenewToken = renewToken });
             room = client.Subscribe("room/1");
             hall = client.Join("hall/1");
             Say(new byte[] { 0x81, 1, 0x6e, 0, 0x80, 0x80, 2 }, new byte[] { 0x82, 1, 77 }, new byte[] { 0x82, 2, 78 });
@@ -85,6 +85,23 @@ namespace Decant.Tests
                 door.Say(Answer, new byte[] { 0x86, 1, 2, 1, 1, 0x6d, 1, 0 });
                 Check.Same(order, new[] { "first got 0", "second got 0", "push" });
             }
+        }
+
+        public static void EachReminderBeginsAFetchAndALateOneReplacesNoNewerToken()
+        {
+            var fetches = new List<TaskCompletionSource<string>>();
+            var door = new PlayedDoor(() =>
+            {
+                fetches.Add(new TaskCompletionSource<string>());
+                return fetches[fetches.Count - 1].Task;
+            });
+            door.Say(new byte[] { 0x8e, 60 }, new byte[] { 0x8e, 40 });
+            door.sent.Clear();
+            fetches[1].SetResult("b");
+            door.Say();
+            fetches[0].SetResult("a");
+            door.Say();
+            Check.Same(door.sent.ToArray(), Cases.FromHex("09 01 62"));
         }
 
         public static void ACallFailsAsItsTaskDoesAndNeverBlocks()

@@ -50,6 +50,10 @@ function fieldsOf(frame: ClientFrame): Field[] {
       return [0x08];
     case "renew":
       return [0x09, frame.token];
+    case "finish":
+      return [0x14, frame.channel, frame.received];
+    case "recall":
+      return [0x13, frame.token];
     case "probe":
       return [0x0a, frame.node];
     case "want":

@@ -20,6 +20,7 @@ export interface Config {
    * Fetches a new token, whenever the door says that the old one is about to expire. If it throws,
    * it is called again at the door's next reminder. Without it, call `setToken` in time.
    * It is also called if the old one is denied on a later connection, and then has 10 s to save the session.
+   * What it brings is dropped if another token was set meanwhile.
    */
   renewToken?(): Promise<string> | string;
   /** Opens a WebSocket. Needed where there is no global one, as in Node 20. */
@@ -47,7 +48,7 @@ export interface Status {
   readonly ended?: DecantError;
 }
 
-/** How long a closing client goes on trying. The actors forget its session after the same time. */
+/** How long a closing client goes on without progress. The actors forget its session after the same time. */
 const LINGER_MS = 120_000;
 
 /** A session with a cluster. Each message runs once and in order, through drains and crashes. */
@@ -59,6 +60,7 @@ export class Client {
   #untold: Channel<any>[] = [];
   #settle = () => {};
   #isClosing = false;
+  #lingerTimer: ReturnType<typeof setTimeout> | undefined;
   /** Channels that are only dropped count against the player's limits until they expire. */
   readonly #forgetPage = whenPageEnds(() => {
     this.#driver.leaveAtOnce();
@@ -130,20 +132,19 @@ export class Client {
   }
 
   /**
-   * Leaves every channel, waits until all that was sent has run, and disconnects. If the cluster
-   * can't be reached, it gives up after two minutes, and what is open ends as `expired`.
+   * Leaves every channel, waits until all that was sent has run, and disconnects. It gives up
+   * after two minutes in which nothing was acknowledged, and what is open ends as `expired`.
    * It rejects as `leave` does, and also for a channel that has ended earlier with a tell that
    * failed or never ran, unless a listener or a call has said so. No channel can be opened
    * once it has begun.
    */
   async close(): Promise<void> {
     this.#isClosing = true;
-    const unconfirmed: Failure = { code: "expired", reason: "no door confirmed the close" };
-    const timer = setTimeout(() => this.#fail(unconfirmed), LINGER_MS);
+    this.#linger();
     const channels = [...this.#channels.values(), ...this.#untold.filter((it) => it.owesReport)];
     const leaves = channels.map((channel) => channel.leave());
     await Promise.allSettled(leaves);
-    clearTimeout(timer);
+    clearTimeout(this.#lingerTimer);
     this.#fail({ code: "left", reason: "the client was closed" });
     await Promise.all(leaves);
   }
@@ -178,6 +179,13 @@ export class Client {
     this.#channels.set(number, channel);
     await channel.joined();
     return channel;
+  }
+
+  /** Begins the time anew after which a closing client gives up. */
+  #linger(): void {
+    const unconfirmed: Failure = { code: "expired", reason: "no door confirmed the close" };
+    clearTimeout(this.#lingerTimer);
+    this.#lingerTimer = setTimeout(() => this.#fail(unconfirmed), LINGER_MS);
   }
 
   #giveUpConnecting(): void {
@@ -222,6 +230,7 @@ export class Client {
       case "closed":
         return this.#end(news.channel, new DecantError("channel", news));
       default:
+        if (news.type === "acked" && this.#isClosing) this.#linger();
         this.#channels.get(news.channel)?.handle(news);
     }
   }
@@ -236,7 +245,11 @@ export class Client {
 
   async #renew(): Promise<void> {
     try {
-      if (this.config.renewToken) this.setToken(await this.config.renewToken());
+      if (!this.config.renewToken) return;
+      const tokenNumber = () => this.#driver.drive((session) => session.tokenNumber);
+      const before = tokenNumber();
+      const token = await this.config.renewToken();
+      if (tokenNumber() <= before) this.setToken(token);
     } catch (error) {
       this.#update({ renewalFailure: { code: "unavailable", reason: String(error) } });
     }

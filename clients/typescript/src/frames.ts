@@ -65,12 +65,13 @@ export type ClientFrame =
   | { type: "leave"; channel: number }
   | { type: "want"; channel: number; upto: number; bytes: number }
   | { type: "piece"; last: boolean; bytes: Uint8Array }
+  | { type: "finish"; channel: number; received: number }
   | { type: "queued"; channel: number; upto: number }
   | { type: "trace"; channel: number; parent: string }
   | { type: "watch" | "seen"; channel: number; version: number }
   | { type: "ping" }
   | { type: "probe"; node: string }
-  | { type: "renew"; token: string };
+  | { type: "renew" | "recall"; token: string };
 
 export type Delivery = { channel: number; seq: number; ack: number } & (
   | { type: "answer"; to: number; body: Uint8Array }

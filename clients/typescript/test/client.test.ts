@@ -171,3 +171,30 @@ test("a page that ends leaves its channels, behind the game's last messages", as
   assert.deepEqual(door.sent, [bytes("04 01 01 00 01 6d 01 07"), bytes("07 01")]);
   assert.equal((await door.room.closed).code, "left");
 });
+
+test("a late fetch replaces no newer token", async () => {
+  let bring: (token: string) => void = () => {};
+  using door = await start({}, { renewToken: () => new Promise((resolve) => (bring = resolve)) });
+  door.say([0x8e, 60]);
+  await nextTask();
+  door.client.setToken("wider");
+  await nextTask();
+  door.sent.length = 0;
+  bring("older");
+  await nextTask();
+  assert.deepEqual(door.sent, []);
+});
+
+test("a close waits for as long as its messages are acknowledged", async ({ mock }) => {
+  mock.timers.enable({ apis: ["setTimeout"] });
+  using door = await start({});
+  for (const body of [1, 2]) door.room.tell("m", body);
+  const closing = door.client.close();
+  for (const ack of [1, 2]) {
+    await nextTask();
+    mock.timers.tick(100_000);
+    door.say([0x83, 1, ack]);
+  }
+  door.say([0x87, 1, 2, 6, 0]);
+  await closing;
+});

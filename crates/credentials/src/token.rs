@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use jsonwebtoken::dangerous::insecure_decode_claims;
 use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use serde_json::{Map, Value};
@@ -160,6 +161,17 @@ impl Verifier {
         Ok(Genuine { claims, key })
     }
 
+    /// What a token says, whoever has made it. That is good only for holding it against a genuine one.
+    pub fn read_unverified(&self, token: &str) -> Option<Claims> {
+        let (issuer, mut providers) = (claimed_issuer(token), self.providers.iter());
+        let mut claims = match providers.find(|(it, _)| Some(&it.issuer) == issuer.as_ref()) {
+            Some((provider, _)) => provider.grant(insecure_decode_claims(token).ok()?).ok()?,
+            None => insecure_decode_claims::<Claims>(token).ok()?,
+        };
+        claims.others.retain(|name, _| !OF_NO_USE_TO_A_GAME.contains(&name.as_str()));
+        Some(claims)
+    }
+
     fn verify_for(&self, index: usize, token: &str, header: &Header) -> Result<Genuine, BadToken> {
         let (provider, keys) = &self.providers[index];
         let keys = keys.as_ref().filter(|keys| header.kid.as_ref().is_none_or(|id| keys.has(id)));
@@ -176,5 +188,5 @@ fn claimed_issuer(token: &str) -> Option<String> {
     struct Issued {
         iss: String,
     }
-    jsonwebtoken::dangerous::insecure_decode_claims::<Issued>(token).ok().map(|it| it.iss)
+    insecure_decode_claims::<Issued>(token).ok().map(|it| it.iss)
 }

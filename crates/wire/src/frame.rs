@@ -60,6 +60,8 @@ pub enum ClientFrame {
     Ack { channel: Channel, received: u64 },
     /// Closes a channel once all that was sent on it has run. `Closed` confirms it.
     Leave { channel: Channel },
+    /// The same for a client with open asks, but only once it has `received` all answers that exist.
+    Finish { channel: Channel, received: u64 },
     /// The channel's next `Send` belongs to this trace.
     Trace { channel: Channel, parent: TraceContext },
     /// Asks for a `Pong`.
@@ -67,6 +69,9 @@ pub enum ClientFrame {
     /// Replaces the connection's token by a newer one of the same subject. `Renewed` or
     /// `RenewFailed` answers it.
     Renew { token: String },
+    /// What follows was made under this earlier token of the session, and a `Renew` is held against it. An
+    /// empty one stands for the connection's own. Nothing answers it.
+    Recall { token: String },
     /// Asks about the session's other connection, which `node` holds and which has fallen silent.
     /// `Gone`, `Alive` or `Pong` answers it at once, and one of the first two or `Flowing` may follow
     /// a `Pong`.
@@ -76,7 +81,7 @@ pub enum ClientFrame {
     Want { channel: Channel, upto: u64, bytes: u32 },
     /// The next bytes of a large `Send`'s binary frame.
     Piece { last: bool, bytes: Bytes },
-    /// The channel's messages up to `upto` were made before the `Renew` that follows, though some are
+    /// The channel's messages up to `upto` were made before the `Renew` or `Recall` that follows, though some are
     /// yet to be sent. They run under the token before it.
     Queued { channel: Channel, upto: u64 },
     /// Asks for the channel's view, of which the client has this `version`, or 0 if it has none.

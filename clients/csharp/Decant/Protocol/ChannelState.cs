@@ -116,12 +116,9 @@ namespace Decant.Protocol
 
         public void Credit(long upto) => credited = Math.Max(credited, upto);
 
-        /// <summary>
-        /// Whether it has a message or a leave that the present connection hasn't had. A leave waits, since the actor drops
-        /// what a client that leaves hasn't read.
-        /// </summary>
+        /// <summary>Whether it has a message or a leave that the present connection hasn't had.</summary>
         public bool HasUnsent => Binding != null
-            && (LastSent < LastSeq || (leaving == Leaving.Wanted && unanswered.Count == 0 && unacknowledged.Count == 0));
+            && (LastSent < LastSeq || (leaving == Leaving.Wanted && unacknowledged.Count == 0));
 
         /// <summary>
         /// The room that its next frame needs in the connection's window. It is null if there is no such frame, or if the
@@ -153,6 +150,8 @@ namespace Decant.Protocol
             if (message == null)
             {
                 leaving = Leaving.Sent;
+                // The actor drops what a client that leaves hasn't read, answers and failures included.
+                if (unanswered.Count > 0) return new ClientFrame.Finish { Channel = Channel, Received = Report() };
                 return new ClientFrame.Leave { Channel = Channel };
             }
             if (message.Traceparent != null)
@@ -193,7 +192,12 @@ namespace Decant.Protocol
             Received++;
             unreportedBytes += delivery.Bytes;
             if (delivery is DoorFrame.Rewound rewound) NoteRewind(rewound.Ran);
-            if (!(delivery is DoorFrame.Outcome outcome) || unanswered.Remove(outcome.To)) return false;
+            if (!(delivery is DoorFrame.Outcome outcome)) return false;
+            if (unanswered.Remove(outcome.To))
+            {
+                if (leaving == Leaving.Sent) leaving = Leaving.Wanted;
+                return false;
+            }
             // A tell that a rewind kept has failed before it, if at all. A late answer may be taken back.
             return outcome is DoorFrame.Answer || outcome.To <= kept || takenBack.Contains(outcome.To);
         }

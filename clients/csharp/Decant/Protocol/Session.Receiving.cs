@@ -8,6 +8,8 @@ namespace Decant.Protocol
     {
         /// <summary>How long deliveries wait for a message to carry their acknowledgement.</summary>
         const double AckDelayMs = 20000;
+        /// <summary>A node that wants a handover asks again well within this time.</summary>
+        const double HandoverMs = 60000;
 
         /// <summary>A frame arrived. Those of a link that was hung up are ignored, and will come again.</summary>
         public void HandleFrame(double now, long link, DoorFrame frame)
@@ -23,6 +25,11 @@ namespace Decant.Protocol
 
         void HandleOnConnection(double now, DoorFrame frame)
         {
+            if (now >= current.AskedAt + HandoverMs)
+            {
+                current.AskedAt = Never;
+                DropDial();
+            }
             if (heartbeat.SilentSince != null && !MustHandOver) DropDial();
             heartbeat.Hear(now);
             // A resume brings small frames first, and then the large one that the last connection was given up for. So
@@ -32,24 +39,36 @@ namespace Decant.Protocol
             if (tokens.TakeRetry(now)) SendToken();
             if (frame is DoorFrame.Piece) return;
             if (frame is DoorFrame.Moved moved) current.Node = moved.Node;
-            if (frame is DoorFrame.Renewed && tokens.NoteRenewed() != Purpose.New) return;
-            if (frame is DoorFrame.RenewFailed refusal) HandleRefusedRenewal(now, refusal);
-            else if (frame is DoorFrame.OfChannel ofChannel) HandleOnChannel(now, current.Link, ofChannel, long.MaxValue);
+            NoteNewsOfTokens(now, frame);
+            if (frame is DoorFrame.OfChannel ofChannel) HandleOnChannel(now, current.Link, ofChannel, long.MaxValue);
             else if (frame is DoorFrame.Notice notice) Events.Enqueue(new SessionEvent.Noticed { Notice = notice });
             else if (frame is DoorFrame.Handover handover) StartHandover(now, handover);
             else if (frame is DoorFrame.Pong) heartbeat.AwaitsPong = false;
             else if (frame is DoorFrame.Behind behind) heartbeat.BehindUntil = now + behind.Seconds * 1000;
-            else if (frame is DoorFrame.Error error && IsFinal(error.Code)) Fail(error.Code, error.Reason);
+            else if (frame is DoorFrame.Error error && IsFinal(error.Code) && !(current.HadExpiredToken && AwaitsFetch(now, error.Code)))
+                Fail(error.Code, error.Reason);
             // Those three are late answers, from when this connection was the spare.
             else if (!(frame is DoorFrame.Gone || frame is DoorFrame.Alive || frame is DoorFrame.Flowing))
                 HangUp(now, current.Link);
             if (!channels.HasOverlap) EndOverlap();
         }
 
+        void NoteNewsOfTokens(double now, DoorFrame frame)
+        {
+            if (frame is DoorFrame.Expiring expiring) current.HadExpiredToken = expiring.Seconds == 0;
+            else if (frame is DoorFrame.RenewFailed refusal) tokens.NoteRefusedRenewal(now, IsFinal(refusal.Code));
+            else if (frame is DoorFrame.Joined || frame is DoorFrame.Resumed) tokens.EndFetch();
+            else if (frame is DoorFrame.Renewed)
+            {
+                current.HadExpiredToken = false;
+                tokens.NoteRenewed();
+            }
+        }
+
         void StartHandover(double now, DoorFrame.Handover handover)
         {
             if (handover.Doors.Length == 0) return;
-            current.MustHandOver = true;
+            current.AskedAt = now;
             tokens.NotePass(handover.Pass);
             dialer.HandOverTo(handover.Doors);
             dialer.Start(now);

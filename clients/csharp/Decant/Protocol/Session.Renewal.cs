@@ -7,7 +7,7 @@ namespace Decant.Protocol
 {
     // A new token, in its place among the messages.
     //
-    // A message runs under the token that the game had set when it made the message. A renew never waits for older
+    // A join or a message runs under the token that the game had set when it made it. A renew never waits for older
     // messages, or one stuck actor would hold up all channels. A queued frame names them to the door instead.
     internal sealed partial class Session
     {
@@ -20,63 +20,61 @@ namespace Decant.Protocol
                 ReportRefusedToken(Code.TooLarge, $"a token may have at most {Tokens.MaxBytes} bytes");
                 return;
             }
+            var notedUpto = new Dictionary<long, long>();
+            foreach (var last in tokens.All.SelectMany(it => it.LastMessages)) notedUpto[last.Channel] = last.Upto;
+            foreach (var state in channels.All)
+                if (!notedUpto.TryGetValue(state.Channel, out var upto) || upto != state.LastSeq)
+                    tokens.Newest.LastMessages.Add(new ClientFrame.Queued { Channel = state.Channel, Upto = state.LastSeq });
+            tokens.Replace(token);
             ForgetSpentTokens();
-            var waiting = channels.All.Where(it => it.Ack < it.LastSeq);
-            tokens.Replace(token, waiting.Select(it => new ClientFrame.Queued { Channel = it.Channel, Upto = it.LastSeq }).ToList());
             SendToken();
         }
+
+        /// <summary>The number of the newest token that wasn't refused. A fetch during which it rises is outdated.</summary>
+        public long TokenNumber => tokens.Newest.Number;
 
         void SendToken()
         {
             // The old door would pass later messages on with the claims of the token before.
             overlapRoom = 0;
-            if (current != null) Renew(tokens.Earlier.LastOrDefault(), tokens.Newest, Purpose.New);
+            if (current == null) return;
+            NameQueued(tokens.All.ElementAtOrDefault(tokens.All.Count - 2));
+            Renew(tokens.Newest);
         }
 
         /// <summary>Opens every channel on a new connection, each under the token of its oldest message.</summary>
         void OpenChannels()
         {
+            var own = tokens.NoteSwitch();
             ForgetSpentTokens();
-            var first = tokens.NoteSwitch();
             var opened = new HashSet<long>();
-            EarlierToken before = null;
-            foreach (var earlier in tokens.Earlier)
+            Token before = null;
+            foreach (var token in tokens.All)
             {
-                if (earlier.Token != (before?.Token ?? first))
-                    Renew(before, earlier.Token, earlier.Token == first ? Purpose.Return : Purpose.Replay);
-                foreach (var last in earlier.LastMessages.Where(it => opened.Add(it.Channel))) Open(channels.Find(last.Channel));
-                before = earlier;
+                NameQueued(before);
+                if (token.Number > own) Renew(token);
+                else if (token.Number < own) Write(new ClientFrame.Recall { Token = token.Text });
+                else if (before != null) Write(new ClientFrame.Recall { Token = "" });
+                foreach (var last in token.LastMessages.Where(it => opened.Add(it.Channel))) Open(channels.Find(last.Channel));
+                before = token;
             }
-            if (tokens.Newest != (before?.Token ?? first))
-                Renew(before, tokens.Newest, tokens.Newest == first ? Purpose.Return : Purpose.New);
             foreach (var state in channels.All.Where(it => !opened.Contains(it.Channel))) Open(state);
-        }
-
-        /// <summary>An earlier token that is good no longer leaves its messages to the one that the connection has.</summary>
-        void HandleRefusedRenewal(double now, DoorFrame.RenewFailed refusal)
-        {
-            var purpose = tokens.NoteRefusedRenewal(now, IsFinal(refusal.Code));
-            if (purpose == Purpose.New) ReportRefusedToken(refusal.Code, refusal.Reason);
-            if (purpose != Purpose.Return) return;
-            // Later messages must not run under the older token, so the next connection isn't shown that.
-            tokens.Earlier.Clear();
-            HangUp(now, current.Link);
         }
 
         void Open(ChannelState state) => WriteOpening(state, channels.Update(state, () => state.Open(overlapping != null)));
 
-        void Renew(EarlierToken before, string token, Purpose purpose)
+        void NameQueued(Token token) => token?.LastMessages.FindAll(it => channels.Find(it.Channel)?.LastSent < it.Upto).ForEach(Write);
+
+        void Renew(Token token)
         {
-            before?.LastMessages.FindAll(it => channels.Find(it.Channel)?.LastSent < it.Upto).ForEach(Write);
-            tokens.NoteRenewal(token, purpose);
-            Write(new ClientFrame.Renew { Token = token });
+            tokens.NoteRenewal(token.Number);
+            Write(new ClientFrame.Renew { Token = token.Text });
         }
 
-        void ForgetSpentTokens()
+        void ForgetSpentTokens() => tokens.ForgetSpent(last =>
         {
-            foreach (var earlier in tokens.Earlier)
-                earlier.LastMessages = earlier.LastMessages.FindAll(it => channels.Find(it.Channel)?.Ack < it.Upto);
-            tokens.Earlier.RemoveAll(it => it.LastMessages.Count == 0);
-        }
+            var state = channels.Find(last.Channel);
+            return state != null && (state.Binding == null || state.Ack < last.Upto);
+        });
     }
 }

@@ -25,12 +25,12 @@ namespace Decant.Protocol
             public double TimeToSpeakMs;
         }
 
-        /// <summary>A dial that has been welcomed with an older token than the one in force, and has been sent that one.</summary>
+        /// <summary>A dial that has been welcomed, and the number of the token that it has to accept before it is used.</summary>
         sealed class CatchingUp
         {
             public long Link;
             public DoorFrame.Welcome Welcome;
-            public string Token;
+            public long Token;
         }
 
         /// <summary>
@@ -56,24 +56,29 @@ namespace Decant.Protocol
         {
             var error = frame as DoorFrame.Error;
             if (frame is DoorFrame.Busy busy) dialer.AvoidDoor(now, busy.Millis);
-            if (frame is DoorFrame.Welcome) tokens.NoteWelcome();
             if (error != null && error.Code == Code.Unavailable) tokens.NoteUnavailable();
             if (frame is DoorFrame.Welcome welcome) HandleWelcome(now, link, welcome);
-            else if (error != null && IsFinal(error.Code)) HandleRefusal(now, link, error);
+            else if (error != null && IsFinal(error.Code)) HandleRefusal(now, link, error.Code, error.Reason);
             else HangUp(now, link);
         }
 
-        void HandleRefusal(double now, long link, DoorFrame.Error why)
+        void HandleRefusal(double now, long link, Code code, string reason)
         {
-            var hasOtherToken = tokens.NoteRefusedHello();
-            if (hasOtherToken && tokens.IsHelloUntried) ReportRefusedToken(why.Code, why.Reason);
-            // A provider may have withdrawn the token's key, and no reminder comes for that.
-            var mayRenew = Renews && wasConnected && why.Code == Code.Denied;
-            if (!hasOtherToken && mayRenew && tokens.BeginFetch(now))
-                Events.Enqueue(new SessionEvent.Noticed { Notice = new DoorFrame.Expiring() });
+            if (tokens.NoteRefusedHello()) ReportRefusedToken(code, reason);
             // While the old connection may work, a refusal ends only the new one.
-            if (!hasOtherToken && IsLost(now) && !tokens.IsFetching(now)) Fail(why.Code, why.Reason);
-            else HangUp(now, link);
+            if (tokens.HasAnother || AwaitsFetch(now, code) || !IsLost(now)) HangUp(now, link);
+            else Fail(code, reason);
+        }
+
+        /// <summary>
+        /// Whether the game may yet bring a token in place of a refused one. It is asked for one, since no reminder comes
+        /// when a provider withdraws a key.
+        /// </summary>
+        bool AwaitsFetch(double now, Code code)
+        {
+            if (Renews && wasConnected && code == Code.Denied && tokens.BeginFetch(now))
+                Events.Enqueue(new SessionEvent.Noticed { Notice = new DoorFrame.Expiring() });
+            return tokens.IsFetching(now);
         }
 
         void HandleCatchingUp(double now, DoorFrame frame)
@@ -81,20 +86,25 @@ namespace Decant.Protocol
             if (frame is DoorFrame.Renewed renewed && tokens.NoteCaughtUp(catchingUp.Token))
                 Events.Enqueue(new SessionEvent.Noticed { Notice = renewed });
             if (frame is DoorFrame.Renewed) HandleWelcome(now, catchingUp.Link, catchingUp.Welcome);
+            else if (frame is DoorFrame.RenewFailed refusal && IsFinal(refusal.Code) && tokens.IsOfDial(catchingUp.Token))
+                HandleRefusal(now, catchingUp.Link, refusal.Code, refusal.Reason);
             else if (frame is DoorFrame.Moved moved) catchingUp.Welcome.Node = moved.Node;
             else if (!(frame is DoorFrame.Expiring || frame is DoorFrame.Behind)) HangUp(now, catchingUp.Link);
         }
 
         /// <summary>
         /// No message may run with older claims than one before it. So a connection that lacks the token in force is used
-        /// only once it has accepted that. Returns whether it has to.
+        /// only once it has accepted that. So is one whose hello had a new token, which only a renewal holds against the one
+        /// before. Returns whether it has to.
         /// </summary>
         bool CatchUp(double now, long link, DoorFrame.Welcome welcome)
         {
-            var token = tokens.LackingAtDial;
+            var token = tokens.LackingAtDial();
             if (token == null) return false;
-            frames.Add(new Addressed { Link = link, Frame = new ClientFrame.Renew { Token = token } });
-            catchingUp = new CatchingUp { Link = link, Welcome = welcome, Token = token };
+            var before = tokens.PredecessorAtDial;
+            if (before != null) frames.Add(new Addressed { Link = link, Frame = new ClientFrame.Recall { Token = before.Text } });
+            frames.Add(new Addressed { Link = link, Frame = new ClientFrame.Renew { Token = token.Text } });
+            catchingUp = new CatchingUp { Link = link, Welcome = welcome, Token = token.Number };
             dialer.ExpectAnswer(now);
             return true;
         }

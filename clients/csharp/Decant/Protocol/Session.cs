@@ -31,7 +31,10 @@ namespace Decant.Protocol
             public long Link;
             public double OpenedAt;
             public string Node;
-            public bool MustHandOver;
+            /// <summary>When its door last asked for a handover.</summary>
+            public double AskedAt = Never;
+            /// <summary>Whether its door has said that the token has expired, so that it may be on trial.</summary>
+            public bool HadExpiredToken;
         }
 
         public readonly Queue<SessionEvent> Events = new Queue<SessionEvent>();
@@ -75,7 +78,7 @@ namespace Decant.Protocol
         /// <summary>When the last door that has refused the login as overloaded may be tried again.</summary>
         public double? BusyUntil => dialer.BusyUntil;
 
-        bool MustHandOver => current != null && current.MustHandOver;
+        bool MustHandOver => current != null && current.AskedAt != Never;
 
         /// <summary>What a connection that is dialled now would be for.</summary>
         Cause NextCause =>
@@ -172,7 +175,7 @@ namespace Decant.Protocol
         {
             if (current != null)
             {
-                for (ClientFrame next; !tokens.IsReplaying && (next = channels.NextFrame()) != null;)
+                for (ClientFrame next; (next = channels.NextFrame()) != null;)
                 {
                     Write(next);
                     if (next is ClientFrame.Message message) RepeatOnOverlapping(message);

@@ -1,102 +1,108 @@
+using System;
 using System.Collections.Generic;
 using System.Linq;
+using Decant.Wire;
 
 namespace Decant.Protocol
 {
-    /// <summary>A token that has been replaced while messages that were made under it were unacknowledged.</summary>
-    internal sealed class EarlierToken
+    internal sealed class Token
     {
-        public string Token;
-        /// <summary>The last such message of each channel.</summary>
-        public List<Wire.ClientFrame.Queued> LastMessages;
+        /// <summary>They are numbered from 1, so 0 stands for none.</summary>
+        public long Number;
+        public string Text;
+        /// <summary>The last message that each channel made under it, or 0 for a join, while that is unconfirmed.</summary>
+        public readonly List<ClientFrame.Queued> LastMessages = new List<ClientFrame.Queued>();
     }
 
     /// <summary>
-    /// What a renew is for. The game is told the answer for its new token. A new connection gets an earlier token as a
-    /// replay, for that token's messages, and then must return to that of its hello.
-    /// </summary>
-    internal enum Purpose { New, Replay, Return }
-
-    /// <summary>
-    /// Which token to show. A new token may be bad while the old one is still good, so that is kept until a door has
-    /// accepted another. But no message may run under an older token than one before it, so nothing goes back behind
-    /// the token in force: the last that a door has accepted, or has been sent and hasn't answered.
+    /// The game's tokens in their order, and which to show. A new token may be bad while the old one is still good, so
+    /// that is kept until a door has accepted another. But no message may run under an older token than one before it, so
+    /// nothing goes back behind the token in force: the last that a door has accepted, or has been sent and hasn't answered.
     /// </summary>
     internal sealed class Tokens
     {
         /// <summary>The longest token that a door takes.</summary>
         public const int MaxBytes = 8 << 10;
 
-        /// <summary>How long a game has to fetch a token, once a hello with its last one was denied.</summary>
+        /// <summary>How long a game has to fetch a token, once its last one was denied.</summary>
         const double FetchMs = 10000;
         /// <summary>How long after a door couldn't check a renewal it is sent again.</summary>
         const double RetryMs = 5000;
 
-        /// <summary>Until when the game may yet bring a token, if it has been asked for one.</summary>
-        double? fetchUntil;
-        /// <summary>Those of the renewals that have no answer yet.</summary>
-        readonly Queue<KeyValuePair<string, Purpose>> inRenewals = new Queue<KeyValuePair<string, Purpose>>();
-        /// <summary>The one to show next, the last that was accepted, and that of the last hello unless that had a pass.</summary>
-        string newest, accepted, inHello;
+        /// <summary>What a hello showed. An untried token has yet to pass a renewal's checks.</summary>
+        enum Shown { Token, Untried, Pass }
+
+        /// <summary>The oldest first. Those that were refused are gone.</summary>
+        public readonly List<Token> All = new List<Token>();
+
+        long count, accepted;
         /// <summary>Whose rights the connection in use has, and whose the one that is being dialled.</summary>
-        string ofCurrent, ofDial;
-        /// <summary>What the last request for a handover gave, and the token that it stands for.</summary>
-        string pass, ofPass;
+        long ofCurrent, ofDial;
+        Shown inHello;
+        /// <summary>What the last request for a handover gave, with the number of the token that it stands for.</summary>
+        Token pass;
         /// <summary>Whether the next hello shows the token in force, because a door couldn't check the newest.</summary>
         bool goesBack;
+        /// <summary>Those of the renewals that have no answer yet.</summary>
+        readonly Queue<long> inRenewals = new Queue<long>();
         double retryAt = double.PositiveInfinity;
         /// <summary>The last that this connection couldn't check. That another has accepted it changes nothing here.</summary>
-        string uncheckedToken;
+        long uncheckedToken;
+        /// <summary>Until when the game may yet bring a token, if it has been asked for one.</summary>
+        double? fetchUntil;
 
-        public Tokens(string first) => newest = first;
+        public Tokens(string first) => Replace(first);
 
-        public string Newest => newest;
-        public bool CurrentHasNewest => ofCurrent == newest;
+        public Token Newest => All[All.Count - 1];
+        public bool CurrentHasNewest => ofCurrent == Newest.Number;
 
-        /// <summary>The oldest first.</summary>
-        public List<EarlierToken> Earlier { get; } = new List<EarlierToken>();
-
-        /// <summary>Whether messages must wait, because the connection may be left with an earlier token.</summary>
-        public bool IsReplaying => inRenewals.Count > 0 && inRenewals.Any(it => it.Value == Purpose.Return);
-
-        public void Replace(string token, List<Wire.ClientFrame.Queued> lastMessages)
+        public void Replace(string text)
         {
-            Earlier.Add(new EarlierToken { Token = newest, LastMessages = lastMessages });
-            newest = token;
+            All.Add(new Token { Number = ++count, Text = text });
             if (fetchUntil != null) fetchUntil = double.NegativeInfinity;
         }
 
-        public void NotePass(string given)
+        /// <summary>Forgets the messages that no longer wait, and the tokens that nothing can go back to.</summary>
+        public void ForgetSpent(Predicate<ClientFrame.Queued> waits)
         {
-            pass = given;
-            ofPass = ofCurrent;
+            foreach (var token in All) token.LastMessages.RemoveAll(it => !waits(it));
+            All.RemoveAll(it => it.Number < ofCurrent && it.LastMessages.Count == 0);
         }
+
+        public void NotePass(string text) => pass = string.IsNullOrEmpty(text) ? null : new Token { Number = ofCurrent, Text = text };
 
         public string ForHello(bool mayShowPass)
         {
-            inHello = null;
-            ofDial = ofPass;
-            if (mayShowPass && !string.IsNullOrEmpty(pass)) return pass;
-            ofDial = inHello = (goesBack ? InForce : null) ?? newest;
+            var shown = (mayShowPass ? pass : null) ?? (goesBack ? Find(InForce) : null) ?? Newest;
+            ofDial = shown.Number;
             goesBack = false;
-            return inHello;
+            inHello = shown == pass ? Shown.Pass : accepted == 0 || accepted == ofDial ? Shown.Token : Shown.Untried;
+            return shown.Text;
         }
 
-        /// <summary>The token in force, if the dialled connection has an older one.</summary>
-        public string LackingAtDial => ofDial == InForce || ofDial == newest ? null : InForce;
+        /// <summary>The token that the dialled connection must accept in a renewal before it is used, or null.</summary>
+        public Token LackingAtDial()
+        {
+            var due = Find(Math.Max(ofDial, InForce)) ?? Find(InForce);
+            return due?.Number != ofDial || PredecessorAtDial != null ? due : null;
+        }
+
+        /// <summary>The token that this renewal is to be held against, or null if it can be the hello's.</summary>
+        public Token PredecessorAtDial => inHello == Shown.Untried && ofDial != accepted ? Find(accepted) : null;
 
         /// <summary>The dialled connection has accepted this token. Returns whether it is the first to say so.</summary>
-        public bool NoteCaughtUp(string token)
+        public bool NoteCaughtUp(long number)
         {
-            var isFirst = newest == token && accepted != token;
-            if (isFirst || inRenewals.Any(it => it.Key == token)) accepted = token;
-            ofDial = token;
+            var isFirst = number == Newest.Number && number != accepted;
+            inHello = Shown.Token;
+            ofDial = number;
+            if (Find(number) != null) Accept(number);
             return isFirst;
         }
 
-        public void NoteRenewal(string token, Purpose purpose) => inRenewals.Enqueue(new KeyValuePair<string, Purpose>(token, purpose));
+        public void NoteRenewal(long number) => inRenewals.Enqueue(number);
 
-        /// <summary>Returns whether to ask the game for a token, which is once between two acceptances.</summary>
+        /// <summary>Returns whether to ask the game for a token, which is once until the fetch is ended.</summary>
         public bool BeginFetch(double now)
         {
             if (fetchUntil != null) return false;
@@ -106,70 +112,82 @@ namespace Decant.Protocol
 
         public bool IsFetching(double now) => fetchUntil != null && now < fetchUntil.Value;
 
-        public void NoteWelcome()
+        /// <summary>A token has proved good. A welcome doesn't show that, since it may be one on trial.</summary>
+        public void EndFetch() => fetchUntil = null;
+
+        /// <summary>
+        /// A pass may have run out. Or the door lacks the keys for the newest token, so that takes turns with the one in force.
+        /// </summary>
+        public void NoteUnavailable()
         {
-            fetchUntil = null;
-            if (inHello == newest || accepted == null) accepted = inHello;
+            if (inHello == Shown.Pass) pass = null;
+            else goesBack = ofDial != InForce;
         }
 
-        /// <summary>The door may lack the keys for the newest token, so that takes turns with the one in force.</summary>
-        public void NoteUnavailable() => goesBack = inHello != null && inHello != InForce;
+        /// <summary>Gives the last hello's token up if it isn't in force, and says whether it did.</summary>
+        public bool NoteRefusedHello() => GiveUp(ofDial);
 
-        /// <summary>Whether the last hello had a token that no door has accepted yet.</summary>
-        public bool IsHelloUntried => inHello != accepted;
+        public bool IsOfDial(long number) => number == ofDial;
 
-        /// <summary>Returns whether another token is worth a try.</summary>
-        public bool NoteRefusedHello() => inHello != null && GiveUp(inHello);
+        /// <summary>Whether the next hello shows another token than the last.</summary>
+        public bool HasAnother => Newest.Number != ofDial;
 
-        public Purpose NoteRenewed()
+        public void NoteRenewed()
         {
-            if (inRenewals.Count == 0) return Purpose.New;
-            var renewal = inRenewals.Dequeue();
-            ofCurrent = renewal.Key;
-            if (!IsReplaying) accepted = renewal.Key;
-            if (renewal.Value != Purpose.New) return renewal.Value;
-            fetchUntil = null;
-            uncheckedToken = null;
-            return Purpose.New;
+            if (inRenewals.Count == 0) return;
+            ofCurrent = inRenewals.Dequeue();
+            uncheckedToken = 0;
+            Accept(ofCurrent);
         }
 
-        public Purpose NoteRefusedRenewal(double now, bool isFinal)
+        public void NoteRefusedRenewal(double now, bool isFinal)
         {
-            if (inRenewals.Count == 0) return Purpose.New;
-            var renewal = inRenewals.Dequeue();
-            // Its messages would run under the replay before it.
-            if (renewal.Value == Purpose.Replay && ofCurrent != accepted) return Purpose.Return;
-            if (renewal.Value != Purpose.New) return renewal.Value;
-            if (isFinal) GiveUp(renewal.Key);
-            else retryAt = now + RetryMs;
-            if (!isFinal) uncheckedToken = renewal.Key;
-            return Purpose.New;
+            if (inRenewals.Count == 0) return;
+            var number = inRenewals.Dequeue();
+            if (isFinal) GiveUp(number);
+            else
+            {
+                retryAt = now + RetryMs;
+                uncheckedToken = number;
+            }
         }
 
         /// <summary>Returns whether to renew again, since the next reminder may be an hour away.</summary>
         public bool TakeRetry(double now)
         {
-            if (now < retryAt) return false;
+            if (now < retryAt || inRenewals.Count > 0) return false;
             retryAt = double.PositiveInfinity;
-            return inRenewals.Count == 0 && uncheckedToken == newest;
+            return uncheckedToken == Newest.Number;
         }
 
         /// <summary>The connection of the last hello is used from now on. Returns the token whose rights it has.</summary>
-        public string NoteSwitch()
+        public long NoteSwitch()
         {
             inRenewals.Clear();
-            uncheckedToken = pass = null;
+            uncheckedToken = 0;
+            pass = null;
             return accepted = ofCurrent = ofDial;
         }
 
         /// <summary>A connection that is lost may have accepted a renewal, so that still counts.</summary>
-        string InForce => inRenewals.Count > 0 ? inRenewals.Last().Key : accepted;
+        long InForce => Math.Max(inRenewals.LastOrDefault(), accepted);
 
-        /// <summary>Returns whether the next token is another.</summary>
-        bool GiveUp(string token)
+        Token Find(long number) => All.Find(it => it.Number == number);
+
+        void Accept(long number)
         {
-            if (newest == token) newest = InForce ?? token;
-            return newest != token;
+            accepted = Math.Max(accepted, number);
+            EndFetch();
+        }
+
+        /// <summary>A token that no door has accepted doesn't count, so the one before takes its messages.</summary>
+        bool GiveUp(long number)
+        {
+            var place = All.FindIndex(it => it.Number == number);
+            if (place < 1 || number <= accepted || inRenewals.Contains(number)) return false;
+            All[place - 1].LastMessages.AddRange(All[place].LastMessages);
+            All.RemoveAt(place);
+            return true;
         }
     }
 }

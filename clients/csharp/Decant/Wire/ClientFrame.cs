@@ -142,6 +142,20 @@ namespace Decant.Wire
             public override void WriteTo(FrameWriter output) => output.Byte(0x09).Text(Token);
         }
 
+        public sealed class Recall : ClientFrame
+        {
+            public string Token;
+
+            public override void WriteTo(FrameWriter output) => output.Byte(0x13).Text(Token);
+        }
+
+        public sealed class Finish : ClientFrame
+        {
+            public long Channel, Received;
+
+            public override void WriteTo(FrameWriter output) => output.Byte(0x14).Number(Channel).Number(Received);
+        }
+
         public sealed class Probe : ClientFrame
         {
             public string Node;

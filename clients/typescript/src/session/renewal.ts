@@ -1,13 +1,13 @@
 // A new token, in its place among the messages.
 //
-// A message runs under the token that the application had set when it made the message. A `renew`
+// A join or a message runs under the token that the application had set when it made it. A `renew`
 // never waits for older messages, or one stuck actor would hold up all channels. `queued` names them
 // to the door instead.
 
 import type { ClientFrame } from "../frames.js";
 import type { ChannelState } from "./channel.js";
 import type { Channels } from "./channels.js";
-import type { Earlier, Purpose, Tokens } from "./tokens.js";
+import type { Token, Tokens } from "./tokens.js";
 
 export class Renewal {
   constructor(
@@ -15,31 +15,27 @@ export class Renewal {
     private readonly channels: Channels,
   ) {}
 
-  setToken(token: string): void {
+  setToken(text: string): void {
+    const noted = this.tokens.all.flatMap(({ lastMessages }) => lastMessages);
+    const notedUpto = new Map(noted.map(({ channel, upto }) => [channel, upto]));
+    for (const { channel, lastSeq: upto } of this.channels.all()) {
+      if (notedUpto.get(channel) !== upto) this.tokens.newest.lastMessages.push({ channel, upto });
+    }
+    this.tokens.replace(text);
     this.#forgetSpentTokens();
-    const waiting = this.channels.all().filter((state) => state.ack < state.lastSeq);
-    this.tokens.replace(
-      token,
-      waiting.map(({ channel, lastSeq }) => ({ channel, upto: lastSeq })),
-    );
   }
 
   /** The frames that give the open connection the newest token. */
   sendToken(): ClientFrame[] {
-    return this.#renew(this.tokens.earlier.at(-1), this.tokens.newest, "new");
+    return [...this.#queued(this.tokens.earlier.at(-1)), this.#renew(this.tokens.newest)];
   }
 
   /** The frames that open every channel on a new connection, each under the token of its oldest message. */
   openChannels(overlaps: boolean): ClientFrame[] {
+    const own = this.tokens.noteSwitch();
     this.#forgetSpentTokens();
-    const first = this.tokens.noteSwitch();
     const unopened = new Set(this.channels.all());
     const frames: ClientFrame[] = [];
-    let before: Earlier | undefined;
-    const show = (token: string, purpose: Purpose): void => {
-      if (token === (before?.token ?? first)) return;
-      frames.push(...this.#renew(before, token, token === first ? "return" : purpose));
-    };
     const open = (state: ChannelState | undefined): void => {
       if (state && unopened.delete(state))
         frames.push(
@@ -47,33 +43,34 @@ export class Renewal {
           ...state.watch(),
         );
     };
-    for (const earlier of this.tokens.earlier) {
-      show(earlier.token, "replay");
-      for (const { channel } of earlier.lastMessages) open(this.channels.get(channel));
-      before = earlier;
+    let before: Token | undefined;
+    for (const token of this.tokens.all) {
+      frames.push(...this.#queued(before));
+      if (token.number > own) frames.push(this.#renew(token));
+      else if (token.number < own) frames.push({ type: "recall", token: token.text });
+      else if (before) frames.push({ type: "recall", token: "" });
+      for (const { channel } of token.lastMessages) open(this.channels.get(channel));
+      before = token;
     }
-    show(this.tokens.newest, "new");
     for (const state of unopened) open(state);
     return frames;
   }
 
-  #renew(before: Earlier | undefined, token: string, purpose: Purpose): ClientFrame[] {
-    const unsent = (before?.lastMessages ?? []).filter(
-      ({ channel, upto }) => (this.channels.get(channel)?.lastSent ?? upto) < upto,
-    );
-    this.tokens.noteRenewal(token, purpose);
-    return [
-      ...unsent.map((last) => ({ type: "queued" as const, ...last })),
-      { type: "renew", token },
-    ];
+  #queued(token: Token | undefined): ClientFrame[] {
+    return (token?.lastMessages ?? [])
+      .filter(({ channel, upto }) => (this.channels.get(channel)?.lastSent ?? upto) < upto)
+      .map((last) => ({ type: "queued", ...last }));
+  }
+
+  #renew({ number, text }: Token): ClientFrame {
+    this.tokens.noteRenewal(number);
+    return { type: "renew", token: text };
   }
 
   #forgetSpentTokens(): void {
-    for (const earlier of this.tokens.earlier) {
-      earlier.lastMessages = earlier.lastMessages.filter(
-        ({ channel, upto }) => (this.channels.get(channel)?.ack ?? upto) < upto,
-      );
-    }
-    this.tokens.earlier = this.tokens.earlier.filter(({ lastMessages }) => lastMessages.length > 0);
+    this.tokens.forgetSpent(({ channel, upto }) => {
+      const state = this.channels.get(channel);
+      return state !== undefined && (state.binding === undefined || state.ack < upto);
+    });
   }
 }

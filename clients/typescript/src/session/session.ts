@@ -39,8 +39,22 @@ const STABLE_MS = 1000;
 /** A connection that has been silent this long is replaced, unless bytes flow to it. */
 const LONGEST_SILENCE_MS = 45_000;
 
+/** A node that wants a handover asks again well within this time. */
+const HANDOVER_MS = 60_000;
+
 /** The most times that `patienceMs` doubles. */
 const MAX_SILENCES = 5;
+
+/** The connection in use. */
+interface Current {
+  link: number;
+  node: string;
+  openedAt: number;
+  /** When its door last asked for a handover. */
+  askedAt?: number;
+  /** Whether its door has said that the token has expired, so that it may be on trial. */
+  hadExpiredToken?: boolean;
+}
 
 type ChannelFrame = Exclude<Extract<DoorFrame, { channel: number }>, ViewFrame>;
 
@@ -60,10 +74,10 @@ export class Session {
   readonly #channels = new Channels();
   readonly #dialer: Dialer;
   readonly #heartbeat: Heartbeat;
-  #current: { link: number; node: string; openedAt: number; mustHandOver: boolean } | undefined;
+  #current: Current | undefined;
   #spare: Spare | undefined;
-  /** A dial that has been welcomed with an older token than the one in force, and has been sent that one. */
-  #catchingUp: { link: number; welcome: Welcome; token: string } | undefined;
+  /** A dial that has been welcomed, and the number of the token that it has to accept before it is used. */
+  #catchingUp: { link: number; welcome: Welcome; token: number } | undefined;
   /** The connection that a handover has left. It is read, and carries messages while its window has `room`. */
   #overlap: { link: number; until: number; room: number } | undefined;
   readonly #downloads = new Map<number, Download>();
@@ -102,6 +116,15 @@ export class Session {
   /** When the last door that has refused the login as overloaded may be tried again. */
   get busyUntil(): number | undefined {
     return this.#dialer.busyUntil;
+  }
+
+  /** The number of the newest token that wasn't refused. A fetch during which it rises is outdated. */
+  get tokenNumber(): number {
+    return this.#tokens.newest.number;
+  }
+
+  get #mustHandOver(): boolean {
+    return this.#current?.askedAt !== undefined;
   }
 
   /** Opens a channel. Messages may be sent on it at once. */
@@ -176,7 +199,7 @@ export class Session {
     if (this.#dialer.link !== link) return;
     this.#dialer.expectAnswer(now);
     const session = this.options.name;
-    const token = this.#tokens.forHello(Boolean(this.#current?.mustHandOver) && !this.#isLost(now));
+    const token = this.#tokens.forHello(this.#mustHandOver && !this.#isLost(now));
     // A door that refuses new logins must not take a second try for a resume.
     const epoch = this.#wasConnected ? link : 1;
     const hello = { version: VERSION, token, session, epoch, window: RECEIVE_WINDOW };
@@ -226,7 +249,11 @@ export class Session {
     if (this.#overlap?.link === link) return this.#handleOverlapping(now, link, frame);
     const current = this.#current;
     if (current?.link !== link) return;
-    if (this.#heartbeat.silentSince !== undefined && !current.mustHandOver) this.#dropDial();
+    if (now >= (current.askedAt ?? now) + HANDOVER_MS) {
+      current.askedAt = undefined;
+      this.#dropDial();
+    }
+    if (this.#heartbeat.silentSince !== undefined && !this.#mustHandOver) this.#dropDial();
     this.#heartbeat.hear(now);
     // A resume brings small frames first, and then the large one that the last connection was given
     // up for. So only a connection that speaks after it would have been given up shows progress.
@@ -239,15 +266,18 @@ export class Session {
         current.node = frame.node;
         return this.events.push(frame);
       case "expiring":
+        current.hadExpiredToken = frame.seconds === 0;
         return this.events.push(frame);
       case "renewed":
-        if (this.#tokens.noteRenewed() === "new") this.events.push(frame);
-        return;
+        current.hadExpiredToken = false;
+        this.#tokens.noteRenewed();
+        return this.events.push(frame);
       case "renew_failed":
-        return this.#handleRefusedRenewal(now, link, frame);
+        this.#tokens.noteRefusedRenewal(now, isFinal(frame));
+        return this.events.push(frame);
       case "handover":
         if (frame.doors.length === 0) return;
-        current.mustHandOver = true;
+        current.askedAt = now;
         this.#tokens.notePass(frame.pass);
         this.#dialer.handOverTo(frame.doors);
         this.#dialer.start(now);
@@ -272,7 +302,9 @@ export class Session {
       case "flowing":
         return;
       case "error":
-        return isFinal(frame) ? this.fail(frame) : this.#hangUp(now, link);
+        return isFinal(frame) && !(current.hadExpiredToken && this.#awaitsFetch(now, frame))
+          ? this.fail(frame)
+          : this.#hangUp(now, link);
       case "welcome":
       case "busy":
         return this.#hangUp(now, link);
@@ -310,7 +342,7 @@ export class Session {
       if (repeat !== undefined) frame.repeat = repeat;
     }
     if (this.#current) {
-      for (let next; !this.#tokens.isReplaying && (next = this.#channels.nextFrame());) {
+      for (let next; (next = this.#channels.nextFrame());) {
         frames.push([this.#current.link, next], ...this.#repeatOnOverlapping(next));
       }
       this.#heartbeat.expect(now, this.#channels.isExpecting);
@@ -333,7 +365,6 @@ export class Session {
     if (frame.type === "error" && isFinal(frame)) return this.#handleRefusal(now, link, frame);
     if (frame.type === "error" && frame.code === "unavailable") this.#tokens.noteUnavailable();
     if (frame.type !== "welcome") return this.#hangUp(now, link);
-    this.#tokens.noteWelcome();
     this.#handleWelcome(now, link, frame);
   }
 
@@ -341,9 +372,12 @@ export class Session {
     now: number,
     link: number,
     welcome: Welcome,
-    token: string,
+    token: number,
     frame: DoorFrame,
   ): void {
+    if (frame.type === "renew_failed" && isFinal(frame) && this.#tokens.isOfDial(token)) {
+      return this.#handleRefusal(now, link, frame);
+    }
     if (frame.type === "renewed" && this.#tokens.noteCaughtUp(token)) this.events.push(frame);
     if (frame.type === "renewed") this.#handleWelcome(now, link, welcome);
     else if (frame.type === "moved") welcome.node = frame.node;
@@ -352,13 +386,16 @@ export class Session {
 
   /**
    * No message may run with older claims than one before it. So a connection that lacks the token in
-   * force is used only once it has accepted that. Returns whether it has to.
+   * force is used only once it has accepted that. So is one whose hello had a new token, which only a
+   * renewal holds against the one before. Returns whether it has to.
    */
   #catchUp(now: number, link: number, welcome: Welcome): boolean {
     const token = this.#tokens.lackingAtDial;
     if (token === undefined) return false;
-    this.#frames.push([link, { type: "renew", token }]);
-    this.#catchingUp = { link, welcome, token };
+    const before = this.#tokens.predecessorAtDial;
+    if (before) this.#frames.push([link, { type: "recall", token: before.text }]);
+    this.#frames.push([link, { type: "renew", token: token.text }]);
+    this.#catchingUp = { link, welcome, token: token.number };
     this.#dialer.expectAnswer(now);
     return true;
   }
@@ -367,7 +404,7 @@ export class Session {
     this.#catchingUp = undefined;
     if (this.#catchUp(now, link, frame)) return;
     const tookMs = this.#dialer.noteWelcome(now);
-    if (this.#current?.mustHandOver) return this.#switch(now, link, frame, "handover");
+    if (this.#mustHandOver) return this.#switch(now, link, frame, "handover");
     const { silentSince } = this.#heartbeat;
     if (!this.#current || silentSince === undefined) {
       return this.#switch(now, link, frame, this.#cause());
@@ -381,17 +418,21 @@ export class Session {
   }
 
   #handleRefusal(now: number, link: number, why: Failure): void {
-    // A provider may have withdrawn the token's key, and no reminder comes for that.
+    if (this.#tokens.noteRefusedHello()) this.events.push({ ...why, type: "renew_failed" });
+    // While the old connection may work, a refusal ends only the new one.
+    const goesOn = this.#tokens.hasAnother || this.#awaitsFetch(now, why) || !this.#isLost(now);
+    return goesOn ? this.#hangUp(now, link) : this.fail(why);
+  }
+
+  /**
+   * Whether the application may yet bring a token in place of a refused one. It is asked for one, since
+   * no reminder comes when a provider withdraws a key.
+   */
+  #awaitsFetch(now: number, why: Failure): boolean {
     const mayRenew = this.renews && this.#wasConnected && why.code === "denied";
-    if (this.#tokens.noteRefusedHello()) {
-      if (this.#tokens.isHelloUntried) this.events.push({ ...why, type: "renew_failed" });
-    } else if (mayRenew && this.#tokens.beginFetch(now)) {
+    if (mayRenew && this.#tokens.beginFetch(now))
       this.events.push({ type: "expiring", seconds: 0 });
-    } else if (this.#isLost(now) && !this.#tokens.isFetching(now)) {
-      // While the old connection may work, a refusal ends only the new one.
-      return this.fail(why);
-    }
-    this.#hangUp(now, link);
+    return this.#tokens.isFetching(now);
   }
 
   #handleAtSpare(now: number, spare: Spare, frame: DoorFrame): void {
@@ -448,7 +489,7 @@ export class Session {
     const until = now + this.options.timing.dialMs;
     const room = this.#tokens.currentHasNewest ? this.#channels.freeRoom : 0;
     this.#overlap = this.#current && { link: this.#current.link, until, room };
-    this.#current = { link, node, openedAt: now, mustHandOver: false };
+    this.#current = { link, node, openedAt: now };
     this.#wasConnected = true;
     this.#heartbeat.restart(now);
     this.#channels.window = window;
@@ -501,6 +542,7 @@ export class Session {
     const { channel } = frame;
     const state = this.#channels.get(channel);
     if (!state) return;
+    if (frame.type === "joined" || frame.type === "resumed") this.#tokens.endFetch();
     if (frame.type === "joined") {
       if (state.binding !== undefined) return;
       this.#channels.update(state, () => (state.binding = frame.binding));
@@ -552,19 +594,9 @@ export class Session {
     if (this.#current) this.#write(this.#renewal.sendToken());
   }
 
-  /** An earlier token that is good no longer leaves its messages to the one that the connection has. */
-  #handleRefusedRenewal(now: number, link: number, why: Failure): void {
-    const purpose = this.#tokens.noteRefusedRenewal(now, isFinal(why));
-    if (purpose === "new") this.events.push({ ...why, type: "renew_failed" });
-    if (purpose !== "return") return;
-    // Later messages must not run under the older token, so the next connection isn't shown that.
-    this.#tokens.earlier = [];
-    this.#hangUp(now, link);
-  }
-
   /** What a connection that is dialled now would be for. */
   #cause(): Cause {
-    if (this.#current?.mustHandOver && this.#heartbeat.silentSince === undefined) return "handover";
+    if (this.#mustHandOver && this.#heartbeat.silentSince === undefined) return "handover";
     return this.#wasConnected ? "resume" : "first";
   }
 

@@ -1,104 +1,110 @@
-// Which token to show. A new token may be bad while the old one is still good, so that is kept
-// until a door has accepted another. But no message may run under an older token than one before
-// it, so nothing goes back behind the token in force: the last that a door has accepted, or has been
-// sent and hasn't answered.
+// The application's tokens in their order, and which to show. A new token may be bad while the old
+// one is still good, so that is kept until a door has accepted another. But no message may run under
+// an older token than one before it, so nothing goes back behind the token in force: the last that a
+// door has accepted, or has been sent and hasn't answered.
 
-/** How long an application has to fetch a token, once a hello with its last one was denied. */
+/** How long an application has to fetch a token, once its last one was denied. */
 const FETCH_MS = 10_000;
 /** How long after a door couldn't check a renewal it is sent again. */
 const RETRY_MS = 5000;
 
-/** A token that has been replaced while messages that were made under it were unacknowledged. */
-export interface Earlier {
-  token: string;
-  /** The last such message of each channel. */
+export interface Token {
+  /** They are numbered from 1, so 0 stands for none. */
+  number: number;
+  text: string;
+  /** The last message that each channel made under it, or 0 for a join, while that is unconfirmed. */
   lastMessages: { channel: number; upto: number }[];
 }
 
-/**
- * What a `renew` is for. The application is told the answer for its `new` token. A new connection gets
- * an earlier token as a `replay`, for that token's messages, and then must `return` to that of its hello.
- */
-export type Purpose = "new" | "replay" | "return";
-
 export class Tokens {
-  /** Until when the application may yet bring a token, if it has been asked for one. */
-  #fetchUntil: number | undefined;
-  /** The one to show next. */
-  #newest: string;
-  /** The oldest first. */
-  earlier: Earlier[] = [];
+  /** The oldest first. Those that were refused are gone. */
+  earlier: Token[] = [];
+  newest: Token;
+  #count = 1;
+  #accepted = 0;
   /** Whose rights the connection in use has, and whose the one that is being dialled. */
-  #ofCurrent = "";
-  #ofDial = "";
+  #ofCurrent = 0;
+  #ofDial = 0;
+  /** What the last hello showed. An `untried` token has yet to pass a renewal's checks. */
+  #hello: "pass" | "token" | "untried" = "token";
   /** What the last request for a handover gave, and the token that it stands for. */
-  #pass: { pass: string; token: string } | undefined;
-  #accepted: string | undefined;
+  #pass: { text: string; number: number } | undefined;
   /** Whether the next hello shows the token in force, because a door couldn't check the newest. */
   #goesBack = false;
-  /** That of the last hello, unless that had a pass. */
-  #inHello: string | undefined;
   /** Those of the renewals that have no answer yet. */
-  #inRenewals: { token: string; purpose: Purpose }[] = [];
+  #inRenewals: number[] = [];
   #retryAt = Infinity;
   /** The last that this connection couldn't check. That another has accepted it changes nothing here. */
-  #unchecked: string | undefined;
+  #unchecked = 0;
+  /** Until when the application may yet bring a token, if it has been asked for one. */
+  #fetchUntil: number | undefined;
 
   constructor(first: string) {
-    this.#newest = first;
+    this.newest = { number: 1, text: first, lastMessages: [] };
   }
 
-  replace(token: string, lastMessages: Earlier["lastMessages"]): void {
-    this.earlier.push({ token: this.#newest, lastMessages });
-    this.#newest = token;
+  get all(): Token[] {
+    return [...this.earlier, this.newest];
+  }
+
+  replace(text: string): void {
+    this.earlier.push(this.newest);
+    this.newest = { number: ++this.#count, text, lastMessages: [] };
     if (this.#fetchUntil !== undefined) this.#fetchUntil = -Infinity;
   }
 
-  get newest(): string {
-    return this.#newest;
+  /** Forgets the messages that no longer wait, and the tokens that nothing can go back to. */
+  forgetSpent(waits: (last: Token["lastMessages"][number]) => boolean): void {
+    for (const token of this.all) token.lastMessages = token.lastMessages.filter(waits);
+    this.earlier = this.earlier.filter(
+      ({ number, lastMessages }) => number >= this.#ofCurrent || lastMessages.length > 0,
+    );
   }
 
   get currentHasNewest(): boolean {
-    return this.#ofCurrent === this.#newest;
+    return this.#ofCurrent === this.newest.number;
   }
 
-  notePass(pass: string | undefined): void {
-    this.#pass = pass ? { pass, token: this.#ofCurrent } : undefined;
+  notePass(text: string | undefined): void {
+    this.#pass = text ? { text, number: this.#ofCurrent } : undefined;
   }
 
   forHello(mayShowPass: boolean): string {
     if (this.#pass && mayShowPass) {
-      [this.#inHello, this.#ofDial] = [undefined, this.#pass.token];
-      return this.#pass.pass;
+      [this.#hello, this.#ofDial] = ["pass", this.#pass.number];
+      return this.#pass.text;
     }
-    this.#ofDial = this.#inHello = (this.#goesBack ? this.#inForce : undefined) ?? this.#newest;
-    this.#goesBack = false;
-    return this.#inHello;
+    const { number, text } = this.#find(this.#goesBack ? this.#inForce : 0) ?? this.newest;
+    this.#hello = [0, number].includes(this.#accepted) ? "token" : "untried";
+    [this.#ofDial, this.#goesBack] = [number, false];
+    return text;
   }
 
-  /** The token in force, if the dialled connection has an older one. */
-  get lackingAtDial(): string | undefined {
-    return [this.#inForce, this.#newest].includes(this.#ofDial) ? undefined : this.#inForce;
+  /** The token that the dialled connection must accept in a renewal before it is used. */
+  get lackingAtDial(): Token | undefined {
+    const due = this.#find(Math.max(this.#ofDial, this.#inForce)) ?? this.#find(this.#inForce);
+    return due?.number !== this.#ofDial || this.predecessorAtDial ? due : undefined;
+  }
+
+  /** The token that this renewal is to be held against, unless it can be the hello's. */
+  get predecessorAtDial(): Token | undefined {
+    const isUntried = this.#hello === "untried" && this.#ofDial !== this.#accepted;
+    return isUntried ? this.#find(this.#accepted) : undefined;
   }
 
   /** The dialled connection has accepted this token. Returns whether it is the first to say so. */
-  noteCaughtUp(token: string): boolean {
-    const isFirst = this.#newest === token && this.#accepted !== token;
-    if (isFirst || this.#inRenewals.some((it) => it.token === token)) this.#accepted = token;
-    this.#ofDial = token;
+  noteCaughtUp(number: number): boolean {
+    const isFirst = number === this.newest.number && number !== this.#accepted;
+    [this.#hello, this.#ofDial] = ["token", number];
+    if (this.#find(number)) this.#accept(number);
     return isFirst;
   }
 
-  noteRenewal(token: string, purpose: Purpose): void {
-    this.#inRenewals.push({ token, purpose });
+  noteRenewal(number: number): void {
+    this.#inRenewals.push(number);
   }
 
-  /** Whether messages must wait, because the connection may be left with an earlier token. */
-  get isReplaying(): boolean {
-    return this.#inRenewals.some(({ purpose }) => purpose === "return");
-  }
-
-  /** Returns whether to ask the application for a token, which is once between two acceptances. */
+  /** Returns whether to ask the application for a token, which is once until the fetch is ended. */
   beginFetch(now: number): boolean {
     if (this.#fetchUntil !== undefined) return false;
     this.#fetchUntil = now + FETCH_MS;
@@ -109,71 +115,88 @@ export class Tokens {
     return now < (this.#fetchUntil ?? -Infinity);
   }
 
-  noteWelcome(): void {
+  /** A token has proved good. A welcome doesn't show that, since it may be one on trial. */
+  endFetch(): void {
     this.#fetchUntil = undefined;
-    if (this.#inHello === this.#newest || this.#accepted === undefined) {
-      this.#accepted = this.#inHello;
-    }
   }
 
-  /** The door may lack the keys for the newest token, so that takes turns with the one in force. */
+  /**
+   * A pass may have run out. Or the door lacks the keys for the newest token, so that takes turns with
+   * the one in force.
+   */
   noteUnavailable(): void {
-    this.#goesBack = this.#inHello !== undefined && this.#inHello !== this.#inForce;
+    if (this.#hello === "pass") this.#pass = undefined;
+    else this.#goesBack = this.#ofDial !== this.#inForce;
   }
 
-  /** Whether the last hello had a token that no door has accepted yet. */
-  get isHelloUntried(): boolean {
-    return this.#inHello !== this.#accepted;
-  }
-
-  /** Returns whether another token is worth a try. */
+  /** Gives the last hello's token up if it isn't in force, and says whether it did. */
   noteRefusedHello(): boolean {
-    return this.#inHello !== undefined && this.#giveUp(this.#inHello);
+    return this.#giveUp(this.#ofDial);
   }
 
-  noteRenewed(): Purpose {
-    const renewal = this.#inRenewals.shift();
-    if (renewal?.purpose === "new") this.#fetchUntil = this.#unchecked = undefined;
-    if (renewal && !this.isReplaying) this.#accepted = renewal.token;
-    this.#ofCurrent = renewal?.token ?? this.#ofCurrent;
-    return renewal?.purpose ?? "new";
+  isOfDial(number: number): boolean {
+    return number === this.#ofDial;
   }
 
-  noteRefusedRenewal(now: number, isFinal: boolean): Purpose {
-    const renewal = this.#inRenewals.shift();
-    // Its messages would run under the replay before it.
-    if (renewal?.purpose === "replay" && this.#ofCurrent !== this.#accepted) return "return";
-    if (renewal?.purpose !== "new") return renewal?.purpose ?? "new";
-    if (isFinal) this.#giveUp(renewal.token);
-    else [this.#retryAt, this.#unchecked] = [now + RETRY_MS, renewal.token];
-    return "new";
+  /** Whether the next hello shows another token than the last. */
+  get hasAnother(): boolean {
+    return this.newest.number !== this.#ofDial;
+  }
+
+  noteRenewed(): void {
+    const number = this.#inRenewals.shift();
+    if (number === undefined) return;
+    [this.#ofCurrent, this.#unchecked] = [number, 0];
+    this.#accept(number);
+  }
+
+  noteRefusedRenewal(now: number, isFinal: boolean): void {
+    const number = this.#inRenewals.shift();
+    if (number === undefined) return;
+    if (isFinal) this.#giveUp(number);
+    else [this.#retryAt, this.#unchecked] = [now + RETRY_MS, number];
   }
 
   /** Returns whether to renew again, since the next `expiring` may be an hour away. */
   takeRetry(now: number): boolean {
-    if (now < this.#retryAt) return false;
+    if (now < this.#retryAt || this.#inRenewals.length > 0) return false;
     this.#retryAt = Infinity;
-    return this.#inRenewals.length === 0 && this.#unchecked === this.#newest;
+    return this.#unchecked === this.newest.number;
   }
 
   /**
    * The connection of the last hello is used from now on. The one before is no longer heard.
    * Returns the token whose rights it has.
    */
-  noteSwitch(): string {
-    this.#inRenewals = [];
-    this.#unchecked = this.#pass = undefined;
+  noteSwitch(): number {
+    [this.#inRenewals, this.#unchecked, this.#pass] = [[], 0, undefined];
     return (this.#accepted = this.#ofCurrent = this.#ofDial);
   }
 
   /** A connection that is lost may have accepted a renewal, so that still counts. */
-  get #inForce(): string | undefined {
-    return this.#inRenewals.at(-1)?.token ?? this.#accepted;
+  get #inForce(): number {
+    return Math.max(this.#inRenewals.at(-1) ?? 0, this.#accepted);
   }
 
-  /** Returns whether the next token is another. */
-  #giveUp(token: string): boolean {
-    if (this.#newest === token) this.#newest = this.#inForce ?? token;
-    return this.#newest !== token;
+  #find(number: number): Token | undefined {
+    return this.all.find((it) => it.number === number);
+  }
+
+  #accept(number: number): void {
+    this.#accepted = Math.max(this.#accepted, number);
+    this.endFetch();
+  }
+
+  /** A token that no door has accepted doesn't count, so the one before takes its messages. */
+  #giveUp(number: number): boolean {
+    const place = this.all.findIndex((it) => it.number === number);
+    const [before, refused] = [this.all[place - 1], this.all[place]];
+    if (!before || !refused || number <= this.#accepted || this.#inRenewals.includes(number)) {
+      return false;
+    }
+    before.lastMessages = before.lastMessages.concat(refused.lastMessages);
+    if (refused === this.newest) this.newest = before;
+    this.earlier = this.earlier.filter((it) => it !== refused && it !== this.newest);
+    return true;
   }
 }

@@ -163,7 +163,7 @@ impl Actor {
     }
 
     /// Closes the channel, and waits until all that was sent on it has run. It fails as
-    /// [`Self::flush`] does.
+    /// [`Self::flush`] does. An ask that still waits for a later turn gets no answer.
     pub async fn leave(&self) -> Result<(), Error> {
         self.0.client.driver().drive(|state| state.session.leave(self.0.channel));
         self.closed().await;

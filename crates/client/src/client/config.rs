@@ -49,6 +49,7 @@ impl Config {
     /// Calls `fetch` for a new token whenever the door says that the old one is about to expire.
     /// If it returns `None`, it is called again at the door's next reminder. It is also called if the
     /// old one is denied on a later connection, and then has 10 s to save the session.
+    /// What it brings is dropped if another token was set meanwhile.
     pub fn renew_with<F>(self, fetch: impl Fn() -> F + Send + Sync + 'static) -> Self
     where
         F: Future<Output = Option<String>> + Send + 'static,

@@ -25,7 +25,7 @@ use crate::session::{Cause, Event, Link, Options, Session};
 /// What all channels together may hold of unacknowledged messages before callers wait.
 const CLIENT_ROOM: usize = 32 << 20;
 
-/// How long a closing client goes on trying. The actors forget its session after the same time.
+/// How long a closing client goes on without progress. The actors forget its session after the same time.
 const LINGER: Duration = Duration::from_secs(120);
 
 /// Less than this between the two clocks is their jitter.
@@ -197,6 +197,7 @@ impl Driver {
                 }
             }
             Event::Acked { channel, ack } => {
+                state.give_up_at.iter_mut().for_each(|at| *at = Instant::now() + LINGER);
                 if let Some(waiters) = state.waiters.get_mut(&channel) {
                     waiters.acknowledge(ack);
                 }
@@ -222,7 +223,9 @@ impl Driver {
                     state.close_channel(waiters, Error::Closed(why));
                 }
             }
-            Event::Expiring { .. } => drop(self.runtime.spawn(self.clone().renew())),
+            Event::Expiring { .. } => {
+                drop(self.runtime.spawn(self.clone().renew(state.session.token_number())))
+            }
             Event::Renewed => self.status.send_modify(|status| {
                 (status.renewals, status.renewal_failure) = (status.renewals + 1, None);
             }),
@@ -233,11 +236,15 @@ impl Driver {
         }
     }
 
-    async fn renew(self: Arc<Self>) {
+    async fn renew(self: Arc<Self>, to_replace: u64) {
         if let Some(fetch) = &self.token_source
             && let Some(token) = fetch().await
         {
-            self.drive(|state| state.session.set_token(token));
+            self.drive(|State { session, .. }| {
+                if session.token_number() <= to_replace {
+                    session.set_token(token);
+                }
+            });
         }
     }
 

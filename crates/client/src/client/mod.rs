@@ -93,8 +93,8 @@ impl Client {
         self.driver().status.subscribe()
     }
 
-    /// Leaves every channel, waits until all that was sent has run, and disconnects. If the cluster
-    /// can't be reached, it gives up after two minutes, and what is open ends as `Expired`.
+    /// Leaves every channel, waits until all that was sent has run, and disconnects. It gives up
+    /// after two minutes in which nothing was acknowledged, and what is open ends as `Expired`.
     /// It fails as [`Actor::leave`] does, and also for a channel that has ended earlier with a tell that
     /// failed or never ran, unless a call has said so.
     pub async fn close(&self) -> Result<(), Error> {

@@ -1,7 +1,7 @@
 //! The callers that wait for one channel's acknowledgements, answers and pushes.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -88,6 +88,8 @@ pub(super) struct Waiters {
     /// The room that each unacknowledged message takes in its channel and in the client.
     unacknowledged: VecDeque<[OwnedSemaphorePermit; 2]>,
     asks: BTreeMap<u64, AnswerSender>,
+    /// The open asks whose outcomes go among the pushes.
+    among_pushes: BTreeSet<u64>,
     /// Gone once the caller has fallen too far behind, so that it never reads past a gap.
     unread: Option<mpsc::UnboundedSender<Unread>>,
     unread_room: Arc<Semaphore>,
@@ -101,6 +103,7 @@ impl Waiters {
             progress: watch::Sender::default(),
             unacknowledged: VecDeque::new(),
             asks: BTreeMap::new(),
+            among_pushes: BTreeSet::new(),
             unread: Some(unread),
             unread_room: Arc::new(Semaphore::new(UNREAD_BYTES)),
             mirrors: Vec::new(),
@@ -116,8 +119,10 @@ impl Waiters {
             }
         });
         self.unacknowledged.push_back(room);
-        if let Outcome::ToCaller(ask) = outcome {
-            self.asks.insert(seq, ask);
+        match outcome {
+            Outcome::None => {}
+            Outcome::ToCaller(ask) => _ = self.asks.insert(seq, ask),
+            Outcome::AmongPushes => _ = self.among_pushes.insert(seq),
         }
     }
 
@@ -142,6 +147,7 @@ impl Waiters {
             Delivery::Answer { to, body } => (to, Ok(body)),
             Delivery::Failed { to, why } => (to, Err(why)),
         };
+        self.among_pushes.remove(&to);
         match (self.asks.remove(&to), outcome) {
             (Some(ask), outcome) => {
                 drop(ask.send(outcome.map_err(|why| Error::Failed { seq: to, why })));
@@ -171,26 +177,46 @@ impl Waiters {
         self.unread.is_some()
     }
 
-    pub(super) fn close(self, mut error: Error) {
+    pub(super) fn close(mut self, mut error: Error) {
         if let Error::Closed(why @ Failure { code: Code::Left | Code::Ended, .. }) = &mut error
             && self.unread.is_none()
         {
             *why = Failure::new(Code::TooSlow, "64 MiB of pushes were left unread; call next_push");
         }
-        self.progress.send_modify(|progress| progress.closed = Some(error.clone()));
         let ack = self.progress.borrow().ack;
-        for (seq, ask) in self.asks {
-            drop(ask.send(Err(match &error {
-                // Such a close would pass for the word that it never ran.
-                Error::Closed(why)
-                    if seq <= ack && !matches!(why.code, Code::Expired | Code::Halted) =>
-                {
-                    let reason =
-                        format!("it has run, but its channel closed before its answer: {why}");
-                    Error::Failed { seq, why: Failure::new(Code::Ended, reason) }
-                }
-                _ => error.clone(),
-            })));
+        let has_run = |seq| match &error {
+            // Such a close would pass for the word that it never ran.
+            Error::Closed(why)
+                if seq <= ack && !matches!(why.code, Code::Expired | Code::Halted) =>
+            {
+                let reason = format!("it has run, but its channel closed before its answer: {why}");
+                Some(Error::Failed { seq, why: Failure::new(Code::Ended, reason) })
+            }
+            _ => None,
+        };
+        for failure in std::mem::take(&mut self.among_pushes).into_iter().filter_map(has_run) {
+            self.keep(0, Err(failure));
         }
+        self.progress.send_modify(|progress| progress.closed = Some(error.clone()));
+        for (seq, ask) in self.asks {
+            drop(ask.send(Err(has_run(seq).unwrap_or_else(|| error.clone()))));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_ask_among_pushes_that_has_run_says_so_if_its_channel_closes_before_its_answer() {
+        let (mut waiters, mut pushes) = Waiters::new();
+        let room = || Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        (1..=3).for_each(|seq| waiters.sent(seq, [room(), room()], Outcome::AmongPushes));
+        waiters.deliver(Delivery::Answer { to: 1, body: Bytes::new() });
+        waiters.acknowledge(2);
+        waiters.close(Error::Closed(Failure::new(Code::Ended, "kicked")));
+        let read = Vec::from_iter(std::iter::from_fn(|| Some(pushes.try_recv().ok()?.0)));
+        assert!(matches!(read[..], [Ok(_), Err(Error::Failed { seq: 2, .. })]), "{read:?}");
     }
 }

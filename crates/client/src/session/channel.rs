@@ -115,6 +115,10 @@ impl ChannelState {
             || !self.unanswered.is_empty()
     }
 
+    pub(super) fn is_joining(&self) -> bool {
+        self.binding.is_none()
+    }
+
     pub(super) fn last_seq(&self) -> u64 {
         self.ack + self.unacknowledged.len() as u64
     }
@@ -223,8 +227,7 @@ impl ChannelState {
 
     /// Whether it has a message or a `Leave` that the present connection hasn't had.
     pub(super) fn has_unsent(&self) -> bool {
-        // The actor drops what a client that leaves hasn't read, answers and failures included.
-        let is_done = self.unanswered.is_empty() && self.unacknowledged.is_empty();
+        let is_done = self.unacknowledged.is_empty();
         self.binding.is_some()
             && (self.last_sent() < self.last_seq() || (self.leave == Leave::Wanted && is_done))
     }
@@ -243,7 +246,11 @@ impl ChannelState {
         let channel = self.channel;
         let Some(next) = self.unacknowledged.get_mut(self.outflow.sent) else {
             self.leave = Leave::Sent;
-            return ClientFrame::Leave { channel };
+            // The actor drops what a client that leaves hasn't read, answers and failures included.
+            return match self.unanswered.is_empty() {
+                true => ClientFrame::Leave { channel },
+                false => ClientFrame::Finish { channel, received: self.report() },
+            };
         };
         if let Some(parent) = next.trace.take() {
             return ClientFrame::Trace { channel, parent: *parent };
@@ -299,6 +306,11 @@ impl ChannelState {
             Delivery::Push(message) => message.name.len() + message.body.len(),
             Delivery::Rewound { .. } => 0,
         };
+        if self.leave == Leave::Sent
+            && matches!(delivery, Delivery::Answer { to, .. } | Delivery::Failed { to, .. } if self.unanswered.contains(to))
+        {
+            self.leave = Leave::Wanted;
+        }
         match *delivery {
             Delivery::Answer { to, .. } => !self.unanswered.remove(&to),
             // A tell that a rewind kept has failed before it, if at all. A late answer may be taken back.

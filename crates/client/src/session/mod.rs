@@ -51,7 +51,10 @@ struct Current {
     link: Link,
     node: String,
     opened_at: Instant,
-    must_hand_over: bool,
+    /// When its door last asked for a handover.
+    asked_at: Option<Instant>,
+    /// Whether its door has said that the token has expired, so that it may be on trial.
+    had_expired_token: bool,
 }
 
 /// One client's channels, kept whole across any number of connections.
@@ -66,8 +69,8 @@ pub struct Session {
     heartbeat: Heartbeat,
     /// The dial beside a silent connection, once it has been welcomed.
     spare: Option<Spare>,
-    /// A dial that has been welcomed with an older token than the one in force, and has been sent that one.
-    catching_up: Option<(Welcomed, String)>,
+    /// A dial that has been welcomed, and the number of the token that it has to accept before it is used.
+    catching_up: Option<(Welcomed, u64)>,
     /// The connection that a handover has left, and when it is closed at the latest.
     overlap: Option<(Link, Instant)>,
     /// The room that its window had left, less what has been sent on it since.
@@ -270,7 +273,7 @@ impl Session {
     /// and [`decant_wire::MAX_FRAMES_PER_MESSAGE`].
     pub fn poll_frame(&mut self, now: Instant) -> Option<(Link, ClientFrame)> {
         let mut frame = self.frames.pop_front().or_else(|| {
-            let link = self.link().filter(|_| !self.tokens.is_replaying())?;
+            let link = self.link()?;
             let frame = self.channels.next_frame()?;
             self.repeat_on_overlapping(&frame);
             Some((link, frame))
@@ -291,7 +294,7 @@ impl Session {
     }
 
     fn must_hand_over(&self) -> bool {
-        self.current.as_ref().is_some_and(|current| current.must_hand_over)
+        self.current.as_ref().is_some_and(|current| current.asked_at.is_some())
     }
 
     /// What a connection that is dialled now would be for.
@@ -312,7 +315,7 @@ impl Session {
 
     /// The connection in use has spoken, so a dial that only its silence caused is dropped.
     fn end_silence(&mut self) {
-        let only_silence_caused_it = self.current.as_ref().is_some_and(|it| !it.must_hand_over);
+        let only_silence_caused_it = self.current.as_ref().is_some_and(|it| it.asked_at.is_none());
         if only_silence_caused_it && self.heartbeat.silent_since().is_some() {
             self.drop_dial();
         }

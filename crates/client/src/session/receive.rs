@@ -4,7 +4,10 @@ use std::time::{Duration, Instant};
 
 use decant_wire::{Channel, Code, Delivery, DoorFrame, Failure};
 
-use super::{ACK_DELAY, Event, Link, Session, channel::ChannelState, tokens::Purpose};
+use super::{ACK_DELAY, Event, Link, Session, channel::ChannelState};
+
+/// A node that wants a handover asks again well within this time.
+const HANDOVER_TIME: Duration = Duration::from_secs(60);
 
 impl Session {
     /// A frame arrived. Those of a link that was hung up are ignored, and will come again.
@@ -17,6 +20,10 @@ impl Session {
             return self.handle_overlapping(now, frame);
         }
         if self.link() == Some(link) {
+            let is_old = |asked_at: &mut Instant| now >= *asked_at + HANDOVER_TIME;
+            if self.current.as_mut().is_some_and(|it| it.asked_at.take_if(is_old).is_some()) {
+                self.drop_dial();
+            }
             self.end_silence();
             self.heartbeat.hear(now);
             self.forget_silences(now);
@@ -44,6 +51,7 @@ impl Session {
         }
         match frame {
             DoorFrame::Joined { channel, binding } => {
+                self.tokens.end_fetch();
                 if self.channels.update(channel, |state| state.bind(binding)) == Some(true) {
                     self.events.push_back(Event::Joined { channel });
                 }
@@ -59,7 +67,8 @@ impl Session {
                 self.channels.update(channel, |state| state.note_wait_of_join(waited));
             }
             DoorFrame::Resumed { channel } => {
-                _ = self.channels.update(channel, ChannelState::end_overlap)
+                self.tokens.end_fetch();
+                self.channels.update(channel, ChannelState::end_overlap);
             }
             DoorFrame::Credit { channel, upto } => {
                 self.channels.update(channel, |state| state.credit(upto));
@@ -78,7 +87,7 @@ impl Session {
             }
             DoorFrame::Handover { doors, .. } if doors.is_empty() => {}
             DoorFrame::Handover { doors, pass } => {
-                self.current.iter_mut().for_each(|current| current.must_hand_over = true);
+                self.current.iter_mut().for_each(|current| current.asked_at = Some(now));
                 self.tokens.note_pass(pass);
                 self.dialer.hand_over_to(doors);
                 self.dialer.start(now);
@@ -91,13 +100,27 @@ impl Session {
             DoorFrame::Piece { .. } => {}
             // A late answer, from when this connection was the spare.
             DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Flowing => {}
-            DoorFrame::Expiring { seconds } => self.report_expiring(seconds),
-            DoorFrame::Renewed => {
-                let is_news = self.tokens.note_renewed() == Purpose::New;
-                self.events.extend(is_news.then_some(Event::Renewed));
+            DoorFrame::Expiring { seconds } => {
+                self.current.iter_mut().for_each(|it| it.had_expired_token = seconds == 0);
+                self.report_expiring(seconds);
             }
-            DoorFrame::RenewFailed { why } => self.handle_refused_renewal(now, link, why),
-            DoorFrame::Error { why } if is_final(&why) => self.fail(why),
+            DoorFrame::Renewed => {
+                self.current.iter_mut().for_each(|it| it.had_expired_token = false);
+                self.tokens.note_renewed();
+                self.events.push_back(Event::Renewed);
+            }
+            DoorFrame::RenewFailed { why } => {
+                self.tokens.note_refused_renewal(now, is_final(&why));
+                self.events.push_back(Event::RenewFailed(why));
+            }
+            DoorFrame::Error { why } if is_final(&why) => {
+                let may_be_on_trial = self.current.as_ref().is_some_and(|it| it.had_expired_token);
+                if may_be_on_trial && self.awaits_fetch(now, &why) {
+                    self.hang_up(now, link);
+                } else {
+                    self.fail(why);
+                }
+            }
             DoorFrame::Error { .. } | DoorFrame::Welcome { .. } | DoorFrame::Busy { .. } => {
                 self.hang_up(now, link)
             }

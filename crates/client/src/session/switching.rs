@@ -50,7 +50,6 @@ impl Session {
         match frame {
             frame if self.spare.is_some() => self.handle_at_spare(now, link, frame),
             DoorFrame::Welcome { node, doors, window } => {
-                self.tokens.note_welcome();
                 self.handle_welcome(now, Welcomed { link, node, doors, window });
             }
             DoorFrame::Error { why } if is_final(&why) => self.handle_refusal(now, link, why),
@@ -70,13 +69,16 @@ impl Session {
         &mut self,
         now: Instant,
         mut welcomed: Welcomed,
-        token: String,
+        token: u64,
         frame: DoorFrame,
     ) {
         match frame {
             DoorFrame::Renewed => {
-                self.events.extend(self.tokens.note_caught_up(&token).then_some(Event::Renewed));
+                self.events.extend(self.tokens.note_caught_up(token).then_some(Event::Renewed));
                 return self.handle_welcome(now, welcomed);
+            }
+            DoorFrame::RenewFailed { why } if is_final(&why) && token == self.tokens.of_dial => {
+                return self.handle_refusal(now, welcomed.link, why);
             }
             DoorFrame::Moved { node } => welcomed.node = node,
             DoorFrame::Expiring { .. } | DoorFrame::Behind { .. } => {}
@@ -86,18 +88,26 @@ impl Session {
     }
 
     fn handle_refusal(&mut self, now: Instant, link: Link, why: Failure) {
-        let is_untried = self.tokens.is_hello_untried();
-        // A provider may have withdrawn the token's key, and no reminder comes for that.
-        let may_renew = self.renews && self.was_connected && why.code == Code::Denied;
-        if self.tokens.note_refused_hello() {
-            self.events.extend(is_untried.then_some(Event::RenewFailed(why)));
-        } else if may_renew && self.tokens.begin_fetch(now) {
-            self.report_expiring(0);
-        } else if self.is_lost(now) && !self.tokens.is_fetching(now) {
-            // While the old connection may work, a refusal ends only the new one.
-            return self.fail(why);
+        if self.tokens.give_up(self.tokens.of_dial) {
+            self.events.push_back(Event::RenewFailed(why.clone()));
         }
-        self.hang_up(now, link);
+        let has_another = self.token_number() != self.tokens.of_dial;
+        // While the old connection may work, a refusal ends only the new one.
+        if has_another || self.awaits_fetch(now, &why) || !self.is_lost(now) {
+            self.hang_up(now, link);
+        } else {
+            self.fail(why);
+        }
+    }
+
+    /// Whether the application may yet bring a token in place of a refused one. It is asked for one, since no
+    /// reminder comes when a provider withdraws a key.
+    pub(super) fn awaits_fetch(&mut self, now: Instant, why: &Failure) -> bool {
+        let may_renew = self.renews && self.was_connected && why.code == Code::Denied;
+        if may_renew && self.tokens.begin_fetch(now) {
+            self.report_expiring(0);
+        }
+        self.tokens.is_fetching(now)
     }
 
     /// Whether there is no connection, or no more hope for it.
@@ -107,11 +117,14 @@ impl Session {
     }
 
     /// No message may run with older claims than one before it. So a connection that lacks the token in force
-    /// is used only once it has accepted that. Returns it if it lacks nothing.
+    /// is used only once it has accepted that. So is one whose hello had a new token, which only a renewal holds against
+    /// the one before. Returns it if it lacks nothing.
     fn catch_up(&mut self, now: Instant, welcomed: Welcomed) -> Option<Welcomed> {
         let Some(token) = self.tokens.lacking_at_dial() else { return Some(welcomed) };
-        self.frames.push_back((welcomed.link, ClientFrame::Renew { token: token.clone() }));
-        self.catching_up = Some((welcomed, token));
+        let recall = self.tokens.predecessor_at_dial().map(|it| it.text.clone());
+        self.frames.extend(recall.map(|token| (welcomed.link, ClientFrame::Recall { token })));
+        self.frames.push_back((welcomed.link, ClientFrame::Renew { token: token.text.clone() }));
+        self.catching_up = Some((welcomed, token.number));
         self.dialer.expect_answer(now);
         None
     }
@@ -123,7 +136,7 @@ impl Session {
         else {
             return self.switch(now, welcomed, self.cause());
         };
-        if current.must_hand_over {
+        if current.asked_at.is_some() {
             return self.switch(now, welcomed, Cause::Handover);
         }
         self.spare = Some(Spare {
@@ -194,7 +207,13 @@ impl Session {
         self.dialer.succeed();
         self.dialer.offer(doors);
         self.end_overlap();
-        let new = Current { link, node: node.clone(), opened_at: now, must_hand_over: false };
+        let new = Current {
+            link,
+            node: node.clone(),
+            opened_at: now,
+            asked_at: None,
+            had_expired_token: false,
+        };
         // An actor that can't be reached must not keep the old node from leaving.
         self.overlap = self.current.replace(new).map(|old| (old.link, now + self.timing.dial));
         self.frames.retain(|(to, _)| self.overlap.is_some_and(|(old, _)| *to == old));

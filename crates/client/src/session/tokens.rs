@@ -1,4 +1,4 @@
-//! Which token to show.
+//! The application's tokens in their order, and which to show.
 //!
 //! A new token may be bad while the old one is still good, so that is kept until a door has accepted
 //! another. But no message may run under an older token than one before it, so nothing goes back behind the token
@@ -9,9 +9,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use decant_wire::{Channel, Code, Failure, MAX_TOKEN_BYTES};
+use decant_wire::Channel;
 
-/// How long an application has to fetch a token, once a hello with its last one was denied.
+/// How long an application has to fetch a token, once its last one was denied.
 const FETCH_TIME: Duration = Duration::from_secs(10);
 /// How long after a door couldn't check a renewal it is sent again.
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
@@ -25,114 +25,124 @@ enum Fetch {
     Done,
 }
 
-/// A token that has been replaced while messages that were made under it were unacknowledged.
 #[derive(Clone)]
-pub(super) struct Earlier {
-    pub(super) token: String,
-    /// The last such message of each channel.
+pub(super) struct Token {
+    /// They are numbered from 1, so 0 stands for none.
+    pub(super) number: u64,
+    pub(super) text: String,
+    /// The last message that each channel made under it, or 0 for a join, while that is unconfirmed.
     pub(super) last_messages: Vec<(Channel, u64)>,
 }
 
-/// What a `Renew` is for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Purpose {
-    /// The application has a new token, and is told the answer.
-    New,
-    /// A new connection gets an [`Earlier`] token for that token's messages.
-    Replay,
-    /// It then goes back to the token of its hello.
-    Return,
+/// What a hello showed.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Shown {
+    #[default]
+    Token,
+    /// One that has yet to pass a renewal's checks.
+    Untried,
+    Pass,
 }
 
 #[derive(Default)]
 pub(super) struct Tokens {
-    fetch: Fetch,
-    /// The one to show next.
-    pub(super) newest: String,
-    /// The oldest first.
-    pub(super) earlier: Vec<Earlier>,
-    accepted: Option<String>,
+    /// The oldest first, and never none. Those that were refused are gone.
+    pub(super) all: Vec<Token>,
+    count: u64,
+    accepted: u64,
+    /// Whose rights the connection in use has, and whose the one that is being dialled.
+    of_current: u64,
+    pub(super) of_dial: u64,
+    in_hello: Shown,
+    /// What the last request for a handover gave, and the token that it stands for.
+    pass: Option<(String, u64)>,
     /// Whether the next hello shows the token in force, because a door couldn't check the newest.
     goes_back: bool,
-    /// Whose rights the connection in use has, and whose the one that is being dialled.
-    of_current: String,
-    of_dial: String,
-    /// What the last request for a handover gave, and the token that it stands for.
-    pass: Option<(String, String)>,
-    /// That of the last hello, unless that had a pass, and those of the renewals that have no answer yet.
-    in_hello: Option<String>,
-    in_renewals: VecDeque<(String, Purpose)>,
+    /// Those of the renewals that have no answer yet.
+    in_renewals: VecDeque<u64>,
     retry_at: Option<Instant>,
     /// The last that this connection couldn't check. That another has accepted it changes nothing here.
-    unchecked: Option<String>,
+    unchecked: u64,
+    fetch: Fetch,
 }
 
 impl Tokens {
-    pub(super) fn new(newest: String) -> Self {
-        Self { newest, ..Self::default() }
+    pub(super) fn new(text: String) -> Self {
+        let all = vec![Token { number: 1, text, last_messages: Vec::new() }];
+        Self { all, count: 1, ..Self::default() }
     }
 
-    /// A door may close a connection over a token that is far too long, without saying why.
-    pub(super) fn replace(
-        &mut self,
-        token: String,
-        last_messages: Vec<(Channel, u64)>,
-    ) -> Result<(), Failure> {
-        if token.len() > MAX_TOKEN_BYTES {
-            let reason = format!("a token may have at most {MAX_TOKEN_BYTES} bytes");
-            return Err(Failure::new(Code::TooLarge, reason));
-        }
-        self.earlier
-            .push(Earlier { token: std::mem::replace(&mut self.newest, token), last_messages });
+    pub(super) fn newest(&self) -> &Token {
+        self.all.last().expect("a session has a token")
+    }
+
+    /// `last_messages` were made under the token before.
+    pub(super) fn replace(&mut self, text: String, last_messages: Vec<(Channel, u64)>) {
+        self.all.last_mut().expect("a session has a token").last_messages.extend(last_messages);
+        self.count += 1;
+        self.all.push(Token { number: self.count, text, last_messages: Vec::new() });
         if matches!(self.fetch, Fetch::Until(_)) {
             self.fetch = Fetch::Done;
         }
-        Ok(())
+    }
+
+    /// Forgets the messages that no longer wait, and the tokens that nothing can go back to.
+    pub(super) fn forget_spent(&mut self, waits: impl Fn(&(Channel, u64)) -> bool) {
+        self.all.retain_mut(|token| {
+            token.last_messages.retain(&waits);
+            token.number >= self.of_current || !token.last_messages.is_empty()
+        });
     }
 
     pub(super) fn note_pass(&mut self, pass: Option<String>) {
-        self.pass = pass.map(|pass| (pass, self.of_current.clone()));
+        self.pass = pass.map(|pass| (pass, self.of_current));
     }
 
     pub(super) fn for_hello(&mut self, may_show_pass: bool) -> String {
-        if let Some((pass, token)) = self.pass.clone().filter(|_| may_show_pass) {
-            (self.in_hello, self.of_dial) = (None, token);
+        if let Some((pass, number)) = self.pass.clone().filter(|_| may_show_pass) {
+            (self.in_hello, self.of_dial) = (Shown::Pass, number);
             return pass;
         }
         let goes_back = std::mem::take(&mut self.goes_back);
-        self.of_dial = self.in_force().filter(|_| goes_back).unwrap_or(&self.newest).clone();
-        self.in_hello.insert(self.of_dial.clone()).clone()
+        let in_force = self.find(self.in_force()).filter(|_| goes_back);
+        let Token { number, text, .. } = in_force.unwrap_or(self.newest()).clone();
+        self.of_dial = number;
+        self.in_hello =
+            if [0, number].contains(&self.accepted) { Shown::Token } else { Shown::Untried };
+        text
     }
 
-    /// The token in force, if the dialled connection has an older one.
-    pub(super) fn lacking_at_dial(&self) -> Option<String> {
-        self.in_force().filter(|it| **it != self.of_dial && self.newest != self.of_dial).cloned()
+    /// The token that the dialled connection must accept in a renewal before it is used.
+    pub(super) fn lacking_at_dial(&self) -> Option<&Token> {
+        let due = self.find(self.of_dial.max(self.in_force())).or(self.find(self.in_force()));
+        due.filter(|it| it.number != self.of_dial || self.predecessor_at_dial().is_some())
+    }
+
+    /// The token that this renewal is to be held against, unless it can be the hello's.
+    pub(super) fn predecessor_at_dial(&self) -> Option<&Token> {
+        let is_untried = self.in_hello == Shown::Untried && self.of_dial != self.accepted;
+        self.find(self.accepted).filter(|_| is_untried)
     }
 
     /// The dialled connection has accepted this token. Returns whether it is the first to say so.
-    pub(super) fn note_caught_up(&mut self, token: &str) -> bool {
-        token.clone_into(&mut self.of_dial);
-        let is_first = self.newest == token && self.accepted.as_deref() != Some(token);
-        if is_first || self.in_renewals.iter().any(|it| it.0 == token) {
-            self.accepted = Some(token.into());
+    pub(super) fn note_caught_up(&mut self, number: u64) -> bool {
+        let is_first = number == self.newest().number && number != self.accepted;
+        (self.in_hello, self.of_dial) = (Shown::Token, number);
+        if self.find(number).is_some() {
+            self.accept(number);
         }
         is_first
     }
 
     pub(super) fn current_has_newest(&self) -> bool {
-        self.of_current == self.newest
+        self.of_current == self.newest().number
     }
 
-    pub(super) fn note_renewal(&mut self, token: String, purpose: Purpose) {
-        self.in_renewals.push_back((token, purpose));
+    pub(super) fn note_renewal(&mut self, number: u64) {
+        self.in_renewals.push_back(number);
     }
 
-    /// Whether messages must wait, because the connection may be left with an earlier token.
-    pub(super) fn is_replaying(&self) -> bool {
-        self.in_renewals.iter().any(|(_, purpose)| *purpose == Purpose::Return)
-    }
-
-    /// Returns whether to ask the application for a token, which is once between two acceptances.
+    /// Returns whether to ask the application for a token, which is once until the fetch is ended.
     pub(super) fn begin_fetch(&mut self, now: Instant) -> bool {
         let is_due = matches!(self.fetch, Fetch::Unasked);
         if is_due {
@@ -145,81 +155,72 @@ impl Tokens {
         matches!(self.fetch, Fetch::Until(end) if now < end)
     }
 
-    pub(super) fn note_welcome(&mut self) {
+    /// A token has proved good. A welcome doesn't show that, since it may be one on trial.
+    pub(super) fn end_fetch(&mut self) {
         self.fetch = Fetch::Unasked;
-        let is_best = |token: &String| *token == self.newest || self.accepted.is_none();
-        self.accepted = self.in_hello.clone().filter(is_best).or(self.accepted.take());
     }
 
-    /// The door may lack the keys for the newest token, so that takes turns with the one in force.
+    /// A pass may have run out. Or the door lacks the keys for the newest token, so that takes turns with the one in force.
     pub(super) fn note_unavailable(&mut self) {
-        self.goes_back = self.in_hello.take().is_some_and(|it| Some(&it) != self.in_force());
-    }
-
-    /// Whether the last hello had a token that no door has accepted yet.
-    pub(super) fn is_hello_untried(&self) -> bool {
-        self.in_hello != self.accepted
-    }
-
-    /// Returns whether another token is worth a try.
-    pub(super) fn note_refused_hello(&mut self) -> bool {
-        self.in_hello.take().is_some_and(|token| self.give_up(&token))
-    }
-
-    pub(super) fn note_renewed(&mut self) -> Purpose {
-        let Some((token, purpose)) = self.in_renewals.pop_front() else { return Purpose::New };
-        if purpose == Purpose::New {
-            (self.fetch, self.unchecked) = (Fetch::Unasked, None);
+        match self.in_hello {
+            Shown::Pass => self.pass = None,
+            Shown::Token | Shown::Untried => self.goes_back = self.of_dial != self.in_force(),
         }
-        if !self.is_replaying() {
-            self.accepted = Some(token.clone());
-        }
-        self.of_current = token;
-        purpose
     }
 
-    pub(super) fn note_refused_renewal(&mut self, now: Instant, is_final: bool) -> Purpose {
+    pub(super) fn note_renewed(&mut self) {
+        if let Some(number) = self.in_renewals.pop_front() {
+            (self.of_current, self.unchecked) = (number, 0);
+            self.accept(number);
+        }
+    }
+
+    pub(super) fn note_refused_renewal(&mut self, now: Instant, is_final: bool) {
         match self.in_renewals.pop_front() {
-            // Its messages would run under the replay before it.
-            Some((_, Purpose::Replay)) if self.accepted.as_ref() != Some(&self.of_current) => {
-                return Purpose::Return;
-            }
-            Some((_, purpose)) if purpose != Purpose::New => return purpose,
-            Some((token, _)) if is_final => _ = self.give_up(&token),
-            Some((token, _)) => {
-                (self.retry_at, self.unchecked) = (Some(now + RETRY_PAUSE), Some(token))
-            }
+            Some(number) if is_final => _ = self.give_up(number),
+            Some(number) => (self.retry_at, self.unchecked) = (Some(now + RETRY_PAUSE), number),
             None => {}
         }
-        Purpose::New
     }
 
     /// Returns whether to renew again, since the next `expiring` may be an hour away.
     pub(super) fn take_retry(&mut self, now: Instant) -> bool {
-        self.retry_at.take_if(|at| *at <= now).is_some()
-            && self.in_renewals.is_empty()
-            && self.unchecked.as_ref() == Some(&self.newest)
+        self.in_renewals.is_empty()
+            && self.retry_at.take_if(|at| *at <= now).is_some()
+            && self.unchecked == self.newest().number
     }
 
     /// The connection of the last hello is used from now on. The one that had the renewals is no longer heard.
     /// Returns the token whose rights it has.
-    pub(super) fn note_switch(&mut self) -> String {
-        (self.in_hello, self.unchecked, self.pass) = (None, None, None);
+    pub(super) fn note_switch(&mut self) -> u64 {
+        (self.unchecked, self.pass) = (0, None);
         self.in_renewals.clear();
-        self.of_current = std::mem::take(&mut self.of_dial);
-        self.accepted.insert(self.of_current.clone()).clone()
+        (self.accepted, self.of_current) = (self.of_dial, self.of_dial);
+        self.of_dial
+    }
+
+    /// Drops a refused token unless it is in force, and says whether it did. It doesn't count, so the one before
+    /// takes its messages.
+    pub(super) fn give_up(&mut self, number: u64) -> bool {
+        let may_go = number > self.accepted && !self.in_renewals.contains(&number);
+        let place = self.all.iter().position(|it| it.number == number).filter(|_| may_go);
+        let Some(place @ 1..) = place else { return false };
+        let refused = self.all.remove(place);
+        self.all[place - 1].last_messages.extend(refused.last_messages);
+        true
     }
 
     /// A connection that is lost may have accepted a renewal, so that still counts.
-    fn in_force(&self) -> Option<&String> {
-        self.in_renewals.back().map(|(token, _)| token).or(self.accepted.as_ref())
+    fn in_force(&self) -> u64 {
+        self.in_renewals.back().map_or(self.accepted, |it| self.accepted.max(*it))
     }
 
-    /// Returns whether the next token is another.
-    fn give_up(&mut self, token: &str) -> bool {
-        if let Some(in_force) = self.in_force().filter(|_| self.newest == token) {
-            self.newest = in_force.clone();
-        }
-        self.newest != token
+    fn find(&self, number: u64) -> Option<&Token> {
+        self.all.iter().find(|it| it.number == number)
+    }
+
+    fn accept(&mut self, number: u64) {
+        self.accepted = self.accepted.max(number);
+        self.end_fetch();
     }
 }

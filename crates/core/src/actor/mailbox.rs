@@ -414,7 +414,8 @@ impl Actor {
                     }
                 })
             }
-            SessionMail::Leave | SessionMail::Dismiss { .. } => sessions.with(id, |session, feed| {
+            SessionMail::Finish(_) if sessions.get(id).is_some_and(|it| it.unread.has_outcome()) => {}
+            SessionMail::Leave | SessionMail::Finish(_) | SessionMail::Dismiss { .. } => sessions.with(id, |session, feed| {
                 let is_outdated =
                     matches!(mail, SessionMail::Dismiss { epoch, .. } if epoch < session.holder.epoch);
                 if session.is_open() && !is_outdated {

@@ -113,6 +113,12 @@ impl Unread {
         self.own.iter().filter_map(ran).min().unwrap_or(u64::MAX)
     }
 
+    /// Whether the client lacks an answer or a failure.
+    pub(super) fn has_outcome(&self) -> bool {
+        let mut lasting = self.own.iter().filter_map(|own| own.lasting.as_ref());
+        lasting.any(|it| matches!(it, Delivery::Answer { .. } | Delivery::Failed { .. }))
+    }
+
     pub(super) fn is_subscribed(&self) -> bool {
         self.until.is_none()
     }

@@ -7,6 +7,7 @@ use decant_wire::{Address, ClientFrame, Code, DoorFrame, Failure};
 
 use super::expiry::Standing;
 use super::flight::Flight;
+use super::recall::Recall;
 use super::{Connection, Gateway, send};
 use crate::api::access::{Refused, SubjectId};
 use crate::api::operator::Notice;
@@ -79,14 +80,16 @@ impl Gateway {
         }
         let is_repeat = matches!(frame, ClientFrame::Join { repeat: Some(_), .. });
         // The token may have been good when its client first sent it.
-        let is_second = is_repeat || connection.put_off_upto >= Some(channel);
-        let awaits_renewal = connection.standing != Standing::Admitted
-            || (is_second && connection.grant.has_expired(cx.now.wall));
-        let verdict = if connection.grant.covers(actor) {
-            check_room(cx, connection)
-        } else {
-            Err(not_covered(cx, actor))
-        };
+        let awaits_renewal = connection.grant.has_expired(cx.now.wall)
+            && (is_repeat
+                || connection.recall.is_some()
+                || connection.standing != Standing::Admitted);
+        let verdict =
+            if connection.grant.covers(actor) && connection.recall != Some(Recall::Stranger) {
+                check_room(cx, connection)
+            } else {
+                Err(not_covered(cx, actor))
+            };
         let verdict = verdict.and_then(|()| match binding {
             // It may repeat one that was admitted, and the renewal is only a round trip behind.
             None if awaits_renewal => Ok(()),
@@ -126,7 +129,10 @@ impl Gateway {
         for channel in Vec::from_iter(waiting.map(|(channel, _)| *channel)) {
             let connection = &self.connections[&id];
             let state = &connection.channels[&channel];
+            // Its messages were made under other claims than it can be admitted with.
+            let is_void = state.older_bearers.iter().any(|it| it.upto.min(state.last_made()) > 0);
             let verdict = match connection.grant.covers(&state.address) {
+                true if is_void => Err(lost_token()),
                 true => self.check_join(cx, id),
                 false => Err(not_covered(cx, &state.address)),
             };
@@ -135,7 +141,10 @@ impl Gateway {
                 send(cx, id, DoorFrame::Closed { channel, ack: 0, why: in_doubt(&why) });
                 connection.remove(cx, id, &mut self.shared, channel);
             } else {
-                connection.channels.entry(channel).and_modify(|it| it.flight = Flight::Unpaid);
+                let state = connection.channels.get_mut(&channel).expect("it was just found");
+                state.flight = Flight::Unpaid;
+                state.older_bearers.clear();
+                state.take_bearer(&connection.bearer, false);
                 connection.waiting_joins -= 1;
                 connection.input.to_pay.push_back(channel);
                 connection.spend(cx, id, &mut self.shared);
@@ -185,6 +194,12 @@ fn check_room(cx: &mut Context, of: &Connection) -> Result<(), Failure> {
 /// For a join that can't go on, but of which the actor may admit an earlier copy, or has.
 pub(super) fn in_doubt(why: &Failure) -> Failure {
     let reason = format!("{}; an earlier copy of this join may be admitted", why.reason);
+    Failure::new(Code::Expired, reason)
+}
+
+/// For a channel whose messages are [void](super::recall).
+pub(super) fn lost_token() -> Failure {
+    let reason = "its messages were made under a token whose claims no longer hold; join again";
     Failure::new(Code::Expired, reason)
 }
 

@@ -117,7 +117,7 @@ impl Gateway {
     }
 }
 
-fn is_too_old(cx: &Context, grant: &Grant) -> bool {
+pub(super) fn is_too_old(cx: &Context, grant: &Grant) -> bool {
     cx.now.wall.since(grant.expires) > cx.config.access.resume_after_expiry
 }
 

@@ -17,7 +17,7 @@ use super::channel::ChannelState;
 use crate::api::tuning::pace::{OVERLOAD_SPAN, OVERLOAD_WAIT};
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::time::Instant;
+use crate::time::{Instant, WallTime};
 
 /// The owners that have lately said that they are behind, and until when that counts.
 #[derive(Default)]
@@ -26,6 +26,9 @@ pub(super) struct Congested(FxHashMap<NodeId, Instant>);
 /// `most` bounds the messages in flight, once the channel has narrowed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Flight {
+    /// Its join was [asked for again](super::late_joins), and keeps its place among the tokens meanwhile. Its own is
+    /// good until then.
+    PutOff(WallTime),
     /// Its join came with an expired token, and goes on only if that is renewed.
     AwaitsToken,
     /// Its join or resume waits for its subject's rate, so the actor has heard nothing of it.
@@ -70,6 +73,10 @@ impl Flight {
 
     pub(super) fn awaits_token(self) -> bool {
         self == Self::AwaitsToken
+    }
+
+    pub(super) fn is_put_off(self) -> bool {
+        matches!(self, Self::PutOff(_))
     }
 
     pub(super) fn is_opened(self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! A copy is late if it was long on its way, or if its client has repeated it long after the first. A client
 //! says the second itself. Of the first, the gateway knows only that a join was sent after the frame that it
-//! answers: the welcome, or a request to send it again. So it drops a join, and asks for it, unless such a
+//! answers: the welcome, or a request to send it again. So it puts a join off, and asks for it, unless such a
 //! frame is recent. A client that has gone on over another connection doesn't answer, and any other loses
 //! one round trip.
 //!
@@ -15,11 +15,15 @@ use std::time::Duration;
 use decant_wire::{Channel, Code, DoorFrame, Failure};
 use serde::{Deserialize, Serialize};
 
-use super::Connection;
 use super::admission::in_doubt;
 use super::channel::{ChannelState, Stage};
-use crate::api::tuning::gateway::{JOIN_DELAYS_PER_TIMEOUT, JOIN_REPORTS_PER_TIMEOUT};
+use super::flight::Flight;
+use super::{Connection, Shared, send};
+use crate::api::tuning::gateway::{
+    EXPIRY_LEEWAY, JOIN_DELAYS_PER_TIMEOUT, JOIN_REPORTS_PER_TIMEOUT,
+};
 use crate::context::Context;
+use crate::ids::ConnectionId;
 use crate::time::Instant;
 
 /// For how long an actor may have been forgetting an earlier copy of a join.
@@ -55,33 +59,58 @@ impl Age {
 impl Connection {
     /// The answer to a join that must not go on. A plain client sends no second copy.
     pub(super) fn stop_late_join(
-        &mut self,
+        &self,
         cx: &Context,
         channel: Channel,
         repeat: Option<u64>,
     ) -> Option<DoorFrame> {
-        if self.plain {
-            return None;
-        }
-        if Age::new(cx, repeat).is_too_great(cx) {
-            return Some(too_late(channel, "the join was repeated too late, so join again"));
-        }
+        (!self.plain && Age::new(cx, repeat).is_too_great(cx))
+            .then(|| too_late(channel, "the join was repeated too late, so join again"))
+    }
+
+    /// Asks for a join again if it may have been long on its way, and says whether it did.
+    pub(super) fn asks_again(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        channel: Channel,
+    ) -> bool {
         if let Some((_, asked_at)) = self.awaited_join.take_if(|(it, _)| *it == channel) {
             self.joins_sent_after = Some(asked_at);
         }
         let longest = cx.config.session_timeout / JOIN_DELAYS_PER_TIMEOUT;
         let is_recent = |time: Instant| !cx.is_past(time + longest);
-        if self.joins_sent_after.is_some_and(is_recent) {
-            return None;
+        if self.plain || self.joins_sent_after.is_some_and(is_recent) {
+            return false;
         }
         // Joins come back in the order of the requests, so the first vouches for those behind it.
         if !self.awaited_join.is_some_and(|(_, asked_at)| is_recent(asked_at)) {
             self.awaited_join = Some((channel, cx.now.instant));
         }
-        if !self.grant.has_expired(cx.now.wall) {
-            self.put_off_upto = self.put_off_upto.max(Some(channel));
+        send(cx, id, DoorFrame::Again { channel });
+        true
+    }
+
+    /// Lets a join go on that was put off.
+    pub(super) fn take_second_copy(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        shared: &mut Shared,
+        channel: Channel,
+        stage: Stage,
+    ) {
+        if self.asks_again(cx, id, channel) {
+            return;
         }
-        Some(DoorFrame::Again { channel })
+        let state = self.channels.get_mut(&channel).expect("its caller has found it");
+        let is_good = matches!(state.flight, Flight::PutOff(expires) if cx.now.wall <= expires + EXPIRY_LEEWAY)
+            && !self.grant.has_expired(cx.now.wall);
+        (state.stage, state.flight) =
+            (stage, if is_good { Flight::Unpaid } else { Flight::AwaitsToken });
+        self.waiting_joins += usize::from(!is_good);
+        self.input.to_pay.push_back(channel);
+        self.spend(cx, id, shared);
     }
 
     pub(super) fn ages_of_joins(&mut self) -> impl Iterator<Item = &mut Age> {
@@ -96,7 +125,9 @@ impl ChannelState {
     /// Counts a tick for a join that has no answer. Returns its close if it is too old, and otherwise now and
     /// then a `Joining`. Without that, a change of connection would close a channel that waits for its actor.
     pub(super) fn age_its_join(&mut self, cx: &Context) -> Option<DoorFrame> {
-        let Stage::Joining(join) = &mut self.stage else { return None };
+        let (Stage::Joining(join), false) = (&mut self.stage, self.flight.is_put_off()) else {
+            return None;
+        };
         let (age, channel) = (&mut join.age, self.session.channel());
         let gap = cx.config.session_timeout / JOIN_REPORTS_PER_TIMEOUT;
         let was_stopped = cx.now.instant.since(age.counted_at) > gap;
@@ -128,7 +159,7 @@ mod tests {
     use crate::cluster::routes::Route;
     use crate::driver::Action;
     use crate::gateway::Gateway;
-    use crate::ids::{ConnectionId, Generation, NodeId, Range};
+    use crate::ids::{Generation, NodeId, Range};
     use crate::time::{Now, WallTime};
 
     const ID: ConnectionId = ConnectionId(1);
@@ -174,7 +205,8 @@ mod tests {
             let (channel, actor) = (Channel(channel), "room/1".parse().unwrap());
             let join = ClientFrame::Join { channel, actor, subscribe: false, repeat };
             self.0.handle(&mut self.1, ID, ClientEvent::Frame(join));
-            match (self.0.connections[&ID].channels.contains_key(&channel), self.sent().pop()) {
+            let state = self.0.connections[&ID].channels.get(&channel);
+            match (state.is_some_and(|it| !it.flight.is_put_off()), self.sent().pop()) {
                 (true, _) => "taken",
                 (false, Some(DoorFrame::Again { .. })) => "again",
                 (false, Some(DoorFrame::Closed { why, .. })) if why.code == Code::Expired => {

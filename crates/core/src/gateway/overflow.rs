@@ -10,12 +10,12 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
 use decant_wire::{Channel, ClientFrame, Failure, binary};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::credit::Credit;
 use super::input::pool_bytes;
 use super::{Connection, Gateway};
-use crate::api::client::{ClientAction, Grant};
+use crate::api::client::{ClientAction, Grant, Recalled};
 use crate::api::tuning::credit::{
     MOST_UNGRANTED_BYTES, OVERFLOW_CHUNK_BYTES, SUBJECTS_TO_FILL_POOL,
 };
@@ -29,6 +29,7 @@ use crate::mail::Dispatch;
 pub(super) enum Waited {
     Frame(ClientFrame),
     Renewal(Renewal),
+    Recall(Recalled),
 }
 
 /// What came of checking its token.
@@ -55,12 +56,19 @@ impl Overflow {
         self.append(|chunk| binary::encode_client(frame, chunk));
     }
 
-    /// It waits behind a `Renew` without a token.
-    pub(super) fn push_renewal(&mut self, renewal: &Renewal) {
+    /// What came of checking a token waits behind its frame, which has no token.
+    pub(super) fn push_checked(&mut self, frame: &ClientFrame, checked: &impl Serialize) {
         self.append(|chunk| {
-            binary::encode_client(&ClientFrame::Renew { token: String::new() }, chunk);
-            encode_into(chunk, renewal);
+            binary::encode_client(frame, chunk);
+            encode_into(chunk, checked);
         });
+    }
+
+    fn pop_checked<T: DeserializeOwned>(&mut self) -> T {
+        let mut rest = &self.older[..];
+        let checked = take(&mut rest).expect("it was encoded behind its frame");
+        self.older.advance(self.older.len() - rest.len());
+        checked
     }
 
     fn append(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
@@ -83,12 +91,8 @@ impl Overflow {
         }
         let frame = binary::decode_client(&mut self.older);
         Some(match frame.expect("it was decoded once before") {
-            ClientFrame::Renew { .. } => {
-                let mut rest = &self.older[..];
-                let renewal = take(&mut rest).expect("it was encoded behind its frame");
-                self.older.advance(self.older.len() - rest.len());
-                Waited::Renewal(renewal)
-            }
+            ClientFrame::Renew { .. } => Waited::Renewal(self.pop_checked()),
+            ClientFrame::Recall { .. } => Waited::Recall(self.pop_checked()),
             frame => Waited::Frame(frame),
         })
     }
@@ -219,6 +223,7 @@ impl Gateway {
             match waited {
                 Waited::Frame(frame) => self.handle_frame(cx, id, frame),
                 Waited::Renewal(renewal) => self.renew(cx, id, renewal),
+                Waited::Recall(recalled) => self.recall(cx, id, recalled),
             }
         }
     }

@@ -13,10 +13,11 @@ use serde::{Deserialize, Serialize};
 use super::admission::{expired, refusal};
 use super::channel::{ChannelState, Stage};
 use super::expiry::Standing;
+use super::recall::Recall;
 use super::watchlist::Watchlist;
 use super::{Connection, Gateway, send};
 use crate::api::access::Refused;
-use crate::api::client::{ClientAction, Grant};
+use crate::api::client::{ClientAction, Grant, Recalled};
 use crate::api::trust::KeyName;
 use crate::api::tuning::gateway::{FIRST_REMINDER, OLDER_BEARER_BYTES, REMINDER_PAUSES};
 use crate::api::tuning::mail::TICKS_TO_RESEND;
@@ -29,7 +30,8 @@ use crate::time::WallTime;
 /// What a channel's messages up to `upto` run under.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct OlderBearer {
-    pub(super) bearer: Arc<Bearer>,
+    /// Without one they are [void](super::recall).
+    pub(super) bearer: Option<Arc<Bearer>>,
     /// It is the highest number if the next token doesn't cover the actor, which must never see that one's claims.
     pub(super) upto: u64,
     pub(super) had_expired: bool,
@@ -45,21 +47,34 @@ impl Gateway {
     ) {
         let checked = checked.and_then(|new| self.check_grant(cx, &new).map(|()| new));
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        let old = match checked.and_then(|new| check_successor(cx, &connection.grant, new)) {
-            Ok(new) => std::mem::replace(&mut connection.grant, new),
-            Err(why) => return send(cx, id, DoorFrame::RenewFailed { why }),
+        let new = match checked.and_then(|new| connection.check_successor(cx, new)) {
+            Ok(new) => new,
+            Err(why) => {
+                send(cx, id, DoorFrame::RenewFailed { why });
+                return self.recall(cx, id, Recalled::Own);
+            }
         };
-        connection.standing = Standing::Admitted;
-        cx.act(Action::Client(id, ClientAction::ChangePayer(connection.grant.payer())));
-        send(cx, id, DoorFrame::Renewed);
-        connection.change_bearer(cx, id, old.has_expired(cx.now.wall), &mut self.shared.watched);
-        connection.spend(cx, id, &mut self.shared);
         // If the login service hands out the same token again, the client must not be made to ask it
         // in a loop.
-        if connection.grant.expires != old.expires {
+        let is_later = new.expires != connection.own_grant().expires;
+        (connection.standing, connection.recall) = (Standing::Admitted, None);
+        cx.act(Action::Client(id, ClientAction::ChangePayer(new.payer())));
+        send(cx, id, DoorFrame::Renewed);
+        self.go_by(cx, id, new);
+        if is_later {
             self.plan_reminder(cx, id);
         }
-        self.judge_waiting_joins(cx, id);
+    }
+
+    /// Has a grant count for all that follows on a connection.
+    pub(super) fn go_by(&mut self, cx: &mut Context, id: ConnectionId, grant: Grant) {
+        let connection = self.connections.get_mut(&id).expect("its caller has found it");
+        let old = std::mem::replace(&mut connection.grant, grant);
+        connection.change_bearer(cx, id, old.has_expired(cx.now.wall), &mut self.shared.watched);
+        connection.spend(cx, id, &mut self.shared);
+        if !connection.grant.has_expired(cx.now.wall) {
+            self.judge_waiting_joins(cx, id);
+        }
         let connection = self.connections.get_mut(&id).expect("it was just found");
         connection.leave_what_is_not_covered(cx, id, &mut self.shared.watched);
     }
@@ -67,7 +82,7 @@ impl Gateway {
     /// Sets the first reminder for the connection's present token.
     pub(super) fn plan_reminder(&mut self, cx: &Context, id: ConnectionId) {
         let Some(connection) = self.connections.get(&id) else { return };
-        let life = connection.grant.expires.since(cx.now.wall);
+        let life = connection.own_grant().expires.since(cx.now.wall);
         self.remind_at(id, cx.now.wall + (life - FIRST_REMINDER.min(life / 2)));
     }
 
@@ -77,7 +92,7 @@ impl Gateway {
             let Some(&(_, id)) = self.reminders.first().filter(|(due, _)| *due <= now) else {
                 return;
             };
-            let expires = self.connections[&id].grant.expires;
+            let expires = self.connections[&id].own_grant().expires;
             send(cx, id, DoorFrame::Expiring { seconds: expires.since(now).as_secs() as u32 });
             self.remind_at(
                 id,
@@ -97,7 +112,16 @@ impl Connection {
     /// The keys of all tokens that its channels still go by.
     pub(super) fn keys(&self) -> impl Iterator<Item = &KeyName> {
         let older = self.channels.values().flat_map(|it| &it.older_bearers);
-        older.map(|it| &it.bearer.key).chain([&self.grant.key])
+        let older = older.flat_map(|it| &it.bearer).map(|it| &it.key);
+        older.chain([&self.grant.key, &self.own_grant().key])
+    }
+
+    fn check_successor(&self, cx: &mut Context, new: Grant) -> Result<Grant, Failure> {
+        if !new.has_subject_of(&self.grant) || self.recall == Some(Recall::Stranger) {
+            let reason = "a new token must have the same `sub` and `backend` as the one before";
+            return Err(refusal(cx, Refused::BadToken, Code::Denied, reason));
+        }
+        if new.has_expired(cx.now.wall) { Err(expired(cx)) } else { Ok(new) }
     }
 
     /// Has its new grant count from each channel's next message on.
@@ -111,23 +135,24 @@ impl Connection {
         let old = std::mem::replace(&mut self.bearer, bearer_of(cx, &self.grant));
         let size = |bearer: &Bearer| size_of::<Bearer>() + bearer.claims.len();
         let older = self.channels.values().flat_map(|it| &it.older_bearers);
-        let mut kept: usize = older.map(|it| size(&it.bearer)).sum();
+        let mut kept: usize = older.flat_map(|it| &it.bearer).map(|it| size(it)).sum();
         for state in self.channels.values_mut() {
             let upto = match self.grant.covers(&state.address) {
-                true if old.mark == self.bearer.mark || state.flight.awaits_token() => continue,
+                true if old.mark == self.bearer.mark => continue,
                 true => state.last_made(),
                 false => u64::MAX,
             };
             let has_room = upto == u64::MAX || self.grant.backend || kept < OLDER_BEARER_BYTES;
-            if has_room
-                && upto > state.older_bearers.back().map_or(state.last_settled(), |it| it.upto)
-            {
+            let is_needed = match state.older_bearers.back() {
+                Some(last) => upto > last.upto,
+                None => upto > state.last_settled() || state.is_joining(),
+            };
+            if is_needed && has_room {
                 kept += size(&old);
-                state.older_bearers.push_back(OlderBearer {
-                    bearer: old.clone(),
-                    upto,
-                    had_expired,
-                });
+                let bearer = Some(old.clone());
+                state.older_bearers.push_back(OlderBearer { bearer, upto, had_expired });
+            } else if is_needed {
+                state.void(upto);
             }
         }
         self.follow_bearers(cx, id, Vec::from_iter(self.channels.keys().copied()), watched);
@@ -177,25 +202,54 @@ impl Connection {
 }
 
 impl ChannelState {
-    /// Whether all messages of an older bearer have run, or none can. An actor ignores the resume of an expired
-    /// token that would change the session's claims.
+    /// Makes its messages up to this one void, as far as no older bearer has them.
+    pub(super) fn void(&mut self, upto: u64) {
+        // The highest number would never be outlived.
+        let upto = upto.min(u64::MAX - 1);
+        if upto > self.older_bearers.back().map_or(self.last_settled(), |it| it.upto) {
+            if self.older_bearers.back().is_some_and(|it| it.bearer.is_none()) {
+                self.older_bearers.pop_back();
+            }
+            self.older_bearers.push_back(OlderBearer { bearer: None, upto, had_expired: false });
+        }
+    }
+
+    /// Whether its next message is void, for all that is known of what has run.
+    pub(super) fn is_next_void(&self) -> bool {
+        self.older_bearers
+            .front()
+            .is_some_and(|it| it.bearer.is_none() && it.upto > self.last_settled())
+    }
+
+    /// Whether the join and all messages of an older bearer have run, or none can. An actor ignores the resume of
+    /// an expired token that would change the session's claims.
     pub(super) fn has_outlived_its_bearer(&self) -> bool {
         self.older_bearers.front().is_some_and(|it| {
             let is_ignored = it.had_expired
                 && self.is_resuming
                 && matches!(self.stage, Stage::Bound(_))
                 && self.silent_ticks >= 2 * TICKS_TO_RESEND;
-            it.upto < u64::MAX && (it.upto <= self.last_settled() || is_ignored)
+            let has_run = it.upto <= self.last_settled() && !self.is_joining();
+            it.upto < u64::MAX && (has_run || is_ignored)
         })
     }
 
     /// Takes the bearer that is due, given its connection's. Returns whether that is another.
     pub(super) fn take_bearer(&mut self, newest: &Arc<Bearer>, has_expired: bool) -> bool {
-        while self.has_outlived_its_bearer() {
-            self.older_bearers.pop_front();
+        while self.has_outlived_its_bearer()
+            && let Some(OlderBearer { upto, .. }) = self.older_bearers.pop_front()
+        {
+            if upto > self.last_settled() {
+                self.older_bearers.push_front(OlderBearer {
+                    bearer: None,
+                    upto,
+                    had_expired: false,
+                });
+            }
         }
         self.note_expiry(has_expired);
-        let due = self.older_bearers.front().map_or(newest, |it| &it.bearer).clone();
+        let due =
+            self.older_bearers.iter().find_map(|it| it.bearer.as_ref()).unwrap_or(newest).clone();
         std::mem::replace(&mut self.bearer, due) != self.bearer
     }
 }
@@ -203,12 +257,4 @@ impl ChannelState {
 pub(super) fn bearer_of(cx: &Context, Grant { claims, key, .. }: &Grant) -> Arc<Bearer> {
     let mark = cx.view.address_key().mark_of(claims);
     Arc::new(Bearer { claims: claims.clone(), mark, key: key.clone() })
-}
-
-fn check_successor(cx: &mut Context, old: &Grant, new: Grant) -> Result<Grant, Failure> {
-    if (&new.subject, new.backend) != (&old.subject, old.backend) {
-        let reason = "a new token must have the same `sub` and `backend` as the one before";
-        return Err(refusal(cx, Refused::BadToken, Code::Denied, reason));
-    }
-    if new.has_expired(cx.now.wall) { Err(expired(cx)) } else { Ok(new) }
 }

@@ -137,6 +137,8 @@ pub(crate) enum SessionMail {
     Withdraw,
     /// The holder with this epoch has paused the client's view, or had it confirmed.
     Watching(Epoch, Watching),
+    /// The client leaves if no answer or failure follows this delivery, which it has.
+    Finish(u64),
 }
 
 impl SessionMail {
@@ -145,6 +147,7 @@ impl SessionMail {
         match *self {
             Self::Attach { received, .. }
             | Self::Send { received, .. }
+            | Self::Finish(received)
             | Self::Received(received) => Some(received),
             _ => None,
         }

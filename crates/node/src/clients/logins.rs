@@ -11,7 +11,7 @@ use decant_core::api::tuning::limits::MAX_TOKEN_BYTES;
 use decant_core::{
     api::{
         access::Refused,
-        client::Grant,
+        client::{Grant, Recalled},
         trust::{KeyName, PassKey, Trust},
     },
     ids::ConnectionId,
@@ -111,6 +111,23 @@ impl Logins {
             Ok(genuine) => self.unless_revoked(grant(genuine)),
             Err(BadToken::UnknownKey { provider }) => Verdict::Undecided(provider),
             Err(why) => Verdict::Refused(denied(&why)),
+        }
+    }
+
+    /// Reads the token of a recall. Its signature is checked if that `is_paid`, and needs no fetch.
+    pub(super) fn recall(&self, token: &str, is_paid: impl FnOnce() -> bool) -> Recalled {
+        if token.is_empty() {
+            Recalled::Own
+        } else if token.len() > MAX_TOKEN_BYTES {
+            Recalled::Unreadable
+        } else if is_paid()
+            && let Verdict::Granted(grant) = self.check(token)
+        {
+            Recalled::Genuine(grant)
+        } else if let Some(claims) = self.verifier.read_unverified(token) {
+            Recalled::Unproven(grant(Genuine { claims, key: String::new() }))
+        } else {
+            Recalled::Unreadable
         }
     }
 

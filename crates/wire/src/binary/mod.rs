@@ -41,6 +41,8 @@ const CLIENT_PIECE: u8 = 0x0f;
 const QUEUED: u8 = 0x10;
 const WATCH: u8 = 0x11;
 const SEEN: u8 = 0x12;
+const RECALL: u8 = 0x13;
+const FINISH: u8 = 0x14;
 
 const WELCOME: u8 = 0x81;
 const JOINED: u8 = 0x82;
@@ -132,6 +134,10 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
         }
         ClientFrame::Seen { channel, version } => out.byte(SEEN).number(channel.0).number(*version),
         ClientFrame::Ping => out.byte(PING),
+        ClientFrame::Finish { channel, received } => {
+            out.byte(FINISH).number(channel.0).number(*received)
+        }
+        ClientFrame::Recall { token } => out.byte(RECALL).text(token),
         ClientFrame::Renew { token } => out.byte(RENEW).text(token),
         ClientFrame::Probe { node } => out.byte(PROBE).text(node),
         ClientFrame::Want { channel, upto, bytes } => {
@@ -193,6 +199,10 @@ pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
         }
         SEEN => ClientFrame::Seen { channel: input.channel()?, version: input.number("version")? },
         PING => ClientFrame::Ping,
+        FINISH => {
+            ClientFrame::Finish { channel: input.channel()?, received: input.number("received")? }
+        }
+        RECALL => ClientFrame::Recall { token: input.text("token")? },
         RENEW => ClientFrame::Renew { token: input.text("token")? },
         PROBE => ClientFrame::Probe { node: input.text("node")? },
         WANT => ClientFrame::Want {

@@ -152,7 +152,15 @@ pub(super) enum Object {
         channel: u32,
         version: u64,
     },
+    Finish {
+        #[serde(default)]
+        channel: u32,
+        received: u64,
+    },
     Ping {},
+    Recall {
+        token: String,
+    },
     Renew {
         token: String,
     },
@@ -244,6 +252,10 @@ impl TryFrom<Object> for ClientFrame {
             }
             Object::Seen { channel, version } => Self::Seen { channel: Channel(channel), version },
             Object::Ping {} => Self::Ping,
+            Object::Finish { channel, received } => {
+                Self::Finish { channel: Channel(channel), received }
+            }
+            Object::Recall { token } => Self::Recall { token },
             Object::Renew { token } => Self::Renew { token },
             Object::Probe { node } => Self::Probe { node },
             Object::Want { channel, upto, bytes } => {
@@ -281,6 +293,10 @@ impl From<ClientFrame> for Object {
             ClientFrame::Watch { channel, version } => Self::Watch { channel: channel.0, version },
             ClientFrame::Seen { channel, version } => Self::Seen { channel: channel.0, version },
             ClientFrame::Ping => Self::Ping {},
+            ClientFrame::Finish { channel, received } => {
+                Self::Finish { channel: channel.0, received }
+            }
+            ClientFrame::Recall { token } => Self::Recall { token },
             ClientFrame::Renew { token } => Self::Renew { token },
             ClientFrame::Probe { node } => Self::Probe { node },
             ClientFrame::Want { channel, upto, bytes } => {

@@ -109,3 +109,22 @@ fn a_token_that_covers_less_lets_the_messages_before_it_run_and_no_later_one() -
         Ok(())
     })
 }
+
+#[test]
+fn another_subjects_token_is_refused_between_two_connections_too() -> Result<()> {
+    let cluster = start(4, &[])?;
+    let ada = cluster.tasks().block_on(connect(&cluster))?;
+    let guest = cluster.tasks().block_on(ada.join("guest/1".parse()?))?;
+    let own = ada.status().borrow().node.clone().unwrap();
+    let others = || ["n1", "n2", "n3", "n4"].into_iter().filter(|it| *it != own);
+    others().try_for_each(|it| cluster.pause(it))?;
+    cluster.kill(&own)?;
+    cluster.tasks().block_on(ada.status().wait_for(|it| it.node.is_none()))?;
+    let asked = cluster.tasks().block_on(guest.start_ask(&WhoAmI("number".into())))?;
+    ada.set_token(cluster.token("bob", &["*"], false));
+    others().try_for_each(|it| cluster.resume(it))?;
+    ensure!(cluster.tasks().block_on(asked)?.2.as_deref() == Some("0"));
+    let refusal = ada.status().borrow().renewal_failure.clone();
+    ensure!(refusal.is_some_and(|it| it.code == Code::Denied));
+    Ok(())
+}

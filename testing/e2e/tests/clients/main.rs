@@ -5,6 +5,7 @@ mod breaks;
 mod calls;
 mod csharp;
 mod faults;
+mod lives;
 mod pieces;
 mod program;
 mod rewinds;

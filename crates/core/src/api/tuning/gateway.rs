@@ -44,5 +44,5 @@ pub(crate) const TRIAL: Duration = secs(5);
 pub(crate) const FIRST_REMINDER: Duration = secs(60);
 /// The pauses between later reminders. They grow with the time since the expiry, within these.
 pub(crate) const REMINDER_PAUSES: (Duration, Duration) = (secs(20), secs(600));
-/// A player's connection keeps this much of the claims from before renewals. Beyond that, a renewal overtakes its messages.
+/// A player's connection keeps this much of the claims from before renewals. Beyond that, the messages that still wait are void.
 pub(crate) const OLDER_BEARER_BYTES: usize = 128 << 10;

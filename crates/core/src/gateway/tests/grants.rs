@@ -23,11 +23,11 @@ impl Cramped {
         }));
     }
 
-    fn renew(&mut self, claims: &str) {
+    pub(super) fn renew(&mut self, claims: &str) {
         self.handle(ClientEvent::Renewal(Ok(Grant { claims: claims.into(), ..self.good.clone() })));
     }
 
-    fn answer_attach(&mut self, taken: u64) {
+    pub(super) fn answer_attach(&mut self, taken: u64) {
         let (session, epoch) =
             (self.connection().session.with_channel(Channel(1)), self.connection().epoch);
         let receipt = Receipt { session, binding: Binding(1), seq: 0, ack: 0, last_failure: 0 };
@@ -35,12 +35,15 @@ impl Cramped {
         self.gateway.handle_dispatch(&mut self.cx, Dispatch { to: vec![receipt], news });
     }
 
-    /// The numbers of the messages that were sent to actors, and the claims of the attaches.
-    fn mail(&mut self) -> String {
+    /// The numbers of the messages that were sent to actors, and the claims of the joins and attaches.
+    pub(super) fn mail(&mut self) -> String {
         let actions = std::iter::from_fn(|| self.cx.poll_action());
         let words = actions.filter_map(|action| {
             let Action::Send { message, .. } = action else { return None };
             let Traffic::ToActor(envelope) = message.0 else { return None };
+            if let Mail::Join { client, .. } = &envelope.mail {
+                return Some(format!("join[{}]", client.claims));
+            }
             let Mail::Session(.., mail) = envelope.mail else { return None };
             match mail {
                 SessionMail::Attach { bearer, expiry: Expiry::Valid, .. } => {

@@ -1,0 +1,139 @@
+//! A message runs under the token that it was made under, or never.
+
+use super::*;
+use crate::api::client::Recalled;
+
+impl Cramped {
+    fn roomy() -> Self {
+        Self::with(Config::default(), false, false)
+    }
+
+    fn with_claims(&self, claims: &str) -> Grant {
+        Grant { claims: claims.into(), ..self.good.clone() }
+    }
+
+    fn recall(&mut self, recalled: Recalled) {
+        self.handle(ClientEvent::Recall(recalled));
+    }
+
+    fn name_queued(&mut self, upto: u64) {
+        self.handle(ClientEvent::Frame(ClientFrame::Queued { channel: Channel(1), upto }));
+    }
+
+    /// Resumes with one message that was made under this token, and one under the connection's own.
+    fn resume_under(&mut self, recalled: Recalled) {
+        self.recall(recalled);
+        self.resume(1);
+        self.name_queued(1);
+        self.recall(Recalled::Own);
+        (0..2).for_each(|_| self.tell(1));
+    }
+
+    fn ask_for_joins_again(&mut self) {
+        self.gateway.connections.get_mut(&Self::ID).unwrap().joins_sent_after = None;
+    }
+
+    fn has_closed_as_expired(&mut self) -> bool {
+        let is_it = |it| matches!(it, DoorFrame::Closed { why, .. } if why.code == Code::Expired);
+        self.frames().into_iter().any(is_it)
+    }
+}
+
+#[test]
+fn a_renewal_is_held_against_the_recalled_token_even_if_its_key_is_gone() {
+    for (subject, is_accepted) in [("ann", true), ("bob", false)] {
+        let mut it = Cramped::roomy();
+        it.recall(Recalled::Unproven(Grant { subject: subject.into(), ..it.with_claims("old") }));
+        it.renew("");
+        assert_eq!(it.frames().contains(&DoorFrame::Renewed), is_accepted);
+    }
+}
+
+#[test]
+fn a_join_that_is_asked_for_again_keeps_its_token_and_so_do_its_messages() {
+    for has_message in [false, true] {
+        let mut it = Cramped::roomy();
+        it.renew("first");
+        it.ask_for_joins_again();
+        it.join(1, "room/1");
+        it.name_queued(has_message.into());
+        it.renew("second");
+        assert_eq!(it.mail(), "");
+        it.join(1, "room/1");
+        it.answer_attach(0);
+        assert_eq!(it.mail(), if has_message { "join[first]" } else { "join[first] [second]" });
+    }
+}
+
+#[test]
+fn a_message_keeps_the_claims_of_a_token_that_has_expired_since() {
+    let mut it = Cramped::roomy();
+    it.resume_under(Recalled::Genuine(Grant { expires: WallTime(0), ..it.with_claims("old") }));
+    it.acknowledge(1, 0);
+    it.gateway.reroute(&mut it.cx, Range::ALL);
+    assert_eq!(it.mail(), "expired[old] 1");
+}
+
+#[test]
+fn the_claims_of_an_expired_token_reach_no_join() {
+    for joins_first in [false, true] {
+        let mut it = Cramped::roomy();
+        it.ask_for_joins_again();
+        (0..u8::from(joins_first)).for_each(|_| it.join(1, "room/1"));
+        it.recall(Recalled::Genuine(Grant { expires: WallTime(0), ..it.with_claims("admin") }));
+        (u8::from(joins_first)..2).for_each(|_| it.join(1, "room/1"));
+        it.recall(Recalled::Own);
+        assert_eq!(it.mail(), "join[]");
+    }
+}
+
+#[test]
+fn a_token_with_the_same_claims_stands_in_for_one_whose_key_is_gone() {
+    let mut it = Cramped::roomy();
+    it.resume_under(Recalled::Unproven(it.with_claims("")));
+    assert_eq!(it.mail(), "[] 1 2");
+}
+
+#[test]
+fn a_message_whose_claims_are_lost_ends_its_channel_unless_it_has_run() {
+    for ran in [0, 1] {
+        let mut it = Cramped::roomy();
+        it.resume_under(Recalled::Unproven(it.with_claims("old")));
+        assert_eq!(it.mail(), "[]");
+        it.answer_attach(ran);
+        assert_eq!(it.has_closed_as_expired(), ran == 0);
+        it.acknowledge(1, ran);
+        assert_eq!(it.mail(), if ran == 0 { "" } else { "2" });
+    }
+}
+
+#[test]
+fn the_messages_of_a_join_that_waits_for_a_token_do_not_run_with_other_claims() {
+    for claims in ["", "other"] {
+        let mut it = Cramped::with(Config::default(), true, false);
+        it.join(1, "room/1");
+        it.name_queued(1);
+        it.renew(claims);
+        assert_eq!(it.has_closed_as_expired(), claims == "other");
+    }
+}
+
+#[test]
+fn a_message_whose_claims_find_no_room_ends_its_channel() {
+    let mut it = Cramped::roomy();
+    it.good.backend = false;
+    it.gateway.connections.get_mut(&Cramped::ID).unwrap().grant.backend = false;
+    it.resume(1);
+    for seq in 1..=30 {
+        it.renew(&format!("{seq:8000}"));
+        it.tell(1);
+    }
+    let last = (1..=30).find(|seq| {
+        (0..2).for_each(|_| it.answer_attach(seq - 1));
+        let Some(state) = it.connection().channels.get(&Channel(1)) else { return true };
+        assert_eq!(state.bearer.claims.trim(), seq.to_string());
+        it.acknowledge(1, *seq);
+        false
+    });
+    assert!(last > Some(15) && it.has_closed_as_expired(), "{last:?}");
+}
