@@ -49,6 +49,7 @@ pub(crate) fn tcp_socket(address: SocketAddr) -> io::Result<Socket> {
 pub(crate) fn door_socket(door: std::net::SocketAddrV4) -> io::Result<Socket> {
     let socket = tcp_socket(door.into())?;
     socket.set_ip_transparent_v4(true)?;
+    crate::kernel::repair::keep_restorable(&socket)?;
     Ok(socket)
 }
 

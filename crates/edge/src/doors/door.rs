@@ -12,6 +12,7 @@ use mio::Token;
 use super::{
     diversion::Diversion,
     handshakes::Handshakes,
+    packet,
     steering::Kernel,
     tables::Tables,
     worker::{Job, Worker},
@@ -29,6 +30,8 @@ pub(super) struct Door {
     pub(super) token: Token,
     pub(super) listener: Listener,
     pub(super) diversion: Option<Diversion>,
+    /// Whether packets may come straight here, and overtake those that the source passes on.
+    pub(super) is_announced: bool,
     pub(super) restored: Vec<(ConnectionId, Dormant)>,
 }
 
@@ -132,6 +135,26 @@ impl Door {
             Err(error) => DoorEvent::Failed(format!("can't restore a socket: {error}")),
         };
         table.events.push_back(EdgeEvent::Door(self.ownership, event));
+    }
+
+    pub(super) fn wake(&mut self, table: &mut Tables, worker: &Worker) {
+        let clients = self.restored.iter().map(|(_, it)| it.flow.client).collect();
+        table.wake(mem::take(&mut self.restored));
+        worker.submit(self.ownership, Job::Welcome(clients));
+    }
+
+    /// A kernel refuses a packet that a much later one has overtaken, for its timestamp. So a copy without
+    /// one follows it. The original may end a handshake, which needs that.
+    pub(super) fn inject(&self, packets: &[Bytes], kernel: &Kernel) {
+        let door = self.ownership.door.0;
+        for original in packets {
+            kernel.injector.inject(door, original);
+            if self.is_announced
+                && let Some(copy) = packet::without_timestamp(original)
+            {
+                kernel.injector.inject(door, &copy);
+            }
+        }
     }
 
     pub(super) fn drop_restored(&mut self, table: &mut Tables) {

@@ -190,7 +190,10 @@ impl Doors {
                 door.diversion.iter_mut().for_each(|diversion| diversion.undo(table, &self.kernel));
                 self.worker.submit(ownership, Job::Deliver);
             }
-            DoorAction::Announce => self.worker.submit(ownership, Job::Announce),
+            DoorAction::Announce => {
+                door.is_announced = true;
+                self.worker.submit(ownership, Job::Announce);
+            }
             DoorAction::AnswerArp(span) => {
                 if let Announcer::Arp(arp) = &self.announcer {
                     arp.hold(*address.ip(), Instant::now() + span);
@@ -223,10 +226,8 @@ impl Doors {
                 table.note_passage(address, lag.and_then(|lag| Instant::now().checked_sub(lag)))
             }
             DoorAction::Restore(images) => door.restore(&images, table),
-            DoorAction::Wake => table.wake(mem::take(&mut door.restored)),
-            DoorAction::Inject(packets) => {
-                packets.iter().for_each(|packet| self.kernel.injector.inject(address, packet));
-            }
+            DoorAction::Wake => door.wake(table, &self.worker),
+            DoorAction::Inject(packets) => door.inject(&packets, &self.kernel),
             DoorAction::Close => self.close(ownership.door, table),
         }
     }
@@ -240,7 +241,14 @@ impl Doors {
         let token = token.ok_or(io::Error::other("too many doors"))?;
         let socket = listener::door_socket(ownership.door.0)?;
         let listener = Listener::new(socket, ownership.door.0.into(), table, token)?;
-        let door = Door { ownership, token, listener, diversion: None, restored: Vec::new() };
+        let door = Door {
+            ownership,
+            token,
+            listener,
+            diversion: None,
+            is_announced: false,
+            restored: Vec::new(),
+        };
         self.open.insert(ownership.door, door);
         Ok(())
     }

@@ -9,6 +9,8 @@ const TCP: u8 = libc::IPPROTO_TCP as u8;
 const ICMP: u8 = libc::IPPROTO_ICMP as u8;
 const SYN: u8 = 0x02;
 const ACK: u8 = 0x10;
+const NO_OPTION: u8 = 1;
+const TIMESTAMP_OPTION: u8 = 8;
 /// The type of ICMP message by which a router says, among other things, that a packet was too big.
 const UNREACHABLE: u8 = 3;
 
@@ -48,6 +50,23 @@ impl<'a> Packet<'a> {
     }
 }
 
+/// A copy of a TCP packet that lacks its timestamp, if it has one and carries data.
+pub(super) fn without_timestamp(packet: &[u8]) -> Option<Vec<u8>> {
+    let header = packet.first_chunk::<IP_HEADER_BYTES>().filter(|it| it[9] == TCP)?;
+    let mut copy = packet.to_vec();
+    let segment = copy.get_mut(header_length(header)..)?;
+    let data = usize::from(segment.get(12)? >> 4) * 4;
+    segment.get(data)?;
+    let mut options = segment.get_mut(TCP_HEADER_BYTES..data)?;
+    while *options.first()? != TIMESTAMP_OPTION {
+        let length = if options[0] == NO_OPTION { 1 } else { (*options.get(1)?).max(2) };
+        options = options.get_mut(length.into()..)?;
+    }
+    options.get_mut(..10)?.fill(NO_OPTION);
+    write_checksum(header, segment);
+    Some(copy)
+}
+
 fn header_length(header: &[u8; IP_HEADER_BYTES]) -> usize {
     usize::from(header[0] & 0xf) * 4
 }
@@ -63,12 +82,19 @@ fn endpoint(address: &[u8], port: &[u8]) -> SocketAddrV4 {
 /// A segment that never crossed a wire, or that the kernel merged from several, has only the
 /// pseudo-header's sum in its checksum field.
 fn complete_checksum(header: &[u8; IP_HEADER_BYTES], segment: &mut [u8]) {
-    let pseudo_header = sum(&header[12..]) + u64::from(TCP) + segment.len() as u64;
-    if word(segment, 16) == fold(pseudo_header) {
-        segment[16..18].fill(0);
-        let checksum = !fold(pseudo_header + sum(segment));
-        segment[16..18].copy_from_slice(&checksum.to_be_bytes());
+    if word(segment, 16) == fold(pseudo_header(header, segment)) {
+        write_checksum(header, segment);
     }
+}
+
+fn pseudo_header(header: &[u8; IP_HEADER_BYTES], segment: &[u8]) -> u64 {
+    sum(&header[12..]) + u64::from(TCP) + segment.len() as u64
+}
+
+fn write_checksum(header: &[u8; IP_HEADER_BYTES], segment: &mut [u8]) {
+    segment[16..18].fill(0);
+    let checksum = !fold(pseudo_header(header, segment) + sum(segment));
+    segment[16..18].copy_from_slice(&checksum.to_be_bytes());
 }
 
 /// The Internet checksum of bytes whose own checksum field is zero.
@@ -104,6 +130,7 @@ mod tests {
             (bytes[2], bytes[3], bytes[6], bytes[7]) = (0, rng.u8(..90), 0x40, 0);
             bytes[9] = [TCP, ICMP][protocol];
             let length = rng.usize(8..=90);
+            without_timestamp(&bytes[..length]);
             parsed[protocol] += usize::from(Packet::parse(&mut bytes[..length], 0).is_some());
         }
         assert!(parsed.iter().all(|&count| count > 0), "{parsed:?}");

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     io::{self, Read, Write},
-    net::{SocketAddrV4, TcpStream},
+    net::{Ipv4Addr, SocketAddrV4, TcpStream, UdpSocket},
     sync::{
         Arc,
         mpsc::{self, RecvTimeoutError},
@@ -36,6 +36,8 @@ pub(crate) const REPAIR_EVERY: Duration = Duration::from_secs(1);
 pub(super) enum Job {
     Deliver,
     Divert,
+    /// The sockets of these clients have moved here.
+    Welcome(Vec<SocketAddrV4>),
     FindHalfOpen,
     Announce,
     Probe,
@@ -91,8 +93,8 @@ impl Worker {
         registry.register(&mut bell, token, Interest::READABLE)?;
         let ((jobs, inbox), (outbox, reports)) = (mpsc::channel(), mpsc::channel());
         let reporter = Reporter { reports: outbox, bell: Arc::new(ring) };
-        let (hooks, routes) = Default::default();
-        let state = State { interface, announcer, reporter, hooks, routes };
+        let (hooks, routes, own_clients) = Default::default();
+        let state = State { interface, announcer, reporter, hooks, routes, own_clients };
         let thread = spawn("decant-doors", move || state.work(&inbox))?;
         Ok(Self { jobs: Some(jobs), reports, bell, thread: Some(thread) })
     }
@@ -135,6 +137,13 @@ pub(crate) fn probe(door: SocketAddrV4) -> io::Result<()> {
     SockRef::from(&socket).set_linger(Some(Duration::ZERO))
 }
 
+/// A machine sends to its own addresses from the same address.
+fn is_on_this_machine(client: &SocketAddrV4) -> bool {
+    let source = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))
+        .and_then(|socket| socket.connect(client).and_then(|()| socket.local_addr()));
+    source.is_ok_and(|it| it.ip() == *client.ip())
+}
+
 struct State {
     interface: String,
     announcer: Announcer,
@@ -143,6 +152,8 @@ struct State {
     hooks: BTreeMap<DoorId, (JoinHandle<()>, bool)>,
     /// The route that each open door must have.
     routes: BTreeMap<DoorId, (Ownership, Route)>,
+    /// Each door's clients on this very machine, which have [shortcuts](netlink::set_shortcut).
+    own_clients: BTreeMap<DoorId, Vec<SocketAddrV4>>,
 }
 
 impl State {
@@ -179,6 +190,17 @@ impl State {
         }
     }
 
+    /// A failure harms only that client, and so stops no move.
+    fn set_shortcuts(door: DoorId, clients: &[SocketAddrV4], are_wanted: bool) {
+        for client in clients {
+            if let Err(error) = netlink::set_shortcut(*client, *door.0.ip(), are_wanted)
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                tracing::warn!(%door, "can't route the packets of {client}, on this machine: {error}");
+            }
+        }
+    }
+
     fn route(&mut self, ownership: Ownership, route: Route) -> io::Result<()> {
         netlink::set_route(*ownership.door.0.ip(), route).map_err(cannot("set its route"))?;
         self.routes.insert(ownership.door, (ownership, route));
@@ -199,6 +221,11 @@ impl State {
                 self.route(ownership, Route::Discard)?;
                 kernel::wait_for_packets_in_flight();
                 self.reporter.report(ownership, Ok(Report::Diverted));
+            }
+            Job::Welcome(mut clients) => {
+                clients.retain(is_on_this_machine);
+                Self::set_shortcuts(ownership.door, &clients, true);
+                self.own_clients.entry(ownership.door).or_default().extend(clients);
             }
             Job::FindHalfOpen => {
                 // If the kernel won't say, the door waits as if there were some.
@@ -225,6 +252,8 @@ impl State {
             Job::Close => {
                 let discarded = self.route(ownership, Route::Discard);
                 self.routes.remove(&ownership.door);
+                let clients = self.own_clients.remove(&ownership.door).unwrap_or_default();
+                Self::set_shortcuts(ownership.door, &clients, false);
                 discarded?;
                 let announced =
                     self.hooks.get(&ownership.door).is_some_and(|(_, announced)| *announced);

@@ -14,4 +14,6 @@ mod syscalls;
 pub(crate) mod tap;
 pub(crate) mod tunnel;
 
-pub(crate) use syscalls::{grow_file_table, quiet_for, sending, wait_for_packets_in_flight};
+pub(crate) use syscalls::{
+    grow_file_table, knows_round_trip, quiet_for, sending, wait_for_packets_in_flight,
+};

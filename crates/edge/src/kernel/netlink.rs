@@ -4,7 +4,7 @@
 use std::{
     io::{self, ErrorKind, Read},
     iter,
-    net::Ipv4Addr,
+    net::{Ipv4Addr, SocketAddrV4},
 };
 
 use socket2::{Domain, Socket, Type};
@@ -21,12 +21,15 @@ const LOOPBACK_INDEX: u32 = 1;
 /// it didn't make itself.
 const MAKER: u8 = libc::RTPROT_KERNEL;
 
+const FRA_DST: u16 = 1;
+const FRA_SRC: u16 = 2;
 const FRA_IIFNAME: u16 = 3;
 const FRA_PRIORITY: u16 = 6;
 const FRA_FWMARK: u16 = 10;
 const FRA_TABLE: u16 = 15;
 const FRA_PROTOCOL: u16 = 21;
 const FRA_IP_PROTO: u16 = 22;
+const FRA_SPORT_RANGE: u16 = 23;
 const FR_ACT_TO_TBL: u8 = 1;
 const INET: u8 = libc::AF_INET as u8;
 pub(super) const HEADER_BYTES: usize = 16;
@@ -62,18 +65,47 @@ pub(crate) fn add_rules(interface: &str) -> io::Result<bool> {
     Ok(added | is_new(write_route(INJECTED_TABLE, everything, Route::Deliver, libc::NLM_F_EXCL))?)
 }
 
+/// Has what one of this machine's own programs sends to a door take the door's route, or no longer. A machine doesn't
+/// hear its own ARP, and so would go on sending to the door's last owner.
+pub(crate) fn set_shortcut(
+    client: SocketAddrV4,
+    door: Ipv4Addr,
+    is_wanted: bool,
+) -> io::Result<()> {
+    let ports = [client.port().to_ne_bytes(); 2];
+    let selectors: [Attribute; 4] = [
+        (FRA_SRC, &client.ip().octets()),
+        (FRA_DST, &door.octets()),
+        (FRA_IP_PROTO, &[libc::IPPROTO_TCP as u8]),
+        (FRA_SPORT_RANGE, ports.as_flattened()),
+    ];
+    let rule = (RULE_PRIORITY, DOORS_TABLE);
+    match is_wanted {
+        true => add_rule(rule, [32, 32], &selectors).map(drop),
+        false => change_rule((libc::RTM_DELRULE, 0), rule, [32, 32], &selectors),
+    }
+}
+
 /// Says whether the rule was missing. `prefixes` are the lengths of its destination and its source.
 pub(super) fn add_rule(
-    (priority, table): (u32, u32),
+    rule: (u32, u32),
     prefixes: [u8; 2],
     selectors: &[Attribute],
 ) -> io::Result<bool> {
+    let flags = libc::NLM_F_CREATE | libc::NLM_F_EXCL;
+    is_new(change_rule((libc::RTM_NEWRULE, flags), rule, prefixes, selectors))
+}
+
+fn change_rule(
+    (kind, flags): (u16, i32),
+    (priority, table): (u32, u32),
+    prefixes: [u8; 2],
+    selectors: &[Attribute],
+) -> io::Result<()> {
     let header = [INET, prefixes[0], prefixes[1], 0, 0, 0, 0, FR_ACT_TO_TBL, 0, 0, 0, 0];
     let (table, priority) = (table.to_ne_bytes(), priority.to_ne_bytes());
     let common = [(FRA_TABLE, &table[..]), (FRA_PRIORITY, &priority), (FRA_PROTOCOL, &[MAKER])];
-    let (attributes, flags) =
-        ([&common, selectors].concat(), libc::NLM_F_CREATE | libc::NLM_F_EXCL);
-    is_new(request(libc::NETLINK_ROUTE, libc::RTM_NEWRULE, flags, &header, &attributes))
+    request(libc::NETLINK_ROUTE, kind, flags, &header, &[&common, selectors].concat())
 }
 
 pub(crate) fn set_route(door: Ipv4Addr, route: Route) -> io::Result<()> {

@@ -4,6 +4,7 @@ use std::{
     io::{self, ErrorKind},
     net::SocketAddrV4,
     os::fd::AsRawFd,
+    sync::LazyLock,
 };
 
 use bytes::{Bytes, BytesMut};
@@ -79,6 +80,18 @@ pub(crate) fn held_bytes(socket: &TcpStream) -> usize {
 pub(crate) fn check_permission() -> io::Result<()> {
     let socket = listener::tcp_socket(([0; 4], 0).into())?;
     set(&socket, SOL_TCP, libc::TCP_REPAIR, &[REPAIR_ON])
+}
+
+/// Lets a socket have no more in flight than a restored one can be given. In a user namespace no capability
+/// lifts the limit of `net.core.wmem_max`, which a kernel's own choice of a send buffer ignores.
+pub(crate) fn keep_restorable(socket: &Socket) -> io::Result<()> {
+    static LARGEST_SEND_BUFFER: LazyLock<Option<usize>> = LazyLock::new(|| {
+        let probe = listener::tcp_socket(([0; 4], 0).into()).ok()?;
+        set(&probe, SOL_SOCKET, libc::SO_SNDBUFFORCE, &[0]).err()?;
+        probe.set_send_buffer_size(4 << 20).and_then(|()| probe.send_buffer_size()).ok()
+    });
+    // The kernel doubles this, and the other half is for a restored queue's bookkeeping.
+    LARGEST_SEND_BUFFER.map_or(Ok(()), |bytes| socket.set_send_buffer_size(bytes / 4))
 }
 
 /// Closes the socket without sending a packet. Returns its image, and the output never sent.
@@ -197,7 +210,12 @@ impl SilentSocket {
         let restored =
             set(&socket, SOL_TCP, libc::TCP_REPAIR_OPTIONS, image.options.as_flattened())
                 .and_then(|()| {
-                    fill_queue(&socket, RECEIVE_QUEUE, libc::SO_RCVBUFFORCE, &image.unread)
+                    fill_queue(
+                        &socket,
+                        RECEIVE_QUEUE,
+                        [libc::SO_RCVBUFFORCE, libc::SO_RCVBUF],
+                        &image.unread,
+                    )
                 })
                 .and_then(|()| set(&socket, SOL_TCP, libc::TCP_REPAIR_WINDOW, &image.window));
         let silent = Self { socket: Some(socket), image };
@@ -209,9 +227,15 @@ impl SilentSocket {
         set(&socket, SOL_TCP, libc::TCP_TIMESTAMP, &[image.timestamp])?;
         let mut leave = REPAIR_OFF_WITHOUT_PROBE;
         if !image.in_flight.is_empty() {
-            fill_queue(&socket, SEND_QUEUE, libc::SO_SNDBUFFORCE, &image.in_flight)?;
+            fill_queue(
+                &socket,
+                SEND_QUEUE,
+                [libc::SO_SNDBUFFORCE, libc::SO_SNDBUF],
+                &image.in_flight,
+            )?;
             // Lets the kernel size the send buffer again. Before Linux 5.15 it stays as it is.
             let _ = set(&socket, SOL_SOCKET, SO_BUF_LOCK, &[RECEIVE_BUFFER_LOCKED]);
+            keep_restorable(&socket)?;
             leave = REPAIR_OFF;
         }
         set(&socket, SOL_TCP, libc::TCP_REPAIR, &[leave])?;
@@ -240,9 +264,16 @@ fn connect(image: &TcpImage, door: SocketAddrV4, client: SocketAddrV4) -> io::Re
     Ok(socket)
 }
 
-fn fill_queue(socket: &Socket, queue: u32, size_option: i32, mut bytes: &[u8]) -> io::Result<()> {
+fn fill_queue(
+    socket: &Socket,
+    queue: u32,
+    [forced_size, size]: [i32; 2],
+    mut bytes: &[u8],
+) -> io::Result<()> {
     if !bytes.is_empty() {
-        set(socket, SOL_SOCKET, size_option, &[2 * bytes.len() as u32 + (128 << 10)])?;
+        let make_room =
+            |option| set(socket, SOL_SOCKET, option, &[2 * bytes.len() as u32 + (128 << 10)]);
+        make_room(forced_size).or_else(|_| make_room(size))?;
         set(socket, SOL_TCP, libc::TCP_REPAIR_QUEUE, &[queue])?;
     }
     while !bytes.is_empty() {

@@ -77,6 +77,12 @@ pub(crate) fn quiet_for(socket: &impl AsRawFd) -> io::Result<Duration> {
     Ok(Duration::from_millis(milliseconds.into()))
 }
 
+pub(crate) fn knows_round_trip(socket: &impl AsRawFd) -> io::Result<bool> {
+    // `tcpi_rtt` is the 18th word.
+    let [.., microseconds] = get::<18>(socket, libc::SOL_TCP, libc::TCP_INFO)?;
+    Ok(microseconds > 0)
+}
+
 /// Takes a TCP socket's connection away, whoever else holds its file.
 pub(super) fn disconnect(socket: &impl AsRawFd) -> io::Result<()> {
     let nowhere = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };

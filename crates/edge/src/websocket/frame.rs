@@ -91,8 +91,12 @@ fn split_length(second: u8, mut rest: &[u8]) -> Option<(u64, &[u8])> {
 
 /// Appends one whole frame of the server's.
 pub(super) fn put(output: &mut BytesMut, opcode: Opcode, payload: &[u8]) {
+    put_fragment(output, opcode, true, payload);
+}
+
+pub(super) fn put_fragment(output: &mut BytesMut, opcode: Opcode, is_final: bool, payload: &[u8]) {
     output.reserve(payload.len() + 10);
-    output.put_u8(FINAL | opcode as u8);
+    output.put_u8(opcode as u8 | if is_final { FINAL } else { 0 });
     match payload.len() {
         short @ ..126 => output.put_u8(short as u8),
         medium @ ..65536 => {

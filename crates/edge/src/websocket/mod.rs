@@ -6,6 +6,8 @@ mod frame;
 mod tests;
 mod upgrade;
 
+use std::ops::Range;
+
 use bytes::{Bytes, BytesMut};
 use decant_wire::{Code, Failure};
 use httparse::Header;
@@ -106,13 +108,26 @@ impl WebSocket {
     }
 
     pub(crate) fn send(&mut self, kind: Kind, payload: &[u8]) {
-        let opcode = match kind {
-            Kind::Text => Opcode::Text,
-            Kind::Binary => Opcode::Binary,
-            Kind::Http => return self.respond(payload, Stage::Responded),
+        match kind {
+            Kind::Text | Kind::Binary => self.send_fragment(kind, payload, 0..payload.len()),
+            Kind::Http => self.respond(payload, Stage::Responded),
+        }
+    }
+
+    /// Sends the next `part` of a message. Only pings may come between its parts.
+    pub(crate) fn send_fragment(&mut self, kind: Kind, message: &[u8], part: Range<usize>) {
+        let opcode = match (part.start, kind) {
+            (0, Kind::Text) => Opcode::Text,
+            (0, _) => Opcode::Binary,
+            _ => Opcode::Continuation,
         };
         if self.stage == Stage::Open {
-            frame::put(&mut self.output, opcode, payload);
+            frame::put_fragment(
+                &mut self.output,
+                opcode,
+                part.end == message.len(),
+                &message[part],
+            );
         }
     }
 

@@ -270,17 +270,7 @@ fn a_silence_goes_on_through_a_move() {
     client.get_mut().read_exact(&mut frame).unwrap();
     assert_eq!(frame, [0x89, 0]);
 
-    a.divert_to(&b);
-    let moved = loop {
-        a.ask(DoorAction::Pick(1));
-        let DoorEvent::Frozen(images) = a.ask(DoorAction::Freeze(12)) else { panic!("no images") };
-        let restored = b.ask(DoorAction::Restore(images.into_iter().flatten().collect()));
-        a.release(&b);
-        let DoorEvent::Restored(connections) = restored else { panic!("{restored:?}") };
-        if let [moved] = connections[..] {
-            break moved;
-        }
-    };
+    let moved = a.move_socket(&b);
     b.0.with(move |edge| edge.watch(moved, false));
     assert!(matches!(b.0.next(), EdgeEvent::Silent(silent) if silent == moved));
     b.0.with(move |edge| edge.send(moved, Kind::Text, b""));
@@ -313,4 +303,76 @@ fn subjects_that_moved_away_in_large_messages_can_send_others_at_their_old_node(
     drop(movers);
     b.move_door(&a);
     assert_echoes(&mut connect(0), vec![7; 100_000]);
+}
+
+/// TCP by itself tries again after one second, and then after three more.
+#[test]
+fn a_gap_in_reception_just_after_a_move_costs_no_retransmit_timeout() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let mut client = clients::connect(DOOR);
+    assert_echoes(&mut client, "hello");
+    thread::sleep(SILENCE);
+    let moved = a.move_socket(&b);
+    shell(
+        "ip rule add pref 0 from 10.0.0.100 blackhole; ip rule del pref 0 lookup local; ip rule add pref 1 lookup local",
+    );
+    for text in ["first", "second"] {
+        b.0.with(move |edge| edge.send(moved, Kind::Text, text.as_bytes()));
+        thread::sleep(Duration::from_millis(50));
+    }
+    shell("ip rule del pref 0");
+    let began = std::time::Instant::now();
+    assert_eq!(client.read().unwrap(), "first".into());
+    assert!(began.elapsed() < Duration::from_secs(3), "it took {:?}", began.elapsed());
+}
+
+#[test]
+fn a_packet_that_is_passed_on_counts_though_later_ones_have_overtaken_it() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let mut client = clients::connect(DOOR);
+    assert_echoes(&mut client, "hello");
+    let moved = a.move_socket(&b);
+    a.act(DoorAction::Yield);
+    // No data comes straight to the target, as if the client waited for a minute before it sent any again.
+    let rule = "table ip t { chain c { type filter hook input priority 0; iif eth0 ip length > 70 drop; }; }";
+    b.0.with(move |_| shell(&format!("echo '{rule}' | nft -f -")));
+    let (go_on, stall) = std::sync::mpsc::sync_channel::<()>(0);
+    a.0.remote.send(Some(Box::new(move |_| stall.iter().for_each(drop))));
+    go_on.send(()).unwrap();
+    client.send("late".into()).unwrap();
+    b.announce();
+    thread::sleep(SILENCE);
+    // Its acknowledgement comes straight to the target, with a later timestamp.
+    b.0.with(move |edge| edge.send(moved, Kind::Text, b"push"));
+    assert_eq!(client.read().unwrap(), "push".into());
+    thread::sleep(SILENCE);
+    drop(go_on);
+    while client.read().unwrap() != "late".into() {}
+}
+
+#[test]
+fn a_client_on_the_targets_own_machine_goes_on_there_and_after_the_next_move() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    let mut client = b.0.with(|_| clients::connect(DOOR));
+    for (from, to) in [(&a, &b), (&b, &a)] {
+        assert_eq!(from.move_door(to), 1);
+        client.send("from next door".into()).unwrap();
+        while client.read().unwrap() != "from next door".into() {}
+    }
+}
+
+#[test]
+fn full_buffers_move_in_a_user_namespace_too() {
+    let unshare = || {
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--user", "--map-root-user", "--net"]);
+        command
+    };
+    if !unshare().arg("true").status().is_ok_and(|it| it.success()) {
+        return eprintln!("SKIPPED: a user namespace was refused");
+    }
+    let tests =
+        ["a_connection_moves_with_full_buffers_both_ways", "output_that_was_lost_on_its_way"];
+    let ran = unshare().arg(std::env::current_exe().unwrap()).args(tests).output().unwrap();
+    assert!(String::from_utf8_lossy(&ran.stdout).contains("ok. 2 passed"), "{ran:?}");
 }

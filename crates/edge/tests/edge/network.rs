@@ -133,6 +133,23 @@ impl Host {
         }
     }
 
+    /// Moves the door's one socket, and returns its id at the target.
+    pub(crate) fn move_socket(&self, target: &Self) -> decant_core::ids::ConnectionId {
+        self.divert_to(target);
+        loop {
+            self.ask(DoorAction::Pick(1));
+            let DoorEvent::Frozen(images) = self.ask(DoorAction::Freeze(1)) else {
+                panic!("no images")
+            };
+            let restored = target.ask(DoorAction::Restore(images.into_iter().flatten().collect()));
+            self.release(target);
+            let DoorEvent::Restored(connections) = restored else { panic!("{restored:?}") };
+            if let [moved] = connections[..] {
+                return moved;
+            }
+        }
+    }
+
     pub(crate) fn release(&self, target: &Self) {
         target.act(DoorAction::Wake);
         self.act(DoorAction::Release);

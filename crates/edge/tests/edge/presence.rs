@@ -143,3 +143,18 @@ fn a_client_that_only_listens_is_pinged_every_thirty_seconds_though_nobody_watch
         assert!(client.read().unwrap().is_ping());
     }
 }
+
+/// The client stands for a proxy, which takes all at once and passes it on slowly.
+#[test]
+fn a_watched_client_is_pinged_all_through_a_download() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    let text = "é".repeat(120_000);
+    let sent = text.clone();
+    server.with(move |edge| {
+        edge.watch(id, false);
+        edge.send(id, Kind::Text, sent.as_bytes());
+    });
+    (0..29).for_each(|_| assert!(client.read().unwrap().is_ping()));
+    assert!(client.read().unwrap() == text.into());
+}

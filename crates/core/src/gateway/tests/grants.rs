@@ -324,3 +324,26 @@ fn a_full_channel_goes_on_when_a_shorter_wait_widens_it() {
     });
     assert_eq!(in_flight, [3, 3, 6]);
 }
+
+#[test]
+fn a_client_beyond_its_window_is_told_if_its_actor_waits_for_its_unread_confirmations() {
+    for (is_actor_only_slow, stays) in [(true, true), (false, false)] {
+        let mut config = Config::default();
+        (config.tuning.credit.input_window_bytes, config.tuning.credit.input_pool_bytes) =
+            ((0, 0), 1);
+        let mut it = Cramped::with(config, false, false);
+        it.resume(1);
+        (0..100).for_each(|_| it.tell(1));
+        let session = it.connection().session.with_channel(Channel(1));
+        let receipt = Receipt { session, binding: Binding(1), seq: 1, ack: 1, last_failure: 0 };
+        let news = News::Deliver(Delivery::Answer { to: 1, body: vec![0; 300_000].into() });
+        it.gateway.handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news });
+        for _ in 0..200 {
+            let instant = it.cx.after(TICK);
+            it.cx.begin_pass(Now { instant, ..it.cx.now });
+            it.gateway.tick(&mut it.cx);
+        }
+        it.answer_attach(if is_actor_only_slow { 5 } else { 1 });
+        assert_eq!(it.gateway.has(Cramped::ID), stays);
+    }
+}

@@ -39,7 +39,7 @@ struct Image {
 pub(crate) struct Dormant {
     socket: SilentSocket,
     stream: Stream,
-    flow: Flow,
+    pub(crate) flow: Flow,
     origin: Origin,
     pub(crate) tag: u32,
     silence: Option<Silence>,
@@ -169,6 +169,7 @@ impl Table {
         if let Err(error) = woken {
             return self.lose(id, &error);
         }
+        self.follow_arrival(id, Instant::now());
         self.want_turn(id);
         self.want_write(id);
     }

@@ -5,6 +5,8 @@
 //! this thread does, so a silence counts from the last byte that came. Only what keeps the client from
 //! answering puts it off: a ping that went out late or waits behind a download, input that is left
 //! unread, and packets that a [move](super::passages) holds up.
+//!
+//! A proxy can hide a download, and a ping behind it. So a watched connection also has pings between its output.
 
 use std::time::{Duration, Instant};
 
@@ -12,12 +14,14 @@ use decant_core::ids::ConnectionId;
 use serde::{Deserialize, Serialize};
 
 use super::{Stage, Table, find};
-use crate::{EdgeEvent, connection::Connection};
+use crate::{EdgeEvent, Kind, connection::Connection};
 
 /// A connection is silent after this many steps in which nothing came.
 const STEPS_TO_SILENCE: u32 = 4;
 /// In at least this many of them nothing kept its client from answering.
 const STEPS_TO_ANSWER: u32 = 2;
+/// The most output between two pings. The libraries' pieces are shorter, and so stay whole.
+const BYTES_PER_PING: usize = 8 << 10;
 
 #[derive(Debug, Default, Clone, Copy)]
 pub(in crate::connection) struct Presence {
@@ -27,6 +31,7 @@ pub(in crate::connection) struct Presence {
     awaits_look: bool,
     /// A connection has this while it is watched, and after a move until it sends anything.
     quiet: Option<Quiet>,
+    unpinged_bytes: usize,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -107,6 +112,24 @@ impl Presence {
 }
 
 impl Connection {
+    pub(super) fn send(&mut self, kind: Kind, payload: &[u8]) {
+        let (websocket, presence) = (&mut self.stream.websocket, &mut self.presence);
+        if !presence.is_watched || kind == Kind::Http || payload.is_empty() {
+            return websocket.send(kind, payload);
+        }
+        // Growing fragment by fragment would leave up to half of the buffer unused.
+        websocket.output.reserve(payload.len() + payload.len() / 256 + 16);
+        for start in (0..payload.len()).step_by(BYTES_PER_PING) {
+            let part = start..payload.len().min(start + BYTES_PER_PING);
+            presence.unpinged_bytes += part.len();
+            if presence.unpinged_bytes > BYTES_PER_PING {
+                presence.unpinged_bytes = part.len();
+                websocket.ping();
+            }
+            websocket.send_fragment(kind, payload, part);
+        }
+    }
+
     #[cfg(linux)]
     fn last_input(&self) -> Option<Instant> {
         /// The kernel counts in ticks of its own.
