@@ -7,14 +7,15 @@ use decant_core::api::actors::{ActorDetails, ActorName, ActorPage, ListRequest, 
 use decant_core::api::{
     access::{Ban, ConnectionFilter, ConnectionList},
     operator::{ClusterStatus, Command, Location, NodeStatus, Reply},
+    orders::Order,
+    tuning::operator::ACTOR_COMMAND_TIMEOUT,
 };
 use decant_core::api::{backup::Manifest, dumps::Dump};
 use decant_credentials::PEER_NAME;
 use decant_directory::Memory;
 use decant_wire::Address;
-use http_body_util::{BodyExt, Full};
 use hyper::{Method, Request, StatusCode, header};
-use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
+use hyper_rustls::{FixedServerNameResolver, HttpsConnectorBuilder};
 use hyper_util::{
     client::legacy::{self, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
@@ -23,12 +24,14 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Cursor, Error, Fleet,
-    Quarantined, Tail, TurnLine,
+    GivenOrder, Quarantined, Tail, TurnLine,
+    exchange::{Http, exchange},
     messages::{
         ActorRequest, CloseBackupRequest, CommandRequest, DrainRequest, ImportRequest, LiftRequest,
         MOST_ACTORS, MoveRequest, OwnReport, ParkedRequest, Reports, ReportsRequest,
         SubjectRequest, WhereRequest,
     },
+    orders,
     server::{ACTOR_TIME, IDLE_TIMEOUT, extra_time, move_time},
     tls,
     turns::TailRequest,
@@ -37,13 +40,17 @@ use crate::{
 type Answer<T> = Result<T, ClientError>;
 
 /// Talks to one node, and through it to the whole cluster. Clones share their connections.
+///
+/// A method that changes an actor, a node or a ban gives an [`Order`]. If it can't learn what became of that,
+/// it fails only once the order has expired.
 #[derive(Debug, Clone)]
 pub struct Client {
-    http: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    http: Http,
     scheme: &'static str,
     address: String,
     token: AdminToken,
     timeout: Duration,
+    order: Option<Order>,
 }
 
 impl Client {
@@ -65,7 +72,7 @@ impl Client {
             .build(connector);
         let scheme = if ca.is_some() { "https" } else { "http" };
         let timeout = Duration::from_secs(10);
-        Ok(Self { http, scheme, address: address.into(), token, timeout })
+        Ok(Self { http, scheme, address: address.into(), token, timeout, order: None })
     }
 
     /// The same client, of the node at another address.
@@ -73,7 +80,12 @@ impl Client {
         Self { address: address.into(), ..self.clone() }
     }
 
-    /// Sets how long a request may take; 10 s at first. A move gets its own time on top.
+    /// The same client, whose requests are copies or steps of this order.
+    pub fn under(&self, order: Order) -> Self {
+        Self { order: Some(order), ..self.clone() }
+    }
+
+    /// Sets how long the node may be silent in a request; 10 s at first. A move gets its own time on top.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
@@ -154,7 +166,7 @@ impl Client {
     /// Moves an actor to the node named `to`, and keeps it fenced for `hold_ms` on the way.
     pub async fn move_actor(&self, actor: &Address, to: &str, hold_ms: u64) -> Answer<Location> {
         let request = MoveRequest { actor: actor.clone(), to: to.into(), hold_ms };
-        self.allowing(move_time(hold_ms)).post("/v1/move", &request).await
+        self.allowing(move_time(hold_ms)).order("/v1/move", &request).await
     }
 
     /// One page of the cluster's actors.
@@ -164,7 +176,8 @@ impl Client {
 
     /// An actor's state. Looking neither creates nor wakes it.
     pub async fn show_actor(&self, actor: &ActorName) -> Answer<ActorDetails> {
-        self.about_actor("show", actor).await
+        let request = ActorRequest { actor: actor.clone() };
+        self.allowing(ACTOR_TIME).post("/v1/actors/show", &request).await
     }
 
     /// Lets a halted actor go on as its turns left it.
@@ -191,35 +204,38 @@ impl Client {
     pub async fn treat_parked(&self, actor: &ActorName, order: ParkedOrder) -> Answer<()> {
         let request =
             ParkedRequest { actor: actor.clone(), action: order.action, only: order.only };
-        self.allowing(ACTOR_TIME).post("/v1/actors/parked", &request).await
+        self.allowing(ACTOR_TIME).order("/v1/actors/parked", &request).await
     }
 
     /// Gives these actors their states, and says for each why that was not done. This very node should own them.
+    /// An actor obeys the order once, however often it is sent.
     pub async fn import(
         &self,
+        given: &GivenOrder,
         actors: Vec<Dump>,
         replace: bool,
     ) -> Answer<Vec<Option<ClientError>>> {
         self.allowing(ACTOR_TIME)
+            .under(given.order)
             .post("/v1/actors/import", &ImportRequest { actors, replace })
             .await
     }
 
-    async fn about_actor<T: DeserializeOwned>(&self, verb: &str, actor: &ActorName) -> Answer<T> {
+    async fn about_actor(&self, verb: &str, actor: &ActorName) -> Answer<()> {
         let request = ActorRequest { actor: actor.clone() };
-        self.allowing(ACTOR_TIME).post(&format!("/v1/actors/{verb}"), &request).await
+        self.allowing(ACTOR_TIME).order(&format!("/v1/actors/{verb}"), &request).await
     }
 
     /// Starts a drain, of a node that may be killed `within` this time if one is given. Follow it
     /// with [`node_status`](Self::node_status).
     pub async fn drain(&self, node: &str, within: Option<Duration>) -> Answer<()> {
         let within_ms = within.map(|time| time.as_millis() as u64);
-        self.post(&node_path(node, "drain"), &DrainRequest { within_ms }).await
+        self.order_node(node, "drain", &DrainRequest { within_ms }).await
     }
 
     /// Cancels or ends a drain.
     pub async fn uncordon(&self, node: &str) -> Answer<()> {
-        self.post(&node_path(node, "uncordon"), &()).await
+        self.order_node(node, "uncordon", &()).await
     }
 
     /// The actors that are kept from running.
@@ -229,7 +245,7 @@ impl Client {
 
     /// Ends an actor's quarantine.
     pub async fn lift_quarantine(&self, actor: &Address) -> Answer<()> {
-        self.post("/v1/quarantine/lift", &LiftRequest { actor: actor.clone() }).await
+        self.order("/v1/quarantine/lift", &LiftRequest { actor: actor.clone() }).await
     }
 
     /// The subjects that are kept out.
@@ -239,12 +255,12 @@ impl Client {
 
     /// Disconnects a subject from every node, and keeps it out.
     pub async fn ban(&self, request: &BanRequest) -> Answer<BanOutcome> {
-        self.post("/v1/bans", request).await
+        self.order("/v1/bans", request).await
     }
 
     /// Lets a subject back in.
     pub async fn lift_ban(&self, subject: &str) -> Answer<BanOutcome> {
-        self.post("/v1/bans/lift", &SubjectRequest { subject: subject.into() }).await
+        self.order("/v1/bans/lift", &SubjectRequest { subject: subject.into() }).await
     }
 
     /// The subject's ban, as this very node knows it.
@@ -286,6 +302,31 @@ impl Client {
         self.post("/v1/reports", &request).await
     }
 
+    async fn order<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Answer<T> {
+        self.order_as_of(self.status().await?, path, body).await
+    }
+
+    /// The node's own clock counts, since it may be drained because that is off.
+    async fn order_node(&self, node: &str, verb: &str, body: &impl Serialize) -> Answer<()> {
+        self.order_as_of(self.node_status(node).await?, &node_path(node, verb), body).await
+    }
+
+    async fn order_as_of<T: DeserializeOwned>(
+        &self,
+        status: NodeStatus,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Answer<T> {
+        let given = GivenOrder::new(&status, ACTOR_COMMAND_TIMEOUT)?;
+        match self.under(given.order).post(path, body).await {
+            Err(error) if error.leaves_doubt() => {
+                given.expire().await;
+                Err(error)
+            }
+            answer => answer,
+        }
+    }
+
     fn allowing(&self, extra: Duration) -> Self {
         self.clone().with_timeout(self.timeout.saturating_add(extra))
     }
@@ -305,22 +346,18 @@ impl Client {
         path: &str,
         body: Bytes,
     ) -> Answer<(StatusCode, Bytes)> {
-        let request = Request::builder()
+        let mut request = Request::builder()
             .method(method)
             .uri(format!("{}://{}{path}", self.scheme, self.address))
             .header(header::AUTHORIZATION, self.token.header())
-            .header(header::CONTENT_TYPE, "application/json")
-            .body(Full::new(body))
+            .header(header::CONTENT_TYPE, "application/json");
+        if let Some(order) = self.order {
+            request = request.header(orders::HEADER, orders::to_header(order));
+        }
+        let request = request
+            .body(body)
             .map_err(|_| ClientError::BadRequest(format!("{} is not host:port", self.address)))?;
-        let exchange = async {
-            let response = self.http.request(request).await.map_err(|error| cause(&error))?;
-            let status = response.status();
-            let body = response.into_body().collect().await.map_err(|error| cause(&error))?;
-            Ok((status, body.to_bytes()))
-        };
-        let late = |_| Err(format!("it was silent for {:?}", self.timeout));
-        let answer = tokio::time::timeout(self.timeout, exchange).await.unwrap_or_else(late);
-        answer.map_err(|why| ClientError::Unreachable { address: self.address.clone(), why })
+        exchange(&self.http, &self.address, request, self.timeout).await
     }
 }
 
@@ -338,12 +375,4 @@ fn decode<T: DeserializeOwned>((status, body): (StatusCode, Bytes)) -> Answer<T>
     }
     let other = |_| ClientError::BadAnswer(format!("{status} {}", String::from_utf8_lossy(&body)));
     Err(serde_json::from_slice(&body).unwrap_or_else(other))
-}
-
-/// The innermost cause, since the outer ones only say "client error".
-fn cause(mut error: &dyn std::error::Error) -> String {
-    while let Some(inner) = error.source() {
-        error = inner;
-    }
-    error.to_string()
 }

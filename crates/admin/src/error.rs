@@ -42,11 +42,32 @@ pub enum ClientError {
     UnknownNode(String),
     #[error("the node's event loop doesn't answer: {0}")]
     Stuck(String),
-    /// An order may have been carried out all the same.
+    /// An order may have been carried out all the same, unless it was `never_sent`.
     #[error("no answer from {address}: {why}")]
-    Unreachable { address: String, why: String },
+    Unreachable {
+        address: String,
+        why: String,
+        #[serde(default)]
+        never_sent: bool,
+    },
     #[error("bad request: {0}")]
     BadRequest(String),
     #[error("the answer was not understood: {0}")]
     BadAnswer(String),
+}
+
+impl ClientError {
+    /// A request that `address` may have got.
+    pub fn no_answer(address: impl Into<String>, why: impl Into<String>) -> Self {
+        Self::Unreachable { address: address.into(), why: why.into(), never_sent: false }
+    }
+
+    /// Whether an order that has failed like this may have taken effect, or may yet until it expires.
+    pub fn leaves_doubt(&self) -> bool {
+        match self {
+            Self::Unreachable { never_sent, .. } => !never_sent,
+            Self::Stuck(_) | Self::BadAnswer(_) | Self::Refused(Refusal::TimedOut(_)) => true,
+            _ => false,
+        }
+    }
 }

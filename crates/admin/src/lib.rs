@@ -5,9 +5,11 @@
 
 mod client;
 mod error;
+mod exchange;
 mod messages;
 mod metrics;
 mod object_metrics;
+mod orders;
 mod problem;
 mod server;
 mod tls;
@@ -21,6 +23,7 @@ pub use messages::{
     BalancerSettings, BanOutcome, BanRequest, Banned, Checkup, Delay, Fleet, Quarantined, Report,
 };
 pub use metrics::Metrics;
+pub use orders::GivenOrder;
 pub use problem::Problem;
 pub use server::{NodeHandle, Options, Reloader, Server, serve_forwarder};
 pub use tls::{Tls, crypto_provider};

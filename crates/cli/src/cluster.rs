@@ -20,7 +20,7 @@ const ANSWER_TIME: Duration = Duration::from_secs(8);
 #[derive(Args)]
 #[command(next_help_heading = "Global options")]
 pub(crate) struct Access {
-    /// The admin address of any node. Of several, the first that answers is used
+    /// The admin address of any node. Of several, the first that has joined is used
     #[arg(long, global = true, env = "DECANT_ADMIN", value_name = "HOST:PORT")]
     #[arg(value_delimiter = ',', default_value = "127.0.0.1:7480")]
     pub(crate) admin: Vec<String>,
@@ -56,18 +56,63 @@ impl Access {
             .map_err(|error| Kind::Usage.because(error))
     }
 
+    /// Takes the first node whose view is current, or else the one that knows of most members.
     pub(crate) async fn connect(&self) -> Result<Cluster, Failure> {
-        let client = self.client()?;
-        let found = first_answer(&client, &self.admin, async |node| node.cluster().await).await;
-        let (entry, status) = found.map_err(|error| match error {
+        let outdated = RefCell::new(Vec::new());
+        let found = first_current(&self.client()?, &self.admin, &outdated).await;
+        let best = outdated.take().into_iter().rev().max_by_key(|it| it.status.members.len());
+        found.or_else(|error| best.ok_or(error)).map_err(|error| match error {
             ClientError::Unreachable { .. } => Failure::from(error).and(
                 "Check --admin, and that --no-tls is given if and only if the nodes have no TLS.",
             ),
             other => other.into(),
-        })?;
-        let addresses = RefCell::new(addresses_of(&entry, &status));
-        Ok(Cluster { entry, status, addresses })
+        })
     }
+
+    /// The same for a command that goes by the view. It also tries the members that were not named.
+    pub(crate) async fn connect_for_a_view(&self) -> Result<Cluster, Failure> {
+        let cluster = self.connect().await?;
+        if cluster.is_current() {
+            return Ok(cluster);
+        }
+        match first_current(&cluster.entry, &cluster.addresses(), &RefCell::default()).await {
+            Ok(current) => Ok(current),
+            Err(_) if cluster.status.members.is_empty() => {
+                Err(ClientError::from(Refusal::NotReady).into())
+            }
+            Err(_) => Ok(cluster),
+        }
+    }
+
+    /// Runs a command that lists what the directory has, and fails afterwards if the list may be out of date.
+    pub(crate) async fn list(
+        &self,
+        list: impl AsyncFnOnce(&Cluster) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let cluster = self.connect_for_a_view().await?;
+        list(&cluster).await?;
+        let why = "no node that answers reaches the directory, so this may be out of date";
+        cluster.status.directory_reachable.then_some(()).ok_or_else(|| Kind::Unhealthy.because(why))
+    }
+}
+
+/// The cluster as the first node with a current view has it. Those before it are noted as `outdated`.
+async fn first_current(
+    client: &Client,
+    addresses: &[String],
+    outdated: &RefCell<Vec<Cluster>>,
+) -> Result<Cluster, ClientError> {
+    let ask = async |node: &Client| {
+        let status = node.cluster().await?;
+        let addresses = RefCell::new(addresses_of(node, &status));
+        let cluster = Cluster { entry: node.clone(), status, addresses };
+        if cluster.is_current() {
+            return Ok(cluster);
+        }
+        outdated.borrow_mut().push(cluster);
+        Err(Refusal::NotReady.into())
+    };
+    Ok(first_answer(client, addresses, ask).await?.1)
 }
 
 /// A cluster, as it was when the command started.
@@ -79,6 +124,10 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
+    fn is_current(&self) -> bool {
+        self.status.directory_reachable && !self.status.is_joining
+    }
+
     pub(crate) fn live(&self) -> impl Iterator<Item = &MemberStatus> {
         self.status.members.iter().filter(|member| member.standing != Standing::Dead)
     }

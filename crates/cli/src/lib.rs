@@ -106,29 +106,31 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
     match command {
         Command::Status => status::summary(&access.connect().await?, output).await,
         Command::Doctor(it) => it.run(access, output).await,
-        Command::Nodes => status::nodes(&access.connect().await?, output).await,
-        Command::Top(it) => it.run(&access.connect().await?, output).await,
+        Command::Nodes => access.list(async |it| status::nodes(it, output).await).await,
+        Command::Top(it) => it.run(&access.connect_for_a_view().await?, output).await,
         Command::Actor(actor::Command::Call(it)) => it.run(access).await,
         Command::Actor(actor::Command::Operate(it)) => {
             it.run(&access.connect().await?, output).await
         }
         Command::Job(it) => it.run(access, output).await,
-        Command::Where(it) => it.run(&access.connect().await?, output).await,
+        Command::Where(it) => it.run(&access.connect_for_a_view().await?, output).await,
         Command::Move(it) => it.run(&access.connect().await?, output).await,
         Command::Drain(it) => it.run(&access.connect().await?, output).await,
         Command::Uncordon(it) => it.run(&access.connect().await?, output).await,
-        Command::Roll(it) => it.run(&access.connect().await?, output).await,
-        Command::Quarantine(it) => it.run(&access.connect().await?, output).await,
-        Command::Connections(it) => it.run(&access.connect().await?, output).await,
+        Command::Roll(it) => it.run(&access.connect_for_a_view().await?, output).await,
+        Command::Quarantine(it) => access.list(async |cluster| it.run(cluster, output).await).await,
+        Command::Connections(it) => {
+            access.list(async |cluster| it.run(cluster, output).await).await
+        }
         Command::Parked(it) => it.run(&access.connect().await?, output).await,
         Command::Ban(it) => it.run(&access.connect().await?, output).await,
-        Command::Unban(it) => it.run(&access.connect().await?, output).await,
-        Command::Bans => bans::list(&access.connect().await?, output).await,
-        Command::Shapes => status::shapes(&access.connect().await?, output).await,
+        Command::Unban(it) => it.run(&access.connect_for_a_view().await?, output).await,
+        Command::Bans => access.list(async |it| bans::list(it, output).await).await,
+        Command::Shapes => status::shapes(&access.connect_for_a_view().await?, output).await,
         Command::Backup(it) => it.run(&access.connect().await?, output).await,
         Command::Export(it) => it.run(access).await,
         Command::Import(it) => it.run(&access.connect().await?, output).await,
-        Command::Salvage(it) => it.run(&access.connect().await?, output).await,
+        Command::Salvage(it) => it.run(&access.connect_for_a_view().await?, output).await,
         Command::Credentials(it) => it.run(output),
         Command::Token(it) => it.run(access, output),
         Command::Forward(it) => it.run(),

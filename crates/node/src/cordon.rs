@@ -52,7 +52,7 @@ impl KeptCordon {
         inbox: &Inbox,
         command: Command,
     ) -> oneshot::Receiver<Result<Reply, Refusal>> {
-        let cordons = match command {
+        let cordons = match command.bare() {
             Command::Drain | Command::DrainWithin { .. } => true,
             Command::Uncordon => false,
             _ => return inbox.ask(command),

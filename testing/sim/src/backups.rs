@@ -151,7 +151,7 @@ impl World {
         self.running().into_iter().for_each(|host| self.order(host, end.clone()));
     }
 
-    pub(crate) fn hear_backup(&mut self, BackupStatus { node, number, step }: BackupStatus) {
+    pub(crate) fn hear_backup(&mut self, BackupStatus { node, number, step, .. }: BackupStatus) {
         let is_current = number == self.backups.last_number;
         if let Some(attempt) = self.backups.attempt.as_mut().filter(|_| is_current) {
             attempt.steps.insert(node, step);

@@ -1,20 +1,21 @@
 //! Listing, showing and treating actors, whichever nodes own them.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use decant_core::api::{
     aborts::Abort,
     actors::{ActorDetails, ActorName, ActorPage, ListRequest, Remedy},
-    directory::{ABORT, LAST_LIFT, QUARANTINE},
+    directory::{ABORT, QUARANTINE},
     dumps::{Dump, Import},
     operator::{Command, Refusal, Reply},
+    orders::Order,
     work::{Quarantine, is_effect_task},
 };
 use decant_wire::Address;
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
-use super::node::{Answer, Node, unexpected};
+use super::node::{Answer, Node, under, unexpected};
 use crate::{ClientError, messages::ImportRequest};
 
 /// A page takes in no further shard once it has this many actors, or has taken this long.
@@ -70,45 +71,56 @@ impl Node {
         }
     }
 
-    pub(super) async fn treat_actor(&self, actor: ActorName, remedy: Remedy) -> Answer<()> {
-        self.ask_owner(Command::Treat(actor.clone(), remedy.clone())).await?;
-        // The quarantine applied to the actor's old state, which is now gone. Its effects are not.
-        if let (ActorName::Address(actor), true) = (actor, remedy.ends_actor()) {
-            let directory = self.directory()?;
-            let value = |prefix: &str| {
-                let key = format!("{prefix}{actor}");
-                directory.entries(&key).into_iter().find(|it| it.0 == key).map(|it| it.1)
-            };
-            let aborts = value(ABORT).and_then(|it| serde_json::from_str::<Vec<Abort>>(&it).ok());
-            let quarantine = value(QUARANTINE);
-            let listed =
-                quarantine.as_ref().and_then(|it| serde_json::from_str::<Quarantine>(it).ok());
-            let tasks = aborts.iter().flatten().map(|it| &*it.task);
-            let holds_an_effect =
-                tasks.chain(listed.iter().map(Quarantine::task)).any(is_effect_task);
-            if quarantine.is_some() && !holds_an_effect {
-                self.lift_quarantine(&actor).await?;
+    pub(super) async fn treat_actor(
+        &self,
+        actor: ActorName,
+        remedy: Remedy,
+        order: Option<Order>,
+    ) -> Answer<()> {
+        self.ask_owner(under(order, Command::Treat(actor.clone(), remedy.clone()))).await?;
+        match actor {
+            ActorName::Address(actor) if remedy.ends_actor() => {
+                let lifted = self.end_quarantine(&actor, order).await;
+                lifted.map_err(|_| Refusal::StillInQuarantine.into())
             }
+            _ => Ok(()),
         }
-        Ok(())
+    }
+
+    /// The quarantine applied to the actor's old state, which is now gone. Its effects are not.
+    async fn end_quarantine(&self, actor: &Address, order: Option<Order>) -> Answer<()> {
+        let directory = self.directory()?;
+        let value = |prefix: &str| directory.value(&format!("{prefix}{actor}"));
+        let Some(quarantine) = value(QUARANTINE) else { return Ok(()) };
+        let aborts = value(ABORT).and_then(|it| serde_json::from_str::<Vec<Abort>>(&it).ok());
+        let listed = serde_json::from_str::<Quarantine>(&quarantine).ok();
+        let tasks = aborts.iter().flatten().map(|it| &*it.task);
+        let holds_an_effect = tasks.chain(listed.iter().map(Quarantine::task)).any(is_effect_task);
+        if holds_an_effect { Ok(()) } else { self.lift_quarantine(actor, order).await }
     }
 
     /// Says for each actor why it was not imported.
     pub(super) async fn import(
         &self,
         ImportRequest { actors, replace }: ImportRequest,
+        order: Option<Order>,
     ) -> Vec<Option<ClientError>> {
         let import = async |dump: Dump| {
             let actor = ActorName::Address(dump.actor.clone());
-            self.treat_actor(actor, Remedy::Import(Import { dump, replace }.into())).await.err()
+            self.treat_actor(actor, Remedy::Import(Import { dump, replace }.into()), order)
+                .await
+                .err()
         };
         stream::iter(actors).map(import).buffered(IMPORTS_AT_ONCE).collect().await
     }
 
-    pub(super) async fn lift_quarantine(&self, actor: &Address) -> Answer<()> {
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros().to_string();
+    pub(super) async fn lift_quarantine(
+        &self,
+        actor: &Address,
+        order: Option<Order>,
+    ) -> Answer<()> {
         let [quarantine, aborts] = [QUARANTINE, ABORT].map(|it| (format!("{it}{actor}"), None));
-        self.store(quarantine, vec![aborts, (LAST_LIFT.into(), Some(now))]).await
+        self.store(quarantine, vec![aborts], order).await
     }
 
     async fn ask_owner(&self, command: Command) -> Answer<Reply> {

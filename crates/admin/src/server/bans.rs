@@ -7,6 +7,7 @@ use decant_core::{
         access::Ban,
         directory::{BAN, Txn},
         operator::{MemberStatus, Standing},
+        orders::Order,
     },
     time::WallTime,
 };
@@ -33,7 +34,11 @@ impl Node {
         Ok(self.stored_bans(subject)?.find(|it| it.subject == subject).map(|it| it.ban))
     }
 
-    pub(super) async fn ban(&self, request: BanRequest) -> Answer<BanOutcome> {
+    pub(super) async fn ban(
+        &self,
+        request: BanRequest,
+        order: Option<Order>,
+    ) -> Answer<BanOutcome> {
         let BanRequest { subject, seconds, reason } = request;
         let reason = reason.unwrap_or_else(|| "an operator gave no reason".into());
         if subject.is_empty() || subject.len() + reason.len() > MOST_BYTES {
@@ -45,15 +50,16 @@ impl Node {
         }
         let since = now();
         let until = seconds.map(|seconds| since + Duration::from_secs(seconds));
-        self.store_ban(&subject, Some(Ban { since, until, reason, handlers: Vec::new() })).await
+        self.store_ban(&subject, Some(Ban { since, until, reason, handlers: Vec::new() }), order)
+            .await
     }
 
-    pub(super) async fn lift_ban(&self, subject: &str) -> Answer<BanOutcome> {
-        self.store_ban(subject, None).await
+    pub(super) async fn lift_ban(&self, subject: &str, order: Option<Order>) -> Answer<BanOutcome> {
+        self.store_ban(subject, None, order).await
     }
 
     fn stored_bans(&self, prefix: &str) -> Answer<impl Iterator<Item = Banned> + use<>> {
-        let entries = self.directory()?.entries(&key(prefix)).into_iter();
+        let entries = self.entries(&key(prefix))?.into_iter();
         Ok(entries.filter_map(|(key, value)| {
             Some(Banned {
                 subject: key[BAN.len()..].into(),
@@ -62,8 +68,13 @@ impl Node {
         }))
     }
 
-    async fn store_ban(&self, subject: &str, ban: Option<Ban>) -> Answer<BanOutcome> {
-        self.store((key(subject), ban.as_ref().map(value)), Vec::new()).await?;
+    async fn store_ban(
+        &self,
+        subject: &str,
+        ban: Option<Ban>,
+        order: Option<Order>,
+    ) -> Answer<BanOutcome> {
+        self.store((key(subject), ban.as_ref().map(value)), Vec::new(), order).await?;
         let members = self.cluster().await?.members;
         let living = members
             .iter()

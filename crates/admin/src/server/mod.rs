@@ -47,7 +47,7 @@ pub(crate) const ACTOR_TIME: Duration =
 
 /// How much longer than others this command may take.
 pub(crate) fn extra_time(command: &Command) -> Duration {
-    match *command {
+    match *command.bare() {
         Command::Move { hold_ms, .. } => move_time(hold_ms),
         Command::ListActors(_)
         | Command::ShowActor(_)
@@ -142,7 +142,8 @@ impl Parts {
         let tls = tls.as_ref().map(tls::server_config).transpose()?;
         let node = Arc::new(Node::new(self.handle.clone(), self.metrics.clone(), peers));
         let why = "this port needs TLS for all but health checks".into();
-        let refusal = ClientError::Unreachable { address: self.address.to_string(), why };
+        let refusal =
+            ClientError::Unreachable { address: self.address.to_string(), why, never_sent: true };
         let refuse = async move || (axum::http::StatusCode::NOT_FOUND, axum::Json(refusal));
         let health_checks = routes::health_checks(node.clone()).fallback(refuse);
         self.node.send_replace(Some(node.clone()));

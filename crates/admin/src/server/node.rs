@@ -8,13 +8,14 @@ use std::{
     time::Duration,
 };
 
-use decant_core::api::directory::{Entry, Outcome, Txn};
+use decant_core::api::directory::{Entry, LAST_LIFT, Outcome, Txn};
 use decant_core::api::operator::{
     ClusterStatus, Command, Location, NodeStatus, Refusal, Reply, Standing,
 };
 use decant_core::api::{
     backup::Manifest,
     directory::{BAN, SCHEMA},
+    orders::Order,
 };
 use decant_directory::Directory;
 use decant_wire::Address;
@@ -76,15 +77,14 @@ impl Node {
     }
 
     pub(super) async fn close_backup(&self, request: CloseBackupRequest) -> Answer<()> {
-        let directory = self.directory()?;
-        let (bans, schemas) = (directory.entries(BAN), directory.entries(SCHEMA));
+        let (bans, schemas) = (self.entries(BAN)?, self.entries(SCHEMA)?);
         let manifest = request.manifest.map(|manifest| Manifest { bans, schemas, ..manifest });
         self.handle.close_backup(request.url, manifest).await
     }
 
     /// A node that has yet to read the directory has none, and that must not pass for a cluster without any.
     pub(super) fn shapes(&self) -> Answer<Vec<serde_json::Value>> {
-        let records = self.directory()?.entries(SCHEMA);
+        let records = self.entries(SCHEMA)?;
         if records.is_empty() {
             return Err(Refusal::NotReady.into());
         }
@@ -103,21 +103,39 @@ impl Node {
         self.handle.directory().ok_or(Refusal::NotReady.into())
     }
 
+    /// Having yet to read the directory must not pass for finding nothing there.
+    pub(super) fn entries(&self, prefix: &str) -> Answer<Vec<(String, String)>> {
+        let directory = self.directory()?;
+        directory.is_read().then(|| directory.entries(prefix)).ok_or(Refusal::NotReady.into())
+    }
+
     /// Writes an operator's order to the directory, under `key` and any `others`.
     ///
     /// A write that gets no answer may land at any later time. So that is no refusal, and the write expects the
-    /// key's present value, or it could undo a later order.
-    pub(super) async fn store(&self, (key, value): Entry, others: Vec<Entry>) -> Answer<()> {
-        let directory = self.directory()?;
-        let mut expect = vec![(key.clone(), directory.value(&key))];
-        let write = [vec![(key.clone(), value)], others].concat();
+    /// key's present value and the last lift, or it could undo a later order.
+    pub(super) async fn store(
+        &self,
+        (key, value): Entry,
+        others: Vec<Entry>,
+        order: Option<Order>,
+    ) -> Answer<()> {
+        let (directory, guards) = (self.directory()?, [key.clone(), LAST_LIFT.into()]);
+        let mut expect = Vec::from_iter(guards.iter().map(|it| (it.clone(), directory.value(it))));
+        let lift = value.is_none().then(|| (LAST_LIFT.into(), Some(fastrand::u64(..).to_string())));
+        let write = [vec![(key, value)], others, Vec::from_iter(lift)].concat();
         while directory.cluster().is_some() {
+            if order.is_some() {
+                // The event loop has the clock, and refuses any command of an order that has expired.
+                self.ask(under(order, Command::Where(Vec::new()))).await?;
+            }
             match directory.transact(Txn { expect, write: write.clone() }).await {
                 Outcome::Won => return Ok(()),
-                Outcome::Lost(all) => expect = all.into_iter().filter(|it| it.0 == key).collect(),
+                Outcome::Lost(all) => {
+                    expect = all.into_iter().filter(|it| guards.contains(&it.0)).collect()
+                }
                 Outcome::Unknown => {
-                    let why = "the order may yet be carried out; look again once it answers".into();
-                    return Err(ClientError::Unreachable { address: "the directory".into(), why });
+                    let why = "the order may yet be carried out; look again once it answers";
+                    return Err(ClientError::no_answer("the directory", why));
                 }
             }
         }
@@ -128,11 +146,15 @@ impl Node {
     /// loop would otherwise carry it out long afterwards.
     pub(super) async fn ask(&self, command: Command) -> Answer<Reply> {
         self.check_loop()?;
+        let is_order = matches!(command, Command::Ordered(..) | Command::Treat(..));
         let limit = extra_time(&command).max(COMMAND_TIME);
         let (started, mut reply) = (Instant::now(), self.handle.submit(command));
         while started.elapsed() < limit {
             match timeout(STUCK_CHECK_INTERVAL, &mut reply).await {
                 Ok(Ok(reply)) => return Ok(self.complete(reply?)),
+                Ok(Err(_)) if is_order => {
+                    return Err(ClientError::no_answer("the node", "it restarts"));
+                }
                 Ok(Err(_)) => return Err(Refusal::NotReady.into()),
                 Err(_) => self.check_loop()?,
             }
@@ -189,10 +211,14 @@ impl Node {
         self.peers.at(&member.identity.admin_address).send_command(request).await
     }
 
-    pub(super) async fn move_actor(&self, request: MoveRequest) -> Answer<Location> {
+    pub(super) async fn move_actor(
+        &self,
+        request: MoveRequest,
+        order: Option<Order>,
+    ) -> Answer<Location> {
         let MoveRequest { actor, to, hold_ms } = request;
         let mut owner = only(self.locate(vec![actor.clone()]).await?)?.node;
-        let command = Command::Move { actor, to, hold_ms };
+        let command = under(order, Command::Move { actor, to, hold_ms });
         for _ in 0..MOST_OWNERS {
             match self.ask_node(&owner, command.clone()).await {
                 Ok(Reply::Locations(locations)) => return only(locations),
@@ -225,6 +251,10 @@ impl Node {
             lacks_keys: self.handle.lacks_keys(),
         })
     }
+}
+
+pub(super) fn under(order: Option<Order>, command: Command) -> Command {
+    order.into_iter().fold(command, |command, order| Command::Ordered(order, command.into()))
 }
 
 pub(super) fn as_status(reply: Reply) -> Answer<NodeStatus> {

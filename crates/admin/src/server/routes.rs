@@ -4,8 +4,10 @@ use std::{sync::Arc, time::SystemTime};
 
 use axum::{
     Extension, Json, Router,
-    extract::{DefaultBodyLimit, FromRequest, MatchedPath, Path, Query, Request, State},
-    http::{HeaderMap, Method, StatusCode, header},
+    extract::{
+        DefaultBodyLimit, FromRequest, FromRequestParts, MatchedPath, Path, Query, Request, State,
+    },
+    http::{HeaderMap, Method, StatusCode, header, request::Parts},
     middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -16,6 +18,7 @@ use decant_core::api::{
     backup::BackupOrder,
     directory::QUARANTINE,
     operator::{ClusterStatus, Command, Location, NodeStatus, Refusal, Reply},
+    orders::Order,
     work::{Caller, Quarantine},
 };
 use decant_directory::Memory;
@@ -24,7 +27,7 @@ use tracing::Instrument;
 
 use super::{
     dashboard,
-    node::{Answer, Node, as_status, unexpected},
+    node::{Answer, Node, as_status, under, unexpected},
 };
 use crate::{
     AdminToken, BanOutcome, BanRequest, Banned, Checkup, ClientError, Fleet, Quarantined, Tail,
@@ -34,6 +37,7 @@ use crate::{
         MAX_IMPORT_BYTES, MOST_ACTORS, MoveRequest, OwnReport, ParkRequest, ParkedRequest,
         PlainRequest, Reports, ReportsRequest, SubjectRequest, WhereRequest,
     },
+    orders,
     token::{Holder, Scope},
     turns::TailRequest,
 };
@@ -76,9 +80,9 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/actors/show", post(show_actor))
         .route("/v1/actors/tail", post(tail))
         .route("/v1/actors/turns", post(own_turns))
-        .route("/v1/actors/resume", post(|here, body| treat(here, body, Remedy::Resume)))
-        .route("/v1/actors/reset", post(|here, body| treat(here, body, Remedy::Reset)))
-        .route("/v1/actors/delete", post(|here, body| treat(here, body, Remedy::Delete)))
+        .route("/v1/actors/resume", post(|here, it, body| treat(here, it, body, Remedy::Resume)))
+        .route("/v1/actors/reset", post(|here, it, body| treat(here, it, body, Remedy::Reset)))
+        .route("/v1/actors/delete", post(|here, it, body| treat(here, it, body, Remedy::Delete)))
         .route("/v1/actors/delete-for-good", post(delete_for_good))
         .route("/v1/actors/parked", post(treat_parked))
         .route("/v1/actors/import", post(import).layer(DefaultBodyLimit::max(MAX_IMPORT_BYTES)))
@@ -213,12 +217,20 @@ async fn locate(State(node): Here, Body(body): Body<WhereRequest>) -> Answer<Jso
     node.locate(body.actors).await.map(Json)
 }
 
-async fn move_actor(State(node): Here, Body(body): Body<MoveRequest>) -> Answer<Json<Location>> {
+async fn move_actor(
+    State(node): Here,
+    Given(order): Given,
+    Body(body): Body<MoveRequest>,
+) -> Answer<Json<Location>> {
     tracing::info!(actor = %body.actor, to = body.to, "an operator ordered a move");
-    node.move_actor(body).await.map(Json)
+    node.move_actor(body, order).await.map(Json)
 }
 
-async fn command(State(node): Here, Body(body): Body<CommandRequest>) -> Answer<Json<Reply>> {
+async fn command(
+    State(node): Here,
+    Given(order): Given,
+    Body(body): Body<CommandRequest>,
+) -> Answer<Json<Reply>> {
     let is_polled = matches!(
         body.command,
         Command::Status
@@ -232,7 +244,7 @@ async fn command(State(node): Here, Body(body): Body<CommandRequest>) -> Answer<
     }
     match body.node {
         Some(meant) if meant != node.name().await? => Err(ClientError::UnknownNode(meant)),
-        _ => node.ask(body.command).await.map(Json),
+        _ => node.ask(under(order, body.command)).await.map(Json),
     }
 }
 
@@ -263,18 +275,21 @@ async fn order(State(node): Here, Path(name): Path<String>, command: Command) ->
 async fn drain(
     here: Here,
     name: Path<String>,
+    Given(given): Given,
     Body(body): Body<Option<DrainRequest>>,
 ) -> Answer<Json<()>> {
     let within = body.and_then(|it| it.within_ms);
-    order(here, name, within.map_or(Command::Drain, |ms| Command::DrainWithin { ms })).await
+    order(here, name, under(given, within.map_or(Command::Drain, |ms| Command::DrainWithin { ms })))
+        .await
 }
 
 async fn uncordon(
     here: Here,
     name: Path<String>,
+    Given(given): Given,
     _: Body<Option<PlainRequest>>,
 ) -> Answer<Json<()>> {
-    order(here, name, Command::Uncordon).await
+    order(here, name, under(given, Command::Uncordon)).await
 }
 
 async fn unpark(here: Here, name: Path<String>, _: Body<Option<PlainRequest>>) -> Answer<Json<()>> {
@@ -290,7 +305,7 @@ async fn close_backup(State(node): Here, Body(body): Body<CloseBackupRequest>) -
 }
 
 async fn quarantined(State(node): Here) -> Answer<Json<Vec<Quarantined>>> {
-    let entries = node.directory()?.entries(QUARANTINE).into_iter();
+    let entries = node.entries(QUARANTINE)?.into_iter();
     let all = entries.flat_map(|(key, value)| {
         let quarantine = serde_json::from_str(&value).unwrap_or(Quarantine::ForAll(value));
         Vec::from_iter(quarantine.parts().iter().map(|it| {
@@ -302,9 +317,13 @@ async fn quarantined(State(node): Here) -> Answer<Json<Vec<Quarantined>>> {
     Ok(Json(all.collect()))
 }
 
-async fn lift(State(node): Here, Body(body): Body<LiftRequest>) -> Answer<Json<()>> {
+async fn lift(
+    State(node): Here,
+    Given(order): Given,
+    Body(body): Body<LiftRequest>,
+) -> Answer<Json<()>> {
     tracing::info!(actor = %body.actor, "an operator lifted a quarantine");
-    node.lift_quarantine(&body.actor).await.map(Json)
+    node.lift_quarantine(&body.actor, order).await.map(Json)
 }
 
 async fn list_actors(State(node): Here, Body(body): Body<ListRequest>) -> Answer<Json<ActorPage>> {
@@ -335,11 +354,12 @@ async fn own_turns(
 
 async fn treat(
     State(node): Here,
+    Given(order): Given,
     Body(body): Body<ActorRequest>,
     remedy: Remedy,
 ) -> Answer<Json<()>> {
     tracing::info!(actor = %body.actor, ?remedy, "an operator gave an order");
-    node.treat_actor(body.actor, remedy).await.map(Json)
+    node.treat_actor(body.actor, remedy, order).await.map(Json)
 }
 
 /// An id won't do, since the mark that it leaves must have the address.
@@ -349,23 +369,33 @@ struct DeleteForGood {
     actor: decant_wire::Address,
 }
 
-async fn delete_for_good(here: Here, Body(body): Body<DeleteForGood>) -> Answer<Json<()>> {
+async fn delete_for_good(
+    here: Here,
+    given: Given,
+    Body(body): Body<DeleteForGood>,
+) -> Answer<Json<()>> {
     let actor = ActorName::Address(body.actor);
-    treat(here, Body(ActorRequest { actor }), Remedy::DeleteForGood).await
+    treat(here, given, Body(ActorRequest { actor }), Remedy::DeleteForGood).await
 }
 
 async fn import(
     State(node): Here,
+    Given(order): Given,
     Body(body): Body<ImportRequest>,
 ) -> Json<Vec<Option<ClientError>>> {
     let (first, actors) = (body.actors.first().map(|it| it.actor.as_str()), body.actors.len());
     tracing::info!(first, actors, body.replace, "an operator imported actors");
-    Json(node.import(body).await)
+    Json(node.import(body, order).await)
 }
 
-async fn treat_parked(here: Here, Body(body): Body<ParkedRequest>) -> Answer<Json<()>> {
+async fn treat_parked(
+    here: Here,
+    given: Given,
+    Body(body): Body<ParkedRequest>,
+) -> Answer<Json<()>> {
     let ParkedRequest { actor, action, only } = body;
-    treat(here, Body(ActorRequest { actor }), Remedy::Parked(ParkedOrder { action, only })).await
+    treat(here, given, Body(ActorRequest { actor }), Remedy::Parked(ParkedOrder { action, only }))
+        .await
 }
 
 async fn shapes(State(node): Here) -> Answer<Json<Vec<serde_json::Value>>> {
@@ -380,18 +410,41 @@ async fn ban_of(State(node): Here, Body(body): Body<SubjectRequest>) -> Answer<J
     node.ban_of(&body.subject).map(Json)
 }
 
-async fn ban(State(node): Here, Body(body): Body<BanRequest>) -> Answer<Json<BanOutcome>> {
+async fn ban(
+    State(node): Here,
+    Given(order): Given,
+    Body(body): Body<BanRequest>,
+) -> Answer<Json<BanOutcome>> {
     tracing::info!(subject = body.subject, body.seconds, "an operator ordered a ban");
-    node.ban(body).await.map(Json)
+    node.ban(body, order).await.map(Json)
 }
 
-async fn lift_ban(State(node): Here, Body(body): Body<SubjectRequest>) -> Answer<Json<BanOutcome>> {
+async fn lift_ban(
+    State(node): Here,
+    Given(order): Given,
+    Body(body): Body<SubjectRequest>,
+) -> Answer<Json<BanOutcome>> {
     tracing::info!(subject = body.subject, "an operator lifted a ban");
-    node.lift_ban(&body.subject).await.map(Json)
+    node.lift_ban(&body.subject, order).await.map(Json)
 }
 
 async fn memory(State(node): Here) -> Answer<Json<Memory>> {
     Ok(Json(node.directory()?.memory()))
+}
+
+/// The order that a request is a copy of, if it names one.
+struct Given(Option<Order>);
+
+impl<S: Send + Sync> FromRequestParts<S> for Given {
+    type Rejection = ClientError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
+        let Some(value) = parts.headers.get(orders::HEADER) else { return Ok(Self(None)) };
+        let rule = || {
+            ClientError::BadRequest("Decant-Order takes an id and a time, as two numbers".into())
+        };
+        Ok(Self(Some(value.to_str().ok().and_then(orders::from_header).ok_or_else(rule)?)))
+    }
 }
 
 /// A JSON body, whatever its content type, whose rejection reads like every other error. An empty one

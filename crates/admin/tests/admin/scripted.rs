@@ -59,6 +59,7 @@ impl World {
         let locate =
             |actor, node: &str| Location { actor, node: node.into(), generation: Generation(1) };
         match command {
+            Command::Ordered(_, command) => self.obey(me, *command),
             Command::Status => Ok(Reply::Status(Box::new(self.nodes[me].clone()))),
             Command::Cluster => Ok(Reply::Cluster(self.cluster.clone())),
             Command::Where(actors) => {
@@ -178,6 +179,12 @@ fn add_node(world: &mut World, address: &str, count: usize) {
         "replicas": [name], "replicas_short": 0,
     });
     world.cluster.members.push(serde_json::from_value(member).unwrap());
-    world.nodes.push(NodeStatus { name, id, ready: true, ..NodeStatus::default() });
+    world.nodes.push(NodeStatus {
+        name,
+        id,
+        ready: true,
+        time: Some(Default::default()),
+        ..NodeStatus::default()
+    });
     world.set_drained(index, None);
 }

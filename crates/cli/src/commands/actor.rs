@@ -95,11 +95,8 @@ impl Operation {
 
 fn explain(error: ClientError, actor: &ActorName, done: &str) -> Failure {
     let advice = match &error {
-        ClientError::Refused(Refusal::DirectoryUnreachable) => {
-            return Kind::Refused.because(format!(
-                "{actor} was {done}, but the directory is unreachable, so it is still in \
-                 quarantine; run `decant quarantine lift {actor}` later"
-            ));
+        ClientError::Refused(Refusal::StillInQuarantine) => {
+            return Kind::Unhealthy.because(still_in_quarantine(actor, done));
         }
         ClientError::Stuck(_) | ClientError::Unreachable { .. } => {
             format!("It may have been {done}; `decant actor show {actor}` will tell.")
@@ -107,6 +104,13 @@ fn explain(error: ClientError, actor: &ActorName, done: &str) -> Failure {
         _ => return error.into(),
     };
     Failure::from(error).and(advice)
+}
+
+pub(super) fn still_in_quarantine(actor: impl std::fmt::Display, done: &str) -> String {
+    format!(
+        "{actor} was {done}, but the directory is unreachable, so it is still in quarantine; \
+         run `decant quarantine lift {actor}` later"
+    )
 }
 
 impl List {

@@ -12,8 +12,10 @@ use decant_core::{
         backup::{BackupOrder, BackupStatus, BackupStep, Cut, CutNumber, Manifest, Part, divide},
         config::Identity,
         operator::{Command, Refusal, Reply, Standing},
+        orders::{Order, OrderId},
     },
     ids::{NodeId, Range},
+    time::WallTime,
 };
 use futures_util::future::{join_all, try_join_all};
 use indicatif::HumanBytes;
@@ -42,8 +44,6 @@ pub(crate) struct Backup {
 /// What the attempts have done.
 #[derive(Default)]
 struct SoFar {
-    /// The last cut that this command has ordered.
-    ours: Option<CutNumber>,
     written: Option<Manifest>,
     /// Whether a closing has gone without a clear answer.
     may_be_closed: bool,
@@ -58,9 +58,9 @@ impl Backup {
     }
 
     async fn keep_trying(&self, cluster: &Cluster) -> Result<Manifest, Failure> {
-        let mut so_far = SoFar::default();
+        let (mut so_far, owner) = (SoFar::default(), OrderId(fastrand::u64(..)));
         for attempt in 1..=self.attempts {
-            match self.attempt(cluster, &mut so_far).await {
+            match self.attempt(cluster, owner, &mut so_far).await {
                 Ok(manifest) => return Ok(manifest),
                 Err(failure) if failure.kind == Kind::Refused && !so_far.may_be_closed => {
                     return Err(failure);
@@ -84,11 +84,16 @@ impl Backup {
 
     /// Once all parts are written, only the closing is tried again. It may have taken effect
     /// though it failed, and then no other manifest would be taken.
-    async fn attempt(&self, cluster: &Cluster, so_far: &mut SoFar) -> Result<Manifest, Failure> {
-        let SoFar { ours, written, may_be_closed } = so_far;
+    async fn attempt(
+        &self,
+        cluster: &Cluster,
+        owner: OrderId,
+        so_far: &mut SoFar,
+    ) -> Result<Manifest, Failure> {
+        let SoFar { written, may_be_closed } = so_far;
         let manifest = match written {
             Some(manifest) => manifest,
-            None => written.insert(self.cut_and_write(cluster, ours).await?),
+            None => written.insert(self.cut_and_write(cluster, owner).await?),
         };
         // It adds the bans and the shapes that it knows of.
         let node = cluster.best_informed_node().await?;
@@ -97,22 +102,17 @@ impl Backup {
         Ok(closed.map(|()| manifest.clone())?)
     }
 
-    async fn cut_and_write(
-        &self,
-        cluster: &Cluster,
-        ours: &mut Option<CutNumber>,
-    ) -> Result<Manifest, Failure> {
-        let nodes = Node::all(cluster).await?;
+    async fn cut_and_write(&self, cluster: &Cluster, owner: OrderId) -> Result<Manifest, Failure> {
+        let nodes = Node::all(cluster, owner).await?;
         // An export that this cuts short goes on afterwards.
-        let number = next_cut(&nodes, ours, |it| matches!(it, BackupStep::Writing(_))).await?;
+        let number = next_cut(&nodes, |it| matches!(it, BackupStep::Writing(_))).await?;
         let written = self.write(&nodes, number).await;
         join_all(nodes.iter().map(|node| node.obey(BackupOrder::End(number)))).await;
         written
     }
 
     async fn write(&self, nodes: &[Node], number: CutNumber) -> Result<Manifest, Failure> {
-        let cuts = try_join_all(nodes.iter().map(|node| node.cut(number))).await?;
-        let cuts: BTreeMap<_, _> = cuts.into_iter().collect();
+        let cuts = cut_all(nodes, number).await?;
         let ranges = divide(&cuts).map_err(|why| Kind::Failed.because(why))?;
         let write = |node| Node::write(node, number, &self.url, &ranges[&node.identity.id]);
         let mut parts = try_join_all(nodes.iter().map(write)).await?;
@@ -132,29 +132,45 @@ impl Backup {
     }
 }
 
-/// The number for a new cut, unless a node `is_busy` with a later one than `ours`.
+/// The number for a new cut, unless a node `is_busy` with another command's.
 pub(super) async fn next_cut(
     nodes: &[Node],
-    ours: &mut Option<CutNumber>,
     is_busy: fn(&BackupStep) -> bool,
 ) -> Result<CutNumber, Failure> {
     let statuses = try_join_all(nodes.iter().map(|node| node.obey(BackupOrder::Look))).await?;
-    if statuses.iter().any(|it| is_busy(&it.step) && Some(it.number) > *ours) {
+    if nodes
+        .iter()
+        .zip(&statuses)
+        .any(|(node, it)| is_busy(&it.step) && it.owner.is_some_and(|it| it != node.owner))
+    {
         return Err(
             Kind::Refused.because("another backup or export is under way; try again after it")
         );
     }
-    Ok(*ours.insert(CutNumber(statuses.iter().map(|it| it.number.0).max().unwrap_or(0) + 1)))
+    Ok(CutNumber(statuses.iter().map(|it| it.number.0).max().unwrap_or(0) + 1))
+}
+
+/// Of several commands that have chosen this number, the first node lets only one go on.
+pub(super) async fn cut_all(
+    nodes: &[Node],
+    number: CutNumber,
+) -> Result<BTreeMap<NodeId, Cut>, Failure> {
+    if let Some(first) = nodes.iter().min_by_key(|node| node.identity.id) {
+        first.cut(number).await?;
+    }
+    Ok(try_join_all(nodes.iter().map(|node| node.cut(number))).await?.into_iter().collect())
 }
 
 pub(super) struct Node {
     pub(super) identity: Identity,
     admin: Client,
+    /// Names this command as the owner of its cuts.
+    owner: OrderId,
 }
 
 impl Node {
     /// Those that may have actors.
-    pub(super) async fn all(cluster: &Cluster) -> Result<Vec<Self>, Failure> {
+    pub(super) async fn all(cluster: &Cluster, owner: OrderId) -> Result<Vec<Self>, Failure> {
         let status = async { cluster.ready_node().await?.cluster().await }.await;
         let mut nodes = Vec::new();
         for member in status.map_err(|why| Kind::Failed.because(why))?.members {
@@ -167,7 +183,13 @@ impl Node {
                 }
                 Standing::Drained => {}
                 _ => {
-                    nodes.push(Self { admin: cluster.entry.at(&identity.admin_address), identity })
+                    // A node gives a cut up by itself, once nobody asks about it.
+                    let order = Order { id: owner, until: WallTime(u64::MAX) };
+                    nodes.push(Self {
+                        admin: cluster.entry.at(&identity.admin_address).under(order),
+                        identity,
+                        owner,
+                    });
                 }
             }
         }
@@ -195,7 +217,9 @@ impl Node {
     ) -> Result<BackupStep, Failure> {
         let status = self.obey(order).await?;
         match status.step {
-            _ if status.number != number => Err(self.failure("another backup has begun")),
+            _ if (status.number, status.owner) != (number, Some(self.owner)) => {
+                Err(self.failure("another backup or export has begun"))
+            }
             BackupStep::Failed(why) => Err(self.failure(why)),
             step => Ok(step),
         }

@@ -42,10 +42,12 @@ pub(crate) struct Unban {
 impl Unban {
     pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
         let Self { subject } = self;
-        if !cluster.entry.bans().await?.iter().any(|it| it.subject == subject) {
+        let was_banned = cluster.entry.bans().await?.iter().any(|it| it.subject == subject);
+        // In any case, since this voids a ban that is still on its way to the directory.
+        let outcome = cluster.entry.lift_ban(&subject).await?;
+        if !was_banned {
             return Err(Kind::Usage.because(format!("{subject} is not banned; see `decant bans`")));
         }
-        let outcome = cluster.entry.lift_ban(&subject).await?;
         report(&outcome, format!("{subject} may connect again."), output)
     }
 }

@@ -13,6 +13,7 @@ use decant_core::{
         backup::{BackupOrder, BackupStep, CutNumber, divide},
         disk::READ_FORMATS,
         dumps::{Lines, Wanted},
+        orders::OrderId,
     },
     ids::Range,
 };
@@ -21,7 +22,7 @@ use decant_wire::Address;
 use futures_util::{StreamExt, TryStreamExt, future::join_all, future::try_join_all, stream};
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::backup::{Node, next_cut};
+use super::backup::{Node, cut_all, next_cut};
 use crate::{
     cluster::{Access, Cluster},
     failure::{Failure, Kind, interruptible},
@@ -29,6 +30,7 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_secs(1);
 /// It gives up after so long without a new page. That outlasts a recovery, and most backups.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -119,14 +121,10 @@ async fn read_cluster<'a>(
     wanted: &'a Wanted,
     sink: Sink<'a>,
 ) -> Result<(), Failure> {
-    let mut left = vec![Range::ALL];
-    if let Wanted::Actor(actor) = wanted {
-        left = vec![Range::only(cluster.entry.status().await?.address_key.id_of(actor))];
-    }
-    let (reading, mut ours) =
-        (Reading { wanted, sink: sink.into(), last_page: Instant::now().into() }, None);
+    let (mut left, owner) = (vec![Range::ALL], OrderId(fastrand::u64(..)));
+    let reading = Reading { wanted, sink: sink.into(), last_page: Instant::now().into() };
     loop {
-        let Err(failure) = reading.attempt(cluster, &mut ours, &mut left).await else {
+        let Err(failure) = reading.attempt(cluster, owner, &mut left).await else {
             return Ok(());
         };
         let is_final = matches!(failure.kind, Kind::Interrupted | Kind::Unauthorized);
@@ -137,7 +135,7 @@ async fn read_cluster<'a>(
             "The rest will come from a later cut: {}",
             printable(&failure.error.unwrap_or_default())
         );
-        sleep(PAUSE).await;
+        sleep(PAUSE.mul_f64(0.5 + fastrand::f64())).await;
     }
 }
 
@@ -145,19 +143,20 @@ impl Reading<'_> {
     async fn attempt(
         &self,
         cluster: &Cluster,
-        ours: &mut Option<CutNumber>,
+        owner: OrderId,
         left: &mut Vec<Range>,
     ) -> Result<(), Failure> {
-        let nodes = Node::all(cluster).await?;
-        let is_busy =
-            |it: &BackupStep| matches!(it, BackupStep::Writing(_) | BackupStep::Exporting(_));
-        let number = next_cut(&nodes, ours, is_busy).await?;
+        let nodes = Node::all(cluster, owner).await?;
+        let is_busy = |it: &BackupStep| {
+            matches!(it, BackupStep::Cut(_) | BackupStep::Writing(_) | BackupStep::Exporting(_))
+        };
+        let number = next_cut(&nodes, is_busy).await?;
         let read = async {
-            let cuts = try_join_all(nodes.iter().map(|node| node.cut(number)))
-                .await?
-                .into_iter()
-                .collect();
+            let cuts = cut_all(&nodes, number).await?;
             let owned = divide(&cuts).map_err(|why| Kind::Failed.because(why))?;
+            if let (Wanted::Actor(actor), Some(cut)) = (self.wanted, cuts.values().next()) {
+                *left = vec![Range::only(cut.address_key.id_of(actor))];
+            }
             let share = |node: &Node| {
                 let pairs = owned[&node.identity.id]
                     .iter()
@@ -195,9 +194,20 @@ impl Reading<'_> {
                 ranges: left.clone(),
                 taken,
             };
-            match node.follow(number, order).await? {
+            // A page may be on its way for longer than the node keeps a cut that nobody asks about.
+            let remind = async {
+                loop {
+                    sleep(REMINDER_INTERVAL).await;
+                    let _ = node.obey(BackupOrder::Cut(number)).await;
+                }
+            };
+            let step = tokio::select! {
+                step = node.follow(number, order) => step?,
+                never = remind => never,
+            };
+            match step {
                 BackupStep::Exporting(None) => sleep(POLL_INTERVAL).await,
-                BackupStep::Exporting(Some(page)) => {
+                BackupStep::Exporting(Some(page)) if page.number == taken + 1 => {
                     (self.sink.borrow_mut())(page.lines)?;
                     (taken, *left) = (page.number, page.left);
                     self.last_page.replace(Instant::now());

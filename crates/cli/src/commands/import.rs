@@ -9,7 +9,7 @@ use std::{
 };
 
 use clap::Args;
-use decant_admin::ClientError;
+use decant_admin::{ClientError, GivenOrder};
 use decant_core::api::{
     dumps::{Dump, Lines, Wanted},
     operator::{Refusal, Standing},
@@ -20,7 +20,7 @@ use futures_util::future::join_all;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::export::read_backup;
+use super::{actor::still_in_quarantine, export::read_backup};
 use crate::{
     cluster::Cluster,
     failure::{Failure, Kind},
@@ -30,7 +30,7 @@ use crate::{
 const BATCH_LINES: usize = 8000;
 const BATCH_BYTES: usize = 16 << 20;
 const PAUSE: Duration = Duration::from_millis(500);
-/// It gives up on a batch after so long. That outlasts a recovery.
+/// The order for a batch expires after so long. That outlasts a recovery.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
@@ -56,21 +56,26 @@ pub(crate) struct Restore {
 struct Tally {
     imported: u64,
     existed: u64,
-    /// Those that existed after a try with no answer, which may have imported them.
+    /// Those that had no outcome when the command gave up, though a try may have imported them.
     in_doubt: u64,
     refused: u64,
+    /// Those of the imported ones whose quarantine could not be lifted.
+    in_quarantine: u64,
 }
 
 struct Line {
     number: usize,
     dump: Dump,
-    was_tried: bool,
+    /// Whether a try has had no clear answer.
+    is_in_doubt: bool,
 }
 
 struct Importer<'a> {
     cluster: &'a Cluster,
     replace: bool,
     tally: Tally,
+    /// Whether a copy of this batch's order may be on its way to an actor that hasn't obeyed it.
+    has_stray_copy: bool,
 }
 
 impl Import {
@@ -83,22 +88,25 @@ impl Import {
             None => Box::new(io::stdin()),
         };
         let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes);
-        let mut importer = Importer { cluster, replace: self.replace, tally: Tally::default() };
+        let mut importer = Importer::new(cluster, self.replace);
         let read = importer.read(BufReader::new(text)).await;
-        let tally @ Tally { imported, existed, in_doubt, refused } = &importer.tally;
+        let tally @ Tally { imported, existed, in_doubt, refused, in_quarantine } = &importer.tally;
         output.result(tally, || {
             let others = [
                 (existed, "existed, and were left alone"),
-                (in_doubt, "existed after a try that got no answer, so either that has imported them or they were left alone"),
+                (in_doubt, "got no answer, and may have been imported"),
                 (refused, "were refused"),
             ];
-            let others = others.iter().filter(|it| *it.0 > 0).map(|(n, what)| format!("\n{} {what}.", count(**n)));
+            let others = others
+                .iter()
+                .filter(|it| *it.0 > 0)
+                .map(|(n, what)| format!("\n{} {what}.", count(**n)));
             format!("Imported {} actors.{}", count(*imported), String::from_iter(others))
         });
-        read.and(if existed + refused == 0 {
-            Ok(())
-        } else {
-            Err(Failure { kind: Kind::Refused, error: None })
+        read.and(match (existed + refused, in_quarantine) {
+            (0, 0) => Ok(()),
+            (0, _) => Err(Failure { kind: Kind::Unhealthy, error: None }),
+            _ => Err(Failure { kind: Kind::Refused, error: None }),
         })
     }
 }
@@ -111,9 +119,13 @@ impl Restore {
             lines.unreadable.first().map_or(Ok(()), |why| Err(Kind::Failed.because(why)))
         };
         read_backup(&from, &Wanted::Actor(actor.clone()), &mut keep).await?;
-        let mut importer = Importer { cluster, replace: true, tally: Tally::default() };
+        let mut importer = Importer::new(cluster, true);
         importer.read(text.as_bytes()).await?;
         match importer.tally {
+            Tally { in_quarantine: 1, .. } => {
+                return Err(Kind::Unhealthy
+                    .because(format!("{actor} was restored, and is still in quarantine")));
+            }
             Tally { imported: 1, .. } => output
                 .result(&serde_json::json!({ "restored": actor }), || {
                     format!("{actor} was restored.")
@@ -127,7 +139,11 @@ impl Restore {
     }
 }
 
-impl Importer<'_> {
+impl<'a> Importer<'a> {
+    fn new(cluster: &'a Cluster, replace: bool) -> Self {
+        Self { cluster, replace, tally: Tally::default(), has_stray_copy: false }
+    }
+
     async fn read(&mut self, text: impl BufRead) -> Result<(), Failure> {
         let (mut batch, mut bytes, mut seen) = (Vec::new(), 0, HashSet::new());
         for (line, number) in text.split(b'\n').zip(1..) {
@@ -141,7 +157,7 @@ impl Importer<'_> {
                 Ok(dump) if !seen.insert(dump.actor.clone()) => {
                     self.refuse(number, format!("an earlier line has {} too", dump.actor));
                 }
-                Ok(dump) => batch.push(Line { number, dump, was_tried: false }),
+                Ok(dump) => batch.push(Line { number, dump, is_in_doubt: false }),
             }
             bytes += line.len();
             if batch.len() >= BATCH_LINES || bytes >= BATCH_BYTES {
@@ -157,25 +173,63 @@ impl Importer<'_> {
         self.tally.refused += 1;
     }
 
-    /// Tries until each line has an outcome, while nodes may leave or die.
+    /// Tries until each line has an outcome, while nodes may leave or die. All tries are one order.
     async fn send(&mut self, mut lines: Vec<Line>) -> Result<(), Failure> {
-        let began = Instant::now();
-        while let Some(first) = lines.iter().map(|it| it.number).min() {
-            match self.try_to_send(&mut lines).await {
-                Ok(()) => {}
-                Err(why) if is_passing(&why) && began.elapsed() < PATIENCE => sleep(PAUSE).await,
-                Err(why) => {
-                    return Err(
-                        Failure::from(why).and(format!("The lines before {first} are dealt with."))
-                    );
-                }
+        let (began, mut given) = (Instant::now(), None);
+        let mut sent = Ok(());
+        while !lines.is_empty() {
+            sent = async {
+                let order = match given {
+                    Some(order) => order,
+                    None => *given.insert(self.new_order(PATIENCE + began.elapsed() * 2).await?),
+                };
+                self.try_to_send(&order, &mut lines).await
             }
+            .await;
+            let has_time = given.map_or(began.elapsed() < PATIENCE, |it| it.is_valid());
+            let is_in_doubt = self.has_stray_copy || lines.iter().any(|it| it.is_in_doubt);
+            match &sent {
+                // The link is too slow for that order. It has had no effect on these lines, so another may.
+                Err(ClientError::Refused(Refusal::Expired)) if !is_in_doubt => given = None,
+                Err(why) if is_passing(why) && has_time => {}
+                _ => break,
+            }
+            sleep(PAUSE).await;
         }
-        Ok(())
+        let in_doubt = Vec::from_iter(lines.iter().filter(|it| it.is_in_doubt));
+        for Line { number, dump, .. } in &in_doubt {
+            eprintln!("Line {number}: {} may have been imported", printable(dump.actor.as_str()));
+        }
+        self.tally.in_doubt += in_doubt.len() as u64;
+        if let Some(order) = given
+            && (std::mem::take(&mut self.has_stray_copy) || !in_doubt.is_empty())
+        {
+            eprintln!("Waiting until a request that got no answer has expired.");
+            order.expire().await;
+        }
+        let first = lines.iter().map(|it| it.number).min().unwrap_or_default();
+        sent.map_err(|why| {
+            let failure =
+                Failure::from(why).and(format!("The lines before {first} are dealt with."));
+            match failure.kind {
+                Kind::Refused if !in_doubt.is_empty() => {
+                    Failure { kind: Kind::Unreachable, ..failure }
+                }
+                _ => failure,
+            }
+        })
+    }
+
+    async fn new_order(&self, lifetime: Duration) -> Result<GivenOrder, ClientError> {
+        GivenOrder::new(&self.cluster.ready_node().await?.status().await?, lifetime)
     }
 
     /// Gives each line to its actor's node. Those without an outcome stay.
-    async fn try_to_send(&mut self, lines: &mut Vec<Line>) -> Result<(), ClientError> {
+    async fn try_to_send(
+        &mut self,
+        order: &GivenOrder,
+        lines: &mut Vec<Line>,
+    ) -> Result<(), ClientError> {
         let (entry, replace) = (self.cluster.ready_node().await?, self.replace);
         let places =
             entry.locate(&Vec::from_iter(lines.iter().map(|it| it.dump.actor.clone()))).await?;
@@ -189,32 +243,39 @@ impl Importer<'_> {
                 members.iter().find(|it| it.identity.name == name && it.standing != Standing::Dead);
             let node = owner.map_or(entry.clone(), |it| entry.at(&it.identity.admin_address));
             let answer =
-                node.import(share.iter().map(|it| it.dump.clone()).collect(), replace).await;
+                node.import(order, share.iter().map(|it| it.dump.clone()).collect(), replace).await;
             let outcomes = answer.unwrap_or_else(|why| vec![Some(why); share.len()]);
             share.into_iter().zip(outcomes)
         };
         let mut trouble = Ok(());
         for (line, outcome) in join_all(shares.into_iter().map(send)).await.into_iter().flatten() {
+            let actor = &line.dump.actor;
             match outcome {
                 None => self.tally.imported += 1,
-                Some(ClientError::Refused(Refusal::ActorExists)) if line.was_tried => {
-                    self.tally.in_doubt += 1
+                Some(ClientError::Refused(Refusal::StillInQuarantine)) => {
+                    eprintln!(
+                        "Line {}: {}",
+                        line.number,
+                        printable(&still_in_quarantine(actor, "imported"))
+                    );
+                    self.tally.imported += 1;
+                    self.tally.in_quarantine += 1;
                 }
                 Some(ClientError::Refused(Refusal::ActorExists)) => {
-                    eprintln!(
-                        "Line {}: {} exists; --replace would reset it",
-                        line.number, line.dump.actor
-                    );
+                    eprintln!("Line {}: {actor} exists; --replace would reset it", line.number);
                     self.tally.existed += 1;
+                    self.has_stray_copy |= line.is_in_doubt;
                 }
                 Some(ClientError::Refused(
                     Refusal::BadImport(why) | Refusal::StillStopped(why),
                 )) => {
-                    self.refuse(line.number, format!("{}: {why}", line.dump.actor));
+                    self.refuse(line.number, format!("{actor}: {why}"));
+                    self.has_stray_copy |= line.is_in_doubt;
                 }
                 Some(why) => {
+                    lines
+                        .push(Line { is_in_doubt: line.is_in_doubt || why.leaves_doubt(), ..line });
                     trouble = Err(why);
-                    lines.push(Line { was_tried: true, ..line });
                 }
             }
         }

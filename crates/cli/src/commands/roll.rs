@@ -55,7 +55,10 @@ pub(crate) struct Roll {
 
 impl Roll {
     pub(crate) async fn run(mut self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
-        if self.all {
+        if self.all && !cluster.status.directory_reachable {
+            let why = "no node that answers reaches the directory, so it is unknown which nodes there are";
+            return Err(Kind::Unhealthy.because(why));
+        } else if self.all {
             let active = cluster.live().filter(|member| {
                 member.standing == Standing::Active || member.health == Health::Emptying
             });

@@ -11,14 +11,14 @@ use super::restore::MISFIT;
 use super::run::Run;
 use super::state::{GameRunner, State};
 use super::turn::{Entry, Input, StateHash, TurnRecord, TurnResult};
-use super::{Actor, Setup, address_in};
+use super::{Actor, RuntimeState, Setup, address_in};
 use crate::api::actors::ActorName;
 use crate::api::dumps::{Dump, DumpedTimer, Import, Json, Lines, Wanted};
 use crate::api::errors::DataError;
 use crate::api::game::{Output, Repeat, check_size};
 use crate::api::operator::Refusal;
 use crate::api::work::{LOAD, Worker};
-use crate::encoding::{Rope, encode_into, take_stored};
+use crate::encoding::{Rope, encode_into};
 use crate::ids::{ActorId, AddressKey};
 use crate::stored::Snapshot;
 use crate::time::WallTime;
@@ -53,7 +53,7 @@ impl Lines {
 
 fn dump((snapshot, entries): &(Snapshot, Rope)) -> Result<Option<Dump>, DataError> {
     let mut actor = Actor::assemble(
-        take_stored(&mut &snapshot.runtime[..])?,
+        RuntimeState::decode(&snapshot.runtime)?,
         State::from_whole(snapshot.state.clone()),
     );
     // The key only routes letters, and none is sent.

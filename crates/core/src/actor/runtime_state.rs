@@ -22,6 +22,7 @@ use super::tabs::{Tabs, kept_weight};
 use super::timer::{Due, Timer, round_up};
 use super::turn::{Input, StateHash, TurnRecord, TurnResult};
 use crate::api::game::{Output, Repeat, ended_unanswered, never_answered};
+use crate::api::orders::Order;
 use crate::encoding::stored;
 use crate::ids::{AddressKey, AskId, EffectId, Life, SessionId, TimerId};
 use crate::mail::{Content, Instigator, Letter, News, Outgoing};
@@ -80,6 +81,9 @@ pub(crate) struct RuntimeState {
     /// The asks that a later turn is to answer, each with its deadline.
     deferred: BTreeMap<AskId, Box<(Due, Asker)>>,
     pub(super) parking: Parking,
+    /// The operators' orders that it has obeyed, until they have expired. See [`Self::encode`].
+    #[serde(skip)]
+    pub(super) obeyed: Vec<Order>,
     /// How long this node lets a parked letter wait.
     #[serde(skip)]
     pub(super) parked_letter_timeout: Duration,
@@ -149,6 +153,7 @@ impl RuntimeState {
             holds_ended_state: false,
             deferred: BTreeMap::new(),
             parking: Parking::default(),
+            obeyed: Vec::new(),
             parked_letter_timeout: Duration::ZERO,
             watches_presence: false,
             is_real_time: false,

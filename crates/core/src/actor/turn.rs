@@ -14,6 +14,7 @@ use super::session::Holder;
 use crate::api::actors::ParkedAction;
 use crate::api::game::{Call, Client, Output, Sender};
 use crate::api::observed::Trace;
+use crate::api::orders::Order;
 use crate::api::trust::KeyName;
 use crate::api::work::Caller;
 use crate::encoding::{stored, take_stored};
@@ -145,6 +146,8 @@ pub(crate) enum Entry<'a> {
     /// The next turn creates the actor, by a message of this session if by any. All others are
     /// [early](super::introductions). Up to format 11, that turn included their joins.
     Creating(Option<SessionId>),
+    /// The entries before this one have carried out an operator's order.
+    Obeyed(Order),
     /// Only from format 8: a change to the state, as a [`delta`](super::delta).
     #[serde(skip)]
     Delta(&'a [u8]),

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use decant_wire::{Address, AddressError};
 use serde::{Deserialize, Serialize};
 
+use super::orders::Order;
 use crate::ids::{ActorId, ParkedId};
 use crate::time::WallTime;
 
@@ -66,6 +67,12 @@ pub enum Remedy {
     Parked(ParkedOrder),
     /// Gives it a state, and creates it if need be.
     Import(std::sync::Arc<super::dumps::Import>),
+}
+
+/// A remedy, and the order that it came with.
+pub(crate) struct OrderedRemedy {
+    pub(crate) remedy: Remedy,
+    pub(crate) order: Option<Order>,
 }
 
 /// What an operator wants done with an actor's parked inputs.

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::dumps::{Page, Wanted};
 use super::errors::BackupError;
+use super::orders::OrderId;
 use crate::ids::{AddressKey, Generation, NodeId, Range};
 use crate::range_map::RangeMap;
 use crate::time::WallTime;
@@ -41,6 +42,8 @@ pub struct BackupStatus {
     pub node: NodeId,
     /// Its last cut.
     pub number: CutNumber,
+    /// The order that has asked for that first. No other may read it or end it.
+    pub owner: Option<OrderId>,
     /// What has become of that.
     pub step: BackupStep,
 }

@@ -18,8 +18,8 @@ pub const QUARANTINE: &str = "quarantine/";
 /// `abort/ADDRESS` holds a list of [`Abort`](super::aborts::Abort)s: when that actor's code ended a process.
 /// It is lifted with the quarantine.
 pub const ABORT: &str = "abort/";
-/// Gets a new value whenever a quarantine is lifted. A node's write of a quarantine expects the value
-/// that the node has seen, so one that lands late can't undo a lift.
+/// Gets a new value whenever a quarantine or a ban is lifted. A write of either expects the value
+/// that its node has seen, so one that lands late can't undo a lift.
 pub const LAST_LIFT: &str = "last-lift";
 /// `ban/SUBJECT` holds a [`Ban`](super::access::Ban), which keeps that subject off every node.
 pub const BAN: &str = "ban/";

@@ -23,6 +23,7 @@ pub mod listing;
 pub mod objects;
 pub mod observed;
 pub mod operator;
+pub mod orders;
 pub mod strangers;
 pub mod trust;
 pub mod tuning;

@@ -11,6 +11,7 @@ use super::backup::{BackupOrder, BackupStatus};
 use super::config::Identity;
 use super::door::DoorId;
 use super::observed::{ActorUse, Times};
+use super::orders::Order;
 use super::warning::Warning;
 use crate::ids::{AddressKey, Generation, MoveId, NodeId, Range};
 use crate::time::WallTime;
@@ -73,6 +74,19 @@ pub enum Command {
     Park(Phase),
     /// For tests: lets a parked move go on, and parks no other.
     Unpark,
+    /// Gives a command an identity and an expiry. A remedy is then applied once, however often it comes,
+    /// and a cut belongs to the first order that asks for it.
+    Ordered(Order, Box<Self>),
+}
+
+impl Command {
+    /// What it asks for, whichever [`Order`] it has.
+    pub fn bare(&self) -> &Self {
+        match self {
+            Self::Ordered(_, command) => command.bare(),
+            command => command,
+        }
+    }
 }
 
 /// A step of a move at which a test can park it.
@@ -130,6 +144,14 @@ pub enum Refusal {
     StillStopped(String),
     #[error("not finished in time, because {0}")]
     TimedOut(String),
+    #[error("the order had expired when it came")]
+    Expired,
+    #[error("an order may be valid for a day at most")]
+    ExpiresTooLate,
+    #[error(
+        "it was done, but the directory is unreachable, so the actor may still be in quarantine"
+    )]
+    StillInQuarantine,
     #[error("{0} is not a live node that takes actors")]
     BadTarget(String),
     #[error("the move was aborted, and the actor runs where it did: {0}")]
@@ -227,6 +249,9 @@ pub struct HealthStatus {
 pub struct ClusterStatus {
     /// Whether the directory answers this node.
     pub directory_reachable: bool,
+    /// Whether this run of the node has yet to join. It may then know nothing of the cluster.
+    #[serde(default)]
+    pub is_joining: bool,
     /// How many replicas of each log are wanted.
     pub replicas: usize,
     /// Whether every actor and door has a live owner, every log its replicas, and every node its
@@ -288,6 +313,9 @@ pub struct NodeStatus {
     pub id: NodeId,
     /// Whether it has joined a founded cluster, and can take clients.
     pub ready: bool,
+    /// The cluster's time, by which an [`Order`] expires. It is absent until the node knows it.
+    #[serde(default)]
+    pub time: Option<WallTime>,
     /// Its shards.
     pub ranges: Vec<Range>,
     /// The key of the hash that gives an actor its place among the shards. It is 0 for the token that

@@ -3,15 +3,18 @@
 use std::time::Duration;
 
 use super::{Node, Stop, status};
+use crate::api::actors::OrderedRemedy;
 use crate::api::backup::BackupOrder;
 use crate::api::operator::{Command, Phase, Refusal, Reply, Ticket};
+use crate::api::orders::Order;
 use crate::api::tuning::limits::LONGEST_DEADLINE;
+use crate::api::tuning::operator::LONGEST_ORDER;
 use crate::driver::Action;
 use crate::load::Deadline;
 
 impl Node {
     pub(super) fn handle_command(&mut self, ticket: Ticket, command: Command) {
-        if let Some(reply) = self.run_command(ticket, command).transpose() {
+        if let Some(reply) = self.run_command(ticket, command, None).transpose() {
             self.cx.act(Action::Reply(ticket, reply));
         }
     }
@@ -22,11 +25,18 @@ impl Node {
     }
 
     /// `None` means that the reply comes later.
-    fn run_command(&mut self, ticket: Ticket, command: Command) -> Result<Option<Reply>, Refusal> {
+    fn run_command(
+        &mut self,
+        ticket: Ticket,
+        command: Command,
+        order: Option<Order>,
+    ) -> Result<Option<Reply>, Refusal> {
         let cx = &mut self.cx;
         match command {
             Command::Status => return Ok(Some(Reply::Status(Box::new(self.status())))),
-            Command::Cluster => return Ok(Some(Reply::Cluster(status::cluster(cx)))),
+            Command::Cluster => {
+                return Ok(Some(Reply::Cluster(status::cluster(cx, !self.membership.is_joined()))));
+            }
             Command::Connections(filter) => {
                 return Ok(Some(Reply::Connections(
                     self.gateway.recall(&mut self.cx).list(&filter),
@@ -42,6 +52,12 @@ impl Node {
             Command::Park(phase) => self.set_hold_point(Some(phase)),
             Command::Unpark => self.set_hold_point(None),
             _ if !self.membership.is_joined() => return Err(Refusal::NotReady),
+            Command::Ordered(order, _) if order.has_expired(cx.clock.time()) => {
+                return Err(Refusal::Expired);
+            }
+            Command::Ordered(order, command) => {
+                return self.run_command(ticket, *command, Some(order));
+            }
             Command::Where(actors) => return Ok(Some(cx.locate(actors))),
             Command::ListActors(request) => {
                 self.host.list(cx, ticket, request);
@@ -55,8 +71,13 @@ impl Node {
                 self.host.peek_at(cx, ticket, &actor);
                 return Ok(None);
             }
+            Command::Treat(..)
+                if order.is_some_and(|it| it.until > cx.clock.time() + LONGEST_ORDER) =>
+            {
+                return Err(Refusal::ExpiresTooLate);
+            }
             Command::Treat(actor, remedy) => {
-                self.host.treat(cx, ticket, &actor, remedy);
+                self.host.treat(cx, ticket, &actor, OrderedRemedy { remedy, order });
                 return Ok(None);
             }
             Command::SaveAll => {
@@ -67,11 +88,11 @@ impl Node {
                 let deadline = cx.after(Duration::from_millis(within_ms).min(LONGEST_DEADLINE));
                 self.stop.get_or_insert_with(|| Stop::new(cx, deadline));
             }
-            Command::Backup(order) => {
-                if let BackupOrder::Cut(number) = order {
+            Command::Backup(step) => {
+                if let BackupOrder::Cut(number) = step {
                     self.backup.cut(cx, (&self.log, &self.chain, &self.host), number);
                 }
-                let status = self.backup.obey(cx, order);
+                let status = self.backup.obey(cx, step, order.map(|it| it.id));
                 self.placement.drain.note_backup(cx, self.backup.needs_log());
                 return Ok(Some(Reply::Backup(status)));
             }

@@ -90,6 +90,12 @@ impl Directory {
         outcome.await.unwrap_or(Outcome::Unknown)
     }
 
+    /// Whether this run has read the directory. Until then it knows no keys, or those on its disk.
+    pub fn is_read(&self) -> bool {
+        let memory = self.shared.memory();
+        memory.first_hand && memory.view.is_some()
+    }
+
     /// The value of a key, as of the last event.
     pub fn value(&self, key: &str) -> Option<String> {
         self.shared.memory().view.as_ref()?.entries.get(key).cloned()

@@ -228,3 +228,24 @@ fn large_results_all_arrive_though_they_come_during_a_long_turn() -> Result<()> 
     })?;
     await_diary(&stage, &hero, |diary| diary.granted == 40)
 }
+
+#[test]
+fn a_restore_without_the_directory_is_done_once_and_names_the_quarantine() -> Result<()> {
+    let (stage, hero) =
+        (Stage::start(plan(1).with(&["limits.stuck_turn_ms=1500"]))?, Hero::at("ann"));
+    let give = || wish(&stage, &hero, Wish::Give { to: "bob".into(), is_cursed: false });
+    let (backup, hangs_while) = (crate::backups::url(&stage, "backup"), touch(&stage, "hangs")?);
+    give()?;
+    decant(&stage, &format!("backup {backup}")).exits_with(0)?;
+    let charge = Charge { hangs_while: hangs_while.clone(), ..Charge::default() };
+    wish(&stage, &hero, Wish::Buy { times: 1, charge })?;
+    eventually(|| has(&decant(&stage, "quarantine").exits_with(0)?, "hero/ann"))?;
+    fs::remove_file(hangs_while)?;
+    give()?;
+    stage.directory().kill_all()?;
+
+    let said = decant(&stage, &format!("actor restore hero/ann --from {backup}")).exits_with(6)?;
+    has(&said, "was restored, and is still in quarantine")?;
+    assert_eq!(wish(&stage, &hero, Wish::Show)?.sent["bob"], 1);
+    Ok(())
+}

@@ -12,6 +12,8 @@ variable! {
 
 /// A node gives a command about actors up after this long.
 pub const ACTOR_COMMAND_TIMEOUT: Duration = secs(15);
+/// An order about an actor may be valid for this long at most, since the actor remembers it meanwhile.
+pub const LONGEST_ORDER: Duration = secs(86_400);
 /// A status names a drain, a recovery or mail that has made no progress for this long.
 pub(crate) const STANDSTILL: Duration = secs(10);
 /// A larger state is not turned into JSON, which can take a hundred times its memory.

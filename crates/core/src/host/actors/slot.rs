@@ -6,7 +6,7 @@ use super::credit::Account;
 use super::state::{Obstacle, State};
 use super::usage::Usage;
 use crate::actor::{Actor, Chores, UnsavedTurns};
-use crate::api::actors::Remedy;
+use crate::api::actors::OrderedRemedy;
 use crate::api::tuning::actors::TIME_TO_NAME_HOLDERS;
 use crate::api::tuning::mail::LONGEST_RESEND;
 use crate::api::work::JobId;
@@ -37,7 +37,7 @@ pub(in crate::host) struct Slot {
     /// Until then a client's new node may still send an attach that was dropped while the actor was stopped.
     pub(in crate::host) awaits_holders_until: Instant,
     /// What an operator has ordered, until a visit has done it.
-    pub(in crate::host) remedy: Option<Remedy>,
+    pub(in crate::host) remedy: Option<std::sync::Arc<OrderedRemedy>>,
     /// A copy of [`Actor::holds_ended_state`], because a busy actor is usually with a worker.
     pub(in crate::host) holds_ended_state: bool,
     /// Copies of [`Actor::is_loaded`] and [`Actor::is_tombstone`], which spare the loop a look at cold memory.

@@ -3,10 +3,12 @@
 //! A remedy stays in its actor's slot until a visit has applied it and is logged, so it outlasts a
 //! visit that is given up.
 
+use std::sync::Arc;
+
 use decant_wire::Address;
 
 use crate::actor::try_dump;
-use crate::api::actors::{ActorName, ParkedAction, Remedy};
+use crate::api::actors::{ActorName, OrderedRemedy, ParkedAction, Remedy};
 use crate::api::errors::Halt;
 use crate::api::operator::{Notice, Refusal, Reply, Ticket};
 use crate::api::tuning::operator::ACTOR_COMMAND_TIMEOUT;
@@ -20,7 +22,7 @@ use crate::time::Instant;
 
 pub(super) struct Treatment {
     ticket: Ticket,
-    remedy: Remedy,
+    ordered: Arc<OrderedRemedy>,
     deadline: Instant,
     actor: ActorId,
     /// Unless the operator has named only the id.
@@ -48,9 +50,9 @@ impl Host {
         cx: &Context,
         ticket: Ticket,
         actor: &ActorName,
-        remedy: Remedy,
+        ordered: OrderedRemedy,
     ) {
-        let address = match (actor, &remedy) {
+        let address = match (actor, &ordered.remedy) {
             (_, Remedy::Import(import)) => Some(import.dump.actor.clone()),
             (ActorName::Address(address), _) => Some(address.clone()),
             (ActorName::Id(_), _) => None,
@@ -59,7 +61,7 @@ impl Host {
             address.as_ref().map_or_else(|| self.id_of(actor), |it| self.setup.key.id_of(it));
         self.commands.treatments.push(Treatment {
             ticket,
-            remedy,
+            ordered: ordered.into(),
             deadline: cx.after(ACTOR_COMMAND_TIMEOUT),
             actor,
             address,
@@ -105,15 +107,18 @@ impl Host {
         log: &mut Log,
         it: &mut Treatment,
     ) -> Progress {
-        let is_late = cx.is_past(it.deadline);
+        let is_late = cx.is_past(it.deadline)
+            || it.ordered.order.is_some_and(|it| it.has_expired(cx.clock.time()));
         if it.is_under_way {
             return self.follow_remedy(cx, log, it, is_late);
+        } else if is_late {
+            return Some(Err(self.delay(it.actor)));
         }
-        match self.give_remedy(cx, log, it.actor, &it.remedy) {
+        match self.give_remedy(cx, log, it.actor, &it.ordered) {
             Ok(is_given) => it.is_under_way = is_given,
             Err(refusal) => return Some(Err(refusal)),
         }
-        (is_late && !it.is_under_way).then(|| Err(self.delay(it.actor)))
+        None
     }
 
     /// Gives the actor the remedy. Returns false if that isn't possible yet.
@@ -122,12 +127,12 @@ impl Host {
         cx: &Context,
         log: &mut Log,
         id: ActorId,
-        remedy: &Remedy,
+        ordered: &Arc<OrderedRemedy>,
     ) -> Result<bool, Refusal> {
         if !self.runs_here(cx, id)? || self.actors.get(id).is_some_and(|it| it.remedy.is_some()) {
             return Ok(false);
         }
-        match (remedy, self.actors.stopped(id)) {
+        match (&ordered.remedy, self.actors.stopped(id)) {
             (Remedy::Import(import), _) if !self.has(id) => {
                 self.create(log, id, import.dump.actor.clone())
             }
@@ -140,7 +145,7 @@ impl Host {
             _ => {}
         }
         self.storage.wake(&mut self.actors, id);
-        self.actors.get_mut(id).expect("it is awake now").remedy = Some(remedy.clone());
+        self.actors.get_mut(id).expect("it is awake now").remedy = Some(ordered.clone());
         self.actors.make_ready(id);
         Ok(true)
     }
@@ -152,7 +157,8 @@ impl Host {
         treatment: &mut Treatment,
         is_late: bool,
     ) -> Progress {
-        let (id, remedy) = (treatment.actor, treatment.remedy.clone());
+        let (id, ordered) = (treatment.actor, treatment.ordered.clone());
+        let remedy = &ordered.remedy;
         if let Some(why) = treatment.refusal.take() {
             return Some(Err(why));
         }
@@ -167,8 +173,10 @@ impl Host {
             let is_done = matches!(remedy, Remedy::Parked(it) if it.action != ParkedAction::Retry);
             return Some(still_stopped.filter(|_| !is_done).map_or(Ok(()), Err));
         }
-        let is_lost = slot.is_lost() || (remedy.ends_actor() && self.storage.fetches_in_vain(id));
-        let may_give_up = match (&remedy, &treatment.trial) {
+        // Errors may pass, and only the image knows of a deletion for good, or can run `on_delete`.
+        let is_lost =
+            slot.is_lost() || (*remedy == Remedy::Reset && self.storage.fetches_in_vain(id));
+        let may_give_up = match (remedy, &treatment.trial) {
             _ if !is_lost || !remedy.ends_actor() => false,
             (Remedy::Import(import), Trial::NotBegun) => {
                 let (setup, import, ticket) =
@@ -189,17 +197,16 @@ impl Host {
         if slot.is_lost() && !remedy.ends_actor() {
             slot.remedy = None;
             still_stopped.map(Err)
-        } else if may_give_up && self.shards.is_at_home(id) {
+        } else if may_give_up && !is_late && self.shards.is_at_home(id) {
             // Its counters are lost too. Senders go on from what was acknowledged to them.
             cx.notice(Notice::Info(format!("an operator gave up the lost image of actor {id}")));
             self.forget(cx, log, id);
-            let goes_on = matches!(remedy, Remedy::DeleteForGood | Remedy::Import(_));
-            let Some(address) = treatment.address.clone().filter(|_| goes_on) else {
+            let Some(address) = treatment.address.clone() else {
                 return Some(Ok(()));
             };
-            // A blank actor takes its place, to bear the mark or the imported state.
+            // A blank actor takes its place, to bear the order, and the mark or the imported state.
             self.create(log, id, address);
-            self.actors.get_mut(id).expect("it was just made").remedy = Some(remedy);
+            self.actors.get_mut(id).expect("it was just made").remedy = Some(ordered);
             self.actors.make_ready(id);
             None
         } else if is_late && !slot.state().is_in_a_visit() {
