@@ -40,9 +40,14 @@ pub(super) fn start(
     incoming.set_read_timeout(Some(REPAIR_EVERY))?;
     let outgoing =
         Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(libc::IPPROTO_RAW.into()))?;
+    let interface = interface.to_owned();
     let relay = move || loop {
         let mut message = [0; MESSAGE_BYTES];
         let read = (&incoming).read(&mut message);
+        if read.as_ref().is_err_and(|why| why.kind() == io::ErrorKind::WouldBlock) {
+            // While the interface is missing, the front's repair says so.
+            let _ = tap::bind(&incoming, &interface, libc::ETH_P_ALL);
+        }
         let Some(seed) = seed.upgrade() else { return };
         let seed = *seed.lock().unwrap_or_else(PoisonError::into_inner);
         if let (Ok(MESSAGE_BYTES), Some(seed)) = (read, seed)

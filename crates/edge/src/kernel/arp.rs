@@ -14,7 +14,7 @@ use socket2::Socket;
 
 use super::{
     syscalls::{self, Mac},
-    tap::{filter, packet_socket},
+    tap::{bind, filter, packet_socket},
 };
 
 const ETHERNET_AND_IPV4: [u8; 6] = [0, 1, 8, 0, 6, 4];
@@ -22,8 +22,8 @@ const REQUEST: [u8; 2] = [0, 1];
 const REPLY: [u8; 2] = [0, 2];
 const TARGET_OFFSET: i32 = 24;
 const BROADCAST: Mac = [0xff; 6];
-/// How soon the thread notices that it is no longer wanted.
-const EXIT_CHECK: Duration = Duration::from_secs(5);
+/// How soon the thread notices that its interface has changed, or that it is no longer wanted.
+const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// A router gets this many requests to answer, this far apart.
 const ROUTER_TRIES: usize = 5;
 const ROUTER_TIMEOUT: Duration = Duration::from_millis(200);
@@ -31,8 +31,8 @@ const ROUTER_TIMEOUT: Duration = Duration::from_millis(200);
 pub(crate) struct Arp {
     socket: Socket,
     interface_name: String,
-    interface: u32,
-    mac: Mac,
+    /// The interface's index and address.
+    interface: Mutex<(u32, Mac)>,
     /// Until when each address is ours.
     leases: Mutex<BTreeMap<Ipv4Addr, Instant>>,
     /// Who waits for a reply, by the door that asked and the router that should answer.
@@ -43,23 +43,32 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+fn bind_to(socket: &Socket, interface: &str) -> io::Result<(u32, Mac)> {
+    Ok((bind(socket, interface, libc::ETH_P_ARP)?, syscalls::mac_of(socket.local_addr()?)))
+}
+
 impl Arp {
     /// Answers on a thread of its own, so that a busy event loop delays no lookup.
     pub(crate) fn start(interface: &str) -> io::Result<Arc<Self>> {
         let socket = packet_socket(interface, libc::ETH_P_ARP, &[filter::IGNORE])?;
-        socket.set_read_timeout(Some(EXIT_CHECK))?;
-        let mac = syscalls::mac_of(socket.local_addr()?);
+        socket.set_read_timeout(Some(CHECK_EVERY))?;
+        let mut known = bind_to(&socket, interface)?;
         let arp = Arc::new(Self {
             socket,
             interface_name: interface.into(),
-            interface: syscalls::interface_index(interface)?,
-            mac,
+            interface: Mutex::new(known),
             leases: Mutex::default(),
             askers: Mutex::default(),
         });
         let weak = Arc::downgrade(&arp);
         thread::Builder::new().name("decant-arp".into()).spawn(move || {
+            let mut checked_at = Instant::now();
             while let Some(arp) = weak.upgrade() {
+                if checked_at.elapsed() >= CHECK_EVERY {
+                    checked_at = Instant::now();
+                    // It fails while the interface is missing or down.
+                    known = arp.follow_interface(known).unwrap_or(known);
+                }
                 let mut packet = [0; 28];
                 if (&arp.socket).read(&mut packet).is_ok_and(|length| length == packet.len()) {
                     arp.receive(packet);
@@ -67,6 +76,17 @@ impl Arp {
             }
         })?;
         Ok(arp)
+    }
+
+    /// Announces all addresses if the interface is not as the neighbours have `known` it. Returns how it is.
+    fn follow_interface(&self, known: (u32, Mac)) -> io::Result<(u32, Mac)> {
+        let interface = bind_to(&self.socket, &self.interface_name)?;
+        *lock(&self.interface) = interface;
+        if interface != known {
+            let doors = Vec::from_iter(lock(&self.leases).keys().copied());
+            doors.into_iter().try_for_each(|door| self.announce(door))?;
+        }
+        Ok(interface)
     }
 
     pub(crate) fn hold(&self, door: Ipv4Addr, until: Instant) {
@@ -153,9 +173,61 @@ impl Arp {
     }
 
     fn send(&self, operation: [u8; 2], door: Ipv4Addr, mac: Mac, to: Ipv4Addr) -> io::Result<()> {
+        let (interface, own) = *lock(&self.interface);
         let fields: [&[u8]; 6] =
-            [&ETHERNET_AND_IPV4, &operation, &self.mac, &door.octets(), &mac, &to.octets()];
-        let destination = syscalls::link_address(self.interface, libc::ETH_P_ARP, mac);
+            [&ETHERNET_AND_IPV4, &operation, &own, &door.octets(), &mac, &to.octets()];
+        let destination = syscalls::link_address(interface, libc::ETH_P_ARP, mac);
         self.socket.send_to(&fields.concat(), &destination).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{net::UdpSocket, process::Command};
+
+    use nix::sched::{CloneFlags, unshare};
+
+    use super::*;
+
+    const DOOR: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 100);
+
+    fn shell(script: &str) -> String {
+        let output = Command::new("sh").args(["-ec", script]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn make_interface(mac: &str) {
+        shell(&format!("ip link add eth0 up address {mac} type veth peer router"));
+        shell("ip link set router up; ip address add 10.0.0.1/24 dev router");
+    }
+
+    fn expect_the_door_at(mac: &str) {
+        let is_found = (0..300).any(|_| {
+            shell("ip neigh flush dev router");
+            UdpSocket::bind("10.0.0.1:0").unwrap().send_to(&[], (DOOR, 9)).unwrap();
+            thread::sleep(Duration::from_millis(100));
+            shell("ip neigh show dev router").contains(mac)
+        });
+        assert!(is_found, "the door is not at {mac}");
+    }
+
+    #[test]
+    fn an_address_is_answered_for_on_an_interface_that_was_made_anew_or_got_another_mac() {
+        if let Err(error) = unshare(CloneFlags::CLONE_NEWNET) {
+            return eprintln!("SKIPPED: ARP needs root, and a namespace was refused: {error}");
+        }
+        make_interface("02:00:00:00:00:01");
+        let arp = Arp::start("eth0").unwrap();
+        arp.hold(DOOR, Instant::now() + Duration::from_secs(600));
+        arp.refresh_filter().unwrap();
+        expect_the_door_at("02:00:00:00:00:01");
+
+        shell("ip link delete eth0");
+        make_interface("02:00:00:00:00:02");
+        expect_the_door_at("02:00:00:00:00:02");
+
+        shell("ip link set eth0 address 02:00:00:00:00:03");
+        expect_the_door_at("02:00:00:00:00:03");
     }
 }

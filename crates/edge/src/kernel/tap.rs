@@ -39,12 +39,16 @@ pub(super) fn packet_socket(
 ) -> io::Result<Socket> {
     let socket = Socket::new(Domain::PACKET, Type::DGRAM, None)?;
     socket.attach_filter(program)?;
-    socket.bind(&syscalls::link_address(
-        syscalls::interface_index(interface)?,
-        protocol,
-        [0; 6],
-    ))?;
+    bind(&socket, interface, protocol)?;
     Ok(socket)
+}
+
+/// Binds a packet socket to the interface that now has this name, and returns its index. One that
+/// is made anew has lost its sockets, so a lasting socket calls this at intervals.
+pub(crate) fn bind(socket: &Socket, interface: &str, protocol: i32) -> io::Result<u32> {
+    let index = syscalls::interface_index(interface)?;
+    socket.bind(&syscalls::link_address(index, protocol, [0; 6]))?;
+    Ok(index)
 }
 
 /// A blocking socket that gets a copy of the IP packets of one protocol for one address.
