@@ -19,7 +19,7 @@ async fn main() -> Result<(), Error> {
     let backend = Backend::Etcd(EtcdOptions { endpoints: arguments.collect(), prefix, tls: None });
     let mut all = Vec::new();
     for node in 0..nodes {
-        let options = Options { backend: backend.clone(), data_folder: None };
+        let options = Options { backend: backend.clone(), data_folder: None, may_found: true };
         all.push(Directory::start(options, move |event| {
             if let DirectoryEvent::Reachable(reachable) = event {
                 let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();

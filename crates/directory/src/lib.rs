@@ -33,6 +33,8 @@ pub struct Options {
     /// Where the node notes how far the directory had come, so that it can tell after a restart
     /// that the directory went back. Without one it can tell only while it runs.
     pub data_folder: Option<PathBuf>,
+    /// Whether to begin a new directory in an empty store. A forwarder can't tell a new cluster's store from one that replaces a lost one.
+    pub may_found: bool,
 }
 
 /// A store that can hold the directory.

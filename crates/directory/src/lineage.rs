@@ -63,6 +63,8 @@ pub(crate) struct Mark {
 pub(crate) enum Distrust {
     #[error("it is empty, so it was lost, or `directory.etcd` or `cluster` is wrong; {WAY_BACK}")]
     Empty,
+    #[error("no node has used it yet; start the nodes, or check `directory.etcd` and `cluster`")]
+    Unused,
     #[error("it went back from transaction {seen} to {now}, as a restored backup does; {WAY_BACK}")]
     WentBack { seen: u64, now: u64 },
     #[error("it went back to before a recovery, as a restored backup does; {WAY_BACK}")]

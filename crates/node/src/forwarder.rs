@@ -125,7 +125,8 @@ impl Run {
         let backend = config.directory.embedded.map_or_else(etcd, Backend::Embedded);
         let inbox = sleeper.queue.clone();
         let report = move |event| inbox.post(Input::Event(Event::Directory(event)));
-        let directory = Directory::start(Options { backend, data_folder: None }, report)?;
+        let directory =
+            Directory::start(Options { backend, data_folder: None, may_found: false }, report)?;
         let mut _reload = tokio::task::JoinSet::new();
         _reload.spawn(reload_certificates(config.clone(), sleeper.queue.clone()));
         tracing::info!(name = config.name, %id, %address, "started as a forwarder");

@@ -201,7 +201,11 @@ async fn start_directory(
         Some(address) => Backend::Embedded(address),
         None => Backend::Etcd(config.etcd().expect("the configuration names one directory")),
     };
-    let options = decant_directory::Options { backend, data_folder: Some(config.data_dir.clone()) };
+    let options = decant_directory::Options {
+        backend,
+        data_folder: Some(config.data_dir.clone()),
+        may_found: true,
+    };
     let (for_watchdog, outcomes) = mpsc::unbounded_channel();
     let directory = Directory::start(options, move |event| match event {
         DirectoryEvent::Outcome(watchdog::TXN, outcome) => drop(for_watchdog.send(outcome)),

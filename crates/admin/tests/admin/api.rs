@@ -242,7 +242,11 @@ async fn metrics_count_notices_and_outlive_a_stuck_loop() {
 async fn a_quarantine_is_listed_and_lifted() {
     let (fleet, folder) = (Scripted::start(1, false).await, tempfile::tempdir().unwrap());
     let server = embedded::Server::bind(([127, 0, 0, 1], 0).into(), folder.path()).await.unwrap();
-    let options = Options { backend: Backend::Embedded(server.address()), data_folder: None };
+    let options = Options {
+        backend: Backend::Embedded(server.address()),
+        data_folder: None,
+        may_found: true,
+    };
     tokio::spawn(server.run());
     let directory = Directory::start(options, drop).unwrap();
     fleet.world().directory = Some(directory.clone());

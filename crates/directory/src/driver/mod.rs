@@ -40,18 +40,19 @@ impl Directory {
     ///
     /// The first `Reachable(true)` comes after the first snapshot.
     pub fn start(
-        options: Options,
+        Options { backend, data_folder, may_found }: Options,
         on_event: impl FnMut(DirectoryEvent) + Send + 'static,
     ) -> Result<Self, Error> {
-        Ok(match options.backend {
-            Backend::Etcd(etcd) => Self::on(Etcd::new(&etcd)?, options.data_folder, on_event),
-            Backend::Embedded(at) => Self::on(Embedded::new(at), options.data_folder, on_event),
+        Ok(match backend {
+            Backend::Etcd(etcd) => Self::on(Etcd::new(&etcd)?, data_folder, may_found, on_event),
+            Backend::Embedded(at) => Self::on(Embedded::new(at), data_folder, may_found, on_event),
         })
     }
 
     fn on(
         store: impl Store,
         data_folder: Option<PathBuf>,
+        may_found: bool,
         on_event: impl FnMut(DirectoryEvent) + Send + 'static,
     ) -> Self {
         let memory = data_folder.as_deref().map(Memory::load);
@@ -69,6 +70,7 @@ impl Directory {
             gathering: watch::Sender::new(Some(Duration::ZERO)),
             recovered: Notify::new(),
             outage: Notify::new(),
+            may_found,
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(save::run(shared.clone()));
@@ -177,6 +179,7 @@ struct Shared {
     /// The store has another lineage than the view.
     recovered: Notify,
     outage: Notify,
+    may_found: bool,
 }
 
 impl Shared {

@@ -96,6 +96,7 @@ async fn probe<S: Store>(store: &S, shared: &Shared) -> Result<Option<Distrust>,
                 shared.compare_with_head(&Mark { lineage, count: head.count }, request);
                 return Ok(None);
             }
+            (Ok(None), _) if !shared.may_found => return Ok(Some(Distrust::Unused)),
             (Ok(None), _) => {
                 let first = Write::lineage(&head, Lineage::new(head.store).encode());
                 within(deadline, store.commit(&first)).await?;

@@ -102,7 +102,7 @@ async fn follow_five(fault: Fault) -> Vec<usize> {
         let whole = keys == Faulty::at(keys.len() as u64).entries;
         steps.send(if whole { keys.len() } else { usize::MAX }).unwrap();
     };
-    let _directory = Directory::on(store.clone(), None, on_event);
+    let _directory = Directory::on(store.clone(), None, true, on_event);
     for count in 1..=5 {
         sleep(Duration::from_millis(10)).await;
         *lock(&store.count) = count;
@@ -135,7 +135,7 @@ async fn a_repeated_change_is_delivered_once() {
 #[tokio::test(start_paused = true)]
 async fn a_watch_that_falls_ever_further_behind_is_given_up_though_it_is_never_silent() {
     let store = Faulty::new(Fault::Lags);
-    let directory = Directory::on(store.clone(), None, |_| {});
+    let directory = Directory::on(store.clone(), None, true, |_| {});
     for count in 1..=200 {
         sleep(Duration::from_millis(100)).await;
         let behind = count - 1 - directory.entries("").len() as u64;
@@ -149,7 +149,7 @@ async fn a_watch_that_falls_ever_further_behind_is_given_up_though_it_is_never_s
 #[tokio::test(start_paused = true)]
 async fn a_view_that_lags_is_named_until_it_has_caught_up() {
     let store = Faulty::new(Fault::FallsSilentAfter(0));
-    let directory = Directory::on(store.clone(), None, |_| {});
+    let directory = Directory::on(store.clone(), None, true, |_| {});
     sleep(Duration::from_secs(1)).await;
     *lock(&store.count) = 1;
     for step in 0..1500 {
@@ -168,7 +168,7 @@ async fn a_view_that_lags_is_named_until_it_has_caught_up() {
 #[tokio::test(start_paused = true)]
 async fn a_node_follows_a_store_that_answers_reads_and_refuses_every_watch() {
     let store = Faulty::new(Fault::Refuses);
-    let directory = Directory::on(store.clone(), None, |_| {});
+    let directory = Directory::on(store.clone(), None, true, |_| {});
     for count in 1..=60 {
         sleep(Duration::from_secs(1)).await;
         let behind = count - 1 - directory.entries("").len() as u64;

@@ -2,11 +2,11 @@
 
 use std::{fs, net::SocketAddr, path::PathBuf, time::Duration};
 
-use decant_directory::{Backend, embedded::Server};
+use decant_directory::{Backend, Directory, Options, embedded::Server};
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 
-use crate::{Fixture, relay::private_address};
+use crate::{Fixture, node::Node, relay::private_address};
 
 pub(crate) struct Embedded {
     folder: TempDir,
@@ -72,4 +72,22 @@ async fn the_embedded_directory_stays_on_this_machine() {
     let folder = tempfile::tempdir().unwrap();
     let refused = Server::bind("0.0.0.0:0".parse().unwrap(), folder.path()).await.err().unwrap();
     assert!(refused.to_string().contains("loopback only"));
+}
+
+/// An empty store may be the one that is to replace a lost directory.
+#[tokio::test]
+async fn a_forwarder_uses_an_empty_store_only_once_a_node_has() {
+    let fixture = Embedded::start().await;
+    let options = Options { backend: fixture.backend(), data_folder: None, may_found: false };
+    let forwarder = Directory::start(options, drop).unwrap();
+    let pause = || tokio::time::sleep(Duration::from_millis(20));
+    while !forwarder.problem().expect("it has founded a directory").contains("no node has used it")
+    {
+        pause().await;
+    }
+    let node = Node::start(fixture.backend(), None);
+    while forwarder.cluster().and(node.directory.cluster()).is_none() {
+        pause().await;
+    }
+    assert_eq!(forwarder.cluster(), node.directory.cluster());
 }

@@ -43,7 +43,7 @@ pub(crate) fn absent(key: &str) -> Entry {
 impl Node {
     pub(crate) fn start(backend: Backend, folder: Option<&Path>) -> Self {
         let (sender, events) = mpsc::unbounded_channel();
-        let options = Options { backend, data_folder: folder.map(Into::into) };
+        let options = Options { backend, data_folder: folder.map(Into::into), may_found: true };
         Self {
             directory: Directory::start(options, move |event| drop(sender.send(event))).unwrap(),
             keys: BTreeMap::new(),

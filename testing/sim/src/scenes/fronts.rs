@@ -202,6 +202,10 @@ fn a_forwarder_that_has_no_nodes_takes_no_address() {
     let alone = world.add_forwarder(layout());
     world.run_for(10 * SECOND).unwrap();
     assert_eq!((world.front.at, world.is_ready(alone)), (None, false));
+    assert!(
+        world.directory.keys.is_empty(),
+        "it has written to a directory that no node has joined"
+    );
     world.tell_to_leave(alone);
     world.until_left(alone).unwrap();
 }

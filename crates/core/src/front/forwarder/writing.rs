@@ -27,7 +27,11 @@ impl Forwarder {
             let has_left = (self.order != Order::Stay).then_some(Ending::Left);
             self.ending = has_left.or_else(|| self.conflict().map(Ending::Refused));
         }
-        if self.ending.is_some() || !self.nodes.view.reachable {
+        // A directory that no node has joined may replace a lost one, and a key would keep it from being recovered.
+        let is_unused = !self.nodes.view.is_founded()
+            && self.nodes.view.member_count() == 0
+            && !self.is_listed();
+        if self.ending.is_some() || !self.nodes.view.reachable || is_unused {
             return;
         }
         let mut next = if self.is_listed() { self.reviewed(now) } else { self.joined() };
