@@ -68,6 +68,8 @@ pub struct Plan {
     pub early: bool,
     /// Whether a release leaves the game's version as it was.
     pub keeps_version: bool,
+    /// Whether the older game has the higher version, as when a release has reverted a commit. Each machine then has a build of its own.
+    pub reverts: bool,
     /// Whether it raises the version of rooms. If not, the older game can read all that it writes.
     pub changes_rooms: bool,
 }
@@ -163,6 +165,7 @@ impl Plan {
             long_timers: false,
             early: false,
             keeps_version: seed % 2 == 1,
+            reverts: false,
             changes_rooms: true,
             turn_time: None,
         };

@@ -47,6 +47,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         heavy: false,
         early: false,
         keeps_version: false,
+        reverts: false,
         changes_rooms: true,
         flawed: false,
         long_timers: false,

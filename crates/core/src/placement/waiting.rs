@@ -1,4 +1,9 @@
 //! Sends actors that wait for another build of the game to a node that runs it.
+//!
+//! A higher version of the game most likely reads more, so its nodes get such an actor whether or not they can run it. But a release
+//! may also take a field out again. So every other build gets a *trial*, which is a move that it refuses if the actor would wait there too.
+
+use std::collections::BTreeSet;
 
 use super::{Choice, takes_from};
 use crate::api::config::Identity;
@@ -6,20 +11,54 @@ use crate::api::errors::Halt;
 use crate::cluster::shares;
 use crate::context::Context;
 use crate::host::{Host, Stopped};
-use crate::ids::Range;
-use crate::peer::handoff::Purpose;
+use crate::ids::{ActorId, BuildId, Range};
+use crate::peer::handoff::{Objection, Purpose};
 use crate::placer;
 
-pub(super) fn next(cx: &mut Context, host: &Host) -> Option<Choice> {
+/// The trials of the actors that wait here.
+#[derive(Default)]
+pub(super) struct Trials {
+    under_way: Vec<(ActorId, BuildId)>,
+    refused: BTreeSet<(ActorId, BuildId)>,
+}
+
+impl Trials {
+    /// Hears how a move has ended, and returns whether it was a trial that its build has refused.
+    pub(super) fn is_refusal(&mut self, range: Range, result: &Result<(), Objection>) -> bool {
+        let trial = self.under_way.extract_if(.., |it| it.0 == range.first).last();
+        let refused = trial.filter(|_| matches!(result, Err(Objection::Unfit(_))));
+        self.refused.extend(refused);
+        refused.is_some()
+    }
+
+    fn is_due(
+        &self,
+        me: &Identity,
+        node: &Identity,
+        (actor, stopped): (ActorId, &Stopped),
+    ) -> bool {
+        let kind = stopped.address.as_ref().map(|it| it.kind());
+        matches!(stopped.why, Halt::WaitsForRelease(_))
+            && !node.is_alike(me)
+            && kind.is_some_and(|kind| node.kinds.get(kind) >= me.kinds.get(kind))
+            && !self.refused.contains(&(actor, node.build))
+    }
+}
+
+pub(super) fn next(cx: &mut Context, host: &Host, trials: &mut Trials) -> Option<Choice> {
+    trials.refused.retain(|(actor, _)| !host.stopped_in(Range::only(*actor)).is_empty());
     host.stopped().next()?;
     let others = other_builds(cx);
     others.first()?;
     let me = cx.me.clone();
     let (actor, stopped, shard) = host.stopped().find_map(|(actor, stopped)| {
-        others.iter().find(|it| can_run(&me, it, stopped))?;
+        others
+            .iter()
+            .find(|it| can_run(&me, it, stopped) || trials.is_due(&me, it, (actor, stopped)))?;
         let shard = host.shard(actor).filter(|it| it.is_idle())?;
         (!host.is_being_treated(actor)).then(|| (actor, stopped, shard.record()))
     })?;
+    let needs_trial = !others.iter().any(|it| can_run(&me, it, stopped));
     // A dead node leaves thousands of them side by side. They go together, with the actors between
     // them, if there is a node that may be given any actor. Not so in a rollback, where that would pile
     // all actors on the last nodes of the newer release.
@@ -36,6 +75,12 @@ pub(super) fn next(cx: &mut Context, host: &Host) -> Option<Choice> {
         .unwrap_or(Range::only(actor));
     if shard.range != range {
         return Some(Choice::split(shard, shard.range.around(range)));
+    }
+    if needs_trial {
+        let is_due = |node: &Identity| trials.is_due(&me, node, (actor, stopped));
+        let target = placer::pick_by_share(cx, std::iter::empty(), is_due)?;
+        trials.under_way.push((actor, cx.view.member(target)?.identity().build));
+        return Some(Choice::Trial { range, target });
     }
     let fits =
         |node: &Identity| if go_together { takes_all(node) } else { can_run(&me, node, stopped) };

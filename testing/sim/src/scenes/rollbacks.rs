@@ -63,6 +63,37 @@ fn a_rollback_by_drains_stops_only_the_actors_that_have_outgrown_the_old_game() 
     }
 }
 
+#[test]
+fn a_waiting_actor_finds_the_build_that_reads_it_though_its_version_is_no_higher() {
+    for keeps_version in [false, true] {
+        let adjust = |it: &mut Plan| {
+            plan(it);
+            (it.keeps_version, it.reverts) = (keeps_version, true);
+        };
+        tell_with(adjust, |world| {
+            upgrade(world, 1)?;
+            world.place(OUTGROWN, 1)?;
+            let seat = world.sit_at(0, OUTGROWN)?;
+            world.ask(seat, Deed::Outgrow)?;
+            world.go_back(SECOND)?;
+            world.run_for(5 * SECOND)?;
+            let (before, player) =
+                (world.totals.move_steps["offered"], world.add_plain_player_at(0));
+            let seat = world.try_to_sit(player, OUTGROWN)?;
+            world.until("the refusal", |world| world.closing_code(seat) == Some(Code::Halted))?;
+            world.run_for(60 * SECOND)?;
+            let trials = world.totals.move_steps["offered"] - before;
+            ensure!(trials == 5, Progress, "five other builds have had {trials} trials");
+            expect_waiting(world, &[OUTGROWN])?;
+
+            upgrade(world, 1)?;
+            world.run_for(5 * SECOND)?;
+            expect_waiting(world, &[])?;
+            world.sit_at(0, OUTGROWN).map(drop)
+        });
+    }
+}
+
 /// The judge compares that field whenever a state is written or folded.
 #[test]
 fn a_field_that_the_release_added_outlasts_turns_sleeps_and_crashes_of_the_old_game() {

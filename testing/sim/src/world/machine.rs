@@ -157,8 +157,14 @@ impl World {
             admin_address: name(host),
             client_url: name(host),
             max_actors: 1_000_000,
-            game_version: if self.plan.keeps_version { 1 } else { version },
-            build: BuildId(version.into()),
+            game_version: if self.plan.keeps_version {
+                1
+            } else {
+                1 + u32::from(upgraded != self.plan.reverts)
+            },
+            build: BuildId(
+                u64::from(version) + if self.plan.reverts { 10 * host as u64 } else { 0 },
+            ),
             kinds: [(CHANGED_KIND.into(), rooms), ("match".into(), 1)].into(),
             cores: self.plan.config.workers,
             canary_millionths: self.machines[host].canary_millionths,
