@@ -85,7 +85,10 @@ impl<'a> Comparison<'a> {
             (Restricted(was, old), Restricted(is, new)) if was == is => {
                 self.compare(old, new, demand)
             }
-            (Opaque, _) | (_, Opaque | Restricted(..)) if !self.is_exact => Ok(()),
+            (Opaque, _) | (_, Opaque) if !self.is_exact => Ok(()),
+            // The tracer saw the variants of Decant's own `Code`.
+            (Enum(_), Restricted(name, _)) if !self.is_exact && name == "Code" => Ok(()),
+            (_, Restricted(_, wider)) if !self.is_exact => self.compare(old_name, wider, demand),
             (Unit, Tuple(new)) if !self.is_exact && new.is_empty() => Ok(()),
             (Unit, Struct(new)) if !self.is_exact => self.fields(&[], new, retired(), demand),
             (_, Option(inner)) if !may_be_nil(old) && !may_be_nil(self.new.resolve(inner)) => {
@@ -157,8 +160,17 @@ impl<'a> Comparison<'a> {
     }
 
     fn variants(&mut self, old: &'a [Variant], new: &'a [Variant], demand: Demand) -> Verdict {
+        // The tracer took each alias for one more variant with the same contents.
+        let is_exact = self.is_exact;
+        let may_be_alias = |format: &Option<Format>| {
+            !is_exact
+                && old
+                    .iter()
+                    .any(|it| it.format == *format && new.iter().any(|new| new.name == it.name))
+        };
         old.iter().try_for_each(|Variant { name, format }| {
             match (format, new.iter().find(|it| it.name == *name).map(|it| &it.format)) {
+                (_, None) if may_be_alias(format) => Ok(()),
                 (_, None) => self.object("variant", name, "is gone"),
                 (None, Some(None)) => Ok(()),
                 (Some(old), Some(Some(new))) => self.within(name, old, new, demand),

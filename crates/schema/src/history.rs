@@ -79,20 +79,52 @@ impl History {
             .filter(|(part, shape)| of(&self.exact, part).iter().all(|(_, it)| it != *shape))
     }
 
-    /// All that speaks against a build of this version, with one conflict at most for each part.
+    /// What speaks against a build of this version, with one conflict at most for each part.
     pub fn conflicts(&self, schema: &Schema, game_version: u32) -> Vec<Conflict> {
-        self.news(schema)
-            .filter_map(|(part, shape)| self.conflict(part.clone(), shape, game_version))
-            .collect()
+        let news = self.news(schema);
+        let own = Vec::from_iter(
+            news.filter_map(|(part, shape)| self.conflict(part.clone(), shape, game_version)),
+        );
+        if !own.is_empty() {
+            return own;
+        }
+        schema.parts().filter_map(|(part, shape)| self.misread_reply(schema, part, shape)).collect()
+    }
+
+    /// In a roll, one build's actor gets the other's reply. So a reply may change freely only while no actor of either asks for it.
+    ///
+    /// Two kinds may use one name for different types, so an answer belongs to the reply that has its shape.
+    fn misread_reply(&self, schema: &Schema, part: &Part, shape: &Shape) -> Option<Conflict> {
+        let Part::Reply { name: wanted, .. } = part else { return None };
+        let is_answer = |it: &Part| matches!(it, Part::Answer { name, .. } if name == wanted);
+        let asks = |(part, its): (&Part, &Shape)| is_answer(part) && its == shape;
+        self.news(schema).find(|it| it.0 == part || asks(*it))?;
+        let was_asked = |reply: &Shape| {
+            self.exact
+                .iter()
+                .any(|(part, all)| is_answer(part) && all.iter().any(|it| it.1 == *reply))
+        };
+        let (replies, is_asked) = (of(&self.exact, part), schema.parts().any(asks));
+        let differs = |old, new| difference(old, true, new, Demand::Message);
+        // As in `breach`, what milder rules have admitted holds up no later change.
+        let last_asked = replies.iter().map(|it| &it.1).rfind(|it| was_asked(it));
+        let mut earlier = replies.iter().rev().filter(|(_, old)| {
+            (is_asked || was_asked(old))
+                && last_asked
+                    .is_none_or(|last| differs(old, last).is_none() || differs(last, old).is_none())
+        });
+        let (since, difference) =
+            earlier.find_map(|(since, old)| Some((*since, differs(old, shape)?)))?;
+        Some(Conflict::UnreadableMessage { part: part.clone(), since, difference })
     }
 
     fn conflict(&self, part: Part, shape: &Shape, game_version: u32) -> Option<Conflict> {
         match &part {
-            // Whoever reads a reply says so with an `Answer`, or is a client.
+            // That depends on whether an actor asks for it.
             Part::Reply { .. } => None,
             Part::State { kind, version } => {
                 if let Some((since, difference)) = self.breach(&part, shape, Demand::State) {
-                    let free = self.highest_version(kind).saturating_add(1);
+                    let free = self.kinds()[kind].saturating_add(1);
                     return Some(Conflict::ChangedState { part, since, difference, free });
                 }
                 if let Some((other, difference)) = self.misreading(kind, *version, shape) {
@@ -149,12 +181,16 @@ impl History {
         })
     }
 
-    fn highest_version(&self, wanted: &str) -> u32 {
-        let versions = self.exact.keys().chain(self.traced.keys()).filter_map(|part| match part {
-            Part::State { kind, version } if kind == wanted => Some(*version),
-            _ => None,
-        });
-        versions.max().unwrap_or(0)
+    /// Each kind that it has had, with the highest version of its state.
+    pub fn kinds(&self) -> BTreeMap<String, u32> {
+        let mut kinds = BTreeMap::new();
+        for part in self.exact.keys().chain(self.traced.keys()) {
+            if let Part::State { kind, version } = part {
+                let highest = kinds.entry(kind.clone()).or_insert(0);
+                *highest = *version.max(highest);
+            }
+        }
+        kinds
     }
 }
 
