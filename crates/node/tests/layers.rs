@@ -8,7 +8,7 @@ const LAYERS: &[&[&str]] = &[
     &["clock", "config", "slices", "stalls", "syncs"],
     &["error", "logging", "peers"],
     &["process", "inbox", "observer"],
-    &["files", "health", "sleeper", "workers", "backups"],
+    &["features", "files", "health", "sleeper", "workers", "backups"],
     &["admission", "checkup", "clients", "cordon", "effects", "shutdown"],
     &["services", "listing", "event_loop"],
     &["credentials", "relay"],

@@ -199,7 +199,15 @@ fn line(Row { member, report, doors }: &Row<'_>) -> String {
 }
 
 pub(crate) async fn shapes(cluster: &Cluster, output: Output) -> Result<(), Failure> {
-    let shapes = cluster.best_informed_node().await?.shapes().await?;
+    let node = cluster.best_informed_node().await?;
+    let (mut shapes, members) = (node.shapes().await?, node.cluster().await?.members);
+    let owners = members.into_iter().filter(|it| it.shards > 0).map(|it| it.identity);
+    let releases =
+        std::collections::BTreeSet::from_iter(owners.map(|it| (it.game_version, it.kinds)));
+    // A record without shapes stands for each release that has actors.
+    if let Some(records) = shapes.as_array_mut() {
+        records.extend(releases.into_iter().map(|(version, kinds)| serde_json::json!({ "game_version": version, "parts": [], "runs": kinds })));
+    }
     output.result(&shapes, || shapes.to_string());
     Ok(())
 }

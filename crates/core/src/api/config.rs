@@ -53,15 +53,23 @@ pub struct Identity {
     pub terms: Terms,
 }
 
+/// A version of the game, and its kinds of actor with the versions of their states.
+pub type Release<'a> = (u32, &'a BTreeMap<String, u32>);
+
+/// A kind whose states `writer` may have saved, and `reader` can't load. A later version of
+/// the game may drop a kind on purpose; an earlier one has just never heard of it.
+pub fn unreadable_kind<'a>(reader: Release, writer: Release<'a>) -> Option<&'a str> {
+    let is_unreadable = |(kind, theirs): &(&String, &u32)| match reader.1.get(*kind) {
+        Some(mine) => mine < *theirs,
+        None => reader.0 < writer.0,
+    };
+    writer.1.iter().find(is_unreadable).map(|(kind, _)| kind.as_str())
+}
+
 impl Identity {
-    /// A kind whose states `writer` may have saved, and this node can't load. A later version of
-    /// the game may drop a kind on purpose; an earlier one has just never heard of it.
+    /// See [`unreadable_kind`].
     pub fn unreadable_kind<'a>(&self, writer: &'a Self) -> Option<&'a str> {
-        let is_unreadable = |(kind, theirs): &(&String, &u32)| match self.kinds.get(*kind) {
-            Some(mine) => mine < *theirs,
-            None => self.game_version < writer.game_version,
-        };
-        writer.kinds.iter().find(is_unreadable).map(|(kind, _)| kind.as_str())
+        unreadable_kind((self.game_version, &self.kinds), (writer.game_version, &writer.kinds))
     }
 
     /// Whether this node can read whatever `owner` saves. Only a death gives it actors otherwise.

@@ -4,11 +4,13 @@
 //! new in it, on condition that the list is still as long as when it was checked. So of two builds
 //! that start at once, the second is checked against the first.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path};
 
+use decant_core::api::config::unreadable_kind;
 use decant_core::api::directory::{Outcome, SCHEMA, Txn};
 use decant_directory::Directory;
 use decant_schema::{History, Record, Schema};
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::config::{ConfigError, Mode};
@@ -36,10 +38,20 @@ pub(super) async fn admit(
     }
 }
 
+/// An element of the list that `decant shapes` prints.
+#[derive(Serialize, Deserialize)]
+struct Printed {
+    #[serde(flatten)]
+    record: Record,
+    /// If the record's version of the game has actors now, its kinds with the versions of their states.
+    #[serde(default)]
+    runs: BTreeMap<String, u32>,
+}
+
 /// This build's shapes, as the list of records of a cluster that has run no other.
 pub(crate) fn print(schema: &Schema, game_version: u32) -> String {
     let parts = schema.parts().map(|(part, shape)| (part.clone(), shape.clone())).collect();
-    encode(&[Record { game_version, exact: true, parts }])
+    encode(&[Printed { record: Record { game_version, exact: true, parts }, runs: schema.kinds() }])
 }
 
 /// Whether a cluster would admit this build, if the file has that cluster's list of records.
@@ -51,10 +63,20 @@ pub(crate) fn check(file: &Path, schema: &Schema, game_version: u32) -> Result<(
         ))
     };
     let text = fs::read_to_string(file).map_err(|why| unreadable(&why))?;
-    let records: Vec<Record> = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+    let records: Vec<Printed> = serde_json::from_str(text.trim_start_matches('\u{feff}'))
         .map_err(|why| unreadable(&why))?;
     let mut history = History::default();
-    records.into_iter().for_each(|record| history.push(record));
+    for Printed { record, runs } in records {
+        let theirs = record.game_version;
+        if let Some(kind) = unreadable_kind((game_version, &schema.kinds()), (theirs, &runs)) {
+            return Err(ConfigError::Release(format!(
+                "version {game_version} of the game can't take over from version {theirs}, which \
+                 saves a {kind} at state version {}. It would need `allow_rollback = true`",
+                runs[kind]
+            )));
+        }
+        history.push(record);
+    }
     require_small_shapes(schema)?;
     object(&history, schema, game_version, Mode::Cluster)
 }
@@ -111,7 +133,7 @@ fn next_record(history: &History, schema: &Schema, game_version: u32) -> Option<
     (!record.parts.is_empty()).then(|| encode(&record))
 }
 
-fn encode(value: &impl serde::Serialize) -> String {
+fn encode(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("shapes are plain data")
 }
 
@@ -120,6 +142,20 @@ mod tests {
     use decant_schema::{Format, Part, Shape};
 
     use super::*;
+
+    #[test]
+    fn a_check_refuses_a_build_that_has_lowered_a_states_version() {
+        let at = |version| {
+            let mut schema = Schema::default();
+            schema.insert(Part::State { kind: "hero".into(), version }, Shape::of::<u8>());
+            schema
+        };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, print(&at(2), 2)).unwrap();
+        check(file.path(), &at(2), 3).unwrap();
+        let refusal = check(file.path(), &at(1), 3).unwrap_err().to_string();
+        assert!(refusal.contains("saves a hero at state version 2"), "{refusal}");
+    }
 
     #[test]
     fn a_shape_that_the_directory_could_never_take_is_refused() {

@@ -378,3 +378,16 @@ fn a_restored_cluster_still_knows_the_shapes_of_its_states() -> Result<()> {
     assert_eq!(cluster.player("ann", &<Lot>::at(1))?.ask(Bid(1))?, (2, Some(1)));
     Ok(())
 }
+
+#[test]
+fn an_earlier_release_restores_a_backup_whose_states_it_reads() -> Result<()> {
+    let mut cluster = Cluster::start(Plan { arguments: vec!["lots-3".into()], ..plan(3) })?;
+    cluster.player("ann", &<Lot>::at(1))?.ask(Bid(1))?;
+    let (backup, store) = (url(&cluster, "backup"), url(&cluster, "new-store"));
+    decant(&cluster, &format!("backup {backup}")).exits_with(0)?;
+
+    start_anew_with(&mut cluster, &store, &backup, "lots-1")?;
+    cluster.wait_settled()?;
+    assert_eq!(cluster.player("ann", &<Lot>::at(1))?.ask(Bid(1))?.0, 2);
+    Ok(())
+}
