@@ -152,6 +152,7 @@ impl Keys {
         header: &Header,
         audiences: &[String],
     ) -> Result<(T, &Key), BadToken> {
+        install_provider();
         let mut validation = Validation::new(header.alg);
         (validation.validate_exp, validation.validate_nbf) = (false, true);
         validation.leeway = LEEWAY_SECONDS;
@@ -243,6 +244,12 @@ fn essence(key: &DecodingKey) -> &[u8] {
         },
         (DecodingKeyKind::SecretOrDer(bytes), _) => bytes,
     }
+}
+
+/// The library picks its cryptography by its features, and panics if a game's dependency has turned on a second sort.
+/// One that the game has installed stays.
+pub(crate) fn install_provider() {
+    _ = jsonwebtoken::crypto::aws_lc::DEFAULT_PROVIDER.install_default();
 }
 
 /// Reads the first block of the text.

@@ -83,6 +83,7 @@ impl Minter {
 
     /// A token with these claims.
     pub fn mint(&self, claims: &Claims) -> String {
+        crate::keys::install_provider();
         jsonwebtoken::encode(&Header::new(Algorithm::HS256), claims, &self.0)
             .expect("claims are JSON, and HS256 takes any secret")
     }
