@@ -1,7 +1,7 @@
 //! Real nodes in one thread, with a perfect network and a clock that stands still until it is set.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::{panic, sync::Arc, thread};
 
 use decant::Address;
 use decant_core::Node;
@@ -113,7 +113,10 @@ impl Cluster {
             Action::WatchDirectory(_) | Action::UpdateDirectory(_) => return None,
             Action::Disk(request) => Event::Disk(self.machines.get_mut(&id)?.disk.serve(request)?),
             Action::Object(number, request) => Event::Object(number, self.objects.serve(request)),
-            Action::Work(job) => Event::Done(job.run(&mut StoppedClock(self.now))),
+            Action::Work(job) => {
+                let mut worker = StoppedClock(self.now);
+                Event::Done(outside_tokio(move || job.run(&mut worker)))
+            }
             Action::CloseEntrance => Event::EntranceClosed,
             other => return Some(other),
         };
@@ -128,6 +131,17 @@ impl Cluster {
         }
         outcome
     }
+}
+
+/// A node's turns run in no runtime, so a handler that needs one must fail in an async test too.
+fn outside_tokio<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    if tokio::runtime::Handle::try_current().is_err() {
+        return work();
+    }
+    let builder = thread::Builder::new().stack_size(decant_wire::typed::STACK_BYTES);
+    let outcome =
+        thread::scope(|scope| builder.spawn_scoped(scope, work).expect("a thread starts").join());
+    outcome.unwrap_or_else(|panic| panic::resume_unwind(panic))
 }
 
 /// A worker on which the game's code takes no time.

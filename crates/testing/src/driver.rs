@@ -15,12 +15,12 @@ use decant_core::ids::{ActorId, ConnectionId, DiskId, NodeId};
 use decant_core::time::{Instant, WallTime};
 use decant_schema::{History, Record};
 use decant_wire::typed::{self, Message as _};
-use decant_wire::{ClientFrame, Message};
+use decant_wire::{ClientFrame, DoorFrame, Message};
 
 use crate::checked::{Board, CheckedGame};
 use crate::cluster::Cluster;
 use crate::envoy;
-use crate::player::Player;
+use crate::player::{Player, through_a_door};
 use crate::storage::Disk;
 
 const START_OF_2030: WallTime = WallTime(1_893_456_000_000_000);
@@ -132,7 +132,11 @@ impl Driver {
         let Some(connection) = self.connection_of(player) else {
             panic!("{subject} is away, and can send nothing until `come_back`");
         };
-        self.say(connection, ClientEvent::Frame(frame));
+        let event = match through_a_door(&frame) {
+            Ok(frame) => Some(ClientEvent::Frame(frame)),
+            Err(why) => self.players[player].hear(DoorFrame::Error { why }),
+        };
+        event.into_iter().for_each(|event| self.say(connection, event));
         self.settle();
     }
 

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use decant::{Address, Client, Failure, SessionId};
+use decant::{Address, Client, Code, Failure, SessionId};
 use decant_core::api::client::{ClientEvent, Grant};
-use decant_wire::{Binding, Channel, ClientFrame, Delivery, DoorFrame, Message};
+use decant_wire::{
+    Binding, Channel, ClientFrame, Delivery, DoorFrame, MAX_MESSAGE_BYTES, Message, binary,
+};
 
 use crate::views::Mirror;
 
@@ -162,4 +164,15 @@ impl Player {
         self.received = received;
         ClientEvent::Frame(ClientFrame::Ack { channel: CHANNEL, received })
     }
+}
+
+/// The frame as a door reads it from a socket, or why that ends the connection.
+pub(crate) fn through_a_door(frame: &ClientFrame) -> Result<ClientFrame, Failure> {
+    let mut bytes = Vec::new();
+    binary::encode_client(frame, &mut bytes);
+    if bytes.len() > MAX_MESSAGE_BYTES {
+        let reason = format!("a message may have at most {MAX_MESSAGE_BYTES} bytes");
+        return Err(Failure::new(Code::TooLarge, reason));
+    }
+    binary::decode_client(&mut bytes.into()).map_err(Failure::from)
 }
