@@ -326,6 +326,40 @@ namespace Decant.Tests
             }
         }
 
+        public static void TheLevelsOfABodyCountWhereItIsPassedOn()
+        {
+            Body fits = Body.From(Within(63, 1)), deepest = Body.From(Within(64, 1));
+            Body.From(new[] { fits });
+            Codec.List(Codec.Opaque).Encode(new List<Body> { fits });
+            Check.Throws<ArgumentException>(() => Body.From(new[] { deepest }));
+            Check.Throws<ArgumentException>(() => Codec.List(Codec.Opaque).Encode(new List<Body> { deepest }));
+        }
+
+        public static void AMirrorCopiesItsBytesOnlyIfTheirLengthChanges()
+        {
+            var mirror = new Mirror<byte[]>(Codec.Bytes, null);
+            mirror.Apply(true, Body.From(new byte[] { 1, 2, 3 }));
+            var first = mirror.View;
+            mirror.Changed += (view, changes) => Check.That(changes.Has(view), "no change was reported");
+            mirror.Apply(false, Body.From(new[] { new object[] { 5, 1, 1, new byte[] { 7 } } }));
+            Check.Same(first, new[] { 1, 7, 3 });
+            mirror.Apply(false, Body.From(new[] { new object[] { 5, 0, 2, new byte[] { 8 } } }));
+            Check.Same(mirror.View, new[] { 8, 3 });
+        }
+
+        public static void AnAnswerMayNestAsDeeplyAsAnActorCanMakeIt()
+        {
+            var deepest = new Body(Cases.FromHex(Times(2048, "91") + "c0"));
+            Codec<object[]> chain = null;
+            chain = Codec.Tuple(() => new object[1], () => new[] { Codec.Field<object[], object[]>(Codec.OrNull(chain), it => (object[])it[0], (_, next) => new object[] { next }) });
+            foreach (var read in new[] { deepest.As<object>(), chain.Decode(deepest) })
+            {
+                var levels = 0;
+                for (var link = read; link != null; link = ((object[])link)[0]) levels++;
+                Check.Same(levels, 2048);
+            }
+        }
+
         static Body Ok(object inside) => Body.From(new Dictionary<string, object> { ["Ok"] = inside });
 
         public static void AnAnswersDictionaryIsFoundInsideItsOk()

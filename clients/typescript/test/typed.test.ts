@@ -3,8 +3,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { encodeBody } from "../src/body.js";
+import { decode } from "../src/typed/codec.js";
 import { bodiesOf } from "../src/typed/kind.js";
 import { Mirror } from "../src/typed/mirror.js";
+import { SCALARS } from "../src/typed/scalars.js";
 
 const bodies = bodiesOf({
   name: "room",
@@ -46,4 +48,19 @@ test("a mirror finds a key by its contents, and shows nothing after a patch that
   assert.equal(mirror.view, undefined);
   assert.throws(() => mirror.apply(false, encodeBody([])));
   assert.ok(mirror.apply(true, whole).isFirst);
+});
+
+test("a mirror copies its bytes only if their length changes", () => {
+  const mirror = new Mirror<Uint8Array>(SCALARS.bytes);
+  mirror.apply(true, encodeBody(Uint8Array.of(1, 2, 3)));
+  const first = mirror.view!;
+  assert.ok(mirror.apply(false, encodeBody([[5, 1, 1, Uint8Array.of(7)]])).has(first));
+  assert.deepEqual(first, Uint8Array.of(1, 7, 3));
+  assert.ok(mirror.apply(false, encodeBody([[5, 0, 2, Uint8Array.of(8)]])).has(mirror.view!));
+  assert.deepEqual(mirror.view, Uint8Array.of(8, 3));
+});
+
+test("a later release's None is no struct", () => {
+  assert.deepEqual(decode(SCALARS.empty, encodeBody({ newer: 1 })), {});
+  assert.throws(() => decode(SCALARS.empty, encodeBody(null)), RangeError);
 });

@@ -22,6 +22,7 @@ namespace Decant.Bodies
             if (type.IsInstanceOfType(value)) return value;
             if (value is ISome) throw new FormatException($"{value} would be the same as None in a {type}; read it as a Some<T>");
             if (value is string text) return FromText(text, type);
+            Unpacker.RequireStack();
             if (value is object[] items) return FromItems(items, type);
             if (value is Dictionary<object, object> map) return FromMap(map, type);
             return FromNumber(value, type);

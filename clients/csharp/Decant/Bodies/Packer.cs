@@ -68,7 +68,7 @@ namespace Decant.Bodies
             else if (value is double real) Tagged(0xcb, (ulong)BitConverter.DoubleToInt64Bits(real), 8);
             else if (value is ulong large) Unsigned(large);
             else if (value.GetType().IsPrimitive) Integer(Convert.ToInt64(value));
-            else if (value is Body body) Raw(body.Bytes);
+            else if (value is Body body) Raw(Fitting(body, depth));
             else if (value is ISome some) Inside(some, 1, depth);
             // To `is`, an array of sbyte or of a small enum is one of bytes too.
             else if (value.GetType() == typeof(byte[])) Binary((byte[])value);
@@ -92,6 +92,24 @@ namespace Decant.Bodies
         /// <summary>A list or a map is a level even if it is empty.</summary>
         public static int Deeper(int depth) =>
             depth < MaxDepth ? depth + 1 : throw new ArgumentException($"a body may nest {MaxDepth} levels deep at most");
+
+        /// <summary>The bytes of a body that goes so deep into another, if it has levels enough left there.</summary>
+        public static byte[] Fitting(Body body, int depth)
+        {
+            Measure(new Typed.Reader(body.Bytes), depth);
+            return body.Bytes;
+        }
+
+        static void Measure(Typed.Reader input, int depth)
+        {
+            if (!input.IsAtList && !input.IsAtMap)
+            {
+                input.PassOver();
+                return;
+            }
+            depth = Deeper(depth);
+            for (var left = input.IsAtList ? input.ListLength() : 2L * input.MapLength(); left > 0; left--) Measure(input, depth);
+        }
 
         /// <summary>As a list it would lose them, and an actor would fill its own struct from the items by position.</summary>
         static bool HasMembersBesideItems(Type type) =>

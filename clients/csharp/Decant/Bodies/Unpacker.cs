@@ -7,8 +7,11 @@ namespace Decant.Bodies
     /// <summary>Reads MessagePack into numbers, texts, arrays and dictionaries.</summary>
     internal sealed class Unpacker
     {
-        /// <summary>An actor's values may nest deeper than a client's. This only protects the stack.</summary>
-        public const int MaxDepth = 256;
+        /// <summary>An actor's values may nest deeper than a client's.</summary>
+        public const int MaxDepth = 2048;
+
+        /// <summary>Any thread has the stack for so many levels.</summary>
+        public const int SafeDepth = 256;
 
         /// <summary>The extension for a nil inside Rust's <c>Some</c>.</summary>
         public const int SomeNil = 127;
@@ -24,9 +27,23 @@ namespace Decant.Bodies
             return unpacker.input.IsAtEnd ? value : throw new FormatException("bytes follow a body's value");
         }
 
+        /// <summary>Throws unless this thread has the stack for one more level.</summary>
+        public static void RequireStack()
+        {
+            try
+            {
+                System.Runtime.CompilerServices.RuntimeHelpers.EnsureSufficientExecutionStack();
+            }
+            catch (InsufficientExecutionStackException)
+            {
+                throw new FormatException("a body nests too deep for this thread's stack");
+            }
+        }
+
         object Value(int depth)
         {
             if (depth > MaxDepth) throw new FormatException("a body nests too deep");
+            if (depth > SafeDepth) RequireStack();
             var tag = input.Byte();
             if (tag < 0x80 || tag >= 0xe0) return (long)(sbyte)tag;
             if (tag < 0x90) return Map(tag & 0x0f, depth);

@@ -122,8 +122,7 @@ namespace Decant
         public static readonly Codec<byte[]> Bytes = new BytesCodec();
 
         /// <summary>An <c>Opaque</c>.</summary>
-        public static readonly Codec<Body> Opaque =
-            new Scalar<Body>(it => new Body(it.Value()), (to, it) => to.Encoded(it.Bytes), (one, other) => Bytes.Equals(one.Bytes, other.Bytes));
+        public static readonly Codec<Body> Opaque = new OpaqueCodec();
 
         /// <summary>An option of a class.</summary>
         public static Codec<T> OrNull<T>(Codec<T> inner) where T : class => new OptionCodec<T, T>(inner, it => it, it => it);

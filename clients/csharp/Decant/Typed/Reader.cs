@@ -43,6 +43,7 @@ namespace Decant.Typed
         public T Read<T>(Codec<T> codec)
         {
             if (++depth > 4 * Unpacker.MaxDepth) throw new FormatException("a body nests too deep");
+            if (depth > Unpacker.SafeDepth) Unpacker.RequireStack();
             var value = codec.Read(this);
             depth--;
             if (Changes != null && !typeof(T).IsValueType) Changes.NoteMade(value);

@@ -20,9 +20,17 @@ namespace Decant.Typed
         }
 
         public override bool Equals(T one, T other) => same(one, other);
-        public override int GetHashCode(T value) => value is Body ? 0 : value.GetHashCode();
+        public override int GetHashCode(T value) => value.GetHashCode();
         internal override T Read(Reader input) => read(input);
         internal override void Write(Packer output, T value, int depth) => write(output, value);
+    }
+
+    internal sealed class OpaqueCodec : Codec<Body>
+    {
+        public override bool Equals(Body one, Body other) => one.Bytes.SequenceEqual(other.Bytes);
+        public override int GetHashCode(Body value) => 0;
+        internal override Body Read(Reader input) => new Body(input.Value());
+        internal override void Write(Packer output, Body value, int depth) => output.Encoded(Packer.Fitting(value, depth));
     }
 
     /// <summary>An integer of 128 bits, which is sent as its bytes, the highest first.</summary>

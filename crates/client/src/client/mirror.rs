@@ -38,8 +38,15 @@ use super::{Actor, Error};
 pub struct Mirror<V> {
     actor: Actor,
     latest: watch::Receiver<Latest<V>>,
+    shown: Shown<V>,
+}
+
+/// What the caller has been told.
+struct Shown<V> {
     old: V,
     new: V,
+    /// Whether the last call of `next` has failed.
+    is_stale: bool,
 }
 
 /// A view before and after one call of [`Mirror::next`].
@@ -104,28 +111,40 @@ impl<V: Data> Mirror<V> {
     pub(super) async fn start(actor: Actor) -> Result<Self, Error> {
         let (follower, mut latest) = watch::channel(Latest { value: None, fault: None });
         actor.add_follower(Box::new(follower));
-        let new = wait(&actor, &mut latest, |value: &V| Some(value.clone())).await?;
-        Ok(Self { actor, latest, old: new.clone(), new })
+        let new = wait(&actor, &mut latest, |it| it.view().map(Option::<&V>::cloned)).await?;
+        Ok(Self { actor, latest, shown: Shown { old: new.clone(), new, is_stale: false } })
     }
 
     /// The view as of the last [`Self::next`].
     pub fn get(&self) -> &V {
-        &self.new
+        &self.shown.new
     }
 
     /// Waits until the view has changed. It is safe to cancel.
     ///
-    /// More may come after [`Error::Stale`]. Any other error is final.
+    /// After [`Error::Stale`], or [`Error::Body`] for a view that `V` can't hold, the next view comes even if it is the same as the last. Any other error is final.
     pub async fn next(&mut self) -> Result<Change<'_, V>, Error> {
-        let Self { actor, latest, old, new } = self;
-        let take = |value: &V| {
-            (!value.same(new)).then(|| {
-                old.follow(value);
-                std::mem::swap(old, new);
-            })
-        };
-        wait(actor, latest, take).await?;
-        Ok(Change { old, new })
+        let Self { actor, latest, shown } = self;
+        wait(actor, latest, |it| shown.follow(it)).await?;
+        Ok(Change { old: &shown.old, new: &shown.new })
+    }
+}
+
+impl<V> Latest<V> {
+    fn view(&self) -> Result<Option<&V>, Error> {
+        self.fault.clone().map_or(Ok(self.value.as_ref()), Err)
+    }
+}
+
+impl<V: Data> Shown<V> {
+    /// Takes the latest view, if that is news to the caller.
+    fn follow(&mut self, latest: &Latest<V>) -> Result<Option<()>, Error> {
+        let view = latest.view().inspect_err(|_| self.is_stale = true)?;
+        Ok(view.filter(|it| self.is_stale || !it.same(&self.new)).map(|view| {
+            self.old.follow(view);
+            std::mem::swap(&mut self.old, &mut self.new);
+            self.is_stale = false;
+        }))
     }
 }
 
@@ -133,12 +152,10 @@ impl<V: Data> Mirror<V> {
 async fn wait<V, T>(
     actor: &Actor,
     latest: &mut watch::Receiver<Latest<V>>,
-    mut take: impl FnMut(&V) -> Option<T>,
+    mut take: impl FnMut(&Latest<V>) -> Result<Option<T>, Error>,
 ) -> Result<T, Error> {
     while latest.changed().await.is_ok() {
-        let Latest { value, fault } = &*latest.borrow_and_update();
-        fault.clone().map_or(Ok(()), Err)?;
-        if let Some(taken) = value.as_ref().and_then(&mut take) {
+        if let Some(taken) = take(&latest.borrow_and_update())? {
             return Ok(taken);
         }
     }
@@ -165,5 +182,21 @@ impl<'a, V> Change<'a, V> {
         rows.extend(olds.into_iter().map(|(key, old)| (key, Row::Removed(old))));
         rows.sort_by_key(|(key, _)| *key);
         rows
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use decant_wire::{Code, Failure};
+
+    use super::*;
+
+    #[test]
+    fn a_view_that_was_stale_is_news_though_it_is_the_same() {
+        let mut shown = Shown { old: 7_u8, new: 7, is_stale: false };
+        let mut hear = |fault| shown.follow(&Latest { value: Some(7), fault }).ok();
+        assert_eq!(hear(None), Some(None));
+        assert_eq!(hear(Some(Error::Stale(Failure::new(Code::Panicked, "")))), None);
+        assert_eq!([hear(None), hear(None)], [Some(Some(())), Some(None)]);
     }
 }
