@@ -6,7 +6,7 @@
 
 **The cause.** The door escaped a key only if it was its map's only one, or collided with another. A patch's map has only the changed keys, so it was spelled otherwise than the whole view.
 
-**The fix.** In a view each key is spelled by itself. `None` is `$none`, and a text that looks like a tag always gets one more `$`. No key that begins with `$` goes into a table, where keys are values.
+**The fix.** Each key is spelled by itself. `None` is `$none`, and a text that looks like a tag always gets one more `$`. No key that begins with `$` goes into a table, where keys are values.
 
 | option | why not |
 | --- | --- |
@@ -15,4 +15,4 @@
 
 **The test** is that of [bytes in a patch](a-json-mirror-took-bytes-for-steps.md), whose maps now have such names.
 
-**What it costs.** A JSON client that mirrors a map with an `Option` as its key must look for `$none`.
+**What it costs.** A JSON client that reads a map with an `Option` as its key must look for `$none`.

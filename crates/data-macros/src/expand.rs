@@ -166,6 +166,8 @@ fn methods(Parsed { item, retired, bodies, .. }: &Parsed, home: &TokenStream) ->
     quote! {
         #of_struct
 
+        const UNWINDS: bool = ::core::cfg!(panic = "unwind");
+
         fn format(shape: &mut #home::shape::Builder) -> #home::shape::Format {
             shape.define::<Self>(#name, &[#(#retired),*], |shape| #format)
         }

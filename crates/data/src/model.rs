@@ -28,6 +28,10 @@ pub trait Data: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     #[doc(hidden)]
     const HAS_LOCAL: bool = false;
 
+    /// Whether its crate was compiled so that a panic can be caught.
+    #[doc(hidden)]
+    const UNWINDS: bool = true;
+
     /// Its format. The formats of its parts come from [`Builder::of`].
     #[doc(hidden)]
     fn format(shape: &mut Builder) -> Format;

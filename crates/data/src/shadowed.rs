@@ -38,7 +38,7 @@ impl<T: Data> Frozen<T> {
     /// Appends the whole state.
     pub fn write_whole(&self, out: &mut Vec<u8>) -> Result {
         self.carried.write_with(out, |out| match self.is_logged {
-            true => codec::save_unread(out, &*self.value, usize::MAX).map(drop),
+            true => codec::save_logged(out, &*self.value),
             false => codec::save(out, &*self.value, usize::MAX),
         })
     }

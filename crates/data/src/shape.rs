@@ -122,9 +122,18 @@ impl Shape {
 pub struct Builder {
     types: Vec<Definition>,
     ids: Vec<TypeId>,
-    /// The index and the size in memory of each type that is being defined, outermost first.
-    open: Vec<(usize, usize)>,
+    /// The types whose formats are being made, outermost first.
+    open: Vec<Open>,
     largest_link: usize,
+}
+
+struct Open {
+    /// The index of its definition, if it has one.
+    index: Option<usize>,
+    /// Its size in memory, or that of a larger part which is on the stack while it is read.
+    size: usize,
+    /// Whether it lies on the way from a type to itself.
+    is_link: bool,
 }
 
 impl Builder {
@@ -136,7 +145,23 @@ impl Builder {
                 "a type with a `Local` field can only be an actor's own struct; move the field there"
             );
         }
-        T::format(self)
+        self.measure::<T>()
+    }
+
+    fn measure<T: Data>(&mut self) -> Format {
+        self.open.push(Open { index: None, size: size_of::<T>(), is_link: false });
+        let format = T::format(self);
+        let Open { size, is_link, .. } = self.open.pop().expect("it was pushed");
+        if is_link {
+            self.largest_link = self.largest_link.max(size);
+        }
+        // What a pointer holds is read in its owner's frame, but a collection has a frame of its own.
+        if let Some(outer) = self.open.last_mut()
+            && !matches!(format, Format::List(_) | Format::Set(_) | Format::Map(..))
+        {
+            outer.size = outer.size.max(size);
+        }
+        format
     }
 
     /// A field. An added one has a function that gives its `unused` value.
@@ -159,16 +184,17 @@ impl Builder {
         format: impl FnOnce(&mut Self) -> Format,
     ) -> Format {
         if let Some(index) = self.ids.iter().position(|it| *it == TypeId::of::<T>()) {
-            let cycle = self.open.iter().skip_while(|(open, _)| *open != index);
-            self.largest_link = cycle.fold(self.largest_link, |most, (_, size)| most.max(*size));
+            let cycle = self.open.iter_mut().skip_while(|it| it.index != Some(index));
+            cycle.for_each(|it| it.is_link = true);
             return Format::Named(index);
         }
         let (index, retired) = (self.types.len(), retired.iter().map(|&it| it.into()).collect());
         self.ids.push(TypeId::of::<T>());
         self.types.push(Definition { name: name.into(), format: Format::Opaque, retired });
-        self.open.push((index, size_of::<T>()));
+        if let Some(own) = self.open.last_mut() {
+            own.index = Some(index);
+        }
         self.types[index].format = format(self);
-        self.open.pop();
         Format::Named(index)
     }
 
@@ -180,7 +206,7 @@ impl Builder {
     /// The size in memory of the largest type within `T` that contains itself.
     pub(crate) fn largest_link<T: Data>() -> usize {
         let mut builder = Self::default();
-        T::format(&mut builder);
+        builder.measure::<T>();
         builder.largest_link
     }
 }

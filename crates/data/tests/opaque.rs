@@ -91,3 +91,38 @@ fn a_number_that_was_stored_as_its_digits_is_a_number_again() {
         assert!(refusal.to_string().contains("`arbitrary_precision`"), "{refusal}");
     }
 }
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(tag = "type")]
+enum Pet {
+    Cat,
+    #[serde(other)]
+    Unknown,
+}
+
+#[test]
+fn a_variant_is_not_taken_for_another_and_a_float_is_not_rounded() {
+    for refusal in [
+        load::<Vec<Pet>>(json!([{ "type": "Cat" }, { "type": "Dragon" }])).unwrap_err(),
+        load::<Vec<f32>>(json!([0.5, 0.1])).unwrap_err(),
+    ] {
+        assert!(refusal.to_string().contains("would drop a part of its value"), "{refusal}");
+    }
+    assert!(
+        load::<(Pet, Pet, f32)>(json!([{ "type": "Cat" }, { "type": "Unknown" }, 0.5])).is_ok()
+    );
+    assert_eq!(*codec::import::<Opaque<f32>>(&written(&0.1)).unwrap(), 0.1, "an operator's is");
+}
+
+/// Serde reads the contents of a tagged variant from a buffer of its own, so Decant's reader doesn't see what becomes of them.
+#[test]
+#[should_panic(expected = "a dragon was loaded as an unknown pet")]
+fn known_issue_a_variant_within_a_tagged_one_is_taken_for_another() {
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum Gift {
+        Basket { pet: Pet },
+    }
+    let loaded = load::<Gift>(json!({ "type": "Basket", "pet": { "type": "Dragon" } }));
+    assert!(loaded.is_err(), "a dragon was loaded as an unknown pet");
+}

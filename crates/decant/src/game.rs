@@ -47,6 +47,8 @@ impl Game {
     /// name, or if its [`VERSION`](Actor::VERSION) is above the game's.
     #[track_caller]
     pub fn actor<A: Actor>(mut self) -> Self {
+        // The node's own check doesn't see a flag that only the game's crate is compiled with.
+        const { assert!(A::UNWINDS, "a game can't be built with `panic = \"abort\"`") };
         let kind = A::KIND;
         assert!(!kind.is_empty() && !kind.contains('/'), "{kind:?} is empty or has a slash");
         assert!(!kind.starts_with(Address::RESERVED), "{kind:?} begins as Decant's own kinds do");
@@ -170,6 +172,18 @@ impl Kinds {
         from: Sender,
     ) -> Result<(), Failure> {
         self.named(kind).map_err(|reason| Failure::new(Code::Unknown, reason))?.check(message, from)
+    }
+
+    /// The body that a letter to this kind would have, in place of one that a backend has written.
+    pub(crate) fn respell(
+        &self,
+        kind: &str,
+        message: (&str, &[u8]),
+        from: Sender,
+    ) -> Result<bytes::Bytes, Failure> {
+        self.named(kind)
+            .map_err(|reason| Failure::new(Code::Unknown, reason))?
+            .respell(message, from)
     }
 
     /// Whether this actor has a handler for an undelivered effect of this name.

@@ -41,6 +41,7 @@ struct Handler<A: Actor> {
     audience: Audience,
     run: Run<A>,
     check: fn(&[u8], Sender) -> Result<(), Failure>,
+    respell: fn(&[u8]) -> Result<Bytes, typed::BodyError>,
 }
 
 /// Each audience includes those before it.
@@ -138,7 +139,14 @@ impl<A: Actor> Inbox<A> {
         assert!(!self.takes(M::NAME), "{} lists two messages named {:?}", A::KIND, M::NAME);
         let check = |body: &[u8], from: Sender| read::<M>(body, from).map(drop);
         let id = TypeId::of::<M>();
-        self.handlers.push(Handler { name: M::NAME, id, audience, run: run::<A, M>, check });
+        self.handlers.push(Handler {
+            name: M::NAME,
+            id,
+            audience,
+            run: run::<A, M>,
+            check,
+            respell: typed::respell::<M>,
+        });
         self.shapes.add::<M>(Role::Message, M::NAME);
         self.shapes.add::<M::Reply>(Role::Reply, M::NAME);
         if audience > Audience::Actors {
@@ -185,6 +193,16 @@ impl<A: Actor> Inbox<A> {
     /// Fails as the message's turn would before its handler runs.
     pub(crate) fn check(&self, (name, body): (&str, &[u8]), from: Sender) -> Result<(), Failure> {
         (self.find(name, from)?.check)(body, from)
+    }
+
+    /// Turns the body that a backend has written into the one that a letter would have.
+    pub(crate) fn respell(
+        &self,
+        (name, body): (&str, &[u8]),
+        from: Sender,
+    ) -> Result<Bytes, Failure> {
+        (self.find(name, from)?.respell)(body)
+            .map_err(|why| Role::Message.malformed(name, &why.to_string()))
     }
 
     fn find(&self, name: &str, from: Sender) -> Result<&Handler<A>, Failure> {

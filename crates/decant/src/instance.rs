@@ -32,6 +32,7 @@ pub(crate) trait Kind: Send + Sync {
     fn is_created_by(&self, call: Call<'_>) -> bool;
     fn takes_back(&self, name: &str) -> bool;
     fn check(&self, message: (&str, &[u8]), from: Sender) -> Result<(), Failure>;
+    fn respell(&self, message: (&str, &[u8]), from: Sender) -> Result<Bytes, Failure>;
     fn version(&self) -> u32;
     fn type_name(&self) -> &'static str;
     fn describe(&self, schema: &mut Schema);
@@ -76,6 +77,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn check(&self, message: (&str, &[u8]), from: Sender) -> Result<(), Failure> {
         self.check(message, from)
+    }
+
+    fn respell(&self, message: (&str, &[u8]), from: Sender) -> Result<Bytes, Failure> {
+        self.respell(message, from)
     }
 
     fn version(&self) -> u32 {

@@ -244,7 +244,8 @@ fn keys_that_differ_are_not_merged_in_json() {
     let pairs =
         (0..).zip(keys).map(|(value, key)| typed::encode(&(key, value)).unwrap()[1..].to_vec());
     let map = [vec![0x84]].into_iter().chain(pairs).flatten();
-    let expected = json!({"null#0#0": 0, "null": 1, "null#0": 2, "red": 3});
+    let expected = json!({"null": 0, "$none": 1, "null#0": 2, "red": 3});
+    assert_eq!(json::from_message_pack(b"\x82\xa11\x00\x01\x01"), json!({"1#0": 0, "1": 1}));
     assert_eq!(json::from_message_pack(&Vec::from_iter(map)), expected);
 }
 
@@ -266,6 +267,15 @@ fn half_of_a_surrogate_pair_in_json_fails_only_its_own_message_or_join() {
 }
 
 #[test]
+fn a_large_float_may_come_as_its_shortest_digits_and_an_answer_is_never_rounded() {
+    let body = json::decode_body(b"108160000000000020").unwrap();
+    assert_eq!(typed::decode_from_client(&body), Ok(1.0816000000000002e17_f64));
+    assert_eq!(typed::decode_from_client(&body), Ok(1.0816e17_f32));
+    assert!(typed::decode_whole::<f64>(&body).is_err());
+    assert!(typed::decode_exactly::<f32>(&typed::encode(&16777217.25).unwrap()).is_err());
+}
+
+#[test]
 fn a_clients_negative_zero_keeps_its_sign_in_a_float_and_fits_an_integer() {
     let body = typed::encode(&(-0.0, -0.0, -0.0)).unwrap();
     let (float, small, wide) = typed::decode::<(f32, u8, i128)>(&body).unwrap();
@@ -284,6 +294,19 @@ fn a_value_that_json_has_no_form_for_arrives_apart_and_goes_back_as_it_came() {
         (Packed::Ext(127, vec![2]), json!({"$some": {"$some": null}})),
         (only("$some", Packed::Nil), json!({"$$some": null})),
         (only("$$float", "NaN".into()), json!({"$$$float": "NaN"})),
+        (
+            Packed::Map(vec![
+                ("$none".into(), 2.into()),
+                (Packed::Nil, 0.into()),
+                ("null".into(), 1.into()),
+            ]),
+            json!({"$none": 0, "null": 1, "$$none": 2}),
+        ),
+        (Packed::Map(vec![(Packed::Ext(127, vec![1]), 0.into())]), json!({"$none1": 0})),
+        (
+            Packed::Map(vec![("$some".into(), 0.into()), ("ann".into(), 1.into())]),
+            json!({"$$some": 0, "ann": 1}),
+        ),
         (only("$other", Packed::Ext(127, vec![1])), json!({"$other": {"$some": null}})),
     ];
     for (value, shown) in cases {

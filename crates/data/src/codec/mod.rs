@@ -43,21 +43,18 @@ pub(crate) const UNUSED: &str = "$decant::unused";
 /// Added fields are left out while they are unused, so that an older build can read the rest.
 pub fn save<T: Data>(out: &mut Vec<u8>, value: &T, most_bytes: usize) -> Result {
     let start = out.len();
-    if save_unread(out, value, most_bytes)?.has_displayed {
+    let mut writer = Writer::new(out, most_bytes);
+    value.serialize(&mut writer)?;
+    check_limits::<T>(&writer)?;
+    if writer.has_displayed {
         check_same(value, &T::deserialize(&mut Reader::new(&out[start..], 0, Source::Saved))?)?;
     }
     Ok(())
 }
 
-/// Appends the same bytes as [`save`], and leaves it to the caller whether to read them back.
-pub(crate) fn save_unread<'a, T: Data>(
-    out: &'a mut Vec<u8>,
-    value: &T,
-    most_bytes: usize,
-) -> Result<Writer<'a>> {
-    let mut writer = Writer::new(out, most_bytes);
-    value.serialize(&mut writer)?;
-    check_limits::<T>(&writer).map(|()| writer)
+/// Appends the same bytes as [`save`], for a value whose every part is logged. It is too late to refuse that.
+pub(crate) fn save_logged<T: Data>(out: &mut Vec<u8>, value: &T) -> Result {
+    value.serialize(&mut Writer::new(out, usize::MAX))
 }
 
 /// Fails unless a value is the same as the copy that was read back from its bytes.

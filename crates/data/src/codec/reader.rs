@@ -50,6 +50,8 @@ pub(crate) struct Reader<'de> {
     owner: &'static str,
     pub(crate) source: Source<'de>,
     pub(super) budget: Budget,
+    /// If this is set, it gets the bytes of each item that may be read as another: a variant's name, or a float that is rounded.
+    pub(crate) doubtful: Option<Vec<&'de [u8]>>,
     /// Whether a field was skipped.
     pub(super) has_skipped: bool,
     /// How many entries the lists, sets and maps so far have had.
@@ -74,6 +76,7 @@ impl<'de> Reader<'de> {
             parsed: Vec::new(),
             source,
             has_skipped: false,
+            doubtful: None,
             budget: Budget::UNLIMITED,
         }
     }
@@ -153,15 +156,24 @@ impl<'de> Reader<'de> {
     /// Takes a number for a float that has this many bits of precision. Serde would round any.
     fn float<V: Visitor<'de>>(&mut self, digits: u32, to: V) -> Result<V::Value> {
         let fits = |it: u64| it.leading_zeros() + it.trailing_zeros() + digits >= u64::BITS;
-        let item = self.take()?;
+        let item = match self.take()? {
+            Item::Unsigned(number) if self.is_lenient() => {
+                as_large_float(number.into()).unwrap_or(Item::Unsigned(number))
+            }
+            Item::Signed(number) if self.is_lenient() => {
+                as_large_float(number.into()).unwrap_or(Item::Signed(number))
+            }
+            other => other,
+        };
         let is_kept = match item {
             Item::F32(number) => return to.visit_f32(number),
             Item::F64(number) if digits == f64::MANTISSA_DIGITS => return to.visit_f64(number),
+            Item::F64(number) if !number.is_finite() || f64::from(number as f32) == number => true,
             // Most clients have no narrower float, so theirs is rounded.
-            Item::F64(number) if number.is_finite() => match self.source {
-                Source::Client => (number as f32).is_finite(),
-                _ => f64::from(number as f32) == number,
-            },
+            Item::F64(number) => {
+                self.note_doubt();
+                self.is_lenient() && (number as f32).is_finite()
+            }
             Item::Unsigned(number) => fits(number),
             Item::Signed(number) => fits(number.unsigned_abs()),
             _ => true,
@@ -179,6 +191,13 @@ impl<'de> Reader<'de> {
         let value = read(self);
         self.owner = outer;
         value
+    }
+
+    #[inline]
+    fn note_doubt(&mut self) {
+        if let Some(items) = &mut self.doubtful {
+            items.push(&self.last[..self.last.len() - self.rest.len()]);
+        }
     }
 
     /// Tells an operator where to look.
@@ -294,6 +313,13 @@ impl<'de> Reader<'de> {
     }
 }
 
+/// JavaScript writes a float of over 53 bits as the shortest digits that round to it, and zeros after those.
+fn as_large_float(number: i128) -> Option<Item<'static>> {
+    let is_large = number.unsigned_abs() >> f64::MANTISSA_DIGITS > 0;
+    (is_large && (number as f64).to_string() == number.to_string())
+        .then_some(Item::F64(number as f64))
+}
+
 /// Takes only the one way to write each number, so that no two keys become one.
 fn parse_integer(digits: &[u8]) -> Option<Item<'static>> {
     let digits = str::from_utf8(digits).ok()?;
@@ -385,7 +411,12 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     #[inline]
     fn deserialize_identifier<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
         match self.take()? {
-            name @ Item::Text(_) => visit_scalar(name, to),
+            name @ Item::Text(_) => {
+                if self.last.len() != self.key.len() {
+                    self.note_doubt();
+                }
+                visit_scalar(name, to)
+            }
             _ if !self.is_lenient() => Err(Error::new(format!(
                 "this build's `{}` finds another value in place of a field's or a variant's name",
                 super::type_in(self.owner)
@@ -455,6 +486,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
                 (Source::Game, Cow::Borrowed(raw)) => {
                     to.visit_newtype_struct(&mut Reader::new(raw, self.levels, Source::Client))
                 }
+                (Source::Operator, raw) => to.visit_byte_buf(raw.into()),
                 (_, raw) => to.visit_bytes(&raw),
             };
         }

@@ -226,6 +226,8 @@ impl Handle<OrderJob> for Jobs {
     fn handle(&mut self, order: OrderJob, cx: &mut Context<Self>) -> Result<JobStatus, String> {
         let OrderJob { name, kind, message, json, every_s, from } = order;
         let body = json::decode_body(json.as_bytes()).map_err(|why| why.to_string())?;
+        let body =
+            cx.game().respell(&kind, (&message, &body), cx.sender()).map_err(|why| why.reason)?;
         let time =
             |it| UNIX_EPOCH.checked_add(Duration::from_secs(it)).ok_or("there is no such time");
         let (every, from) = (every_s.map(Duration::from_secs), from.map(time).transpose()?);

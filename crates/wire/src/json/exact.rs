@@ -1,11 +1,12 @@
 //! Any MessagePack as JSON that gives the same value back, for exports.
 //!
 //! It is what a JSON client gets, with three more tags: `{"$bytes": BASE64}`, `{"$ext": BASE64}`,
-//! and `{"$map": [[KEY, VALUE], …]}` for a map whose keys are not all texts.
+//! and `{"$map": [[KEY, VALUE], …]}` for a map whose keys are not all texts. A NaN with a sign or a payload has its bits: `{"$float": "0xffc00000"}`.
 
 use bytes::Bytes;
-use data_encoding::BASE64;
+use data_encoding::{BASE64, HEXLOWER_PERMISSIVE};
 use decant_data::codec::MAX_LEVELS;
+use rmp::Marker;
 
 use super::pack::{Dialect, pack_in};
 use super::tagged::{BYTES, EXTENSION, FLOAT, FLOATS, MAP, SOME};
@@ -96,6 +97,12 @@ fn write_scalar(out: &mut Vec<u8>, scalar: Item) -> Option<()> {
         Item::Bool(flag) => serde_json::to_writer(out, &flag).ok()?,
         Item::Unsigned(number) => serde_json::to_writer(out, &number).ok()?,
         Item::Signed(number) => serde_json::to_writer(out, &number).ok()?,
+        Item::F32(number) if number.is_nan() && number.to_bits() != f32::NAN.to_bits() => {
+            tagged(FLOAT, &format!("{:#x}", number.to_bits()))
+        }
+        Item::F64(number) if number.is_nan() && number.to_bits() != f64::NAN.to_bits() => {
+            tagged(FLOAT, &format!("{:#x}", number.to_bits()))
+        }
         Item::F32(number) => write_scalar(out, Item::F64(number.into()))?,
         Item::F64(number) => {
             match FLOATS.iter().find(|it| it.1 == number || it.1.is_nan() && number.is_nan()) {
@@ -127,6 +134,14 @@ pub(super) fn untag(tag: &[u8], mut value: &[u8]) -> Option<Vec<u8>> {
     match (str::from_utf8(tag).ok()?, item::take(&mut value)?) {
         (BYTES, Item::Text(text)) => {
             rmp::encode::write_bin(&mut out, &BASE64.decode(text).ok()?).ok()?
+        }
+        (FLOAT, Item::Text([b'0', b'x', digits @ ..])) => {
+            let marker = match digits.len() {
+                8 => Marker::F32,
+                16 => Marker::F64,
+                _ => return None,
+            };
+            out = [vec![marker.to_u8()], HEXLOWER_PERMISSIVE.decode(digits).ok()?].concat();
         }
         (EXTENSION, Item::Text(text)) => {
             out = BASE64.decode(text).ok()?;
@@ -180,6 +195,18 @@ mod tests {
             assert_eq!(read(&json).unwrap(), bytes, "{json}");
             assert_eq!(write(&bytes[..bytes.len() - 1]), None);
         }
+    }
+
+    #[test]
+    fn a_nan_keeps_its_bits() {
+        let nans = (
+            -f64::NAN,
+            f64::from_bits(0x7ff0_0000_0000_0001),
+            -f32::NAN,
+            f32::from_bits(0x7f80_0001),
+        );
+        let bytes = crate::typed::encode(&nans).unwrap();
+        assert_eq!(read(&write(&bytes).unwrap()).unwrap(), bytes);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rmp::encode;
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 
-use super::tagged::{FLOAT, FLOATS, SOME, looks_like_tag};
+use super::tagged::{FLOAT, FLOATS, SOME, looks_like_nil_key, looks_like_tag, somes_in};
 use crate::item::{self, Item, SOME_NIL};
 use crate::{DecodeError, MAX_DEPTH};
 
@@ -71,6 +71,24 @@ impl Packer {
         Ok(())
     }
 
+    /// Undoes what a door does to the key that was packed from `start` on. Returns whether that has changed it.
+    fn unescape_key(&mut self, start: usize) -> bool {
+        let Some(Item::Text(key @ [b'$', rest @ ..])) = item::take(&mut &self.out[start..]) else {
+            return false;
+        };
+        match somes_in(key) {
+            Some(0) => encode::write_nil(&mut self.head).expect(TO_MEMORY),
+            Some(somes) => write_some_nil(&mut self.head, somes),
+            None if looks_like_tag(rest) || looks_like_nil_key(rest) => {
+                encode::write_str_len(&mut self.head, rest.len() as u32).expect(TO_MEMORY);
+                self.head.extend_from_slice(rest);
+            }
+            None => return false,
+        }
+        self.out.splice(start.., self.head.drain(..));
+        true
+    }
+
     /// Replaces the map that was packed from `start` on, if it is a [tagged](super::tagged) value or escapes one.
     /// Returns false if it only looks like one.
     fn untag(&mut self, start: usize) -> bool {
@@ -91,7 +109,7 @@ impl Packer {
                 head.extend_from_slice(&key[1..]);
                 end -= rest.len();
             }
-            (_, Some(Item::Text(name))) if key == FLOAT.as_bytes() => {
+            (_, Some(Item::Text(name))) if key == FLOAT.as_bytes() && !name.starts_with(b"0x") => {
                 let Some((_, float)) = FLOATS.iter().find(|it| it.0.as_bytes() == name) else {
                     return false;
                 };
@@ -101,7 +119,7 @@ impl Packer {
             (_, Some(Item::SomeNil(somes))) if key == SOME.as_bytes() => {
                 write_some_nil(head, somes + 1);
             }
-            _ => match super::exact::untag(key, rest) {
+            _ => match super::exact::untag(key, rest).filter(|_| self.dialect.is_exact) {
                 Some(value) => head.extend(value),
                 None => return false,
             },
@@ -163,15 +181,19 @@ impl<'de> Visitor<'de> for &mut Packer {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
-        let start = self.out.len();
+        let (start, mut has_escape) = (self.out.len(), false);
         self.container(
             |head, count| _ = encode::write_map_len(head, count).expect(TO_MEMORY),
-            |packer| match fields.next_key_seed(&mut *packer)? {
-                Some(()) => fields.next_value_seed(packer).map(|()| true),
-                None => Ok(false),
+            |packer| {
+                let key = packer.out.len();
+                if fields.next_key_seed(&mut *packer)?.is_none() {
+                    return Ok(false);
+                }
+                has_escape |= !packer.dialect.is_exact && packer.unescape_key(key);
+                fields.next_value_seed(packer).map(|()| true)
             },
         )?;
-        if !self.untag(start) && self.dialect.is_exact {
+        if !has_escape && !self.untag(start) && self.dialect.is_exact {
             let why = "an object's only key begins with `$`, but is no tag with a fitting value";
             return Err(de::Error::custom(why));
         }

@@ -1,6 +1,6 @@
 //! The values that JSON has no form for. Each is an object whose only key is a *tag*.
 //!
-//! A game's own map can look the same, since players may choose its keys. Its only key then gets one
+//! A game's own map can look the same, since players may choose its keys. Such a key gets one
 //! more `$` in JSON, and loses that on the way back.
 
 /// `{"$float": "NaN"}`, with one of [`FLOATS`].
@@ -23,14 +23,22 @@ pub(super) fn looks_like_tag(key: &[u8]) -> bool {
     signs > 0 && [FLOAT, SOME].iter().any(|tag| tag.as_bytes() == &key[signs - 1..])
 }
 
-/// How a view spells a key that is a nil inside this many `Some`.
+/// How JSON spells a key that is a nil inside this many `Some`.
 pub(super) fn nil_key(somes: u8) -> String {
     if somes == 0 { "$none".into() } else { format!("$none{somes}") }
 }
 
+/// How many `Some` that key has.
+pub(super) fn somes_in(key: &[u8]) -> Option<u8> {
+    match key.strip_prefix(b"$none")? {
+        [] => Some(0),
+        digits @ [b'1'..=b'9', ..] => str::from_utf8(digits).ok()?.parse().ok(),
+        _ => None,
+    }
+}
+
 /// Whether a key is spelled like that, with any number of further `$` in front.
-pub(super) fn looks_like_nil_key(key: &str) -> bool {
-    let digits =
-        key.strip_prefix('$').and_then(|it| it.trim_start_matches('$').strip_prefix("none"));
-    digits.is_some_and(|it| it.bytes().all(|byte| byte.is_ascii_digit()))
+pub(super) fn looks_like_nil_key(key: &[u8]) -> bool {
+    let signs = key.iter().take_while(|byte| **byte == b'$').count();
+    signs > 0 && somes_in(&key[signs - 1..]).is_some()
 }

@@ -22,13 +22,13 @@ fn nests_deeper(value: &Value, levels: usize) -> bool {
 
 /// A delivery can't be skipped, so a body that JSON can't show arrives as `{"$bytes": [...]}`.
 pub(super) fn unpack(body: &[u8]) -> Value {
-    let value = parse(body).map(|it| to_json(it, spell_keys));
+    let value = parse(body).map(to_json);
     value.filter(|it| !nests_deeper(it, MAX_DEPTH)).unwrap_or_else(|| json!({ BYTES: body }))
 }
 
 /// A view or its patch. Its actor has measured it, and a mirror has no use for its bytes, so it may nest more deeply.
 pub(super) fn unpack_view(body: &[u8]) -> Value {
-    let value = parse(body).map(|it| to_json(it, spell_keys_alone));
+    let value = parse(body).map(to_json);
     let mut value = value.unwrap_or_else(|| json!({ BYTES: body }));
     // A client finds a set's element by its JSON, which must not depend on the feature `preserve_order`.
     value.sort_all_objects();
@@ -41,20 +41,10 @@ fn parse(mut body: &[u8]) -> Option<Packed> {
     packed.ok().filter(|_| body.is_empty())
 }
 
-/// Rewrites those keys of a map that would pass for something else.
-type Spell = fn(&mut [(Packed, Packed)]);
-
+/// A patch has only some of a map's keys, so no key's spelling may depend on the others.
 fn spell_keys(fields: &mut [(Packed, Packed)]) {
-    if let [(key, _)] = fields
-        && let Some(text) = key.as_str().filter(|text| looks_like_tag(text.as_bytes()))
-    {
-        *key = format!("${text}").into();
-    }
-}
-
-/// A patch has only some of a map's keys, so in a view no key's spelling may depend on the others.
-fn spell_keys_alone(fields: &mut [(Packed, Packed)]) {
-    let is_taken = |text: &&str| looks_like_tag(text.as_bytes()) || looks_like_nil_key(text);
+    let is_taken =
+        |text: &&str| looks_like_tag(text.as_bytes()) || looks_like_nil_key(text.as_bytes());
     for (key, _) in fields {
         *key = Packed::from(match (&*key, key.as_str().filter(is_taken)) {
             (_, Some(text)) => format!("${text}"),
@@ -65,7 +55,7 @@ fn spell_keys_alone(fields: &mut [(Packed, Packed)]) {
     }
 }
 
-fn to_json(packed: Packed, spell: Spell) -> Value {
+fn to_json(packed: Packed) -> Value {
     match packed {
         Packed::Nil => Value::Null,
         Packed::Ext(SOME_NIL, somes) if somes.len() == 1 => {
@@ -80,10 +70,10 @@ fn to_json(packed: Packed, spell: Spell) -> Value {
         Packed::F64(number) => to_float(number),
         Packed::String(text) => String::from_utf8_lossy(text.as_bytes()).into(),
         Packed::Binary(bytes) | Packed::Ext(_, bytes) => bytes.into(),
-        Packed::Array(items) => items.into_iter().map(|it| to_json(it, spell)).collect(),
+        Packed::Array(items) => items.into_iter().map(to_json).collect(),
         Packed::Map(mut fields) => {
-            spell(&mut fields);
-            to_object(fields, spell)
+            spell_keys(&mut fields);
+            to_object(fields)
         }
     }
 }
@@ -96,15 +86,12 @@ fn to_float(number: f64) -> Value {
     }
 }
 
-/// Keys that differ can be the same as texts, as `None` and `Some("null")` are. Then one that is no text keeps
+/// Keys that differ can be the same as texts, as `1` and `"1"` in an `Opaque` are. Then one that is no text keeps
 /// its name, since a player may have chosen the other. That gets its place behind it.
-fn to_object(fields: Vec<(Packed, Packed)>, spell: Spell) -> Value {
+fn to_object(fields: Vec<(Packed, Packed)>) -> Value {
     let keys = || fields.iter().map(|(key, _)| key);
     if keys().all(Packed::is_str) || keys().all(|it| matches!(it, Packed::Integer(_))) {
-        return fields
-            .into_iter()
-            .map(|(key, value)| (to_key(key), to_json(value, spell)))
-            .collect();
+        return fields.into_iter().map(|(key, value)| (to_key(key), to_json(value))).collect();
     }
     let named = Vec::from_iter(fields.into_iter().map(|(k, v)| (k.is_str(), to_key(k), v)));
     let mut owners = BTreeMap::new();
@@ -116,7 +103,7 @@ fn to_object(fields: Vec<(Packed, Packed)>, spell: Spell) -> Value {
         while owners.get(&name).is_some_and(|(_, owner)| *owner != place) {
             name = format!("{name}#{place}");
         }
-        (name, to_json(value, spell))
+        (name, to_json(value))
     });
     entries.collect()
 }
@@ -125,7 +112,7 @@ fn to_key(key: Packed) -> String {
     match key {
         // Quoting a key inside a key doubles its length, so these are not written as JSON.
         Packed::Array(_) | Packed::Map(_) => key.to_string(),
-        _ => match to_json(key, spell_keys) {
+        _ => match to_json(key) {
             Value::String(text) => text,
             other => other.to_string(),
         },

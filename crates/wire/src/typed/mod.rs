@@ -184,6 +184,33 @@ mod tests {
         assert!(decode_exactly::<Option<u8>>(EMPTY_MAP).is_err());
     }
 
+    #[decant_data::data]
+    struct Set {
+        speed: f32,
+        home: Option<std::net::IpAddr>,
+    }
+
+    #[test]
+    fn an_operator_may_use_a_clients_spellings_and_no_unknown_field() {
+        let respell =
+            |text: &str| respell::<Set>(&crate::json::decode_body(text.as_bytes()).unwrap());
+        let meant = Set { speed: 0.1, home: "::1".parse().ok() };
+        assert_eq!(respell(r#"{"speed": 0.1, "home": "0::1"}"#), encode(&meant));
+        for (text, words) in [
+            (r#"{"speed": 1, "hme": null}"#, "no field `hme`"),
+            (r#"{"speed": 1e300}"#, r#"in "speed""#),
+        ] {
+            assert!(respell(text).unwrap_err().to_string().contains(words), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_stored_message_without_fields_may_be_null_and_an_answer_may_not() {
+        #[decant_data::data]
+        struct Tick;
+        assert!(decode_message::<Tick>(NULL).is_ok() && decode_whole::<Tick>(NULL).is_err());
+    }
+
     #[test]
     fn fields_are_named() {
         assert_eq!(encode(&Add { amount: 3 }).unwrap(), b"\x81\xa6amount\x03"[..]);

@@ -146,7 +146,7 @@ fn an_import_names_each_bad_line_and_takes_the_others_however_the_file_was_saved
         (line_of(1), "player/1: it is deleted for good"),
         (
             spoil(2, "\"days\"", "\"dais\""),
-            "player/2: it is no player: this build's `Player` has no field `dais`",
+            "player/2: it is no player: in \"dais\": this build's `Player` has no field `dais`",
         ),
         (spoil(3, "\"energy\":0", "\"energy\":-1"), "player/3: it is no player"),
         (

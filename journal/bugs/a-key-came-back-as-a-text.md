@@ -1,0 +1,13 @@
+# A JSON client that sent a map back turned its key `None` into `Some("null")`
+
+**Found by** the tester of the libraries, a model; libraries-11.
+
+**How it showed.** An answer had `{"null": 3}`. Sent back as it came, it ran with another key.
+
+**The cause.** The door's spelling of that key had no inverse.
+
+**The fix.** All bodies now [spell each key by itself](a-key-was-spelled-by-its-neighbours.md), as views did first, and the door undoes that.
+
+**The test.** `a_value_that_json_has_no_form_for_arrives_apart_and_goes_back_as_it_came`.
+
+**What it costs.** The key is `$none` in answers and pushes too. A key that is a `bool`, a tuple or a struct still can't be sent in JSON, and fails. One that is `Bytes` takes the bytes of its text.

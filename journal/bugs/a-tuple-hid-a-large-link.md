@@ -1,0 +1,15 @@
+# A deep state was acknowledged, and its load ended the node
+
+**Found by** the tester of states and releases, a model; state-8.
+
+**How it showed.** A chain of 1,000 `Box<(Board, History)>` with boards of 16 KB overflowed a stack when its actor woke.
+
+**The cause.** [The limit for large links](large-links.md) measured only the named types of a cycle, and a tuple has no name.
+
+**The fix.** Every type on the cycle is measured, with its keys and what its boxes hold. No shape changes.
+
+The snapshot of a logged state is no longer held to that limit. Otherwise a stored chain that loads well would have halted its actor under the new measure, as it would after a release that enlarges a link.
+
+**The tests.** `data/tests/chains.rs` loads the longest chain that can be saved, with the bulk in a tuple, a key or a box.
+
+**What it costs.** A turn that makes or changes such a chain beyond the limit now fails. One that was stored too long for the stack still can't be loaded.
