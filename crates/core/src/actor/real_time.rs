@@ -62,6 +62,10 @@ impl UnsavedTurns {
 }
 
 impl Unsaved {
+    pub(super) fn save_state_at(&mut self, time: WallTime) {
+        (self.has_changes, self.save_at) = (true, Some(time));
+    }
+
     pub(super) fn note(&mut self, turn: &TurnRecord) {
         self.has_changes = (self.has_changes || turn.ran_handler()) && !turn.ends_actor();
         self.input_bytes += turn.input.weight();

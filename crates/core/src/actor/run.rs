@@ -15,6 +15,7 @@ use super::runtime_state::Sink;
 use super::sessions::Sessions;
 use super::state::{Culprit, GameRunner, State};
 use super::turn::{Entry, Input, TurnRecord, TurnResult};
+use super::views::Author;
 use super::{Actor, Report, Terms, Used};
 use crate::api::access::SubjectId;
 use crate::api::actors::{ParkedAction, ParkedOrder};
@@ -135,7 +136,7 @@ impl Actor {
     /// Runs the handler of an input, if it has one. Returns nothing if the actor halts, or if the input has
     /// to wait.
     pub(super) fn run_turn(&mut self, run: &mut Run, input: Input) -> Option<Ran> {
-        let Self { runtime, state, mailbox, fan_out, room, .. } = self;
+        let Self { runtime, state, mailbox, fan_out, room, views, author, .. } = self;
         let setup = run.runner.setup;
         let (time, seed) = (run.time.max(runtime.time), run.random.u64(..));
         let without_handler = |input, result| {
@@ -232,6 +233,11 @@ impl Actor {
         });
         let result = run.end_turn(&start, result);
         if let Ok(turn) = &result {
+            if !runtime.started && setup.game.view_kind(address).is_some() {
+                *author = Author::Nobody;
+            }
+            author.add(caller);
+            views.iter_mut().for_each(|it| it.note_turn(caller));
             let deliveries = deliveries_of(&turn.outputs, &runtime.sessions);
             run.report.deliveries += deliveries;
             payer.into_iter().for_each(|it| fan_out.charge(&setup.tuning, it, deliveries, run.now));

@@ -184,6 +184,11 @@ impl State {
         self.instance.is_some()
     }
 
+    /// Whether it is loaded as the log doesn't have it, as it is after `migrate`.
+    pub(super) fn is_unlogged(&self) -> bool {
+        self.is_loaded() && !self.is_in_step
+    }
+
     pub(super) fn is_only_in_image(&self) -> bool {
         self.instance.is_none() && self.saved.is_none()
     }

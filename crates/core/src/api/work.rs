@@ -173,7 +173,7 @@ pub fn is_effect_task(task: &str) -> bool {
 pub enum Quarantine {
     /// The actor never runs it.
     ForAll(String),
-    /// The actor runs it for all but the one player who made it hang.
+    /// The actor runs it for all but the one player who made it hang. [`VIEW`] it runs for none.
     ForPlayer { task: String, player: String },
     /// The actor runs it for all but the one actor whose letter made it hang.
     ForSender { task: String, sender: Address },
@@ -236,7 +236,7 @@ impl Quarantine {
 
     /// Names that caller, for the end of a sentence.
     pub(crate) fn for_whom(&self) -> String {
-        match self.caller() {
+        match self.caller().filter(|_| self.task() != VIEW) {
             Some(Caller::Player(player)) => format!(" for the player {player:?}"),
             Some(Caller::Actor(sender)) => format!(" for letters from {sender}"),
             _ => String::new(),
@@ -247,6 +247,8 @@ impl Quarantine {
         let is_its_task = [task, family_of(task)].contains(&self.task());
         match self {
             Self::ForAll(_) => is_its_task,
+            // The state that the player has left stays, and every showing would meet it.
+            Self::ForPlayer { .. } if task == VIEW => is_its_task,
             Self::ForPlayer { player, .. } => is_its_task && caller.player() == Some(player),
             Self::ForSender { sender, .. } => is_its_task && caller.sender() == Some(sender),
             Self::Leaking { besides } => task == DROP || besides.stops(task, caller),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use decant::{Actor, Context, Data, Game, Handle, Inbox, Saved, data, message};
+use decant::{Actor, Context, Data, Game, Handle, HasView, Inbox, Saved, data, message};
 use decant_testing::{Session, World};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -228,7 +228,7 @@ impl<const VERSION: u32, const REAL_TIME: bool> Actor for Pass<VERSION, REAL_TIM
     const REAL_TIME: bool = REAL_TIME;
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Enter>();
+        inbox.public::<Enter>().view();
     }
 
     fn migrate(_: Saved) -> Result<Self, String> {
@@ -240,6 +240,35 @@ impl<const V: u32, const R: bool> Handle<Enter> for Pass<V, R> {
     fn handle(&mut self, Enter(is_well): Enter, _: &mut Context<Self>) {
         assert!(is_well, "as ordered");
     }
+}
+
+impl<const V: u32, const R: bool> HasView for Pass<V, R> {
+    type Group = ();
+    type View = u32;
+
+    fn group(&self, _: decant::SessionId, _: &decant::Client) {}
+
+    fn view(&self, (): &()) -> u32 {
+        self.0
+    }
+}
+
+fn show_a_pass<const REAL_TIME: bool>() {
+    let mut world = World::new(Game::new(1).actor::<Pass<1, REAL_TIME>>());
+    let ann = world.join(&Pass::<1, REAL_TIME>::at(1), "ann").unwrap();
+    world.view(&ann).unwrap();
+    let [first, second] = [(); 2].map(|()| {
+        world.move_to(Game::new(2).actor::<Pass<2, REAL_TIME>>()).unwrap();
+        world.advance(Duration::from_secs(2));
+        world.view(&ann).unwrap()
+    });
+    assert_eq!(first, second);
+}
+
+#[test]
+fn a_state_that_a_view_has_shown_is_never_migrated_anew() {
+    show_a_pass::<true>();
+    show_a_pass::<false>();
 }
 
 /// Demands that the ticket which an acknowledged turn has seen outlasts a panic, a move and a crash.

@@ -152,6 +152,8 @@ pub(crate) struct History {
     pub(crate) outgrown: BTreeSet<Address>,
     /// Why the last ask or tell of an actor has failed, as that actor was told.
     pub(crate) last_failure: String,
+    /// The player who answered for the last showing of views.
+    pub(crate) behind_last_showing: Option<String>,
     /// What the operator found parked in the end.
     pub(crate) parked: Leftovers,
     /// How often the runtime has loaded a state, undone turns, saved them, and had a loaded state follow a patch.

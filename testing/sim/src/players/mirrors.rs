@@ -32,6 +32,11 @@ impl World {
         player.channels.entry(channel).and_modify(|it| it.mirror = Some(Mirror::default()));
     }
 
+    #[cfg(test)]
+    pub(crate) fn is_stale(&mut self, number: usize, channel: Channel) -> bool {
+        self.mirror(number, channel).is_some_and(|it| it.is_stale)
+    }
+
     pub(super) fn on_view(
         &mut self,
         number: usize,
@@ -87,7 +92,7 @@ impl World {
         Ok(())
     }
 
-    /// Only a quarantine of all of an actor's tasks stops this game's views.
+    /// Only a quarantine or a bar stops this game's views.
     pub(super) fn on_stale(&mut self, number: usize, channel: Channel, why: &Failure) -> Verdict {
         ensure!(why.code == Code::Halted, Views, "p{number}'s view on {channel:?} is stale: {why}");
         self.mirror(number, channel).into_iter().for_each(|it| it.is_stale = true);

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use decant_core::api::game::catching;
-use decant_core::api::work::{Admission, Caller, DROP, Hung, SAVE, Worker};
+use decant_core::api::work::{Admission, Caller, DROP, Hung, SAVE, VIEW, Worker};
 use decant_core::driver::{Event, Job};
 use decant_core::ids::NodeId;
 use decant_core::time::Instant;
@@ -53,6 +53,13 @@ impl Worker for Thread {
         let history = self.history.lock().expect("the history never panics");
         let waits = history.rations_are_used_up && !caller.is_direct();
         if waits { Admission::Later } else { Admission::Now }
+    }
+
+    fn blame(&mut self, handler: &str, caller: Caller) {
+        if handler == VIEW {
+            let mut history = self.history.lock().expect("the history never panics");
+            history.behind_last_showing = caller.player().map(Into::into);
+        }
     }
 
     fn expect_state(&mut self, bytes: usize) {

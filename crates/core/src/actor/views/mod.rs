@@ -8,6 +8,7 @@
 //! [`history`], and sends one patch from there. If it doesn't know the version, it sends the whole view.
 //! A move takes the history along ([`moving`]).
 
+mod author;
 mod history;
 mod maker;
 mod moving;
@@ -19,6 +20,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use decant_wire::{Binding, Failure};
 
+pub(super) use self::author::Author;
 pub(super) use self::history::HistoryPool;
 use self::history::{Account, Record, Trail};
 use super::{Actor, Setup};
@@ -39,6 +41,8 @@ pub(super) struct Views {
     /// How many visits have run turns, and how many had when all clients were last shown their views.
     changes: u64,
     shown_changes: u64,
+    /// Who has caused the turns since then.
+    author: Author,
     /// When the next showing is due, if something changes.
     due: WallTime,
     /// When the work for the clients that have joined or caught up will be paid off.
@@ -122,6 +126,7 @@ impl Actor {
                 account: Account::new(&setup.retention.history),
                 changes: 0,
                 shown_changes: 0,
+                author: Author::Unknown,
                 due: WallTime::default(),
                 in_debt_until: WallTime::default(),
                 catch_up_at: None,

@@ -6,8 +6,9 @@ use std::time::Duration;
 use decant_wire::{Code, Failure};
 
 use super::maker::Maker;
-use super::{Flow, Views, Watcher};
+use super::{Author, Flow, Views, Watcher};
 use crate::actor::run::Run;
+use crate::actor::runtime_state::RuntimeState;
 use crate::actor::session::Session;
 use crate::actor::sessions::Sessions;
 use crate::actor::{Actor, Setup};
@@ -43,9 +44,15 @@ impl Actor {
         if !is_for_all && views.catch_up_at.is_none_or(|at| at > run.time) {
             return;
         }
+        self.state.load(run.runner, &self.runtime.address);
+        let logged = self.log_migrated_state(run);
+        let Some(views) = &mut self.views else { return };
         let (address, setup) = (&self.runtime.address, run.runner.setup);
-        self.state.load(run.runner, address);
-        let may_run = run.runner.admits(address, VIEW, Caller::Other);
+        let author = views.author_of_showing(&self.author);
+        // A bar only keeps a player from its own views. The others are still shown its turns.
+        let caller = Some(author.caller()).filter(|it| setup.bar(*it, VIEW).is_none());
+        let may_run =
+            logged.and_then(|()| run.runner.admits(address, VIEW, caller.unwrap_or(Caller::Other)));
         let maker = match (views.kind, may_run, self.state.instance()) {
             (None, ..) => {
                 Err(Failure::new(Code::Unknown, format!("a {} has no view", address.kind())))
@@ -59,6 +66,7 @@ impl Actor {
         };
         let (now, changes, out) = (run.time, BTreeMap::new(), &mut run.report.outputs);
         let showing = Showing { setup, now, is_for_all, maker, changes, out };
+        run.runner.worker.blame(VIEW, author.caller());
         run.runner.worker.enter(address, VIEW);
         // The game's types may panic when they are dropped.
         let shown = catching(|| views.show(showing, &self.runtime.sessions));
@@ -66,6 +74,17 @@ impl Actor {
         if shown.is_err() || views.watchers.is_empty() {
             self.retire_views();
         }
+    }
+
+    /// `migrate` may give another state each time, so one is logged before a client is shown it, as after a turn.
+    fn log_migrated_state(&mut self, run: &mut Run) -> Result<(), Failure> {
+        let RuntimeState { address, state_hash, started, .. } = &mut self.runtime;
+        match &mut self.unsaved {
+            _ if !*started || !self.state.is_unlogged() => {}
+            Some(unsaved) => unsaved.save_state_at(run.time),
+            None => self.state.log(run.runner, (address, state_hash), &mut run.report.entries)?,
+        }
+        Ok(())
     }
 
     /// Has the views dropped under the watchdog. Each gateway's next attach starts its own again.
@@ -136,7 +155,7 @@ impl Views {
             .out
             .extend(showing.changes.into_iter().map(|(key, it)| Outgoing::ToGateway(key.0, it)));
         if showing.is_for_all {
-            self.shown_changes = self.changes;
+            (self.shown_changes, self.author) = (self.changes, Author::Nobody);
             self.groups.retain(|_, group| group.as_of == self.changes);
         }
     }
@@ -171,7 +190,11 @@ impl Showing<'_> {
         as_of: u64,
     ) {
         let (node, receipt) = (session.holder.node, watcher.receipt(id));
-        let maker = self.maker.as_mut().map_err(|why| why.clone());
+        let bar = self.setup.bar(Caller::Player(&session.client.subject), VIEW);
+        let maker = match bar.filter(|_| !session.client.backend) {
+            Some(ban) => Err(Failure::new(Code::Halted, format!("barred: {}", ban.reason))),
+            None => self.maker.as_mut().map_err(|why| why.clone()),
+        };
         match maker.and_then(|it| it.next_for((id, &session.client), watcher, base)) {
             Ok(None) => {}
             Ok(Some((made, is_whole, body))) => {

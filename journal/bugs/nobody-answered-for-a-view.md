@@ -1,0 +1,19 @@
+# Nobody answered for a view that hung or crashed
+
+**Found by** the tester of the clients, a model; clients-5.
+
+**How it showed.** One account made the views of three of its own tables abort. That cost three restarts, closed `(view)` at every table, and barred nobody.
+
+**The cause.** A showing entered the watchdog with no caller.
+
+**The fix.** It is laid on the player behind the turns that it shows, if there is only one (`actor/views/author.rs`). A player who is barred from `(view)` gets no views.
+The quarantine at that one actor holds for all, since the state stays.
+
+**What was given up on paper.** To blame the watcher would bar whoever looks at a spoilt table first. To blame the turn's handler would leave the view running on a state that is already committed.
+
+**What is left.** Nobody answers for a showing of several callers' turns, nor for the first after a move or a sleep. So two accounts, or one that waits, can still close a kind's views.
+`known_issue_a_player_answers_for_the_first_showing_after_its_actors_sleep` shows that.
+
+**The tests.** `scenes/showings.rs`.
+
+**The cost.** An honest player can be barred from views, if its turn is the one that brings another's bad input into sight. Handlers have the same limit.

@@ -1,0 +1,72 @@
+//! A player answers for the views of its turns, as for the turns themselves.
+
+use decant_core::api::aborts::Abort;
+use decant_core::api::work::VIEW;
+
+use super::stage::{KEEPER, SAVED, Seat, tell};
+use crate::agenda::SECOND;
+use crate::check::{Verdict, Violation, ensure};
+use crate::game::{Deed, address};
+use crate::world::World;
+
+impl World {
+    fn sit_and_watch(&mut self, actor: u32) -> Result<Seat, Violation> {
+        let seat = self.sit(actor)?;
+        self.watch_view(seat.player, seat.channel);
+        self.drive(seat.player).map(|()| seat)
+    }
+
+    fn require_author(&mut self, seat: Option<Seat>) -> Verdict {
+        self.run_for(SECOND)?;
+        let blamed = self.history().behind_last_showing.clone();
+        ensure!(blamed == seat.map(name_of), Contained, "{blamed:?} answers for the showing");
+        Ok(())
+    }
+}
+
+fn name_of(seat: Seat) -> String {
+    format!("p{}", seat.player)
+}
+
+#[test]
+fn a_showing_is_laid_on_the_one_player_whose_turns_it_shows_and_never_on_a_watcher() {
+    tell(|world| {
+        let eve = world.sit_and_watch(SAVED)?;
+        world.require_author(Some(eve))?;
+        world.sit_and_watch(SAVED)?;
+        world.require_author(None)?;
+        world.ask(eve, Deed::Nothing)?;
+        world.require_author(Some(eve))
+    });
+}
+
+/// Nothing that is stored says whose turns have made a state.
+#[test]
+#[should_panic(expected = "None answers for the showing")]
+fn known_issue_a_player_answers_for_the_first_showing_after_its_actors_sleep() {
+    tell(|world| {
+        let eve = world.sit(SAVED)?;
+        world.stand_up(eve)?;
+        world.until_asleep(SAVED)?;
+        let eve = world.try_to_sit(eve.player, SAVED)?;
+        world.watch_view(eve.player, eve.channel);
+        world.drive(eve.player)?;
+        world.require_author(Some(eve))
+    });
+}
+
+#[test]
+fn a_player_whose_view_has_ended_a_node_loses_its_own_mirrors_and_nobody_else_does() {
+    tell(|world| {
+        let [eve, ann] = [world.sit_and_watch(SAVED)?, world.sit_and_watch(SAVED)?];
+        let abort = Abort { task: VIEW.into(), player: Some(name_of(eve)), at: world.WALL };
+        world.land(None, abort.write(&address(KEEPER), &[]).expect("it is new"))?;
+        world.run_for(SECOND)?;
+        world.ask(eve, Deed::Nothing)?;
+        world.run_for(SECOND)?;
+        let stale = [eve, ann].map(|it| world.is_stale(it.player, it.channel));
+        ensure!(stale == [true, false], Contained, "whether their mirrors are stale: {stale:?}");
+        world.lift_quarantines()?;
+        world.run_for(SECOND)
+    });
+}
