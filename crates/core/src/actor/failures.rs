@@ -4,13 +4,14 @@
 //! The log has only the input and the failure, so the choice depends on nothing else. A limit that
 //! is passed becomes a failure of its own before the turn is logged.
 
-use decant_wire::{Code, Delivery, Failure};
+use decant_wire::{Address, Code, Delivery, Failure};
 
 use super::Setup;
 use super::parking::{Parked, Unrun, may_have_run, may_run_later, waits_for_room, waits_in_line};
 use super::runtime_state::{Asker, RuntimeState, Sink};
 use super::turn::Input;
 use crate::api::game::Repeat;
+use crate::api::work::Caller;
 use crate::ids::ParkedId;
 use crate::mail::{Content, Letter};
 use crate::time::WallTime;
@@ -58,8 +59,8 @@ impl RuntimeState {
         would_stay && self.parking.stranded_bytes() >= setup.tuning.credit.stranded_bytes
     }
 
-    /// Puts these `words` in place of a panic's, if a player would get the failure. A panic may quote any part
-    /// of the state, and an actor that has written for a player may well pass its failure on.
+    /// Puts these `words` in place of a panic's, if a player could get the failure. A panic may quote any part
+    /// of the state, and any of the game's actors may pass its failure on. Decant's own pass it only to their callers.
     pub(super) fn hide_panic(
         &self,
         setup: &Setup,
@@ -67,8 +68,11 @@ impl RuntimeState {
         why: Failure,
         words: &str,
     ) -> Failure {
-        let player = self.call_for(input).and_then(|call| self.caller_of(input, call).player());
-        let tells_a_player = player.is_some() && self.tells_its_sender(input);
+        let caller = self.call_for(input).map_or(Caller::Other, |call| self.caller_of(input, call));
+        let is_the_games = |sender: &Address| !sender.kind().starts_with(Address::RESERVED);
+        let may_reach_a_player =
+            caller.player().is_some() || caller.sender().is_some_and(is_the_games);
+        let tells_a_player = may_reach_a_player && self.tells_its_sender(input);
         let hides = why.code == Code::Panicked && tells_a_player && !setup.shows_panics;
         if hides { Failure::new(Code::Panicked, words) } else { why }
     }

@@ -502,6 +502,19 @@ fn an_actor_that_writes_for_a_player_hears_no_more_of_a_panic_than_the_player_wo
     }
 }
 
+#[test]
+fn nor_does_one_that_is_too_many_steps_from_a_player_for_that_to_answer() {
+    tell(|world| {
+        let seat = world.sit(SAVED)?;
+        let ask = Deed::Ask(KEEPER, Deed::Panic.into());
+        world.ask(seat, (0..12).fold(ask, |deed, _| Deed::Tell(SAVED, deed.into())))?;
+        world.run_for(SECOND)?;
+        let heard = world.history().last_failure.clone();
+        ensure!(heard == "the handler panicked", Contained, "it heard {heard:?}");
+        Ok(())
+    });
+}
+
 /// The source keeps its copy, and the mail in that, until its view shows that the move has settled.
 #[test]
 fn an_actor_that_has_left_keeps_no_room_for_mail_from_those_that_stay() {
