@@ -164,6 +164,14 @@ impl Unrun {
         Some(weight + BOOKKEEPING_BYTES)
     }
 
+    /// Whether it keeps its place after this failure. An answer waits its turn in a line, but holds up none by failing.
+    fn stays_in_line(&self, why: &Failure) -> bool {
+        match self {
+            Self::Letter { from, content: Content::Answer { .. } } => *why == waits_in_line(from),
+            _ => may_run_later(why),
+        }
+    }
+
     /// Its sender and its weight, if it is a letter that keeps its place among that sender's.
     fn place_in_line(&self) -> Option<(&Address, usize)> {
         let Self::Letter { from, content } = self else { return None };
@@ -246,7 +254,8 @@ impl Parking {
             *firings += 1;
             return self.change_reason(id, why);
         }
-        if let Some((sender, weight)) = input.place_in_line().filter(|_| may_run_later(&why)) {
+        if let Some((sender, weight)) = input.place_in_line().filter(|_| input.stays_in_line(&why))
+        {
             self.lines.entry(sender.clone()).or_default().insert(id);
             self.in_line.insert(id);
             self.line_bytes += weight;
@@ -308,7 +317,7 @@ impl Parking {
     /// Notes that an input has failed again, and stays.
     pub(super) fn note_failure(&mut self, id: ParkedId, why: Failure) {
         self.end_try(id);
-        if !may_run_later(&why) {
+        if self.get(id).is_some_and(|it| !it.input.stays_in_line(&why)) {
             self.leave_line(id);
         }
         self.inputs.entry(id).and_modify(|parked| parked.is_ordered = false);
@@ -456,6 +465,29 @@ mod tests {
         assert_eq!(parking.next_to_try(Life::default()), Some(ParkedId(2)));
         parking.finish(ParkedId(2));
         assert_eq!((parking.len(), parking.line_bytes(), parking.lines.len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn an_answer_waits_in_a_line_and_holds_up_none() {
+        let (parking, from): (_, Address) = (&mut Parking::default(), "hero/ann".parse().unwrap());
+        let (life, unknown) = (Life::default(), Failure::new(Code::Unknown, ""));
+        let park_answer = |parking: &mut Parking, why| {
+            let content = Content::Answer { then: message(), answer: Ok(Default::default()), life };
+            parking.add(
+                Unrun::Letter { from: from.clone(), content },
+                Instigator::default(),
+                why,
+                WallTime(0),
+            );
+        };
+        park_answer(parking, unknown.clone());
+        assert!(!parking.has_line_of(&from));
+        park_letter(parking, "hero/ann");
+        park_answer(parking, waits_in_line(&from));
+        assert!(parking.not_held_up().all(|id| id != ParkedId(3)));
+        parking.finish(ParkedId(2));
+        parking.note_failure(ParkedId(3), unknown);
+        assert!(!parking.has_line_of(&from));
     }
 
     #[test]
