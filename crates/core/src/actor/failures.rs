@@ -16,6 +16,8 @@ use crate::ids::ParkedId;
 use crate::mail::{Content, Letter};
 use crate::time::WallTime;
 
+const STANDS_STILL: &str = "its later firings are skipped: ";
+
 impl RuntimeState {
     /// Why an input can't be given to its handler now, if that is so.
     pub(super) fn obstacle(&self, setup: &Setup, input: &Input, now: WallTime) -> Option<Failure> {
@@ -38,8 +40,16 @@ impl RuntimeState {
         is_orphan.then(|| Failure::new(Code::Ended, "it came back after its sender had ended"))
     }
 
-    /// Changes the failure of a letter that would be parked, if there is no room for that.
-    pub(super) fn check_room(&self, setup: &Setup, input: &Input, why: &mut Failure) {
+    /// Changes the failure of a letter that would be parked, if there is no room for that. Marks that of a
+    /// tick which this build can't read, so that one firing is parked for the operator to see, even if it skips.
+    pub(super) fn refine_failure(&self, setup: &Setup, input: &Input, why: &mut Failure) {
+        if let Input::Timer(id) = input
+            && self.timers.get(id).is_some_and(|it| matches!(it.repeat, Repeat::Skipping { .. }))
+            && matches!(why.code, Code::Unknown | Code::Malformed)
+            && !self.parking.has_timer(*id)
+        {
+            why.reason.insert_str(0, STANDS_STILL);
+        }
         if let Input::Letter(Letter { content, .. }) = input
             && content.can_go_back()
             && may_run_later(why)
@@ -101,8 +111,11 @@ impl RuntimeState {
             && let Some(Repeat::Skipping { failed, .. }) =
                 self.timers.get_mut(&id).map(|timer| &mut timer.repeat)
         {
-            *failed = missed + 1;
-            return;
+            let is_parked = may_run_later(&why) && why.reason.starts_with(STANDS_STILL);
+            *failed = missed + u64::from(!is_parked);
+            if !is_parked {
+                return;
+            }
         }
         let goes_back = |unrun: &Unrun| unrun.can_go_back() && !may_run_later(&why);
         match (input, unrun) {

@@ -339,6 +339,10 @@ impl Parking {
         Some(parked)
     }
 
+    pub(super) fn has_timer(&self, timer: TimerId) -> bool {
+        self.timers.contains_key(&timer)
+    }
+
     pub(super) fn cancel_timer(&mut self, timer: TimerId) {
         self.timers.get(&timer).copied().map(|id| self.remove(id));
     }

@@ -259,7 +259,7 @@ impl Actor {
             out.push(Outgoing::refusal(holder.node, *session, *attempt, why.clone()));
         } else {
             if let Err(why) = &mut turn.result {
-                self.runtime.check_room(run.runner.setup, &turn.input, why);
+                self.runtime.refine_failure(run.runner.setup, &turn.input, why);
             }
             self.unsaved.iter_mut().for_each(|unsaved| unsaved.note(&turn));
             if !self.runtime.started && turn.ran_handler() && self.runtime.sessions.any_open() {

@@ -26,6 +26,7 @@ enum Do {
     After(Duration, u8),
     Every(Duration),
     Tick(Duration, u8),
+    Treat(Duration),
     Give(String),
     Shout(usize),
     Where,
@@ -69,6 +70,7 @@ impl<const MENDED: bool> Handle<Do> for Farm<MENDED> {
             Do::After(time, crop) => _ = cx.after(time, Harvest(crop)),
             Do::Every(time) => _ = cx.every(time, Harvest(0)),
             Do::Tick(time, crop) => _ = cx.tick(time, decant::Missed::Skip, Harvest(crop)),
+            Do::Treat(time) => _ = cx.tick(time, decant::Missed::Skip, Gift),
             Do::Give(to) => return format!("{:?}", cx.try_tell(&Self::at(to), Gift).is_ok()),
             Do::Shout(bytes) => cx.broadcast(&Shout("a".repeat(bytes))),
             Do::Where => {}
@@ -87,7 +89,8 @@ impl<const MENDED: bool> Handle<Harvest> for Farm<MENDED> {
 }
 
 impl<const MENDED: bool> Handle<Gift> for Farm<MENDED> {
-    fn handle(&mut self, _: Gift, _: &mut Context<Self>) {
+    fn handle(&mut self, _: Gift, cx: &mut Context<Self>) {
+        self.missed += cx.missed();
         self.news.push("gift".into());
     }
 }
@@ -180,6 +183,21 @@ fn a_tick_that_skips_runs_once_for_all_that_failed_and_keeps_its_beat() {
     world.advance(2 * period);
     let Farm { harvests, missed, .. } = world.state(&farm("a")).unwrap();
     assert_eq!((harvests, missed), (vec![51 * period, 52 * period], 50));
+}
+
+#[test]
+fn a_tick_that_skips_is_parked_once_if_a_build_cannot_read_it_and_each_period_counts_once() {
+    let ((mut world, ann), period) = (start::<true>(), 100 * SECOND);
+    world.allow_warnings();
+    world.ask(&ann, Do::Treat(period)).unwrap();
+    world.move_to(Game::new(2).actor::<Farm<false>>()).unwrap();
+    world.advance(10 * period);
+    assert_eq!(world.parked(&farm("a")).len(), 1);
+    world.crash();
+    world.move_to(Game::new(3).actor::<Farm>()).unwrap();
+    world.advance(period);
+    let Farm { news, missed, .. } = world.state(&farm("a")).unwrap();
+    assert_eq!((news.iter().filter(|it| *it == "gift").count(), missed), (2, 9));
 }
 
 #[test]
