@@ -64,8 +64,9 @@ impl<A: Actor> Kind for Inbox<A> {
             // The actor has ended since its job listed it.
             (_, Call::Message { from: Sender::Actor(by), .. }) if by.kind() == Part::KIND => false,
             (Create::ByAnything, _) => true,
+            // One that this build doesn't know may create it in another. It fails as unknown, and so is parked.
             (Create::OnlyBy(names), Call::Message { message, .. }) => {
-                names.contains(&&*message.name)
+                names.contains(&&*message.name) || !self.takes(&message.name)
             }
             (Create::OnlyBy(_), _) => false,
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use decant::{Actor, Context, Data, Game, Handle, HasView, Inbox, Saved, data, message};
+use decant::{Actor, Context, Create, Data, Game, Handle, HasView, Inbox, Saved, data, message};
 use decant_testing::{Session, World};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -328,4 +328,40 @@ fn a_list_is_not_merged_into_a_set_under_any_version() {
         let why = world.move_to(game).expect_err("a potion is gone");
         assert!(why.contains(words), "{why}");
     }
+}
+
+/// Only the second release can found one.
+#[data]
+#[derive(Default)]
+struct Club<const CAN_BE_FOUNDED: bool>;
+
+impl<const CAN_BE_FOUNDED: bool> Actor for Club<CAN_BE_FOUNDED> {
+    const KIND: &str = "club";
+    const CREATE: Create = Create::OnlyBy(if CAN_BE_FOUNDED { &["promise"] } else { &["enter"] });
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Enter>();
+        if CAN_BE_FOUNDED {
+            inbox.internal::<Promise>();
+        }
+    }
+}
+
+impl<const C: bool> Handle<Enter> for Club<C> {
+    fn handle(&mut self, _: Enter, cx: &mut Context<Self>) {
+        cx.tell(&Self::at("new"), Promise);
+    }
+}
+
+impl<const C: bool> Handle<Promise> for Club<C> {
+    fn handle(&mut self, _: Promise, _: &mut Context<Self>) {}
+}
+
+#[test]
+fn a_new_letter_that_creates_its_receiver_waits_for_its_release() {
+    let mut world = World::new(Game::new(1).actor::<Club<false>>());
+    world.allow_warnings();
+    world.ask_as_actor(&Club::<false>::at("old"), Enter(true)).unwrap();
+    world.move_to(Game::new(2).actor::<Club<true>>()).unwrap();
+    assert!(world.state(&Club::<true>::at("new")).is_some());
 }
