@@ -30,6 +30,8 @@ pub(super) struct Handlers {
 
 pub(super) struct Handler {
     pub(super) name: HandlerName,
+    /// Whether the game has a message of that name, and not only a hook or a task.
+    is_message: bool,
     pub(super) slow: Throttle,
     pub(super) late: Throttle,
 }
@@ -51,10 +53,11 @@ impl Handlers {
                 Part::State { kind, .. } => {
                     let kind = leak(kind);
                     let names = HOOKS.into_iter().chain([LOAD, SAVE, VIEW, UNKNOWN]);
-                    names.for_each(|name| handlers.add((kind, name)));
+                    names.for_each(|name| _ = handlers.add((kind, name)));
                 }
                 Part::Message { kind, name } | Part::Answer { kind, name } => {
-                    handlers.add((leak(kind), leak(name)));
+                    handlers.add((leak(kind), leak(name))).is_message |=
+                        matches!(part, Part::Message { .. });
                 }
                 Part::Effect { name } => {
                     handlers.effects.extend([(leak(name), Throttle::default())])
@@ -65,11 +68,17 @@ impl Handlers {
         handlers
     }
 
-    fn add(&mut self, name: HandlerName) {
-        self.by_kind.entry(name.0).or_default().entry(name.1).or_insert_with(|| {
-            self.all.push(Handler { name, slow: Throttle::default(), late: Throttle::default() });
+    fn add(&mut self, name: HandlerName) -> &mut Handler {
+        let index = *self.by_kind.entry(name.0).or_default().entry(name.1).or_insert_with(|| {
+            self.all.push(Handler {
+                name,
+                is_message: false,
+                slow: Throttle::default(),
+                late: Throttle::default(),
+            });
             self.all.len() - 1
         });
+        &mut self.all[index]
     }
 
     pub(super) fn all(&self) -> &[Handler] {
@@ -81,6 +90,12 @@ impl Handlers {
         let names = self.by_kind.get(kind);
         let found = names.and_then(|it| it.get(message).or_else(|| it.get(UNKNOWN)));
         found.copied().unwrap_or_else(|| usize::from(kind.starts_with(Address::RESERVED)))
+    }
+
+    /// The same for a message, whose name a player may have chosen.
+    pub(super) fn index_of_message(&self, kind: &str, message: &str) -> usize {
+        let index = self.index_of(kind, message);
+        if self.all[index].is_message { index } else { self.index_of(kind, UNKNOWN) }
     }
 
     pub(super) fn effect(&self, name: &str) -> (&'static str, &Throttle) {
@@ -107,4 +122,17 @@ fn a_throttle_counts_the_warnings_that_it_leaves_out() {
     let (throttle, now) = (Throttle::default(), Instant::now());
     let passed = [0, 1, 2, 3, 4, 8].map(|step| throttle.pass(now + WARNING_GAP / 4 * step));
     assert_eq!(passed, [Some(0), None, None, None, Some(3), Some(0)]);
+}
+
+#[test]
+fn a_message_with_the_name_of_a_hook_or_a_task_counts_as_unknown() {
+    let (mut schema, kind) = (Schema::default(), "room".to_owned());
+    let parts = [
+        Part::State { kind: kind.clone(), version: 1 },
+        Part::Message { kind, name: "say".into() },
+    ];
+    parts.into_iter().for_each(|part| schema.insert(part, decant_schema::Shape::of::<u8>()));
+    let handlers = Handlers::of(&schema);
+    let label = |name| handlers.all()[handlers.index_of_message("room", name)].name.1;
+    assert_eq!(["say", SAVE, "on_join"].map(label), ["say", UNKNOWN, UNKNOWN]);
 }

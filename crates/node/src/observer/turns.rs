@@ -91,7 +91,12 @@ impl TurnObserver {
 
     pub(crate) fn begin(&mut self, turn: &TurnStart) {
         let shared = &*self.observer.0;
-        let handler = shared.handlers.index_of(turn.actor.kind(), turn.call.name());
+        let handler = match turn.call {
+            Call::Message { message, .. } => {
+                shared.handlers.index_of_message(turn.actor.kind(), &message.name)
+            }
+            call => shared.handlers.index_of(turn.actor.kind(), call.name()),
+        };
         let span = shared.tracer.as_ref().and_then(|tracer| tracer.open_turn(turn));
         let trace = span.as_ref().map(|it| &it.context).or(turn.trace).map(|it| **it);
         let (actor, (_, message)) = (turn.actor.clone(), shared.handlers.all()[handler].name);
