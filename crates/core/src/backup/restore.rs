@@ -53,7 +53,7 @@ impl Restore {
             let parked_while_awake = match place.wake {
                 Wake::Now => Some(0),
                 Wake::Later(Sleep { due: WAS_AWAKE, parked, .. }) => Some(parked),
-                Wake::Later(_) | Wake::Never => None,
+                Wake::Later(_) | Wake::Never | Wake::ToForget(_) => None,
             };
             if let Some(parked) = parked_while_awake {
                 self.wakes_in += cx.config.tuning.backups.wake_gap;

@@ -128,7 +128,12 @@ impl Host {
 
     pub(super) fn ring_alarms(&mut self, cx: &mut Context) {
         while let Some(id) = self.actors.pop_alarm(cx.clock.time()) {
-            self.ring(id);
+            let slept =
+                self.actors.agenda.sweeps_slept(id).filter(|_| self.actors.get(id).is_none());
+            match slept.and_then(|sweeps| self.setup.time_to_forget(sweeps)) {
+                Some(left) => self.actors.agenda.snooze(id, cx.clock.time() + left),
+                None => self.ring(id),
+            }
         }
         let due = self.next_alarm(cx);
         if cx.beat().has_real_time {

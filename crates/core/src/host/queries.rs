@@ -60,12 +60,17 @@ impl Host {
     pub(crate) fn head_count(&self) -> HeadCount {
         let (mut all, mut awake) = (self.actor_count(), self.awake_count());
         let mut tombstones = self.actors.tombstones().len() as u64;
+        let mut sleeping = self.actors.agenda.sleeping_tombstones(Range::ALL);
         let handed = self.shards().filter(|shard| matches!(shard.gate(), Gate::Handed));
         for range in handed.map(|shard| shard.record().range).chain(self.moves.arriving()) {
             (all, awake) = (all - self.count_in(range), awake - self.awake_in(range));
             tombstones -= self.actors.tombstones().range(range.ids()).count() as u64;
+            sleeping -= self.actors.agenda.sleeping_tombstones(range);
         }
-        HeadCount { actors: all - tombstones, asleep: all - awake, tombstones }
+        // A tombstone that is being fetched has a slot already.
+        let (asleep, tombstones) =
+            ((all - awake).saturating_sub(sleeping), (tombstones + sleeping).min(all));
+        HeadCount { actors: all - tombstones, asleep, tombstones }
     }
 
     /// The actors of this node's shards that can't run.

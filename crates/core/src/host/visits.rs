@@ -81,6 +81,7 @@ impl Host {
         let room_for_letters = self.actors.room_for_letters(cx);
         let room_to_linger = self.actors.room_to_linger(cx);
         let may_answer_upto = self.actors.retention.may_answer_upto(&cx.config, &self.setup);
+        let sweeps_slept = self.actors.agenda.take_sweeps_slept(id);
         let slot = self.actors.enter(id, State::Visited);
         slot.audience = Default::default();
         let mut visit = Box::new(Visit {
@@ -91,6 +92,7 @@ impl Host {
             unsaved: slot.unsaved.as_ref().filter(|_| slot.actor.is_none()).cloned(),
             may_run_ahead: shard.is_some_and(|shard| matches!(shard.gate(), Gate::Open))
                 && !self.saves_all,
+            sweeps_slept: if slot.actor.is_none() { sweeps_slept } else { 0 },
             actor: slot.actor.take(),
             image: None,
             image_bytes: slot.image.bytes(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::api::tuning::snapshots::{ROWS_PER_GROWTH, ROWS_PER_PAGE};
 use crate::ids::{ActorId, Range};
-use crate::stored::{Extent, ObjectId, Place, Sleep, Wake};
+use crate::stored::{Extent, ObjectId, Place, Wake};
 
 /// Marks a row's `object` if the actor was awake.
 const AWAKE: u32 = 1 << 31;
@@ -28,7 +28,7 @@ pub(crate) struct Catalog {
     pages: BTreeMap<ActorId, Arc<Vec<Row>>>,
     len: usize,
     more: BTreeMap<ActorId, Vec<Extent>>,
-    sleeps: BTreeMap<ActorId, Sleep>,
+    sleeps: BTreeMap<ActorId, Wake>,
     objects: Objects,
 }
 
@@ -79,9 +79,7 @@ impl Catalog {
         place.more.iter().for_each(|extent| _ = self.objects.add(*extent));
         self.remove(Range::only(actor));
         self.more.extend((!place.more.is_empty()).then_some((actor, place.more)));
-        if let Wake::Later(sleep) = wake {
-            self.sleeps.insert(actor, sleep);
-        }
+        self.sleeps.extend(wake.sleep().map(|_| (actor, wake)));
         let object = if wake == Wake::Now { number | AWAKE } else { number };
         let key = self.page_of(actor).or(self.pages.keys().next().copied());
         let mut page = key.and_then(|key| self.pages.remove(&key)).unwrap_or_default();
@@ -137,7 +135,7 @@ impl Catalog {
 
     fn place(&self, row: &Row) -> Place {
         let actor = row.actor;
-        let asleep = || self.sleeps.get(&actor).copied().map_or(Wake::Never, Wake::Later);
+        let asleep = || self.sleeps.get(&actor).copied().unwrap_or(Wake::Never);
         let wake = if row.object & AWAKE != 0 { Wake::Now } else { asleep() };
         let more = self.more.get(&actor).cloned().unwrap_or_default();
         Place { first: self.objects.extent(row), more, wake }
@@ -196,7 +194,7 @@ mod tests {
         let (first, more) = (extent(), vec![extent()]);
         match random.u8(..3) {
             0 => Place { first, more, wake: Wake::Now },
-            1 => Place { first, more: Vec::new(), wake: Wake::Later(Sleep::default()) },
+            1 => Place { first, more: Vec::new(), wake: Wake::Later(Default::default()) },
             _ => Place { first, more: Vec::new(), wake: Wake::Never },
         }
     }

@@ -88,6 +88,14 @@ pub(crate) enum Wake {
     /// It has a timer, or parked inputs.
     Later(Sleep),
     Never,
+    /// It is a tombstone that only remembers streams of letters, and wakes to forget them.
+    ToForget(Sleep),
+}
+
+impl Wake {
+    pub(crate) fn sleep(self) -> Option<Sleep> {
+        if let Self::Later(sleep) | Self::ToForget(sleep) = self { Some(sleep) } else { None }
+    }
 }
 
 /// What the owner of a sleeping actor must know of it, without loading it.

@@ -20,6 +20,8 @@ pub(crate) const UNEVEN_AGAIN_FOR: Duration = secs(15);
 pub(crate) const GAIN: f64 = 0.75;
 /// What an awake actor counts for besides its image.
 pub(crate) const SLOT_BYTES: u64 = 1 << 10;
+/// Tombstones sleep while they take over one in so many of a node's places for awake actors, or for idle ones.
+pub(crate) const SHARE_OF_TOMBSTONES: u64 = 8;
 /// How many hot actors are remembered. Of the large ones, it is as many as fit.
 pub(crate) const HEAVIEST: usize = 8;
 /// An actor is *large* if this many of its size would fill the node.

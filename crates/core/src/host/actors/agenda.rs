@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::tuning::snapshots::WAKE_EARLY;
 use crate::ids::{ActorId, Range};
-use crate::stored::{Sleep, Wake};
+use crate::stored::Wake;
 use crate::time::WallTime;
 
 #[derive(Default)]
@@ -19,6 +19,10 @@ pub(in crate::host) struct Agenda {
     sleepers: BTreeMap<ActorId, WallTime>,
     /// How many parked inputs each actor has, if it has any.
     parked: BTreeMap<ActorId, u32>,
+    /// How many of this node's sweeps have aged closed streams, and how many had when each tombstone that
+    /// sleeps got its row.
+    ageing_sweeps: u32,
+    tombstones: BTreeMap<ActorId, u32>,
 }
 
 impl Agenda {
@@ -40,13 +44,44 @@ impl Agenda {
     /// Replaces the alarm of an actor that has a new row in the catalog.
     pub(in crate::host) fn note_row(&mut self, id: ActorId, wake: Wake) {
         self.forget_sleep(id);
-        let sleep = if let Wake::Later(sleep) = wake { sleep } else { Sleep::default() };
+        let sleep = wake.sleep().unwrap_or_default();
+        self.tombstones
+            .extend(matches!(wake, Wake::ToForget(_)).then_some((id, self.ageing_sweeps)));
         self.note_parked(id, sleep.parked);
         if let Some(due) = sleep.due {
             let rings = WallTime(due.0.saturating_sub(WAKE_EARLY.as_micros() as u64));
             self.sleepers.insert(id, rings);
             self.alarms.insert((rings, id));
         }
+    }
+
+    pub(in crate::host) fn age_tombstones(&mut self) {
+        self.ageing_sweeps += 1;
+    }
+
+    /// For how many such sweeps the actor has slept here, if it is a tombstone.
+    pub(in crate::host) fn sweeps_slept(&self, id: ActorId) -> Option<u32> {
+        self.tombstones.get(&id).map(|since| self.ageing_sweeps - since)
+    }
+
+    /// The same, before a visit that may change it.
+    pub(in crate::host) fn take_sweeps_slept(&mut self, id: ActorId) -> u32 {
+        self.tombstones.remove(&id).map_or(0, |since| self.ageing_sweeps - since)
+    }
+
+    pub(in crate::host) fn sleeping_tombstones(&self, range: Range) -> u64 {
+        let count = if range == Range::ALL {
+            self.tombstones.len()
+        } else {
+            self.tombstones.range(range.ids()).count()
+        };
+        count as u64
+    }
+
+    /// Sets the alarm of a sleeper again, which has just rung.
+    pub(in crate::host) fn snooze(&mut self, id: ActorId, until: WallTime) {
+        self.sleepers.insert(id, until);
+        self.alarms.insert((until, id));
     }
 
     pub(in crate::host) fn next_alarm(&self) -> Option<WallTime> {
@@ -79,6 +114,7 @@ impl Agenda {
     }
 
     pub(super) fn forget_sleep(&mut self, id: ActorId) {
+        self.tombstones.remove(&id);
         if let Some(rings) = self.sleepers.remove(&id) {
             self.alarms.remove(&(rings, id));
         }
@@ -89,6 +125,7 @@ impl Agenda {
             self.alarms.remove(&(rings, id));
         }
         self.take_overdue(range);
+        self.tombstones.extract_if(range.ids(), |_, _| true).for_each(drop);
         self.parked.extract_if(range.ids(), |_, _| true).for_each(drop);
     }
 }

@@ -136,6 +136,7 @@ impl Host {
             (Some(why), _) if why.is_wait() => Condition::Waiting,
             (Some(_), _) => Condition::Halted,
             _ if self.actors.tombstones().contains(&id) => Condition::Ended,
+            _ if self.actors.agenda.sweeps_slept(id).is_some() => Condition::Ended,
             (None, Some(slot)) if !slot.is_asleep() => Condition::Awake,
             _ => Condition::Asleep,
         };

@@ -104,7 +104,7 @@ impl Storage {
         id: ActorId,
         place: Place,
     ) {
-        if let Wake::Later(sleep) = place.wake {
+        if let Some(sleep) = place.wake.sleep() {
             cx.clock.witness(sleep.time);
         }
         actors.agenda.note_row(id, place.wake);

@@ -7,7 +7,7 @@ use crate::host::actors::discard_slots;
 use crate::host::actors::{Slot, SnapshotJob, Stay};
 use crate::host::parts::Parts;
 use crate::ids::ActorId;
-use crate::stored::{Place, Wake};
+use crate::stored::{Place, Sleep, Wake};
 
 impl Slot {
     /// When the actor would have to wake if it slept now, or `None` if it must stay awake.
@@ -15,7 +15,15 @@ impl Slot {
         if let Stay::Asleep(wake) = self.stay {
             return Some(wake);
         }
-        let actor = self.idle_actor().filter(|it| it.is_at_rest() && !self.expects_work())?;
+        let actor = self.idle_actor().filter(|_| !self.expects_work())?;
+        if !actor.is_at_rest() {
+            let time = cx.clock.time().max(actor.time());
+            let due = Some(time + cx.config.session_timeout + WAKE_EARLY);
+            let may_sleep = self.stay == Stay::CrowdedOut
+                && actor.only_remembers_letters()
+                && !actor.is_blank();
+            return may_sleep.then_some(Wake::ToForget(Sleep { due, parked: 0, time }));
+        }
         let too_soon = cx.clock.time() + cx.config.sleep_after / 4 + WAKE_EARLY;
         actor.alarm().is_none_or(|due| due > too_soon).then(|| actor.wake(cx.clock.time()))
     }

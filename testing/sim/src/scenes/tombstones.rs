@@ -1,0 +1,67 @@
+//! A node that has many tombstones lets them sleep, and forgets them no sooner for that.
+
+use std::time::Duration;
+
+use super::stage::{SAVED, tell_with};
+use crate::Plan;
+use crate::agenda::{Micros, SECOND};
+use crate::check::{Verdict, Violation, ensure};
+use crate::game::Deed;
+use crate::world::{Host, World};
+
+const MATCH: u32 = 2;
+const HOME: Host = 1;
+const TIMEOUT: Micros = 20 * SECOND;
+
+fn no_room_for_tombstones(plan: &mut Plan) {
+    (plan.config.max_idle_bytes, plan.config.session_timeout) = (0, Duration::from_micros(TIMEOUT));
+}
+
+impl World {
+    fn end_by_a_letter(&mut self) -> Verdict {
+        self.place(MATCH, HOME)?;
+        self.place(SAVED, HOME + 1)?;
+        self.ask_and_let_sleep(SAVED, Deed::Tell(MATCH, Deed::End.into()))?;
+        self.run_for(TIMEOUT / 2)
+    }
+
+    /// How many tombstones the node has, how many actors have gone to sleep there, and how many it has fetched.
+    fn tombstones(&mut self) -> Result<[u64; 3], Violation> {
+        let status = self.status(HOME)?;
+        ensure!(status.actors + status.asleep == 0, Contract, "it counts as an actor");
+        Ok([status.tombstones, status.counters.sleeps, status.counters.fetches])
+    }
+
+    fn require_it_to_be_forgotten(&mut self) -> Verdict {
+        self.run_for(2 * TIMEOUT)?;
+        ensure!(self.tombstones()?[0] == 0, Progress, "the tombstone stays");
+        Ok(())
+    }
+}
+
+#[test]
+fn a_tombstone_leaves_memory_and_wakes_to_be_forgotten() {
+    tell_with(no_room_for_tombstones, |world| {
+        world.end_by_a_letter()?;
+        let [tombstones, sleeps, fetches] = world.tombstones()?;
+        ensure!(
+            tombstones == 1 && sleeps > fetches,
+            Progress,
+            "{tombstones} tombstones are in memory"
+        );
+        world.require_it_to_be_forgotten()
+    });
+}
+
+#[test]
+fn it_sleeps_on_for_as_long_as_the_directory_is_away() {
+    tell_with(no_room_for_tombstones, |world| {
+        world.end_by_a_letter()?;
+        let (before, until) = (world.tombstones()?, world.now() + 3 * TIMEOUT);
+        world.machines.iter_mut().for_each(|it| it.no_directory_until = until);
+        world.run_for(3 * TIMEOUT - SECOND)?;
+        let after = world.tombstones()?;
+        ensure!(after == before && after[1] > after[2], Progress, "{before:?} became {after:?}");
+        world.require_it_to_be_forgotten()
+    });
+}
