@@ -263,8 +263,10 @@ impl Actor {
                 }
             }
             Mail::Session(id, _, mail) => self.receive_from_gateway(setup, id, via, mail, report),
-            Mail::Letter { letter, is_probe, .. } => {
-                if letters.admit(&mut post, &letter) {
+            Mail::Letter { letter, is_probe, made_at, .. } => {
+                if made_at.is_none() && letters.would_open_a_stream(&letter) {
+                    letters.call_back(&mut post, (setup.key.id_of(&letter.from), letter.stream));
+                } else if letters.admit(&mut post, &letter) {
                     self.mailbox.from_within.push_back(Input::Letter(letter));
                 } else if is_probe && letters.taken(letter.stream) < letter.seq {
                     letters.call_back(&mut post, (setup.key.id_of(&letter.from), letter.stream));
@@ -273,7 +275,9 @@ impl Actor {
             Mail::LettersRan { by, stream, upto } => {
                 letters.acknowledge(&mut post, (by, stream), upto);
             }
-            Mail::LettersWanted { by, stream, after } => {
+            Mail::LettersWanted { by, stream, after, at } => {
+                letters.note_time(at);
+                post.time = letters.time();
                 letters.resend_after(&mut post, (by, stream), after);
             }
             Mail::Views(carried) => self.adopt_views(setup, *carried),
@@ -607,7 +611,9 @@ impl Actor {
                     (session.holder.node, Mail::Session(id, session.binding, send))
                 }
                 Input::Letter(letter) => {
-                    (me, Mail::Letter { to: self.runtime.address.clone(), letter, is_probe: false })
+                    let (to, made_at) =
+                        (self.runtime.address.clone(), Some(self.runtime.letters.time()));
+                    (me, Mail::Letter { to, letter, is_probe: false, made_at })
                 }
                 Input::EffectDone { effect, result, stamp } => {
                     (me, Mail::EffectDone { effect, result, stamp })

@@ -189,7 +189,8 @@ impl RuntimeState {
         key: AddressKey,
         out: &'a mut Vec<Outgoing>,
     ) -> (&'a mut Letters, Post<'a>) {
-        (&mut self.letters, Post { me: &self.address, key, out })
+        let time = self.letters.time();
+        (&mut self.letters, Post { me: &self.address, key, time, out })
     }
 
     /// The outputs that a new owner must send again. Sessions aren't among them: their gateways

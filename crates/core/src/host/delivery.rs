@@ -8,6 +8,7 @@ use super::shard::Shard;
 use crate::actor::{Actor, expired};
 use crate::api::aborts::Closure;
 use crate::api::errors::DataError;
+use crate::api::tuning::actors::oldest_first_letter;
 use crate::api::work::Quarantine;
 use crate::context::Context;
 use crate::encoding::Rope;
@@ -27,6 +28,11 @@ impl Host {
         let id = envelope.to;
         let Some(shard) = self.shards.of(id) else { return Some(envelope) };
         envelope.mail.begin_wait(cx.clock.time());
+        if let Mail::Letter { made_at, .. } = &mut envelope.mail {
+            made_at.take_if(|it| {
+                cx.clock.time().since(*it) > oldest_first_letter(cx.config.session_timeout)
+            });
+        }
         if let Mail::EffectDone { effect, .. } = envelope.mail {
             self.effects.note_result(cx, (id, effect));
         }
@@ -250,8 +256,10 @@ mod tests {
                 salvaged_from: None,
             };
             let to = format!("hero/{name}{number}").parse().unwrap();
-            let (id, mail) =
-                (host.setup.key.id_of(&to), Mail::Letter { to, letter, is_probe: false });
+            let (id, mail) = (
+                host.setup.key.id_of(&to),
+                Mail::Letter { to, letter, is_probe: false, made_at: Some(cx.clock.time()) },
+            );
             host.bring_in(
                 cx,
                 log,

@@ -497,7 +497,10 @@ mod tests {
         log.hold(
             cx,
             batch,
-            &mut vec![Outgoing::ToActor(ActorId(2), Mail::Letter { to, letter, is_probe: false })],
+            &mut vec![Outgoing::ToActor(
+                ActorId(2),
+                Mail::Letter { to, letter, is_probe: false, made_at: Some(cx.clock.time()) },
+            )],
         );
         log.flush(cx, false);
         cx.facts_mut().now.instant = cx.after(stall);

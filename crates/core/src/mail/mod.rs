@@ -55,6 +55,8 @@ pub(crate) enum Mail {
         letter: Letter,
         /// Whether its writer has heard nothing for long, and asks which letters before it are missing.
         is_probe: bool,
+        /// When this copy was made, unless a node has found it so old that it may open no stream.
+        made_at: Option<WallTime>,
     },
     /// The receiver `by` has committed the stream's letters up to `upto`.
     LettersRan {
@@ -72,6 +74,8 @@ pub(crate) enum Mail {
         by: ActorId,
         stream: StreamId,
         after: u64,
+        /// The receiver's time. The new copies are no older, however far behind their writer's clock is.
+        at: WallTime,
     },
     /// From the actor's last owner.
     Views(Box<Carried>),

@@ -515,6 +515,27 @@ fn nor_does_one_that_is_too_many_steps_from_a_player_for_that_to_answer() {
     });
 }
 
+#[test]
+fn a_copy_of_a_letter_that_comes_after_its_stream_is_forgotten_does_not_run() {
+    tell_with(
+        |plan| plan.config.session_timeout = Duration::from_secs(8),
+        |world| {
+            world.place(SAVED, 1)?;
+            world.place(KEEPER, 2)?;
+            // This keeps the receiver awake, so that its streams age.
+            let seat = world.sit(KEEPER)?;
+            world.network.frozen_letters = Some(Vec::new());
+            world.ask_and_let_sleep(SAVED, Deed::Tell(KEEPER, Deed::Nothing.into()))?;
+            world.run_for(12 * SECOND)?;
+            let turns = world.history().len();
+            world.thaw_letters();
+            world.run_for(SECOND)?;
+            ensure!(world.history().len() == turns, OnceInOrder, "the letter ran again");
+            world.ask(seat, Deed::Nothing)
+        },
+    );
+}
+
 /// The source keeps its copy, and the mail in that, until its view shows that the move has settled.
 #[test]
 fn an_actor_that_has_left_keeps_no_room_for_mail_from_those_that_stay() {

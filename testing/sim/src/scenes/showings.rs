@@ -59,7 +59,8 @@ fn known_issue_a_player_answers_for_the_first_showing_after_its_actors_sleep() {
 fn a_player_whose_view_has_ended_a_node_loses_its_own_mirrors_and_nobody_else_does() {
     tell(|world| {
         let [eve, ann] = [world.sit_and_watch(SAVED)?, world.sit_and_watch(SAVED)?];
-        let abort = Abort { task: VIEW.into(), player: Some(name_of(eve)), at: world.WALL };
+        let abort =
+            Abort { task: VIEW.into(), player: Some(name_of(eve)), at: world.clocks(0, 0).wall };
         world.land(None, abort.write(&address(KEEPER), &[]).expect("it is new"))?;
         world.run_for(SECOND)?;
         world.ask(eve, Deed::Nothing)?;

@@ -127,7 +127,7 @@ impl World {
         self.machines.len() - 1
     }
 
-    fn clocks(&self, host: Host, uptime: i64) -> Now {
+    pub(crate) fn clocks(&self, host: Host, uptime: i64) -> Now {
         let wall = (EPOCH + self.now()).saturating_add_signed(self.machines[host].wall_offset);
         Now { instant: Instant(self.now().saturating_add_signed(uptime)), wall: WallTime(wall) }
     }

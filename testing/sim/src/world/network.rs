@@ -50,6 +50,8 @@ pub(crate) struct Network {
     keeps_links: bool,
     /// In a story, the machine whose mail waits, both ways, and until when.
     late_mail: Option<(Host, Micros)>,
+    /// In a story, copies of the letters that were sent, with their nodes, as a frozen node might have them.
+    pub(crate) frozen_letters: Option<Vec<(NodeId, NodeId, Vec<u8>)>>,
 }
 
 impl Network {
@@ -149,6 +151,13 @@ impl World {
         if self.plan.encode {
             let bytes = postcard::to_stdvec(&message).expect("a message can be encoded");
             message = postcard::from_bytes(&bytes).expect("a message can be decoded");
+        }
+        if let Some(copies) = self.network.frozen_letters.as_mut().filter(|_| message.is_letter()) {
+            copies.push((
+                from,
+                to,
+                postcard::to_stdvec(&message).expect("a message can be encoded"),
+            ));
         }
         let Some(pool_bytes) = self.plan.link_pool_bytes.filter(|_| message.is_mail()) else {
             return self.enqueue(from, to, Frame::Event(Event::Peer { from, message }));
@@ -300,6 +309,13 @@ impl World {
     pub(crate) fn delay_packets(&mut self, from: Host, to: Host, span: Micros) {
         self.network.keeps_links = true;
         self.cut(from, to, span);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn thaw_letters(&mut self) {
+        for (from, to, bytes) in self.network.frozen_letters.take().unwrap_or_default() {
+            self.send(from, to, postcard::from_bytes(&bytes).expect("a message can be decoded"));
+        }
     }
 
     /// Has a node be so far behind that its mail waits, while all else goes on.

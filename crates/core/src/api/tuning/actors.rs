@@ -38,3 +38,9 @@ pub(crate) const IDLE_ATTACHES: Duration = TIME_TO_NAME_HOLDERS.checked_div(2).u
 pub(crate) const TIME_FOR_LATE_MAIL: Duration = super::mail::LONGEST_RESEND.saturating_mul(2);
 /// While all asks of a node wait, a client that is this far behind the least rate in reading its answers is closed.
 pub(crate) const TIME_TO_CONFIRM_MS: u64 = 30_000;
+
+/// How old the copy of a letter may be that opens a stream. Its receiver forgets a stream a `session_timeout` after
+/// the last copy at the earliest, and the cluster's clock may run a sixteenth slow.
+pub(crate) fn oldest_first_letter(session_timeout: Duration) -> Duration {
+    session_timeout / 8 * 7
+}

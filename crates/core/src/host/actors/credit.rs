@@ -328,7 +328,8 @@ mod tests {
                 instigator: Default::default(),
                 salvaged_from: None,
             };
-            let (mail, others) = (Mail::Letter { to: to.clone(), letter, is_probe }, &mut 0);
+            let (mail, others) =
+                (Mail::Letter { to: to.clone(), letter, is_probe, made_at: None }, &mut 0);
             let envelope =
                 Envelope { to: ActorId(1), via: NodeId(2), generation: Generation(1), mail };
             credit.mail.draw(others, 1000);

@@ -23,7 +23,7 @@ use crate::ids::{ActorId, Range};
 use crate::jobs::Errand;
 use crate::log::Record;
 use crate::snapshots::{Catalog, Fetcher, References};
-use crate::stored::{Place, Wake};
+use crate::stored::Place;
 
 pub(crate) struct Storage {
     catalog: Catalog,
