@@ -14,3 +14,7 @@ after a visit that was given up. A target loads a state to check it, and a showi
 The simulator's game had only one handler that could hang, so it never had a `*`.
 
 **The cost.** A `*` that an earlier release wrote may hide a view that has hung. That hangs once more, and is then recorded. `decant quarantine` can list an actor in several rows.
+
+**Elsewhere.** A halt for too many parked inputs also dropped the unsaved turns. A real-time actor whose parking is full now saves each turn (`nor_does_a_halt_for_too_many_parked_inputs`).
+
+**What stays.** A load that has itself hung still keeps its actor from moving, until a lift. To excuse it would halt an actor that runs well where it is.

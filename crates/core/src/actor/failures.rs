@@ -66,7 +66,11 @@ impl RuntimeState {
             Input::Letter(letter) => !letter.content.can_go_back(),
             _ => matches!(input, Input::EffectDone { .. }),
         };
-        would_stay && self.parking.stranded_bytes() >= setup.tuning.credit.stranded_bytes
+        would_stay && self.is_parking_full(setup)
+    }
+
+    pub(super) fn is_parking_full(&self, setup: &Setup) -> bool {
+        self.parking.stranded_bytes() >= setup.tuning.credit.stranded_bytes
     }
 
     /// Puts these `words` in place of a panic's, if a player could get the failure. A panic may quote any part

@@ -166,7 +166,7 @@ impl Actor {
             && last.ran_handler()
             && !last.outputs().iter().any(closes)
             && !mailbox.sheds()
-            && runtime.parking.stranded_bytes() < setup.tuning.credit.stranded_bytes
+            && !runtime.is_parking_full(setup)
             && group.turns.len() < self.grouping.most_turns
             && group.bytes < setup.tuning.turns.group_bytes
             && group.kept_bytes <= room_to_keep() / 2

@@ -128,9 +128,10 @@ impl Actor {
     }
 
     /// What a visit finds of its clients may come again only with a later sweep. So an actor that a turn has
-    /// rewound leaves it to its next visit, which saves each turn.
+    /// rewound leaves it to its next visit, which saves each turn. So does one that its next input may halt.
     fn must_become_careful(&self, run: &Run) -> bool {
-        run.terms.was_taken_back && self.unsaved.is_some() && self.mailbox.has_news_or_leaves()
+        let has_findings = run.terms.was_taken_back && self.mailbox.has_news_or_leaves();
+        self.unsaved.is_some() && (has_findings || self.runtime.is_parking_full(run.runner.setup))
     }
 
     /// Runs the handler of an input, if it has one. Returns nothing if the actor halts, or if the input has

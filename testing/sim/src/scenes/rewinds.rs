@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use decant_core::api::actors::{ActorName, ParkedAction};
+use decant_core::api::actors::{ActorName, ParkedAction, Remedy};
 use decant_core::api::operator::Command;
 use decant_core::api::tuning::credit::Credit;
 use decant_wire::Code;
@@ -421,6 +421,26 @@ fn nor_does_a_second_hang_in_another_handler() {
         ensure!(world.rewinds(seat) == 0, Rewinds, "it went back");
         world.run_for(SECOND)?;
         world.lift_quarantines()?;
+        world.run_for(SECOND)
+    });
+}
+
+#[test]
+fn nor_does_a_halt_for_too_many_parked_inputs() {
+    let adjust = |it: &mut Plan| {
+        plan(it);
+        it.config.tuning.credit.stranded_bytes = 2000;
+    };
+    tell_with(adjust, |world| {
+        let seat = world.sit_at_home(MATCH)?;
+        let answer = |deed: Deed| Deed::Later(Occasion::AnswerOf(WALLET), deed.into());
+        let two = Deed::Both(answer(Deed::Nothing).into(), answer(Deed::Bug).into());
+        world.ask(seat, (0..3).fold(two, |it, _| Deed::Both(it.clone().into(), it.into())))?;
+        world.await_problem(HOME, "too many parked inputs")?;
+        let rewinds = world.status(HOME)?.counters.rewinds;
+        ensure!(rewinds == 0, Rewinds, "it went back");
+        world.history().is_mended = true;
+        world.order(HOME, Command::Treat(ActorName::Address(address(MATCH)), Remedy::Resume));
         world.run_for(SECOND)
     });
 }
