@@ -33,7 +33,10 @@ fn a_showing_is_laid_on_the_one_player_whose_turns_it_shows_and_never_on_a_watch
     tell(|world| {
         let eve = world.sit_and_watch(SAVED)?;
         world.require_author(Some(eve))?;
-        world.sit_and_watch(SAVED)?;
+        let ann = world.sit(SAVED)?;
+        world.run_for(SECOND)?;
+        world.watch_view(ann.player, ann.channel);
+        world.drive(ann.player)?;
         world.require_author(None)?;
         world.ask(eve, Deed::Nothing)?;
         world.require_author(Some(eve))

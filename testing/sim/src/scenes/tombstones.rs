@@ -18,10 +18,11 @@ fn no_room_for_tombstones(plan: &mut Plan) {
 }
 
 impl World {
-    fn end_by_a_letter(&mut self) -> Verdict {
+    /// The letter goes back, and creates no actor.
+    fn write_in_vain(&mut self) -> Verdict {
         self.place(MATCH, HOME)?;
         self.place(SAVED, HOME + 1)?;
-        self.ask_and_let_sleep(SAVED, Deed::Tell(MATCH, Deed::End.into()))?;
+        self.ask_and_let_sleep(SAVED, Deed::Tell(MATCH, Deed::Refuse.into()))?;
         self.run_for(TIMEOUT / 2)
     }
 
@@ -42,7 +43,7 @@ impl World {
 #[test]
 fn a_tombstone_leaves_memory_and_wakes_to_be_forgotten() {
     tell_with(no_room_for_tombstones, |world| {
-        world.end_by_a_letter()?;
+        world.write_in_vain()?;
         let [tombstones, sleeps, fetches] = world.tombstones()?;
         ensure!(
             tombstones == 1 && sleeps > fetches,
@@ -56,7 +57,7 @@ fn a_tombstone_leaves_memory_and_wakes_to_be_forgotten() {
 #[test]
 fn it_sleeps_on_for_as_long_as_the_directory_is_away() {
     tell_with(no_room_for_tombstones, |world| {
-        world.end_by_a_letter()?;
+        world.write_in_vain()?;
         let (before, until) = (world.tombstones()?, world.now() + 3 * TIMEOUT);
         world.machines.iter_mut().for_each(|it| it.no_directory_until = until);
         world.run_for(3 * TIMEOUT - SECOND)?;
