@@ -27,7 +27,8 @@ use super::turn::{self, StateHash};
 use crate::api::actors::ParkedAction;
 use crate::api::game::Client;
 use crate::api::trust::KeyName;
-use crate::encoding::{Stored, recode, recode_with};
+use crate::api::tuning::liveness::LARGE_STEP;
+use crate::encoding::{Stored, encode_into, recode, recode_with};
 use crate::ids::{
     ActorId, AskId, EffectId, Generation, Life, NodeId, ParkedId, SessionId, TimerId,
 };
@@ -148,7 +149,10 @@ pub(crate) struct RuntimeState {
 
 impl RuntimeState {
     pub(crate) fn convert(self) -> postcard::Result<super::RuntimeState> {
-        recode_with(&self, |bytes| Stored::take_marked(bytes))
+        let mut runtime: super::RuntimeState =
+            recode_with(&self, |bytes| Stored::take_marked(bytes))?;
+        runtime.has_unchecked_time = true;
+        Ok(runtime)
     }
 }
 
@@ -270,4 +274,16 @@ enum Input {
     CloseStream(ActorId),
     Reset,
     Delete,
+}
+
+impl super::RuntimeState {
+    /// Brings a time of this format into line with the cluster's, before any turn goes on from it. Otherwise one
+    /// machine's former clock would take the whole cluster's along.
+    pub(super) fn check_time(&mut self, now: WallTime, entries: &mut Vec<u8>) {
+        if self.has_unchecked_time {
+            let lead = Some(self.time.since(now)).filter(|it| *it > LARGE_STEP).unwrap_or_default();
+            encode_into(entries, &super::turn::Entry::SetBack(lead));
+            self.set_back(lead);
+        }
+    }
 }

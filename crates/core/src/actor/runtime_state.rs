@@ -95,6 +95,9 @@ pub(crate) struct RuntimeState {
     /// Whether it has had a visit that may run turns since it was restored.
     #[serde(skip)]
     pub(super) is_taken_over: bool,
+    /// Whether its time comes from format 8, where one machine's clock could set it, and is yet to be checked.
+    #[serde(skip)]
+    pub(super) has_unchecked_time: bool,
 }
 
 // Format 8 begins with the length of the address, which is never 0.
@@ -158,6 +161,7 @@ impl RuntimeState {
             watches_presence: false,
             is_real_time: false,
             is_taken_over: false,
+            has_unchecked_time: false,
         }
     }
 
@@ -506,6 +510,16 @@ impl RuntimeState {
         self.timers.values_mut().for_each(|timer| timer.due.time = timer.due.time + by);
         self.deferred.values_mut().for_each(|ask| ask.0.time = ask.0.time + by);
         self.reschedule();
+    }
+
+    /// Sets its time back, and its timers and deadlines with it.
+    pub(super) fn set_back(&mut self, by: Duration) {
+        let back = |time: &mut WallTime| time.0 = time.0.saturating_sub(by.as_micros() as u64);
+        back(&mut self.time);
+        self.timers.values_mut().for_each(|timer| back(&mut timer.due.time));
+        self.deferred.values_mut().for_each(|ask| back(&mut ask.0.time));
+        self.reschedule();
+        self.has_unchecked_time = false;
     }
 
     fn due_after(&mut self, delay: Duration) -> Due {

@@ -1,19 +1,20 @@
 //! What the log gets of a state, and how that state comes back.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use decant_wire::{Address, Code, Failure, Message};
 
 use super::state::{Culprit, GameRunner};
-use super::turn::{Entry, StateHash};
+use super::turn::{Entry, Input, StateHash, TurnRecord, TurnResult};
 use super::{Actor, Setup};
 use crate::api::config::Config;
 use crate::api::errors::Halt;
-use crate::api::game::{Call, Frozen, Game, Instance, LoadError, Sender, Turn};
+use crate::api::game::{Call, Frozen, Game, Instance, LoadError, Output, Repeat, Sender, Turn};
 use crate::api::tuning::limits::MAX_STATE_BYTES;
 use crate::api::work::{Caller, Worker};
-use crate::encoding::{Rope, take_stored};
+use crate::encoding::{Rope, encode, take_stored};
 use crate::ids::{AddressKey, Generation, TimerId};
 use crate::stored::Snapshot;
 use crate::time::{Instant, WallTime};
@@ -322,4 +323,30 @@ fn a_state_is_measured_only_once_its_patches_have_added_up_to_the_limit() {
     assert!(node.calls().is_empty());
     assert!(matches!(entry(&node.add("c").unwrap()), Entry::Patch(_, b"c")));
     assert_eq!((node.calls(), node.actor.state.most_bytes), (vec!["write_whole"], 3));
+}
+
+#[test]
+fn an_actor_of_format_8_that_is_a_day_ahead_sets_no_clock_and_keeps_its_timers_waiting() {
+    let ([now, hour], day) =
+        ([1_800_000_000, 3600].map(Duration::from_secs), Duration::from_secs(86_400));
+    let now = WallTime(0) + now;
+    let [mut source, mut target] = [(); 2].map(|()| {
+        // An address, and then nothing in any field.
+        let runtime = [&b"\x06text/1"[..], &[0; 100]].concat().into();
+        let mut node = Node::restored(Snapshot { runtime, state: "a".into() });
+        let message = Message { name: "tick".into(), body: Bytes::new() };
+        let outputs =
+            vec![Output::SetTimer { id: TimerId(1), after: hour, repeat: Repeat::Never, message }];
+        let result = Ok(TurnResult { outputs, ..TurnResult::default() });
+        let turn = TurnRecord { time: now + day, seed: 0, input: Input::LastTurn, result };
+        node.follow(&[&encode(&Entry::Turn(turn))]).unwrap();
+        node
+    });
+    assert!(source.actor.time() <= now);
+    let mut entries = Vec::new();
+    source.actor.runtime.check_time(now, &mut entries);
+    target.follow(&[&entries.into()]).unwrap();
+    for Node { actor, .. } in [source, target] {
+        assert_eq!((actor.time(), actor.alarm()), (now, Some(now + hour)));
+    }
 }

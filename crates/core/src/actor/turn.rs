@@ -148,6 +148,8 @@ pub(crate) enum Entry<'a> {
     Creating(Option<SessionId>),
     /// The entries before this one have carried out an operator's order.
     Obeyed(Order),
+    /// The time that the actor had from format 8 was this far ahead of the cluster's, and so were its timers.
+    SetBack(Duration),
     /// Only from format 8: a change to the state, as a [`delta`](super::delta).
     #[serde(skip)]
     Delta(&'a [u8]),

@@ -27,7 +27,7 @@ impl<'a> Record<'a> {
         use record::Record as New;
         Ok(match self {
             Self::Piece(piece) => New::Piece(piece),
-            Self::Stored(actor, place) => New::Stored(actor, recode(&place)?),
+            Self::Stored(actor, place) => New::Stored(actor, recode(&place.without_own_time())?),
             Self::Gone(actor) => New::Gone(actor),
             Self::Hold { range, generation } => New::Hold { range, generation },
             Self::Clear(range) => New::Clear(range),
@@ -53,7 +53,7 @@ enum Wake {
 }
 
 #[derive(Serialize, Deserialize)]
-#[expect(dead_code, reason = "the last two fields are only read past")]
+#[expect(dead_code, reason = "the last field is only read past")]
 struct Sleep {
     due: Option<WallTime>,
     parked: u32,
@@ -64,17 +64,35 @@ struct Sleep {
     anchor: Option<Anchor>,
 }
 
+impl Place {
+    /// One machine's clock could set an actor's time, so the cluster's must not go on from that. An actor
+    /// whose time was ahead wakes as much sooner, and is then set back.
+    fn without_own_time(mut self) -> Self {
+        if let Wake::Later(Sleep { due, own_time, wall_time, .. }) = &mut self.wake {
+            let lead = std::mem::take(own_time).0.saturating_sub(wall_time.0);
+            due.iter_mut().filter(|it| it.0 > lead).for_each(|it| it.0 -= lead);
+        }
+        self
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::stored;
 
     #[test]
-    fn a_sleeper_keeps_its_due_time_and_its_own_time() {
+    fn a_sleeper_is_due_by_the_wall_clock_and_sets_no_clock() {
         // Due at 90, with 2 inputs parked. It fell asleep at 50 by its clock and 40 by the wall, and has an anchor.
         let old: Sleep =
             postcard::from_bytes(&[1, 90, 2, 50, 40, 1, 7, 0, 0, 0, 0, 0, 0, 0, 30]).unwrap();
-        let new = stored::Sleep { due: Some(WallTime(90)), parked: 2, time: WallTime(50) };
-        assert_eq!(recode(&old), Ok(new));
+        let first = postcard::from_bytes(&[0; 64]).unwrap();
+        let place = Place { first, more: Vec::new(), wake: Wake::Later(old) };
+        let Ok(record::Record::Stored(_, place)) = Record::Stored(ActorId(1), place).convert()
+        else {
+            panic!("it has no place")
+        };
+        let new = stored::Sleep { due: Some(WallTime(80)), parked: 2, time: WallTime(0) };
+        assert_eq!(place.wake, stored::Wake::Later(new));
     }
 }
