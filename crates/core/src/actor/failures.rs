@@ -27,6 +27,13 @@ impl RuntimeState {
                               Discard it if it has, and retry it if not";
                 return Some(Failure::new(Code::Expired, reason));
             }
+            Input::Letter(Letter { content: Content::DoubtfulAnswer { life, .. }, .. })
+                if *life == self.life =>
+            {
+                let reason = "its ask may have been answered already, since a salvage took its sender back. \
+                              Discard it if so, and retry it if not";
+                return Some(Failure::new(Code::Expired, reason));
+            }
             Input::Letter(Letter { from, content, .. }) => {
                 if content.keeps_order() && self.parking.has_line_of(from) {
                     return Some(waits_in_line(from));

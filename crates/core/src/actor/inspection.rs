@@ -95,7 +95,9 @@ fn show_input(id: ParkedId, parked: &Parked, room: &mut usize) -> ParkedInput {
         Unrun::Letter { content, .. } => match content {
             Content::Tell(message, _) => (ParkedSort::Tell, Some(message)),
             Content::Ask { message, .. } => (ParkedSort::Ask, Some(message)),
-            Content::Answer { then, .. } => (ParkedSort::Answer, Some(then)),
+            Content::Answer { then, .. } | Content::DoubtfulAnswer { then, .. } => {
+                (ParkedSort::Answer, Some(then))
+            }
             Content::Undelivered { message, .. } => (ParkedSort::Undelivered, Some(message)),
             Content::Goodbye => unreachable!("a goodbye has no handler that could fail"),
         },

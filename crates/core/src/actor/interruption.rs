@@ -28,7 +28,7 @@ pub(crate) fn interruption() -> Bytes {
 
 /// The same for one that goes back without the others.
 pub(crate) fn salvage() -> Bytes {
-    [interruption(), encode(&Entry::Salvaged)].concat().into()
+    [interruption(), encode(&Entry::Salvaged), encode(&Entry::AsksInDoubt)].concat().into()
 }
 
 /// When these entries' first turn ran.

@@ -42,8 +42,22 @@ pub(super) struct Effect {
 /// Who waits for the answer to an ask.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Asker {
-    Client { session: SessionId, binding: Binding, seq: u64 },
-    Actor { address: Address, then: Message, life: Life },
+    Client {
+        session: SessionId,
+        binding: Binding,
+        seq: u64,
+    },
+    Actor {
+        address: Address,
+        then: Message,
+        life: Life,
+    },
+    /// An actor that may have its answer already, from a turn that a salvage has given up.
+    InDoubt {
+        address: Address,
+        then: Message,
+        life: Life,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -437,6 +451,21 @@ impl RuntimeState {
             }
             Asker::Actor { address, then, life } => {
                 self.write(address, Content::Answer { then, answer, life }, sink);
+            }
+            Asker::InDoubt { address, then, life } => {
+                self.write(address, Content::DoubtfulAnswer { then, answer, life }, sink);
+            }
+        }
+    }
+
+    /// An actor that has asked itself has gone back with its answer.
+    pub(super) fn doubt_deferred_asks(&mut self) {
+        for (_, asker) in self.deferred.values_mut().map(Box::as_mut) {
+            if let Asker::Actor { address, then, life } = asker
+                && *address != self.address
+            {
+                *asker =
+                    Asker::InDoubt { address: address.clone(), then: then.clone(), life: *life };
             }
         }
     }

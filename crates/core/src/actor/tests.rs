@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use decant_wire::{Address, Code, Failure, Message};
 
+use super::runtime_state::Sink;
 use super::state::{Culprit, GameRunner};
 use super::turn::{Entry, Input, StateHash, TurnRecord, TurnResult};
 use super::{Actor, Setup};
@@ -15,7 +16,8 @@ use crate::api::game::{Call, Frozen, Game, Instance, LoadError, Output, Repeat, 
 use crate::api::tuning::limits::MAX_STATE_BYTES;
 use crate::api::work::{Caller, Worker};
 use crate::encoding::{Rope, encode, take_stored};
-use crate::ids::{AddressKey, Generation, TimerId};
+use crate::ids::{AddressKey, AskId, Generation, TimerId};
+use crate::mail::{Mail, Outgoing};
 use crate::stored::Snapshot;
 use crate::time::{Instant, WallTime};
 
@@ -348,5 +350,40 @@ fn an_actor_of_format_8_that_is_a_day_ahead_sets_no_clock_and_keeps_its_timers_w
     target.follow(&[&entries.into()]).unwrap();
     for Node { actor, .. } in [source, target] {
         assert_eq!((actor.time(), actor.alarm()), (now, Some(now + hour)));
+    }
+}
+
+/// Applies a turn, and returns the letter that it writes.
+fn letter_of(node: &mut Node, input: Input, outputs: Vec<Output>) -> Option<Input> {
+    let (result, mut out) =
+        (Ok(TurnResult { handled: true, outputs, ..TurnResult::default() }), Vec::new());
+    let turn = TurnRecord { time: WallTime(0), seed: 1, input, result };
+    node.actor.runtime.apply(turn, &mut Sink::new(node.setup.key, &mut out, true));
+    out.into_iter().find_map(|it| match it {
+        Outgoing::ToActor(_, Mail::Letter { letter, .. }) => Some(Input::Letter(letter)),
+        _ => None,
+    })
+}
+
+#[test]
+fn the_answer_to_an_ask_that_was_deferred_before_a_salvage_waits_for_an_operator() {
+    for (entries, is_parked) in [(super::salvage(), true), (super::interruption(), false)] {
+        let (mut asker, to): (_, Address) = (Node::new(), "text/2".parse().unwrap());
+        let mut bank = Node::restored(Snapshot { state: "a".into(), ..Actor::new(to.clone()).1 });
+        let [message, then] =
+            ["pay"; 2].map(|name| Message { name: name.into(), body: Bytes::new() });
+        let ask = letter_of(&mut asker, Input::LastTurn, vec![Output::Ask { to, message, then }]);
+        letter_of(
+            &mut bank,
+            ask.unwrap(),
+            vec![Output::Defer { ask: AskId(7), patience: Duration::ZERO }],
+        );
+        bank.follow(&[&entries]).unwrap();
+
+        let answer = letter_of(&mut bank, Input::Timer(TimerId(7)), Vec::new()).unwrap();
+        let runtime = &asker.actor.runtime;
+        let why = runtime.obstacle(&asker.setup, &answer, WallTime(0));
+        assert_eq!(why.as_ref().is_some_and(super::parking::may_have_run), is_parked);
+        assert!(matches!(runtime.call_for(&answer), Some(Call::Answer { .. })));
     }
 }

@@ -150,6 +150,8 @@ pub(crate) enum Entry<'a> {
     Obeyed(Order),
     /// The time that the actor had from format 8 was this far ahead of the cluster's, and so were its timers.
     SetBack(Duration),
+    /// The lost turns may have answered the asks of other actors that are deferred now.
+    AsksInDoubt,
     /// Only from format 8: a change to the state, as a [`delta`](super::delta).
     #[serde(skip)]
     Delta(&'a [u8]),
@@ -323,8 +325,12 @@ impl RuntimeState {
                 Call::Message { from: Sender::Actor(from), message, ask: true }
             }
             // An answer neither brings back an actor that has ended, nor reaches the next at its address.
-            Content::Answer { life, .. } if *life != self.life => return None,
-            Content::Answer { then, answer, .. } => {
+            Content::Answer { life, .. } | Content::DoubtfulAnswer { life, .. }
+                if *life != self.life =>
+            {
+                return None;
+            }
+            Content::Answer { then, answer, .. } | Content::DoubtfulAnswer { then, answer, .. } => {
                 Call::Answer { from, then, answer: answer.as_ref() }
             }
             Content::Undelivered { message, why, .. } => {

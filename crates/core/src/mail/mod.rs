@@ -257,6 +257,12 @@ pub(crate) enum Content {
     },
     /// The stream's last letter: the receiver may forget its counter.
     Goodbye,
+    /// The same as an answer, from an actor that a salvage has taken back. It may have answered already.
+    DoubtfulAnswer {
+        then: Message,
+        answer: Result<Bytes, Failure>,
+        life: Life,
+    },
 }
 
 /// News from one actor for one or more sessions that the same node holds.
@@ -446,7 +452,7 @@ impl Content {
         match self {
             Self::Tell(message, _) | Self::Undelivered { message, .. } => message_weight(message),
             Self::Ask { message, then, .. } => message_weight(message) + then.body.len(),
-            Self::Answer { then, answer, .. } => {
+            Self::Answer { then, answer, .. } | Self::DoubtfulAnswer { then, answer, .. } => {
                 message_weight(then) + answer.as_ref().map_or(0, Bytes::len)
             }
             Self::Goodbye => OVERHEAD_BYTES,
