@@ -19,7 +19,7 @@ use super::letters::Letters;
 use super::parking::Parking;
 use super::refusals::Refusals;
 use super::rights::Rights;
-use super::runtime_state::{Asker, Effect};
+use super::runtime_state::Effect;
 use super::session::Holder;
 use super::tabs::Tabs;
 use super::timer::Due;
@@ -154,6 +154,12 @@ impl RuntimeState {
         runtime.has_unchecked_time = true;
         Ok(runtime)
     }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Asker {
+    Client { session: SessionId, binding: Binding, seq: u64 },
+    Actor { address: Address, then: Message, life: Life },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -59,7 +59,7 @@ fn it_sleeps_on_for_as_long_as_the_directory_is_away() {
     tell_with(no_room_for_tombstones, |world| {
         world.write_in_vain()?;
         let (before, until) = (world.tombstones()?, world.now() + 3 * TIMEOUT);
-        world.machines.iter_mut().for_each(|it| it.no_directory_until = until);
+        world.running().into_iter().for_each(|host| world.cut_directory(host, until));
         world.run_for(3 * TIMEOUT - SECOND)?;
         let after = world.tombstones()?;
         ensure!(after == before && after[1] > after[2], Progress, "{before:?} became {after:?}");
