@@ -87,12 +87,12 @@ impl Host {
         let mut visit = Box::new(Visit {
             setup: Some(self.setup.clone()),
             now: cx.now,
+            sweeps_slept: if slot.actor.is_none() { sweeps_slept } else { 0 },
             time: cx.clock.time(),
             seed: cx.random.u64(..),
             unsaved: slot.unsaved.as_ref().filter(|_| slot.actor.is_none()).cloned(),
             may_run_ahead: shard.is_some_and(|shard| matches!(shard.gate(), Gate::Open))
                 && !self.saves_all,
-            sweeps_slept: if slot.actor.is_none() { sweeps_slept } else { 0 },
             actor: slot.actor.take(),
             image: None,
             image_bytes: slot.image.bytes(),
