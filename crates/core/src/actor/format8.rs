@@ -15,8 +15,6 @@ use bytes::Bytes;
 use decant_wire::{Address, Binding, Delivery, Failure, Message};
 use serde::{Deserialize, Serialize};
 
-use super::letters::Letters;
-use super::parking::Parking;
 use super::refusals::Refusals;
 use super::rights::Rights;
 use super::runtime_state::Effect;
@@ -30,9 +28,9 @@ use crate::api::trust::KeyName;
 use crate::api::tuning::liveness::LARGE_STEP;
 use crate::encoding::{Stored, encode_into, recode, recode_with};
 use crate::ids::{
-    ActorId, AskId, EffectId, Generation, Life, NodeId, ParkedId, SessionId, TimerId,
+    ActorId, AskId, EffectId, Generation, Life, NodeId, ParkedId, SessionId, StreamId, TimerId,
 };
-use crate::mail::{Attempt, Bearer, Instigator, Letter};
+use crate::mail::{Attempt, Bearer, Instigator};
 use crate::time::WallTime;
 
 #[derive(Deserialize)]
@@ -280,6 +278,84 @@ enum Input {
     CloseStream(ActorId),
     Reset,
     Delete,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Letters {
+    inlets: BTreeMap<StreamId, Inlet>,
+    outlets: BTreeMap<(ActorId, StreamId), Outlet>,
+    forgot_at: Option<WallTime>,
+    unacked_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Inlet {
+    ran: u64,
+    closed_ms: Option<u64>,
+    may_be_forgotten: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Outlet {
+    to: Address,
+    acked: u64,
+    unacked: Vec<(Content, Instigator)>,
+    unacked_bytes: u64,
+    closed: bool,
+    idle_sweeps: u32,
+    skips: Vec<(u64, u64)>,
+    salvaged: (u64, WallTime),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Letter {
+    from: Address,
+    stream: StreamId,
+    seq: u64,
+    acked: u64,
+    content: Content,
+    instigator: Instigator,
+    salvaged_from: Option<WallTime>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Content {
+    Tell(Message, Life),
+    Ask { message: Message, then: Message, life: Life },
+    Answer { then: Message, answer: Result<Bytes, Failure>, life: Life },
+    Undelivered { message: Message, why: Failure, life: Life },
+    Goodbye,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Parking {
+    last: ParkedId,
+    inputs: BTreeMap<ParkedId, Parked>,
+    lines: BTreeMap<Address, Vec<ParkedId>>,
+    in_line: Vec<ParkedId>,
+    line_bytes: u64,
+    stranded_bytes: u64,
+    stranded_from: BTreeMap<Address, u64>,
+    tabs: Tabs,
+    timers: BTreeMap<TimerId, ParkedId>,
+    order: Option<(ParkedId, ParkedAction)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Parked {
+    input: Unrun,
+    instigator: Instigator,
+    since: WallTime,
+    why: Failure,
+    is_ordered: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Unrun {
+    Timer { id: TimerId, message: Message, firings: u64 },
+    Result { effect: EffectId, result: Message },
+    Letter { from: Address, content: Content },
+    Leave { session: SessionId, client: Client, why: Failure },
 }
 
 impl super::RuntimeState {
