@@ -11,3 +11,5 @@
 **Test.** `a_node_that_is_starting_or_has_an_old_view_passes_for_no_cluster`.
 
 **Cost.** While etcd is out, each command asks every address that it was given.
+
+**The first fix left a window,** since a node takes some seconds to miss the directory. For a list, the node now asks etcd for its count, and waits until its view has come that far.

@@ -100,6 +100,11 @@ impl Client {
         self.get("/v1/cluster").await
     }
 
+    /// The same once the node has caught up with the directory. If it can't, that counts as unreachable.
+    pub async fn current_cluster(&self) -> Answer<ClusterStatus> {
+        self.get("/v1/cluster?current=true").await
+    }
+
     /// The cluster and every node's own status, gathered by this node.
     pub async fn fleet(&self) -> Answer<Fleet> {
         self.get("/v1/fleet").await

@@ -59,7 +59,7 @@ impl Access {
     /// Takes the first node whose view is current, or else the one that knows of most members.
     pub(crate) async fn connect(&self) -> Result<Cluster, Failure> {
         let outdated = RefCell::new(Vec::new());
-        let found = first_current(&self.client()?, &self.admin, &outdated).await;
+        let found = first_current(&self.client()?, &self.admin, Client::cluster, &outdated).await;
         let best = outdated.take().into_iter().rev().max_by_key(|it| it.status.members.len());
         found.or_else(|error| best.ok_or(error)).map_err(|error| match error {
             ClientError::Unreachable { .. } => Failure::from(error).and(
@@ -71,11 +71,17 @@ impl Access {
 
     /// The same for a command that goes by the view. It also tries the members that were not named.
     pub(crate) async fn connect_for_a_view(&self) -> Result<Cluster, Failure> {
-        let cluster = self.connect().await?;
-        if cluster.is_current() {
-            return Ok(cluster);
-        }
-        match first_current(&cluster.entry, &cluster.addresses(), &RefCell::default()).await {
+        let mut cluster = self.connect().await?;
+        // A node that has lost the directory takes some seconds to notice.
+        cluster.status.directory_reachable = false;
+        match first_current(
+            &cluster.entry,
+            &cluster.addresses(),
+            Client::current_cluster,
+            &RefCell::default(),
+        )
+        .await
+        {
             Ok(current) => Ok(current),
             Err(_) if cluster.status.members.is_empty() => {
                 Err(ClientError::from(Refusal::NotReady).into())
@@ -100,10 +106,11 @@ impl Access {
 async fn first_current(
     client: &Client,
     addresses: &[String],
+    look: impl AsyncFn(&Client) -> Result<ClusterStatus, ClientError>,
     outdated: &RefCell<Vec<Cluster>>,
 ) -> Result<Cluster, ClientError> {
     let ask = async |node: &Client| {
-        let status = node.cluster().await?;
+        let status = look(node).await?;
         let addresses = RefCell::new(addresses_of(node, &status));
         let cluster = Cluster { entry: node.clone(), status, addresses };
         if cluster.is_current() {

@@ -77,6 +77,7 @@ impl Door {
         let escape = |text| utf8_percent_encode(text, NON_ALPHANUMERIC);
         let path = format!("v1/call/{}/{}", escape(actor.as_str()), escape(message));
         let (began, mut why) = (Instant::now(), "no node takes clients".to_owned());
+        let mut may_have_run = false;
         for url in
             self.urls(access).await?.iter().cycle().take_while(|_| began.elapsed() < PATIENCE)
         {
@@ -88,12 +89,22 @@ impl Door {
             };
             why = match exchange.await {
                 Ok((StatusCode::OK, answer)) => return Ok(answer.trim_end().into()),
-                Ok((StatusCode::SERVICE_UNAVAILABLE | StatusCode::BAD_GATEWAY, text)) => {
+                Ok((status, text)) if is_passing(status, &text) => {
+                    may_have_run = true;
                     reason_in(&text)
+                }
+                // These may come from a door, which knows nothing of an earlier try.
+                Ok((StatusCode::TOO_MANY_REQUESTS, text)) if may_have_run => reason_in(&text),
+                Ok((StatusCode::FORBIDDEN | StatusCode::UNAUTHORIZED, text)) if may_have_run => {
+                    why = reason_in(&text);
+                    break;
                 }
                 Ok((status, text)) => return Err(kind_of(status).because(reason_in(&text))),
                 Err(error) if error.is_builder() => return Err(Kind::Usage.because(cause(&error))),
-                Err(error) => format!("{url}: {}", cause(&error)),
+                Err(error) => {
+                    may_have_run |= !error.is_connect();
+                    format!("{url}: {}", cause(&error))
+                }
             };
             sleep(PAUSE).await;
         }
@@ -116,6 +127,13 @@ impl Door {
         };
         Ok(urls.iter().map(as_http).collect())
     }
+}
+
+/// A load balancer makes up failures of its own, and those are not final.
+fn is_passing(status: StatusCode, response: &str) -> bool {
+    status == StatusCode::SERVICE_UNAVAILABLE
+        || (status.is_server_error()
+            && serde_json::from_str::<decant_wire::Failure>(response).is_err())
 }
 
 fn kind_of(status: StatusCode) -> Kind {
@@ -158,4 +176,10 @@ pub(crate) fn client_tls(ca: Option<String>) -> ClientConfig {
         .expect("the provider has ciphers and groups for both versions")
         .with_root_certificates(roots)
         .with_no_client_auth()
+}
+
+#[test]
+fn only_a_nodes_own_timeout_ends_a_call() {
+    assert!(is_passing(StatusCode::GATEWAY_TIMEOUT, "<html>504 Gateway Time-out</html>"));
+    assert!(!is_passing(StatusCode::GATEWAY_TIMEOUT, r#"{"code": "expired", "reason": ""}"#));
 }

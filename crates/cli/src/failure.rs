@@ -55,7 +55,7 @@ impl Failure {
     pub(crate) fn report(self, output: Output) -> ExitCode {
         match &self.error {
             Some(_) if output.json => output.result(&self, String::new),
-            Some(error) => eprintln!("decant: {error}"),
+            Some(error) => note!("decant: {error}"),
             None => {}
         }
         ExitCode::from(self.kind as u8)

@@ -1,10 +1,12 @@
 //! The `decant` command. `docs/cli.md` describes it.
 
+#[macro_use]
+mod output;
+
 mod cluster;
 mod commands;
 mod door;
 mod failure;
-mod output;
 
 use std::process::ExitCode;
 

@@ -17,8 +17,7 @@ pub(crate) struct Output {
 impl Output {
     /// Prints the result. Tabs in the text line up as columns.
     pub(crate) fn result(self, value: &impl Serialize, text: impl FnOnce() -> String) {
-        let text =
-            if self.json { serde_json::to_string(value).expect("plain data") } else { text() };
+        let text = if self.json { as_json(value) } else { text() };
         // A reader that has seen enough, such as `head`, is no failure.
         let _ = print(&text);
     }
@@ -26,7 +25,7 @@ impl Output {
     /// Prints a part of a long result, with a line for each row. Returns whether anyone still reads.
     pub(crate) fn rows<T: Serialize>(self, rows: &[T], text: impl Fn(&T) -> String) -> bool {
         let line = |row| match self.json {
-            true => serde_json::to_string(row).expect("plain data"),
+            true => as_json(row),
             false => text(row),
         };
         rows.is_empty() || print(&rows.iter().map(line).collect::<Vec<_>>().join("\n")).is_ok()
@@ -44,6 +43,26 @@ pub(crate) fn printable(text: &str) -> String {
     text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}")
 }
 
+fn as_json(value: &impl Serialize) -> String {
+    printable_json(&serde_json::to_string(value).expect("plain data"))
+}
+
+/// Makes JSON safe to print, and keeps its values. These characters can occur only within its texts.
+pub(crate) fn printable_json(json: &str) -> String {
+    let escape = |c: char| match c {
+        '\u{7f}'..='\u{9f}' => format!("\\u{:04x}", c as u32),
+        _ => c.into(),
+    };
+    json.chars().map(escape).collect()
+}
+
+/// Writes a line of progress, or an error, to standard error. It may quote a player.
+macro_rules! note {
+    ($($text:tt)*) => {
+        eprintln!("{}", $crate::output::printable(&format!($($text)*)))
+    };
+}
+
 /// Writes 1234567 as 1,234,567.
 pub(crate) fn count(number: u64) -> String {
     indicatif::HumanCount(number).to_string()
@@ -51,7 +70,10 @@ pub(crate) fn count(number: u64) -> String {
 
 /// Writes a time as 2027-01-04T21:10:46Z.
 pub(crate) fn time(time: WallTime) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(time.0)).to_string()
+    /// The format ends with the year 9999.
+    const LAST: Duration = Duration::from_secs(253_402_300_799);
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(time.0).min(LAST))
+        .to_string()
 }
 
 /// Writes microseconds as 250 µs, 1.5 ms or 2.0 s.
@@ -61,4 +83,15 @@ pub(crate) fn micros(us: u64) -> String {
         1_000..1_000_000 => format!("{:.1} ms", us as f64 / 1e3),
         _ => format!("{:.1} s", us as f64 / 1e6),
     }
+}
+
+#[test]
+fn printed_json_keeps_its_texts() {
+    let text = "a\u{7f}\u{80}\u{9b}\u{1b}é\\\u{85}";
+    assert_eq!(serde_json::from_str::<String>(&printable(&as_json(&text))).unwrap(), text);
+}
+
+#[test]
+fn any_time_can_be_printed() {
+    assert_eq!(time(WallTime(u64::MAX)), "9999-12-31T23:59:59Z");
 }

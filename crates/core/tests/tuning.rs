@@ -33,6 +33,7 @@ const NO_TUNING: &[(&str, &[&str])] = &[
             "WELCOMED",
             "RESUMES",
             "TAKES_PIECES",
+            "CALL_JOINED",
             "LOT_SHIFT",
         ],
     ),

@@ -223,6 +223,14 @@ impl protocol::Game for Kinds {
         self.0.get(address.kind()).is_none_or(|kind| kind.is_created_by(call))
     }
 
+    fn check_timer(
+        &self,
+        address: &Address,
+        message: &decant_wire::Message,
+    ) -> Result<(), Failure> {
+        self.check(address.kind(), (&message.name, &message.body), Sender::Actor(address))
+    }
+
     fn is_real_time(&self, address: &Address) -> bool {
         self.0.get(address.kind()).is_some_and(|kind| kind.is_real_time())
     }

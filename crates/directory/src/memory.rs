@@ -33,6 +33,9 @@ pub struct Memory {
     pub(crate) first_hand: bool,
     /// Whether the node is using a directory just now.
     pub(crate) reachable: bool,
+    /// What its keys in etcd start with, which is the name of its cluster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prefix: Option<String>,
 }
 
 /// Every key, after `count` transactions.

@@ -158,7 +158,11 @@ async fn run_until_done(
             Err(why) if why.is_panic() => {
                 tracing::error!(%actor, work = work.name, %why, ?pause, "an effect will run again");
                 if pause >= WORRYING_RETRY {
-                    report(format!("{:?} of {actor}: {why}", work.name));
+                    report(format!(
+                        "{:?} of {actor}: {}",
+                        work.name,
+                        decant_core::api::quoting::of_the_game(why)
+                    ));
                 }
             }
             Err(_) => {}

@@ -5,9 +5,13 @@ use std::{pin::Pin, sync::Arc};
 use decant_admin::Reloader;
 use decant_core::{api::listing::ListKind, ids::EffectId};
 use decant_wire::{Address, Message, typed, typed::Message as _};
+use tokio::sync::Semaphore;
 
 use crate::effects::EffectRunner;
-use crate::tuning::effects::{FIRST_RETRY, SLOWEST_RETRY};
+use crate::tuning::effects::{FIRST_RETRY, LISTINGS_AT_ONCE, SLOWEST_RETRY};
+
+/// A listing goes to other nodes' admin ports, whose places must suffice for health checks too.
+static LISTINGS: Semaphore = Semaphore::const_new(LISTINGS_AT_ONCE);
 
 /// The game's effects, and that one.
 pub(crate) struct WithListing {
@@ -30,7 +34,9 @@ impl EffectRunner for WithListing {
             let wanted: ListKind = typed::decode_whole(&work.body).expect("a job wrote it");
             let mut pause = FIRST_RETRY;
             loop {
+                let place = LISTINGS.acquire().await;
                 let page = admin.list_actors(wanted.request()).await;
+                drop(place);
                 if let Some(listed) = page.ok().and_then(|page| wanted.answer(page)) {
                     return typed::pack(&listed).expect("a list is plain data");
                 }

@@ -422,6 +422,8 @@ pub(crate) mod effects {
     pub(crate) const WORRYING_RETRY: Duration = secs(1);
     /// The longest that the pause gets.
     pub(crate) const SLOWEST_RETRY: Duration = secs(30);
+    /// How many of a node's jobs' parts list actors at once.
+    pub(crate) const LISTINGS_AT_ONCE: usize = 16;
 }
 
 /// Showing a studio what its game does.

@@ -100,7 +100,7 @@ impl World {
     }
 
     /// Follows the nodes' hints to the actor's owner. Returns nothing if there is no such actor.
-    fn ask_owner(&mut self, command: Command) -> Result<Option<Reply>, Violation> {
+    pub(crate) fn ask_owner(&mut self, command: Command) -> Result<Option<Reply>, Violation> {
         let (mut host, since) = (self.running()[0], self.now());
         loop {
             self.operator.shown = None;

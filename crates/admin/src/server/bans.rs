@@ -1,15 +1,12 @@
 //! Bans. They are kept in the directory, where every node watches them.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use decant_core::{
-    api::{
-        access::Ban,
-        directory::{BAN, Txn},
-        operator::{MemberStatus, Standing},
-        orders::Order,
-    },
-    time::WallTime,
+use decant_core::api::{
+    access::Ban,
+    directory::{BAN, Txn},
+    operator::{MemberStatus, Standing},
+    orders::Order,
 };
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -26,8 +23,9 @@ const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Node {
     /// The bans that hold now.
-    pub(super) fn bans(&self) -> Answer<Vec<Banned>> {
-        Ok(self.stored_bans("")?.filter(|it| it.ban.holds_at(now())).collect())
+    pub(super) async fn bans(&self) -> Answer<Vec<Banned>> {
+        let now = self.status().await?.wall_time;
+        Ok(self.stored_bans("")?.filter(|it| it.ban.holds_at(now)).collect())
     }
 
     pub(super) fn ban_of(&self, subject: &str) -> Answer<Option<Ban>> {
@@ -48,7 +46,7 @@ impl Node {
         if seconds == Some(0) {
             return Err(ClientError::BadRequest("a ban must last a second or more".into()));
         }
-        let since = now();
+        let since = self.status().await?.wall_time;
         let until = seconds.map(|seconds| since + Duration::from_secs(seconds));
         self.store_ban(&subject, Some(Ban { since, until, reason, handlers: Vec::new() }), order)
             .await
@@ -104,7 +102,9 @@ impl Node {
     /// Removes expired bans. If one was renewed meanwhile, or the directory is down, that is left
     /// to the next request.
     async fn remove_old_bans(&self) -> Answer<()> {
-        let old = self.stored_bans("")?.filter(|it| !it.ban.holds_at(now())).take(REMOVED_AT_ONCE);
+        let status = self.status().await.ok().filter(|it| it.is_wall_time_checked);
+        let Some(now) = status.map(|it| it.wall_time) else { return Ok(()) };
+        let old = self.stored_bans("")?.filter(|it| !it.ban.holds_at(now)).take(REMOVED_AT_ONCE);
         let expect: Vec<_> = old.map(|it| (key(&it.subject), Some(value(&it.ban)))).collect();
         let write: Vec<_> = expect.iter().map(|(key, _)| (key.clone(), None)).collect();
         if !write.is_empty() {
@@ -120,8 +120,4 @@ fn key(subject: &str) -> String {
 
 fn value(ban: &Ban) -> String {
     serde_json::to_string(ban).expect("a ban is plain data")
-}
-
-fn now() -> WallTime {
-    WallTime::default() + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

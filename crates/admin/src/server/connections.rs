@@ -5,7 +5,7 @@ use std::{
     collections::HashMap,
     net::IpAddr,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -31,14 +31,14 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
-    sync::Mutex,
+    sync::{Mutex, OwnedSemaphorePermit, Semaphore},
     task::{AbortHandle, Id, JoinSet},
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 
 use super::IDLE_TIMEOUT;
-use crate::{AdminToken, Metrics};
+use crate::{AdminToken, Metrics, Scope};
 
 /// The largest head of a request. Anybody can make a connection hold this much.
 const HEAD_BYTES: usize = 64 << 10;
@@ -60,14 +60,36 @@ pub(super) struct Site {
     pub(super) health_checks: Router,
 }
 
-/// Whether a connection has shown the token.
-type Trust = Arc<AtomicBool>;
+/// Whether a connection has shown a token, and so keeps its place.
+struct Standing {
+    is_kept: AtomicBool,
+    /// The places that tokens of a lesser scope may keep. Beyond those they are served as strangers are.
+    share: Arc<Semaphore>,
+    place: OnceLock<OwnedSemaphorePermit>,
+}
+
+type Trust = Arc<Standing>;
+
+impl Standing {
+    fn is_kept(&self) -> bool {
+        self.is_kept.load(Relaxed)
+    }
+
+    fn note_token(&self, scope: Scope) {
+        let takes_a_place =
+            || self.share.clone().try_acquire_owned().is_ok_and(|it| self.place.set(it).is_ok());
+        if !self.is_kept() && (scope == Scope::All || takes_a_place()) {
+            self.is_kept.store(true, Relaxed);
+        }
+    }
+}
 
 /// Where the connections from one address wait for their handshakes.
 type Line = Mutex<()>;
 
 pub(super) struct Connections {
     most: usize,
+    share: Arc<Semaphore>,
     tasks: JoinSet<()>,
     open: HashMap<Id, (AbortHandle, Trust)>,
     /// One that has shown the token since is only taken out when its turn to go comes.
@@ -79,7 +101,15 @@ pub(super) struct Connections {
 impl Connections {
     pub(super) fn new(most: usize, metrics: Metrics) -> Self {
         let (tasks, open, strangers, lines) = Default::default();
-        Self { most, tasks, open, strangers, lines, metrics }
+        Self {
+            most,
+            share: Semaphore::new(most / 2).into(),
+            tasks,
+            open,
+            strangers,
+            lines,
+            metrics,
+        }
     }
 
     /// The limit may be exceeded by one connection, which then displaces one without a token.
@@ -91,7 +121,9 @@ impl Connections {
         if self.tasks.len() >= self.most {
             self.evict();
         }
-        let (trust, line) = (Trust::default(), self.line_of(Source::of(from)));
+        let standing =
+            Standing { is_kept: false.into(), share: self.share.clone(), place: OnceLock::new() };
+        let (trust, line) = (Trust::new(standing), self.line_of(Source::of(from)));
         let task = self.tasks.spawn(greet(stream, site, trust.clone(), line));
         self.strangers.insert(task.id(), from);
         self.open.insert(task.id(), (task, trust));
@@ -108,7 +140,7 @@ impl Connections {
 
     fn evict(&mut self) {
         while let Some((task, trust)) = self.strangers.pop().map(|id| &self.open[&id]) {
-            if !trust.load(Relaxed) {
+            if !trust.is_kept() {
                 task.abort();
                 return self.metrics.count_refusal(Refused::AdminEvicted);
             }
@@ -152,10 +184,10 @@ async fn greet(stream: TcpStream, site: Site, trust: Trust, line: Arc<Line>) {
 async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, site: Site, trust: Trust) {
     let (router, token) = (TowerToHyperService::new(site.router), site.token);
     let service = service_fn(move |request: Request<Incoming>| {
-        if token.as_ref().is_some_and(|it| it.holder(request.headers()).is_some()) {
-            trust.store(true, Relaxed);
+        if let Some(holder) = token.as_ref().and_then(|it| it.holder(request.headers())) {
+            trust.note_token(holder.scope);
         }
-        let (is_stranger, response) = (!trust.load(Relaxed), router.call(request));
+        let (is_stranger, response) = (!trust.is_kept(), router.call(request));
         // Otherwise one connection could send requests as fast as they are answered.
         response.map_ok(move |mut response| {
             if is_stranger {

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use decant_core::api::directory::{Entry, LAST_LIFT, Outcome, Txn};
+use decant_core::api::directory::{Entry, LAST_LIFT, LAST_SALVAGE, Outcome, Txn};
 use decant_core::api::operator::{
     ClusterStatus, Command, Location, NodeStatus, Refusal, Reply, Standing,
 };
@@ -16,7 +16,9 @@ use decant_core::api::{
     backup::Manifest,
     directory::{BAN, SCHEMA},
     orders::Order,
+    tuning::calls::SALVAGE_NOTED_EVERY,
 };
+use decant_core::time::WallTime;
 use decant_directory::Directory;
 use decant_wire::Address;
 use tokio::{
@@ -140,6 +142,27 @@ impl Node {
             }
         }
         Err(Refusal::DirectoryUnreachable.into())
+    }
+
+    /// All nodes must know of a salvage before its dead node leaves their views.
+    pub(super) async fn note_salvage(&self) -> Answer<()> {
+        let (now, directory) =
+            (self.status().await?.time.ok_or(Refusal::NotReady)?, self.directory()?);
+        let mut known = directory.value(LAST_SALVAGE);
+        while known
+            .as_ref()
+            .and_then(|it| it.parse().ok())
+            .is_none_or(|it| WallTime(it) + SALVAGE_NOTED_EVERY < now)
+        {
+            let [expect, write] =
+                [known, Some(now.0.to_string())].map(|it| vec![(LAST_SALVAGE.into(), it)]);
+            match directory.transact(Txn { expect, write }).await {
+                Outcome::Won => break,
+                Outcome::Lost(found) => known = found.into_iter().find_map(|it| it.1),
+                Outcome::Unknown => return Err(Refusal::DirectoryUnreachable.into()),
+            }
+        }
+        Ok(())
     }
 
     /// Runs a command on this node. It is refused if the event loop is known to be stuck, since the

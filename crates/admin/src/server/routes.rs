@@ -27,6 +27,7 @@ use tracing::Instrument;
 
 use super::{
     dashboard,
+    discretion::without_states,
     node::{Answer, Node, as_status, under, unexpected},
 };
 use crate::{
@@ -127,7 +128,12 @@ async fn guard(State(token): State<AdminToken>, mut request: Request, next: Next
         Some(Holder { name, scope }) => {
             request.extensions_mut().insert(*scope);
             // So each line that the request logs says who acted.
-            next.run(request).instrument(tracing::info_span!("operator", token = &**name)).await
+            let span = tracing::info_span!("operator", token = &**name);
+            let response = next.run(request).instrument(span).await;
+            match scope {
+                Scope::All | Scope::Support => response,
+                Scope::Deploy | Scope::Read => without_states(response).await,
+            }
         }
         None => {
             let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
@@ -169,8 +175,22 @@ struct History {
     seconds: u64,
 }
 
-async fn cluster(State(node): Here) -> Answer<Json<ClusterStatus>> {
-    node.cluster().await.map(Json)
+#[derive(Deserialize)]
+struct Freshness {
+    #[serde(default)]
+    current: bool,
+}
+
+async fn cluster(
+    State(node): Here,
+    Query(wanted): Query<Freshness>,
+) -> Answer<Json<ClusterStatus>> {
+    let known = node.cluster().await?;
+    if !wanted.current || !known.directory_reachable {
+        return Ok(Json(known));
+    }
+    let directory_reachable = node.directory()?.catch_up().await;
+    Ok(Json(ClusterStatus { directory_reachable, ..node.cluster().await? }))
 }
 
 async fn reports(State(node): Here, Body(request): Body<ReportsRequest>) -> Answer<Json<Reports>> {
@@ -241,6 +261,9 @@ async fn command(
     if body.node.is_none() && !is_polled {
         let command = format!("{:.200}", format!("{:?}", body.command));
         tracing::info!(command, "an operator gave a command");
+    }
+    if let Command::Salvage { .. } = body.command.bare() {
+        node.note_salvage().await?;
     }
     match body.node {
         Some(meant) if meant != node.name().await? => Err(ClientError::UnknownNode(meant)),
@@ -403,7 +426,7 @@ async fn shapes(State(node): Here) -> Answer<Json<Vec<serde_json::Value>>> {
 }
 
 async fn bans(State(node): Here) -> Answer<Json<Vec<Banned>>> {
-    node.bans().map(Json)
+    node.bans().await.map(Json)
 }
 
 async fn ban_of(State(node): Here, Body(body): Body<SubjectRequest>) -> Answer<Json<Option<Ban>>> {

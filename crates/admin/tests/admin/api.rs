@@ -6,6 +6,7 @@ use decant_admin::{AdminToken, Client, ClientError};
 use decant_core::api::objects::ObjectError;
 use decant_core::api::{
     directory::{Outcome, Txn},
+    errors::Halt,
     operator::{DrainStatus, Notice, Refusal},
 };
 use decant_credentials::Credentials;
@@ -238,8 +239,7 @@ async fn metrics_count_notices_and_outlive_a_stuck_loop() {
     assert!(text.contains("decant_stuck 1") && text.contains("decant_commit_seconds_count 1"));
 }
 
-#[tokio::test]
-async fn a_quarantine_is_listed_and_lifted() {
+async fn with_a_directory() -> (Scripted, Directory, tempfile::TempDir) {
     let (fleet, folder) = (Scripted::start(1, false).await, tempfile::tempdir().unwrap());
     let server = embedded::Server::bind(([127, 0, 0, 1], 0).into(), folder.path()).await.unwrap();
     let options = Options {
@@ -250,6 +250,28 @@ async fn a_quarantine_is_listed_and_lifted() {
     tokio::spawn(server.run());
     let directory = Directory::start(options, drop).unwrap();
     fleet.world().directory = Some(directory.clone());
+    while directory.cluster().is_none() || !directory.is_read() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    (fleet, directory, folder)
+}
+
+#[tokio::test]
+async fn bans_go_by_the_nodes_corrected_time() {
+    let (fleet, _directory, _folder) = with_a_directory().await;
+    fleet.world().nodes[0].is_wall_time_checked = true;
+    for subject in ["eve", "mallory"] {
+        let request =
+            decant_admin::BanRequest { subject: subject.into(), seconds: Some(60), reason: None };
+        fleet.client.ban(&request).await.unwrap();
+    }
+    let ends = fleet.client.bans().await.unwrap().into_iter().map(|it| it.ban.until.unwrap().0);
+    assert_eq!(Vec::from_iter(ends), [60_000_000; 2]);
+}
+
+#[tokio::test]
+async fn a_quarantine_is_listed_and_lifted() {
+    let (fleet, directory, _folder) = with_a_directory().await;
     let write = vec![("quarantine/room/7".into(), Some(r#""play""#.into()))];
     while directory.transact(Txn { expect: vec![], write: write.clone() }).await != Outcome::Won {}
 
@@ -297,4 +319,60 @@ async fn a_large_cluster_with_too_few_zones_is_warned_of_and_so_are_unequal_sett
 
     let small = Scripted::start(5, false).await;
     assert!(small.client.fleet().await.unwrap().warnings.is_empty());
+}
+
+#[tokio::test]
+async fn a_token_that_only_reads_sees_none_of_the_games_words() {
+    let fleet = Scripted::start(2, false).await;
+    let why = Halt::Broken("invalid type: string \"»4111«\"".into());
+    fleet.world().nodes[1].problems.push(format!("halted vault/1: {why}; see to it"));
+    let Credentials { admin_token, read_token, .. } = &fleet.credentials;
+    for request in ["GET /v1/fleet", "GET /v1/nodes/node-2/status"] {
+        let seen = raw(&fleet.addresses[0], request, &bearer(read_token), "").await;
+        assert!(
+            seen.contains("halted vault/1: «…»; see to it") && !seen.contains("»4111"),
+            "{seen}"
+        );
+        assert!(
+            raw(&fleet.addresses[0], request, &bearer(admin_token), "").await.contains("»4111")
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_token_that_only_reads_cannot_fill_the_port() {
+    let (fleet, mut held) = (Scripted::start(1, false).await, Vec::new());
+    let request =
+        format!("GET /v1/status HTTP/1.1\r\n{}\r\n", bearer(&fleet.credentials.read_token));
+    for _ in 0..257 {
+        let (mut stream, mut head) =
+            (TcpStream::connect(&fleet.addresses[0]).await.unwrap(), [0; 200]);
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.read_exact(&mut head).await.unwrap();
+        held.extend(
+            (!String::from_utf8_lossy(&head).contains("connection: close")).then_some(stream),
+        );
+    }
+    assert_eq!(held.len(), 128);
+    fleet.client.status().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_answer_may_take_long_as_long_as_it_keeps_coming() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, token) =
+        (listener.local_addr().unwrap().to_string(), AdminToken::new("x".repeat(16)));
+    let client =
+        Client::new(&address, token.unwrap(), None).unwrap().with_timeout(Duration::from_secs(2));
+    tokio::spawn(async move {
+        let (mut stream, _) = listener.accept().await?;
+        stream.read_buf(&mut Vec::with_capacity(4096)).await?;
+        stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 31\r\n\r\n7").await?;
+        for _ in 0..30 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            stream.write_all(b" ").await?;
+        }
+        stream.read_to_end(&mut Vec::new()).await
+    });
+    assert_eq!(client.clock().await, Ok(Duration::from_micros(7)));
 }

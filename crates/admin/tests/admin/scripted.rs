@@ -131,7 +131,8 @@ impl Scripted {
     /// The nodes are named node-1, node-2 and so on. The client talks to the first.
     pub(crate) async fn start(count: usize, tls: bool) -> Self {
         let credentials = Credentials::generate(&[]).unwrap();
-        let token = AdminToken::new(&credentials.admin_token).unwrap();
+        let mut token = AdminToken::new(&credentials.admin_token).unwrap();
+        token.accept("read", decant_admin::Scope::Read, &credentials.read_token).unwrap();
         let tls = tls.then(|| Tls {
             ca: credentials.ca.clone().into(),
             certificate: credentials.peer_certificate.clone().into(),

@@ -7,6 +7,7 @@ use decant_admin::{Client, ClientError};
 use decant_core::api::{
     actors::{ActorDetails, ActorName, ActorSummary, ListRequest},
     operator::Refusal,
+    quoting::for_a_shell,
 };
 use indicatif::HumanBytes;
 use serde_json::json;
@@ -14,7 +15,7 @@ use serde_json::json;
 use crate::{
     cluster::Cluster,
     failure::{Failure, Kind},
-    output::Output,
+    output::{Output, printable_json},
 };
 
 #[derive(Subcommand)]
@@ -99,7 +100,10 @@ fn explain(error: ClientError, actor: &ActorName, done: &str) -> Failure {
             return Kind::Unhealthy.because(still_in_quarantine(actor, done));
         }
         ClientError::Stuck(_) | ClientError::Unreachable { .. } => {
-            format!("It may have been {done}; `decant actor show {actor}` will tell.")
+            format!(
+                "It may have been {done}; `decant actor show {}` will tell.",
+                for_a_shell(actor)
+            )
         }
         _ => return error.into(),
     };
@@ -109,7 +113,8 @@ fn explain(error: ClientError, actor: &ActorName, done: &str) -> Failure {
 pub(super) fn still_in_quarantine(actor: impl std::fmt::Display, done: &str) -> String {
     format!(
         "{actor} was {done}, but the directory is unreachable, so it is still in quarantine; \
-         run `decant quarantine lift {actor}` later"
+         run `decant quarantine lift {}` later",
+        for_a_shell(&actor)
     )
 }
 
@@ -126,7 +131,7 @@ impl List {
             }
         }
         if is_empty && !output.json {
-            eprintln!("There are no such actors.");
+            note!("There are no such actors.");
         }
         Ok(())
     }
@@ -190,7 +195,7 @@ fn describe(ActorDetails { summary, quarantined, contents }: &ActorDetails) -> S
         lines.extend(it.parked.iter().map(|input| format!("parked {}\t{input}", input.id.0)));
         lines.extend(it.caveat.iter().map(|caveat| format!("caveat\t{caveat}")));
         lines.push(format!("state\t{}", HumanBytes(it.state_bytes as u64)));
-        lines.extend((!it.state.is_null()).then(|| format!("{:#}", it.state)));
+        lines.extend((!it.state.is_null()).then(|| printable_json(&format!("{:#}", it.state))));
     }
     lines.join("\n")
 }

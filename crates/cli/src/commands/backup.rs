@@ -24,7 +24,7 @@ use tokio::time::sleep;
 use crate::{
     cluster::Cluster,
     failure::{Failure, Kind, interruptible},
-    output::{Output, count, printable, time},
+    output::{Output, count, time},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -66,8 +66,8 @@ impl Backup {
                     return Err(failure);
                 }
                 Err(failure) => {
-                    let why = printable(&failure.error.unwrap_or_default());
-                    eprintln!("Attempt {attempt} of {} failed: {why}", self.attempts);
+                    let why = failure.error.unwrap_or_default();
+                    note!("Attempt {attempt} of {} failed: {why}", self.attempts);
                 }
             }
             sleep(PAUSE).await;
@@ -239,7 +239,7 @@ impl Node {
             match self.follow(number, order.clone()).await? {
                 BackupStep::Written(part) => return Ok(part),
                 BackupStep::Writing(actors) if last_line.elapsed() > LINE_INTERVAL => {
-                    eprintln!("{} has written {} actors.", self.identity.name, count(actors));
+                    note!("{} has written {} actors.", self.identity.name, count(actors));
                     last_line = Instant::now();
                 }
                 BackupStep::Writing(_) => sleep(POLL_INTERVAL).await,

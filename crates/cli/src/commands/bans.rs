@@ -1,15 +1,12 @@
 //! `ban`, `unban` and `bans`.
 
-use std::time::{Duration, SystemTime};
-
 use clap::Args;
 use decant_admin::{BanOutcome, BanRequest, Banned};
-use decant_core::time::WallTime;
 
 use crate::{
     cluster::Cluster,
     failure::{Failure, Kind},
-    output::Output,
+    output::{Output, time},
 };
 
 #[derive(Args)]
@@ -66,18 +63,11 @@ fn report(outcome: &BanOutcome, done: String, output: Output) -> Result<(), Fail
 pub(crate) async fn list(cluster: &Cluster, output: Output) -> Result<(), Failure> {
     let bans = cluster.entry.bans().await?;
     let line = |Banned { subject, ban }: &Banned| {
-        let until = ban.until.map_or("it is lifted".into(), date);
+        let until = ban.until.map_or("it is lifted".into(), time);
         let subject = subject.escape_debug();
-        format!("{subject}\tsince {}\tuntil {until}\t{}", date(ban.since), ban.reason)
+        format!("{subject}\tsince {}\tuntil {until}\t{}", time(ban.since), ban.reason)
     };
     let text = bans.iter().map(line).reduce(|all, line| all + "\n" + &line);
     output.result(&bans, || text.unwrap_or_else(|| "Nobody is banned.".into()));
     Ok(())
-}
-
-pub(super) fn date(time: WallTime) -> String {
-    /// The format ends with the year 9999.
-    const LAST: Duration = Duration::from_secs(253_402_300_799);
-    let time = SystemTime::UNIX_EPOCH + time.since(WallTime::default()).min(LAST);
-    humantime::format_rfc3339_seconds(time).to_string()
 }

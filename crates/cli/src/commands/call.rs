@@ -7,7 +7,7 @@ use crate::{
     cluster::Access,
     door::{self, Door},
     failure::{Failure, interruptible},
-    output::printable,
+    output::printable_json,
 };
 
 #[derive(Args)]
@@ -30,7 +30,7 @@ impl Call {
     pub(crate) async fn run(self, access: &Access) -> Result<(), Failure> {
         let Self { actor, message, body, key, door } = self;
         let call = door::Call { actor: &actor, message: &message, json: body, key };
-        println!("{}", printable(&interruptible(door.call(access, call)).await?));
+        println!("{}", printable_json(&interruptible(door.call(access, call)).await?));
         Ok(())
     }
 }

@@ -10,8 +10,11 @@ use decant_core::api::{
 };
 use futures_util::future::try_join_all;
 
-use super::bans::date;
-use crate::{cluster::Cluster, failure::Failure, output::Output};
+use crate::{
+    cluster::Cluster,
+    failure::Failure,
+    output::{Output, time},
+};
 
 #[derive(Args)]
 pub(crate) struct Connections {
@@ -60,7 +63,7 @@ fn table(lists: &BTreeMap<&String, ConnectionList>) -> String {
             let client = if *resumes { "resuming" } else { "plain" };
             // Whoever signs a token chooses these two, and must not steer the operator's terminal.
             let (subject, key) = (subject.escape_debug(), key.0.escape_debug());
-            let expires = date(*expires);
+            let expires = time(*expires);
             text +=
                 &format!("\n{subject}\t{node}\t{token}\t{client}\t{channels}\t{expires}\t{key}");
         }

@@ -16,7 +16,11 @@ use decant_directory::{
 use futures_util::future::join_all;
 use serde_json::json;
 
-use crate::{cluster::Access, failure::Failure, output::Output};
+use crate::{
+    cluster::Access,
+    failure::{Failure, Kind},
+    output::Output,
+};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
@@ -56,9 +60,9 @@ pub(crate) struct Recover {
     /// In place of etcd, an embedded directory
     #[arg(long, value_name = "IP:PORT", conflicts_with = "etcd")]
     embedded: Option<SocketAddr>,
-    /// The `cluster` of the nodes' configuration
-    #[arg(long, default_value = "decant", value_name = "NAME")]
-    cluster: String,
+    /// The `cluster` of the nodes' configuration. By default they are asked
+    #[arg(long, value_name = "NAME")]
+    cluster: Option<String>,
     /// The authority that signed etcd's certificates
     #[arg(long, value_name = "FILE", requires_all = ["etcd_certificate", "etcd_key"])]
     etcd_ca: Option<PathBuf>,
@@ -84,7 +88,8 @@ impl Recover {
     async fn run(self, access: &Access, output: Output) -> Result<(), Failure> {
         let survey = survey(&access.client()?, &access.admin).await?;
         let recovered =
-            recover(&self.backend(), &survey.memories, |it| self.approve(it, &survey)).await?;
+            recover(&self.backend(&survey)?, &survey.memories, |it| self.approve(it, &survey))
+                .await?;
         let names = survey.remembering;
         let (keys, last) = (recovered.entries.len(), recovered.through_transaction);
         let result = json!({
@@ -130,12 +135,20 @@ impl Recover {
         Ok(())
     }
 
-    fn backend(&self) -> Backend {
+    fn backend(&self, survey: &Survey) -> Result<Backend, Failure> {
+        let told = survey.memories.iter().filter_map(|it| it.prefix.clone());
+        let mut names = BTreeSet::from_iter(told.chain(self.cluster.clone()));
+        if names.len() > 1 {
+            return Err(Kind::Usage.because(format!(
+                "--cluster and the nodes must agree on one name, and have {names:?}"
+            )));
+        }
+        let prefix = names.pop_first().unwrap_or_else(|| "decant".into());
         let files =
             self.etcd_ca.clone().zip(self.etcd_certificate.clone()).zip(self.etcd_key.clone());
         let tls = files.map(|((ca, certificate), key)| EtcdTls { ca, certificate, key });
-        let etcd = EtcdOptions { endpoints: self.etcd.clone(), prefix: self.cluster.clone(), tls };
-        self.embedded.map_or(Backend::Etcd(etcd), Backend::Embedded)
+        let etcd = EtcdOptions { endpoints: self.etcd.clone(), prefix, tls };
+        Ok(self.embedded.map_or(Backend::Etcd(etcd), Backend::Embedded))
     }
 }
 

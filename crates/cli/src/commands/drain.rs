@@ -205,7 +205,7 @@ async fn follow_one(
             );
         }
         if bar.is_hidden() && printed.elapsed() > LINE_INTERVAL {
-            eprintln!("{name}: {news}");
+            note!("{name}: {news}");
             printed = Instant::now();
         }
         bar.set_message(news);

@@ -26,7 +26,7 @@ use super::backup::{Node, cut_all, next_cut};
 use crate::{
     cluster::{Access, Cluster},
     failure::{Failure, Kind, interruptible},
-    output::{count, printable, time},
+    output::{count, time},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -55,7 +55,7 @@ impl Export {
             self.kind.map(Wanted::Kind).or(self.actor.map(Wanted::Actor)).unwrap_or(Wanted::All);
         let (mut actors, mut unreadable) = (0, 0);
         let mut print = |lines: Lines| {
-            lines.unreadable.iter().for_each(|it| eprintln!("Left out {}", printable(it)));
+            lines.unreadable.iter().for_each(|it| note!("Left out {it}"));
             (actors, unreadable) = (actors + lines.actors, unreadable + lines.unreadable.len());
             io::stdout().write_all(lines.text.as_bytes()).map_err(|why| match why.kind() {
                 io::ErrorKind::BrokenPipe => Failure { kind: Kind::Interrupted, error: None },
@@ -68,7 +68,7 @@ impl Export {
                 interruptible(read_cluster(&access.connect().await?, &wanted, &mut print)).await?
             }
         }
-        eprintln!("Exported {} actors.", count(actors));
+        note!("Exported {} actors.", count(actors));
         match unreadable {
             0 => Ok(()),
             _ => Err(Kind::Failed
@@ -90,7 +90,7 @@ pub(super) async fn read_backup(url: &str, wanted: &Wanted, sink: Sink<'_>) -> R
     if !READ_FORMATS.contains(&manifest.format) {
         return Err(failed(&format!("this command can't read its format, {}", manifest.format)));
     }
-    eprintln!("{url} is as of {}.", time(manifest.time));
+    note!("{url} is as of {}.", time(manifest.time));
     for part in &manifest.parts {
         let Some(key) = part.keys().next() else { continue };
         let index = backup.get(part, &key).await.map_err(|why| failed(&why))?;
@@ -131,10 +131,7 @@ async fn read_cluster<'a>(
         if is_final || reading.last_page.borrow().elapsed() > PATIENCE {
             return Err(failure);
         }
-        eprintln!(
-            "The rest will come from a later cut: {}",
-            printable(&failure.error.unwrap_or_default())
-        );
+        note!("The rest will come from a later cut: {}", failure.error.unwrap_or_default());
         sleep(PAUSE.mul_f64(0.5 + fastrand::f64())).await;
     }
 }

@@ -24,7 +24,7 @@ use super::{actor::still_in_quarantine, export::read_backup};
 use crate::{
     cluster::Cluster,
     failure::{Failure, Kind},
-    output::{Output, count, printable},
+    output::{Output, count},
 };
 
 const BATCH_LINES: usize = 8000;
@@ -169,7 +169,7 @@ impl<'a> Importer<'a> {
     }
 
     fn refuse(&mut self, number: usize, why: String) {
-        eprintln!("Line {number}: {}", printable(&why));
+        note!("Line {number}: {why}");
         self.tally.refused += 1;
     }
 
@@ -198,13 +198,13 @@ impl<'a> Importer<'a> {
         }
         let in_doubt = Vec::from_iter(lines.iter().filter(|it| it.is_in_doubt));
         for Line { number, dump, .. } in &in_doubt {
-            eprintln!("Line {number}: {} may have been imported", printable(dump.actor.as_str()));
+            note!("Line {number}: {} may have been imported", dump.actor);
         }
         self.tally.in_doubt += in_doubt.len() as u64;
         if let Some(order) = given
             && (std::mem::take(&mut self.has_stray_copy) || !in_doubt.is_empty())
         {
-            eprintln!("Waiting until a request that got no answer has expired.");
+            note!("Waiting until a request that got no answer has expired.");
             order.expire().await;
         }
         let first = lines.iter().map(|it| it.number).min().unwrap_or_default();
@@ -253,16 +253,12 @@ impl<'a> Importer<'a> {
             match outcome {
                 None => self.tally.imported += 1,
                 Some(ClientError::Refused(Refusal::StillInQuarantine)) => {
-                    eprintln!(
-                        "Line {}: {}",
-                        line.number,
-                        printable(&still_in_quarantine(actor, "imported"))
-                    );
+                    note!("Line {}: {}", line.number, still_in_quarantine(actor, "imported"));
                     self.tally.imported += 1;
                     self.tally.in_quarantine += 1;
                 }
                 Some(ClientError::Refused(Refusal::ActorExists)) => {
-                    eprintln!("Line {}: {actor} exists; --replace would reset it", line.number);
+                    note!("Line {}: {actor} exists; --replace would reset it", line.number);
                     self.tally.existed += 1;
                     self.has_stray_copy |= line.is_in_doubt;
                 }

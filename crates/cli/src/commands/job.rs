@@ -116,7 +116,7 @@ async fn follow(
         let before =
             std::mem::replace(&mut job, found.ok_or(Kind::Refused.because("it was cancelled"))?);
         if job.progress.done != before.progress.done {
-            eprintln!("{} done, of {} so far.", count(job.progress.done), count(job.progress.sent));
+            note!("{} done, of {} so far.", count(job.progress.done), count(job.progress.sent));
         }
     }
     Ok(job)

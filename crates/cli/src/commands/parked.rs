@@ -12,7 +12,7 @@ use super::actor::Pages;
 use crate::{
     cluster::Cluster,
     failure::Failure,
-    output::{Output, count, printable, time},
+    output::{Output, count, time},
 };
 
 /// How many actors are looked at or treated side by side.
@@ -117,9 +117,9 @@ async fn list(node: &Client, only: Option<ActorName>, output: Output) -> Result<
             let hidden = u64::from(details.summary.parked_inputs).saturating_sub(shown);
             if hidden > 0 {
                 is_empty = false;
-                eprintln!(
+                note!(
                     "{} has {} more that aren't listed. An order without --id treats those too.",
-                    printable(&details.summary.name().to_string()),
+                    details.summary.name(),
                     count(hidden)
                 );
             }
@@ -131,7 +131,7 @@ async fn list(node: &Client, only: Option<ActorName>, output: Output) -> Result<
     })
     .await?;
     if is_empty && !output.json {
-        eprintln!("Nothing is parked.");
+        note!("Nothing is parked.");
     }
     Ok(())
 }

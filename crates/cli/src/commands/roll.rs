@@ -112,10 +112,10 @@ impl Roll {
         if batch.len() != names.len() {
             return Err(Kind::Unhealthy.because(format!("one of {} has gone", names.join(" "))));
         }
-        eprintln!("{}: draining", names.join(" "));
+        note!("{}: draining", names.join(" "));
         drain::order(&cluster.entry, &batch, None).await?;
         for drained in drain::follow(&cluster.entry, &batch, *self.timeout).await? {
-            eprintln!("{}: {}", drained.node, drain::progress(&drained.drain));
+            note!("{}: {}", drained.node, drain::progress(&drained.drain));
         }
         // The last look before machines go down.
         let are_well = |now: &Fleet| check_bystanders(before, now, names).map(|()| true);
@@ -145,7 +145,7 @@ impl Roll {
             Ok(batch.iter().all(|node| self.has_returned(node, now)))
         });
         let returned = returned.await?;
-        eprintln!("{}: back", names.join(" "));
+        note!("{}: back", names.join(" "));
         self.wait(cluster, "the cluster to settle", |now| {
             check_bystanders(&returned, now, &[])?;
             Ok(may_drain(now) && now.problems.is_empty())

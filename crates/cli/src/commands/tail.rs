@@ -35,16 +35,14 @@ impl Tail {
             match node.tail(&self.actor, after).await {
                 Ok(mut tail) => {
                     if tail.skipped > 0 {
-                        eprintln!("{} turns came too fast to be shown.", count(tail.skipped));
+                        note!("{} turns came too fast to be shown.", count(tail.skipped));
                     }
                     if !tail.missing.is_empty() && tail.missing != missing {
                         let nodes = tail.missing.join(", ");
-                        eprintln!(
-                            "No answer from {nodes}, so turns that ran there may be missing."
-                        );
+                        note!("No answer from {nodes}, so turns that ran there may be missing.");
                     }
                     if tail.node != owner {
-                        eprintln!("Following {} on {}.", self.actor, tail.node);
+                        note!("Following {} on {}.", self.actor, tail.node);
                     }
                     tail.turns.truncate(left);
                     left -= tail.turns.len();

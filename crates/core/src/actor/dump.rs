@@ -1,10 +1,11 @@
 //! Exporting an actor's image, and importing what was exported.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use decant_data::header::{fold, header, split};
-use decant_wire::{Message, json::exact};
+use decant_wire::{Address, Message, json::exact};
 use serde_json::value::RawValue;
 
 use super::restore::MISFIT;
@@ -17,6 +18,7 @@ use crate::api::dumps::{Dump, DumpedTimer, Import, Json, Lines, Wanted};
 use crate::api::errors::DataError;
 use crate::api::game::{Output, Repeat, check_size};
 use crate::api::operator::Refusal;
+use crate::api::tuning::limits::SHORTEST_PERIOD;
 use crate::api::work::{LOAD, Worker};
 use crate::encoding::{Rope, encode_into};
 use crate::ids::{ActorId, AddressKey};
@@ -73,7 +75,10 @@ fn dump((snapshot, entries): &(Snapshot, Rope)) -> Result<Option<Dump>, DataErro
         Ok(DumpedTimer {
             id,
             due_us: timer.due.time,
-            period_ns: timer.repeat.period().map(|it| it.as_nanos().try_into().unwrap_or(u64::MAX)),
+            period_ns: timer
+                .repeat
+                .period()
+                .map(|it| it.max(SHORTEST_PERIOD).as_nanos().try_into().unwrap_or(u64::MAX)),
             skips: matches!(timer.repeat, Repeat::Skipping { .. }),
             message: timer.message.name.clone(),
             body: as_json(&timer.message.body)?,
@@ -111,6 +116,10 @@ impl Actor {
         let result = Ok(TurnResult { handled: true, outputs, ..TurnResult::default() });
         let seed = run.random.u64(..);
         self.book(run, TurnRecord { time, seed, input: Input::Import, result });
+        for timer in dump.timers.iter().filter(|it| it.skips && it.due_us < time) {
+            encode_into(&mut run.report.entries, &Entry::Overdue(timer.id, timer.due_us));
+            self.runtime.backdate(timer.id, timer.due_us);
+        }
         Ok(())
     }
 }
@@ -127,7 +136,13 @@ fn read(
     now: WallTime,
 ) -> Result<(Bytes, Vec<Output>), String> {
     let state = whole_state(runner, dump)?;
-    let outputs = dump.timers.iter().map(|timer| set_timer(timer, now));
+    if BTreeSet::from_iter(dump.timers.iter().map(|it| it.id)).len() < dump.timers.len() {
+        return Err("two of its timers have the same id".into());
+    }
+    let outputs = dump.timers.iter().map(|timer| {
+        set_timer(runner, &dump.actor, timer, now)
+            .map_err(|why| format!("its timer {:?}: {why}", timer.message))
+    });
     let outputs = outputs.collect::<Result<Vec<_>, _>>()?;
     check_size(None, &outputs).map_err(|why| why.reason)?;
     Ok((state, outputs))
@@ -150,13 +165,24 @@ fn whole_state(
 }
 
 /// A timer that is overdue fires once, as after a restore.
-fn set_timer(timer: &DumpedTimer, now: WallTime) -> Result<Output, String> {
+fn set_timer(
+    runner: &mut GameRunner,
+    actor: &Address,
+    timer: &DumpedTimer,
+    now: WallTime,
+) -> Result<Output, String> {
     let body = exact::read(timer.body.0.get()).map_err(|why| why.to_string())?;
     let repeat = match (timer.period_ns.map(Duration::from_nanos), timer.skips) {
         (None, _) => Repeat::Never,
+        (Some(Duration::ZERO), _) => return Err("its period is 0".into()),
         (Some(period), false) => Repeat::CatchingUp(period),
         (Some(period), true) => Repeat::Skipping { period, failed: 0 },
     };
     let message = Message { name: timer.message.clone(), body };
+    let game = &runner.setup.game;
+    runner
+        .run(actor, LOAD, || game.check_timer(actor, &message))
+        .flatten()
+        .map_err(|why| why.reason)?;
     Ok(Output::SetTimer { id: timer.id, after: timer.due_us.since(now), repeat, message })
 }

@@ -22,6 +22,12 @@ impl RuntimeState {
     /// Why an input can't be given to its handler now, if that is so.
     pub(super) fn obstacle(&self, setup: &Setup, input: &Input, now: WallTime) -> Option<Failure> {
         let is_orphan = match input {
+            _ if self.is_repeat(input, now) => return Some(crate::api::once::ran_before()),
+            Input::Letter(it) if it.may_not_create && !self.started => {
+                let reason =
+                    "this subject has created too many actors on one node in the last hour";
+                return Some(Failure::new(Code::Limited, reason));
+            }
             Input::Letter(it) if self.letters.may_have_run(it, now, setup.session_timeout) => {
                 let reason = "it may have run already, since a salvage took its sender far back. \
                               Discard it if it has, and retry it if not";

@@ -84,7 +84,17 @@ pub(crate) fn inspect(
 fn show_parked(actor: &Actor) -> Vec<ParkedInput> {
     let mut room = MAX_SHOWN_BYTES;
     let oldest = actor.runtime.parking.iter().take(MAX_SHOWN_INPUTS);
-    oldest.map(|(id, parked)| show_input(id, parked, &mut room)).collect()
+    let show = |(id, parked): (ParkedId, &Parked)| {
+        let mut input = show_input(id, parked, &mut room);
+        if parked.is_orphan_in(actor.runtime.life) {
+            input.why = format!(
+                "its sender has ended, so a retry would give it to a later actor at this address; before that, {}",
+                input.why
+            );
+        }
+        input
+    };
+    oldest.map(show).collect()
 }
 
 fn show_input(id: ParkedId, parked: &Parked, room: &mut usize) -> ParkedInput {

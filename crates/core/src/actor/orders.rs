@@ -1,14 +1,11 @@
 //! Obeying each of an operator's [orders](crate::api::orders) once.
 
-use bytes::Bytes;
-
 use super::Actor;
 use super::run::Run;
-use super::runtime_state::RuntimeState;
 use super::turn::{Entry, Input};
 use crate::api::actors::{OrderedRemedy, Remedy};
 use crate::api::operator::Refusal;
-use crate::encoding::{encode_into, take, take_stored};
+use crate::encoding::encode_into;
 
 impl Actor {
     /// Applies a remedy, and logs its order with what it has changed. A repeat only succeeds.
@@ -18,7 +15,9 @@ impl Actor {
         OrderedRemedy { remedy, order }: &OrderedRemedy,
     ) -> Result<(), Refusal> {
         match order {
-            Some(order) if self.runtime.obeyed.iter().any(|it| it.id == order.id) => return Ok(()),
+            Some(order) if self.runtime.receipts.orders.iter().any(|it| it.id == order.id) => {
+                return Ok(());
+            }
             Some(order) if order.has_expired(run.time) => return Err(Refusal::Expired),
             _ => {}
         }
@@ -33,26 +32,8 @@ impl Actor {
         }
         if let Some(order) = *order {
             encode_into(&mut run.report.entries, &Entry::Obeyed(order));
-            self.runtime.obeyed.push(order);
+            self.runtime.receipts.orders.push(order);
         }
         Ok(())
-    }
-}
-
-impl RuntimeState {
-    /// The orders follow the other fields, so they take no room where there are none.
-    pub(super) fn encode(&self) -> Bytes {
-        let mut bytes = Vec::new();
-        encode_into(&mut bytes, self);
-        self.obeyed.iter().for_each(|order| encode_into(&mut bytes, order));
-        bytes.into_boxed_slice().into()
-    }
-
-    pub(super) fn decode(mut bytes: &[u8]) -> postcard::Result<Self> {
-        let mut runtime: Self = take_stored(&mut bytes)?;
-        while !bytes.is_empty() {
-            runtime.obeyed.push(take(&mut bytes)?);
-        }
-        Ok(runtime)
     }
 }

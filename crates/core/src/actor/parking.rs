@@ -215,21 +215,24 @@ impl Parking {
     pub(super) fn next_end(&self, timeout: Duration) -> Option<(WallTime, Input)> {
         let id = *self.in_line.first().filter(|id| !self.postponed.contains(id))?;
         Some(match self.order.filter(|(last, _)| id <= *last) {
-            Some((_, ParkedAction::Discard)) => (WallTime(0), Input::Discard(id)),
-            Some(_) => (WallTime(0), Input::GiveUp(id)),
-            None => (self.inputs[&id].since + timeout, Input::GiveUp(id)),
+            Some((_, ParkedAction::Return)) => (WallTime(0), Input::GiveUp(id)),
+            _ => (self.inputs[&id].since + timeout, Input::GiveUp(id)),
         })
     }
 
-    /// Has the letters that are in line now wait no longer. Those that were only held up are tried first.
+    /// After an order to return, the letters that are in line now get one try, and wait no longer.
     /// Returns the inputs that have had a try, and must get no other. A letter that may have run is
     /// not to be returned with all the others, since its sender would hear that it never ran.
     pub(super) fn clear_lines(&mut self, action: ParkedAction) -> Vec<ParkedId> {
-        self.order = Some((self.last, action));
+        if action == ParkedAction::Return {
+            self.order = Some((self.last, action));
+        }
         let waits = waits_for_its_turn();
         let is_held_up = |id, it: &Parked| {
             let sender = it.input.place_in_line().filter(|_| self.in_line.contains(&id));
-            it.why == waits || sender.is_some_and(|(from, _)| it.why == waits_in_line(from))
+            it.why == waits
+                || (action == ParkedAction::Discard && waits_for_room(&it.why))
+                || sender.is_some_and(|(from, _)| it.why == waits_in_line(from))
         };
         let failed = self.iter().filter(|(id, it)| !is_held_up(*id, it));
         let meant = failed.filter(|(_, it)| action != ParkedAction::Return || !it.may_have_run());

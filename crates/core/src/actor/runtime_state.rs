@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Setup;
 use super::letters::{Letters, Post};
 use super::parking::{Parking, Unrun};
+use super::receipts::Receipts;
 use super::refusals::Refusals;
 use super::rights::{Rights, withdrawn};
 use super::session::{Contact, Session};
@@ -22,7 +23,6 @@ use super::tabs::{Tabs, kept_weight};
 use super::timer::{Due, Timer, round_up};
 use super::turn::{Input, StateHash, TurnRecord, TurnResult};
 use crate::api::game::{Output, Repeat, ended_unanswered, never_answered};
-use crate::api::orders::Order;
 use crate::encoding::stored;
 use crate::ids::{AddressKey, AskId, EffectId, Life, SessionId, TimerId};
 use crate::mail::{Content, Instigator, Letter, News, Outgoing};
@@ -95,9 +95,9 @@ pub(crate) struct RuntimeState {
     /// The asks that a later turn is to answer, each with its deadline.
     deferred: BTreeMap<AskId, Box<(Due, Asker)>>,
     pub(super) parking: Parking,
-    /// The operators' orders that it has obeyed, until they have expired. See [`Self::encode`].
+    /// These are stored apart. See [`Self::encode`].
     #[serde(skip)]
-    pub(super) obeyed: Vec<Order>,
+    pub(super) receipts: Receipts,
     /// How long this node lets a parked letter wait.
     #[serde(skip)]
     pub(super) parked_letter_timeout: Duration,
@@ -170,7 +170,7 @@ impl RuntimeState {
             holds_ended_state: false,
             deferred: BTreeMap::new(),
             parking: Parking::default(),
-            obeyed: Vec::new(),
+            receipts: Receipts::default(),
             parked_letter_timeout: Duration::ZERO,
             watches_presence: false,
             is_real_time: false,
@@ -436,6 +436,7 @@ impl RuntimeState {
             },
             _ => return None,
         };
+        self.receipts.note_letter(&address, &content, self.time);
         let Content::Ask { then, life, .. } = content else { return None };
         Some(Asker::Actor { address, then, life })
     }
@@ -551,6 +552,13 @@ impl RuntimeState {
         self.has_unchecked_time = false;
     }
 
+    pub(super) fn backdate(&mut self, id: TimerId, due: WallTime) {
+        if let Some(mut timer) = self.take_timer(id) {
+            timer.due.time = due;
+            self.set_timer(id, timer);
+        }
+    }
+
     fn due_after(&mut self, delay: Duration) -> Due {
         self.scheduled += 1;
         Due { time: self.time + delay, number: self.scheduled }
@@ -621,8 +629,16 @@ mod tests {
         let runtime = &mut RuntimeState::new(from.clone());
         let instigator = Instigator::of(&Client { subject: "eve".into(), ..Client::default() });
         let (stream, content) = (StreamId(1), Content::Tell(message(), Life::default()));
-        let letter =
-            Letter { from, stream, seq: 1, acked: 0, content, instigator, salvaged_from: None };
+        let letter = Letter {
+            from,
+            stream,
+            seq: 1,
+            acked: 0,
+            content,
+            instigator,
+            salvaged_from: None,
+            may_not_create: false,
+        };
         let (after, message) = (Duration::ZERO, message());
         let timer = Output::SetTimer { id, after, repeat: Repeat::CatchingUp(after), message };
         run(runtime, Input::Letter(letter), Ok(vec![timer]));

@@ -144,6 +144,7 @@ impl Node {
     fn new() -> Self {
         let game = Texts::default();
         let setup = Setup {
+            last_salvage: Default::default(),
             game: Arc::new(game.clone()),
             node: "n1".into(),
             key: AddressKey(1),

@@ -152,6 +152,8 @@ pub(crate) enum Entry<'a> {
     SetBack(Duration),
     /// The lost turns may have answered the asks of other actors that are deferred now.
     AsksInDoubt,
+    /// A tick that was just imported has been due since this time, which gives its beat.
+    Overdue(TimerId, WallTime),
     /// Only from format 8: a change to the state, as a [`delta`](super::delta).
     #[serde(skip)]
     Delta(&'a [u8]),

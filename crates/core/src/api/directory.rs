@@ -21,6 +21,9 @@ pub const ABORT: &str = "abort/";
 /// Gets a new value whenever a quarantine or a ban is lifted. A write of either expects the value
 /// that its node has seen, so one that lands late can't undo a lift.
 pub const LAST_LIFT: &str = "last-lift";
+/// Holds the cluster's time at which an operator last ordered a salvage. Actors then keep the ids of their
+/// [asks that run once](super::once) for longer.
+pub const LAST_SALVAGE: &str = "last-salvage";
 /// `ban/SUBJECT` holds a [`Ban`](super::access::Ban), which keeps that subject off every node.
 pub const BAN: &str = "ban/";
 /// `schema/NUMBER` holds shapes of states and messages that a build of the game was admitted with.

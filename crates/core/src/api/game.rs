@@ -31,6 +31,11 @@ pub trait Game {
         self.load(address, state)
     }
 
+    /// Fails if this build couldn't give the actor this message from one of its timers.
+    fn check_timer(&self, _address: &Address, _message: &Message) -> Result<(), Failure> {
+        Ok(())
+    }
+
     /// Whether [`load`](Self::load) would run a migration. The state's patches are then folded into it
     /// first, and the next turn logs it whole. It must be cheap.
     fn migrates(&self, _address: &Address, _state: &[u8]) -> bool {
@@ -372,6 +377,11 @@ pub(crate) fn check_size(answer: Option<&Bytes>, outputs: &[Output]) -> Result<(
 /// No later build could run a message that has failed so. A letter therefore goes back at once.
 pub fn no_such_actor() -> Failure {
     Failure::new(Code::Unknown, "there is no such actor")
+}
+
+/// Whether an actor's ask has run, though it failed like this. The code alone doesn't tell.
+pub fn has_run(why: &Failure) -> bool {
+    *why == ended_unanswered() || *why == never_answered() || *why == super::once::ran_before()
 }
 
 /// Why a deferred ask failed, if its actor ended.

@@ -88,7 +88,8 @@ impl Progress {
 
     /// How many actors have yet to answer, as a halted one does until it is helped.
     pub fn waiting(&self) -> u64 {
-        self.sent - self.done - self.gone - self.failed
+        // A salvage may have lost the report of their letters.
+        self.sent.saturating_sub(self.done + self.gone + self.failed)
     }
 
     /// Adds what one part has done.

@@ -316,6 +316,12 @@ pub struct NodeStatus {
     /// The cluster's time, by which an [`Order`] expires. It is absent until the node knows it.
     #[serde(default)]
     pub time: Option<WallTime>,
+    /// The time by which tokens and bans expire here.
+    #[serde(default)]
+    pub wall_time: WallTime,
+    /// Whether that was checked against most of its neighbours' clocks.
+    #[serde(default)]
+    pub is_wall_time_checked: bool,
     /// Its shards.
     pub ranges: Vec<Range>,
     /// The key of the hash that gives an actor its place among the shards. It is 0 for the token that

@@ -8,6 +8,7 @@ use super::actors::ActorName;
 use super::door::DoorId;
 use super::errors::{BackupError, DataError};
 use super::operator::Loss;
+use super::quoting::for_a_shell;
 use super::work::Quarantine;
 use crate::api::errors::Halt;
 use crate::ids::{ActorId, MoveId};
@@ -26,7 +27,7 @@ pub enum Warning {
     Parked { actor: Address, input: String },
     #[error(
         "{:?} never ended, and is in quarantine at {actor}{}; fix the handler, and then \
-         run `decant quarantine lift {actor}`", quarantine.task(), quarantine.for_whom()
+         run `decant quarantine lift {}`", quarantine.task(), quarantine.for_whom(), for_a_shell(actor)
     )]
     Quarantined { actor: Address, quarantine: Quarantine },
     #[error("{player:?} is barred for an hour, since {reason}; see `decant bans`")]

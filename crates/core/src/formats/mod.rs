@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use self::layout::Layout;
-use crate::actor::{self, Entry, RuntimeState, address_in};
+use crate::actor::{self, Entry, Receipts, RuntimeState, address_in};
 use crate::api::disk::LOG_FORMAT;
 use crate::driver::{PEER_VERSIONS, PeerMessage};
 use crate::encoding::{encode, take_stored};
@@ -25,6 +25,7 @@ fn the_log_changes_only_with_its_format() {
         Record::deserialize(layout.walker()).unwrap();
         Entry::deserialize(layout.walker()).unwrap();
         RuntimeState::deserialize(layout.walker()).unwrap();
+        Receipts::deserialize(layout.walker()).unwrap();
     });
     let advice = "raise LOG_FORMAT and PEER_VERSIONS, and go on reading the old format";
     pin(&format!("log-{LOG_FORMAT}"), &layout, advice);

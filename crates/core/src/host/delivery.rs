@@ -39,6 +39,9 @@ impl Host {
         if !shard.takes_turns() {
             return shard.queue(cx, envelope);
         }
+        if self.actors.get(id).map_or_else(|| !self.storage.is_stored(id), |it| it.is_tombstone) {
+            self.new_actors.count_call(cx, &mut envelope.mail);
+        }
         if self.actors.get(id).is_none() && !self.bring_in(cx, log, &envelope) {
             return None;
         }
@@ -254,6 +257,7 @@ mod tests {
                 content: Content::Tell(message, Life::default()),
                 instigator: Default::default(),
                 salvaged_from: None,
+                may_not_create: false,
             };
             let to = format!("hero/{name}{number}").parse().unwrap();
             let (id, mail) = (

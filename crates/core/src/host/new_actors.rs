@@ -1,4 +1,4 @@
-//! The limit on the actors that one subject's joins may create.
+//! The limit on the actors that one subject's joins, and a player's calls, may create.
 //!
 //! The owner of the actor applies it, since only the owner knows that an address is new. So it
 //! holds for each node, however many gateways the subject goes through.
@@ -8,9 +8,10 @@ use std::time::Duration;
 use decant_wire::{Code, Failure};
 
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
+use crate::api::calls::DESK;
 use crate::api::operator::Notice;
 use crate::context::Context;
-use crate::mail::{Envelope, Mail, Outgoing};
+use crate::mail::{Content, Envelope, Mail, Outgoing};
 
 #[derive(Default)]
 pub(super) struct NewActors(Buckets);
@@ -19,13 +20,34 @@ impl NewActors {
     /// Counts mail that would create an actor. Returns the answer to its sender if it may not.
     pub(super) fn refusal(&mut self, cx: &mut Context, envelope: &Envelope) -> Option<Outgoing> {
         let Mail::Join { client, .. } = &envelope.mail else { return None };
-        let amount = cx.config.access.of(client.backend).new_actors_per_hour;
-        let rate = Rate { amount, per: Duration::from_secs(3600) };
-        if self.0.try_take(SubjectId::of(&client.subject), 1, rate, cx.now.instant) {
-            return None;
+        match self.try_count(cx, &client.subject, client.backend) {
+            true => None,
+            false => {
+                let amount = cx.config.access.of(client.backend).new_actors_per_hour;
+                let reason = format!("a subject may create {amount} actors an hour on one node");
+                envelope.refusal(0, Failure::new(Code::Limited, reason))
+            }
         }
-        cx.notice(Notice::Refused(Refused::NewActors));
-        let reason = format!("a subject may create {amount} actors an hour on one node");
-        envelope.refusal(0, Failure::new(Code::Limited, reason))
+    }
+
+    /// Counts a player's call to an actor that doesn't exist. Only a turn can refuse a letter, so it is marked.
+    pub(super) fn count_call(&mut self, cx: &mut Context, mail: &mut Mail) {
+        if let Mail::Letter { letter, .. } = mail
+            && letter.from.kind() == DESK
+            && let (Content::Ask { .. }, Some(player)) =
+                (&letter.content, letter.instigator.player())
+        {
+            letter.may_not_create = !self.try_count(cx, player, false);
+        }
+    }
+
+    fn try_count(&mut self, cx: &mut Context, subject: &str, is_backend: bool) -> bool {
+        let amount = cx.config.access.of(is_backend).new_actors_per_hour;
+        let rate = Rate { amount, per: Duration::from_secs(3600) };
+        let has_room = self.0.try_take(SubjectId::of(subject), 1, rate, cx.now.instant);
+        if !has_room {
+            cx.notice(Notice::Refused(Refused::NewActors));
+        }
+        has_room
     }
 }

@@ -492,6 +492,7 @@ mod tests {
             content: Content::Goodbye,
             instigator: Default::default(),
             salvaged_from: None,
+            may_not_create: false,
         };
         let batch = log.next_batch();
         log.hold(

@@ -233,6 +233,9 @@ pub(crate) struct Letter {
     pub(crate) instigator: Instigator,
     /// The time that a salvage took its sender back to, if it was written by then.
     pub(crate) salvaged_from: Option<WallTime>,
+    /// Whether it is the call of a player who has created too many actors on its receiver's node.
+    #[serde(skip)]
+    pub(crate) may_not_create: bool,
 }
 
 /// A tell or an ask names its sender's life, and what comes back for it names the same.

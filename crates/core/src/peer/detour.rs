@@ -23,6 +23,7 @@ pub(crate) enum DetourMessage {
 
 /// The traffic for which no other node will do. It may be lost, and overtaken by what comes the other way.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most freight is of the largest sort")]
 pub(crate) enum Freight {
     ToActor(Envelope),
     ToGateway(Dispatch),

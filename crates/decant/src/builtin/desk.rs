@@ -4,9 +4,11 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use decant_core::api::calls::{Call, DESK, IdempotencyKey, Outcome};
+use decant_core::api::game::has_run;
+use decant_core::api::once::{self, ONCE};
 use decant_core::api::tuning::calls::{
     ACTORS_OF_A_PLAYER, BACKEND_RECEIPT_BYTES, DESK_SWEEP, PLAYER_RECEIPT_BYTES, RECEIPT_BYTES,
-    RECEIPTS_KEPT, WAITING_REPEATS,
+    RECEIPTS_KEPT, RUNNING_KEYS_OF_A_PLAYER, WAITING_REPEATS,
 };
 use decant_core::api::tuning::limits::MAX_BODY_BYTES;
 use decant_data::data;
@@ -28,6 +30,9 @@ pub(crate) struct Desk {
     called: Set<Address>,
     /// How many sessions are open, and how many letters have no answer yet.
     under_way: u64,
+    /// How many calls with keys have begun since the last sweep, and still run.
+    #[data(added)]
+    lately_begun: u32,
 }
 
 #[data]
@@ -78,7 +83,23 @@ impl Actor for Desk {
     const KIND: &str = DESK;
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Call>().internal::<Sweep>().untyped_answer(OUTCOME, Self::take_answer);
+        inbox.public::<Call>().internal::<Sweep>();
+        inbox.untyped_answer(OUTCOME, |desk, answer, then, cx| {
+            desk.take_answer(answer, typed::decode_whole(then).expect("this desk wrote it"), cx);
+            Ok(())
+        });
+        inbox.untyped_answer(ONCE, |desk, answer, then, cx| {
+            let (id, key): (u64, String) = typed::decode_whole(then).expect("this desk wrote it");
+            // After a salvage it may be the answer to a letter of a turn that is lost.
+            if desk
+                .receipts
+                .get(&key)
+                .is_some_and(|it| id_of(cx.address(), &key, it.fingerprint) == id)
+            {
+                desk.take_answer(answer, Waiting::Receipt(key), cx);
+            }
+            Ok(())
+        });
     }
 
     fn on_start(&mut self, cx: &mut Context<Self>) {
@@ -90,7 +111,7 @@ impl Actor for Desk {
     }
 
     fn on_leave(&mut self, _: SessionId, _: &Client, _: &Failure, _: &mut Context<Self>) {
-        self.under_way -= 1;
+        self.under_way = self.under_way.saturating_sub(1);
     }
 }
 
@@ -134,13 +155,19 @@ impl Desk {
         let Client { subject, backend, claims, .. } = client.clone();
         let letter = Forwarded { session, subject, backend, claims, body };
         let body = typed::encode(&letter).expect("it is plain data");
-        let then =
-            key.as_ref().map_or(Waiting::Caller(asker), |it| Waiting::Receipt(it.text.clone()));
-        cx.ask_untyped(&to, decant_wire::Message { name, body }, (OUTCOME, &then))
-            .map_err(|why| Failure::new(Code::Halted, why.to_string()))?;
+        let message = decant_wire::Message { name, body };
+        match &key {
+            Some(IdempotencyKey { text, fingerprint }) => {
+                let then = (id_of(cx.address(), text, *fingerprint), text.clone());
+                cx.ask_untyped(&to, message, (ONCE, &then))
+            }
+            None => cx.ask_untyped(&to, message, (OUTCOME, &Waiting::Caller(asker))),
+        }
+        .map_err(|why| Failure::new(Code::Halted, why.to_string()))?;
         self.under_way += 1;
         self.called.extend((!backend).then_some(to));
         if let Some(IdempotencyKey { text, fingerprint }) = key {
+            self.lately_begun += 1;
             self.receipts
                 .insert(text, Receipt { fingerprint, progress: Progress::Running(vec![asker]) });
         }
@@ -152,6 +179,8 @@ impl Desk {
         let running = (self.receipts.len() - self.by_age.len()) as u64;
         let reason = if has_key && self.receipt_bytes + running * RECEIPT_BYTES >= most_bytes {
             "too much is kept for this subject's idempotency keys of the last day".into()
+        } else if has_key && !client.backend && self.lately_begun >= RUNNING_KEYS_OF_A_PLAYER {
+            format!("a player may have {RUNNING_KEYS_OF_A_PLAYER} calls with keys under way")
         } else if self.called.len() >= ACTORS_OF_A_PLAYER && !self.called.contains(to) {
             format!("a player may call {ACTORS_OF_A_PLAYER} actors in an hour")
         } else {
@@ -163,29 +192,39 @@ impl Desk {
     fn take_answer(
         &mut self,
         answer: Result<&Bytes, &Failure>,
-        then: &[u8],
+        waiting: Waiting,
         cx: &mut Context<Self>,
-    ) -> Result<(), Failure> {
-        let waiting = typed::decode_whole(then).expect("this desk wrote it");
+    ) {
+        if let Waiting::Receipt(key) = &waiting
+            && !matches!(
+                self.receipts.get(key),
+                Some(Receipt { progress: Progress::Running(_), .. })
+            )
+        {
+            return;
+        }
         // Any other failure has changed nothing, so its call may be made again.
-        let has_run =
-            answer.err().is_none_or(|why| matches!(why.code, Code::Expired | Code::Ended));
+        let has_run = answer.err().is_none_or(has_run);
         let outcome = match answer {
             Ok(body) if body.len() + RECEIPT_BYTES as usize > MAX_BODY_BYTES => Outcome::Failed(
                 Failure::new(Code::Expired, "it has run, but its answer is too large for a call"),
             ),
             Ok(body) => Outcome::Answer(Bytes::copy_from_slice(body)),
+            // It was parked and came back. Those codes would tell the caller not to try again.
+            Err(why) if !has_run && matches!(why.code, Code::Expired | Code::Ended) => {
+                Outcome::Failed(Failure::new(Code::Halted, why.reason.clone()))
+            }
             Err(why) => Outcome::Failed(why.clone()),
         };
-        self.under_way -= 1;
+        self.under_way = self.under_way.saturating_sub(1);
         let askers = match waiting {
             Waiting::Caller(asker) => vec![asker],
             Waiting::Receipt(key) => {
+                self.lately_begun = self.lately_begun.saturating_sub(1);
                 self.end_receipt(key, has_run.then(|| outcome.clone()), cx.now())
             }
         };
         askers.into_iter().for_each(|asker| cx.answer(asker, outcome.clone()));
-        Ok(())
     }
 
     /// Keeps the outcome, or forgets the key if there is none to keep. Returns who waits for it.
@@ -198,7 +237,7 @@ impl Desk {
         let Some(Receipt { fingerprint, progress: Progress::Running(askers) }) =
             self.receipts.remove(&key)
         else {
-            unreachable!("a key runs from its letter until that one's answer");
+            unreachable!("it was just seen to run");
         };
         if let Some(outcome) = outcome {
             let receipt = Receipt { fingerprint, progress: Progress::Ended(outcome) };
@@ -208,6 +247,10 @@ impl Desk {
         }
         askers
     }
+}
+
+fn id_of(desk: &Address, key: &str, fingerprint: u128) -> u64 {
+    once::id_of(&[desk.as_str().as_bytes(), key.as_bytes(), &fingerprint.to_le_bytes()])
 }
 
 impl Receipt {
@@ -224,6 +267,7 @@ impl Receipt {
 impl Handle<Sweep> for Desk {
     fn handle(&mut self, _: Sweep, cx: &mut Context<Self>) {
         self.called.clear();
+        self.lately_begun = 0;
         while self.by_age.first().is_some_and(|(ended, _)| *ended + RECEIPTS_KEPT <= cx.now()) {
             let (_, key) = self.by_age.pop_first().expect("it was just seen");
             let receipt = self.receipts.remove(&key).expect("each key has its receipt");

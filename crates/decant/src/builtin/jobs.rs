@@ -4,8 +4,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use decant_core::api::jobs::{CancelJob, JOBS, JobStatus, ListJobs, OrderJob, Progress};
+use decant_core::api::once;
 use decant_core::api::tuning::calls::{
-    JOB_PARTS, MAX_JOB_BODY_BYTES, MAX_JOB_NAME_BYTES, MAX_JOBS,
+    JOB_PARTS, JOB_START_GRACE, MAX_JOB_BODY_BYTES, MAX_JOB_NAME_BYTES, MAX_JOBS,
 };
 use decant_data::{codec, data};
 use decant_wire::json;
@@ -34,7 +35,8 @@ impl Jobs {
 #[data]
 struct Job {
     order: StartJob,
-    /// Its newest run's number among all runs, and how many it has had.
+    /// Its newest run's id, and how many it has had. Each id follows from the last, so a run that a salvage has
+    /// taken back gets the same again.
     run: u64,
     runs: u64,
     began: Option<SystemTime>,
@@ -138,14 +140,24 @@ impl Jobs {
             Some(_) => return Err(format!("another job is named {name:?}; cancel it first")),
             None => self.check(&order, cx)?,
         }
-        let next = order.next_after(cx.now());
+        let lateness = order.from.and_then(|from| cx.now().duration_since(from).ok());
+        let is_due = order.next_after(cx.now()).is_none()
+            || lateness.is_some_and(|it| it <= JOB_START_GRACE);
         let (began, progress) = (None, Progress::default());
-        let job = Job { order, run: 0, runs: 0, began, progress, next: None, is_overdue: false };
+        let job = Job {
+            order,
+            run: cx.random().u64(..),
+            runs: 0,
+            began,
+            progress,
+            next: None,
+            is_overdue: false,
+        };
         self.jobs.insert(name.clone(), job);
-        match next {
-            Some(_) => self.schedule(&name, cx),
-            None => self.run(&name, cx),
+        if is_due {
+            self.run(&name, cx);
         }
+        self.schedule(&name, cx);
         Ok(())
     }
 
@@ -187,12 +199,13 @@ impl Jobs {
             return;
         }
         self.runs += 1;
-        (job.run, job.runs) = (self.runs, job.runs + 1);
+        let run = once::id_of(&[name.as_bytes(), &job.run.to_le_bytes()]);
+        (job.run, job.runs) = (run, job.runs + 1);
         (job.began, job.progress) = (Some(cx.now()), Progress::default());
         for number in 0..JOB_PARTS {
             let StartJob { name: job, kind, message, body, .. } = job.order.clone();
-            let begin = Begin { job, run: self.runs, number, kind, message, body };
-            cx.tell(&Part::at(format!("{}-{number}", self.runs)), begin);
+            let begin = Begin { job, run, number, kind, message, body };
+            cx.tell(&Part::at(format!("{run:x}-{number}")), begin);
         }
     }
 

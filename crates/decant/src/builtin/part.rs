@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use decant_core::api::jobs::Progress;
 use decant_core::api::listing::{ListKind, Listed};
+use decant_core::api::once::{ONCE, ran_before};
 use decant_core::api::tuning::calls::{JOB_PARTS, JOB_PATIENCE_REPORTS, JOB_REPORT, JOB_WINDOW};
 use decant_data::data;
 use decant_wire::typed;
@@ -66,6 +67,7 @@ message!(Report, "report" => bool);
 struct Tick;
 message!(Tick, "tick");
 
+/// Only the letters that were stored before format 12 have this in the place of [`ONCE`].
 const ANSWER: &str = "answer";
 
 impl Actor for Part {
@@ -74,7 +76,16 @@ impl Actor for Part {
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.internal::<Begin>().internal::<Listed>().internal::<Tick>().answer::<Report>();
-        inbox.untyped_answer(ANSWER, Self::take_answer);
+        inbox.untyped_answer(ONCE, |part, answer, then, cx| {
+            let (_, round, actor): (u64, _, _) =
+                typed::decode_whole(then).expect("this part wrote it");
+            part.take_answer(answer, (round, actor), cx);
+            Ok(())
+        });
+        inbox.untyped_answer(ANSWER, |part, answer, then, cx| {
+            part.take_answer(answer, typed::decode_whole(then).expect("this part wrote it"), cx);
+            Ok(())
+        });
     }
 }
 
@@ -98,7 +109,7 @@ impl Part {
             cx.ask_untyped(
                 &to,
                 decant_wire::Message { name, body },
-                (ANSWER, &(self.round(), to.clone())),
+                (ONCE, &(self.order.run, self.round(), to.clone())),
             )
             .expect("no receiver has another letter of this part's");
             (self.in_window, self.unanswered) = (self.in_window + 1, self.unanswered + 1);
@@ -137,14 +148,16 @@ impl Part {
     fn take_answer(
         &mut self,
         answer: Result<&Bytes, &Failure>,
-        then: &[u8],
+        (round, actor): (u32, Address),
         cx: &mut Context<Self>,
-    ) -> Result<(), Failure> {
-        let (round, actor): (u32, Address) = typed::decode_whole(then).expect("this part wrote it");
-        self.unanswered -= 1;
-        self.in_window -= u32::from(round == self.round());
+    ) {
+        // After a salvage it may be the answer to a letter of a turn that is lost.
+        let Some(unanswered) = self.unanswered.checked_sub(1) else { return };
+        self.unanswered = unanswered;
+        self.in_window = self.in_window.saturating_sub((round == self.round()).into());
         match answer {
             Ok(_) => self.news.done += 1,
+            Err(why) if *why == ran_before() => self.news.done += 1,
             Err(why) if *why == decant_core::api::game::no_such_actor() => self.news.gone += 1,
             Err(why) => {
                 self.news.failed += 1;
@@ -154,12 +167,13 @@ impl Part {
             }
         }
         self.go_on(cx);
-        Ok(())
     }
 }
 
 impl Handle<Begin> for Part {
     fn handle(&mut self, order: Begin, cx: &mut Context<Self>) {
+        // A salvage can have the same run begun again.
+        self.clock.into_iter().for_each(|clock| cx.cancel(clock));
         self.order = order;
         self.listing = Listing::From(self.first_id());
         self.clock = Some(cx.tick(JOB_REPORT, Missed::Skip, Tick));
@@ -169,7 +183,8 @@ impl Handle<Begin> for Part {
 
 impl Handle<Listed> for Part {
     fn handle(&mut self, Listed { actors, unreadable, next }: Listed, cx: &mut Context<Self>) {
-        (self.queue, self.listing) = (actors.into(), next.map_or(Listing::Ended, Listing::From));
+        self.queue.extend(actors);
+        self.listing = next.map_or(Listing::Ended, Listing::From);
         self.news.unreadable += unreadable;
         self.go_on(cx);
     }

@@ -14,7 +14,9 @@ use std::{
     time::Duration,
 };
 
-use decant_core::api::directory::{DirectoryEvent, Outcome, Refresh, Txn, TxnId, Update};
+use decant_core::api::directory::{
+    DirectoryEvent, LAST_LIFT, Outcome, Refresh, Txn, TxnId, Update,
+};
 use tokio::{
     sync::{Notify, mpsc, oneshot, watch},
     task::JoinSet,
@@ -28,11 +30,15 @@ use crate::{
     store::Store,
 };
 
+/// A node whose view is behind for this long has lost its watch or its relay.
+const CATCH_UP_TIME: Duration = Duration::from_secs(2);
+
 /// A node's handle on the directory. Any thread may use it. Dropping the last clone stops it.
 #[derive(Clone)]
 pub struct Directory {
     txns: mpsc::UnboundedSender<(Txn, Asker)>,
     shared: Arc<Shared>,
+    prefix: Option<String>,
 }
 
 impl Directory {
@@ -44,7 +50,10 @@ impl Directory {
         on_event: impl FnMut(DirectoryEvent) + Send + 'static,
     ) -> Result<Self, Error> {
         Ok(match backend {
-            Backend::Etcd(etcd) => Self::on(Etcd::new(&etcd)?, data_folder, may_found, on_event),
+            Backend::Etcd(etcd) => Self {
+                prefix: Some(etcd.prefix.clone()),
+                ..Self::on(Etcd::new(&etcd)?, data_folder, may_found, on_event)
+            },
             Backend::Embedded(at) => Self::on(Embedded::new(at), data_folder, may_found, on_event),
         })
     }
@@ -76,7 +85,7 @@ impl Directory {
         tasks.spawn(save::run(shared.clone()));
         let (txns, queue) = mpsc::unbounded_channel();
         tokio::spawn(run(store, shared.clone(), queue, tasks));
-        Self { txns, shared }
+        Self { txns, shared, prefix: None }
     }
 
     /// Runs a transaction. Exactly one outcome follows, within 700 ms unless etcd has been slow.
@@ -96,6 +105,22 @@ impl Directory {
     pub fn is_read(&self) -> bool {
         let memory = self.shared.memory();
         memory.first_hand && memory.view.is_some()
+    }
+
+    /// Returns true once this node has all that the directory had at the call, and false if that is in doubt.
+    pub async fn catch_up(&self) -> bool {
+        // No lift writes this value, so the transaction only brings the directory's count.
+        let expect = vec![(LAST_LIFT.into(), Some("never".into()))];
+        if self.transact(Txn { expect, write: Vec::new() }).await == Outcome::Unknown {
+            return false;
+        }
+        let count = self.shared.memory().mark.as_ref().map(|mark| mark.count);
+        let caught_up = async {
+            while self.shared.memory().view.as_ref().map(|view| view.count) < count {
+                tokio::time::sleep(CATCH_UP_TIME / 200).await;
+            }
+        };
+        tokio::time::timeout(CATCH_UP_TIME, caught_up).await.is_ok()
     }
 
     /// The value of a key, as of the last event.
@@ -149,7 +174,7 @@ impl Directory {
 
     /// What this node knows, for [`recover`](crate::recover).
     pub fn memory(&self) -> Memory {
-        self.shared.memory().clone()
+        Memory { prefix: self.prefix.clone(), ..self.shared.memory().clone() }
     }
 }
 

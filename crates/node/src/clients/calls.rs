@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use super::logins::Refusal;
 
 const PATH: &str = "/v1/call/";
+const TRY_AGAIN: &str = "503 Service Unavailable\r\nRetry-After: 1";
 const CHANNEL: Channel = Channel(0);
 
 /// What an HTTP request says.
@@ -124,8 +125,15 @@ fn bad(code: Code, reason: impl Into<String>) -> Refusal {
     (Refused::BadFrame, Failure::new(code, reason))
 }
 
+/// How far a call has come. Its ask follows its hello and its join at once.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    pub(super) is_logged_in: bool,
+    pub(super) has_joined: bool,
+}
+
 /// The response, if this frame ends the call.
-pub(super) fn response_to(frame: &DoorFrame) -> Option<Vec<u8>> {
+pub(super) fn response_to(frame: &DoorFrame, progress: Progress) -> Option<Vec<u8>> {
     let why = match frame {
         DoorFrame::Deliver { delivery: Delivery::Answer { body, .. }, .. } => {
             match typed::decode(body) {
@@ -141,6 +149,13 @@ pub(super) fn response_to(frame: &DoorFrame) -> Option<Vec<u8>> {
                 Err(why) => Failure::new(Code::Panicked, why.to_string()),
             }
         }
+        // Whatever has cut it off, its ask may have run.
+        DoorFrame::Error { why } if progress.is_logged_in => {
+            return Some(failure_response(TRY_AGAIN, why));
+        }
+        DoorFrame::Closed { why, .. } if progress.has_joined => {
+            return Some(failure_response(TRY_AGAIN, why));
+        }
         DoorFrame::Deliver { delivery: Delivery::Failed { why, .. }, .. }
         | DoorFrame::Closed { why, .. }
         | DoorFrame::Error { why } => why.clone(),
@@ -154,7 +169,7 @@ pub(super) fn response_to(frame: &DoorFrame) -> Option<Vec<u8>> {
         Code::Limited => "429 Too Many Requests\r\nRetry-After: 1",
         Code::Panicked => "500 Internal Server Error",
         Code::Expired | Code::Ended => "504 Gateway Timeout",
-        _ => "503 Service Unavailable\r\nRetry-After: 1",
+        _ => TRY_AGAIN,
     };
     Some(failure_response(status, &why))
 }

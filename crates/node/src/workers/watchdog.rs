@@ -153,7 +153,8 @@ impl Watchdog {
             let task = &abort.task;
             tracing::error!(
                 "the last run was killed while {task:?} of {actor} took much memory, so that goes \
-                 into quarantine; fix it, and then run `decant quarantine lift {actor}`"
+                 into quarantine; fix it, and then run `decant quarantine lift {}`",
+                decant_core::api::quoting::for_a_shell(&actor)
             );
             while self.directory.cluster().is_none() {
                 sleep(LOOK_GAP).await;
@@ -243,7 +244,8 @@ impl Watchdog {
         *self.report.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(text);
         self.record(actor, &call.abort(), Cause::TheCall).await;
         format!(
-            "{task:?} is in quarantine for {actor}; fix the handler, and then run `decant quarantine lift {actor}`"
+            "{task:?} is in quarantine for {actor}; fix the handler, and then run `decant quarantine lift {}`",
+            decant_core::api::quoting::for_a_shell(actor)
         )
     }
 

@@ -6,7 +6,8 @@ use std::{net::TcpStream, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
-use decant_harness::{cluster::Cluster, cluster::Plan, raw::trusting, stage::Stage};
+use decant_core::api::tuning::calls::RUNNING_KEYS_OF_A_PLAYER;
+use decant_harness::{cluster::Cluster, cluster::Plan, eventually, raw::trusting, stage::Stage};
 use league::{Player, Register, Show};
 use serde_json::{Value, json};
 
@@ -133,5 +134,53 @@ fn a_call_with_a_key_runs_once_through_a_drain_and_kills() -> Result<()> {
     balances.sort_unstable();
     let gems = line.ask(Show {})?.gems;
     ensure!(gems > 20 && balances.iter().copied().eq(1..=gems), "{gems} gems, after {balances:?}");
+    Ok(())
+}
+
+#[test]
+fn a_call_that_was_parked_and_came_back_keeps_its_key() -> Result<()> {
+    let plan = crate::plan(3)
+        .with(&["limits.stuck_turn_ms=500", "protocol.parked_letter_timeout_ms=1000"]);
+    let cluster = &Stage::start(plan)?;
+    let (shop, key) = (&cluster.token("shop", &["*"], true), "Idempotency-Key: 1\r\n");
+    let (status, why) = eventually(|| post(cluster, shop, "counter/1/hang", key, "null"))?;
+    has(&why.to_string(), "never ran")?;
+    assert_eq!(status, 503);
+    assert_eq!(post(cluster, shop, "counter/1/add", key, "null")?.0, 200);
+    Ok(())
+}
+
+#[test]
+fn a_player_has_few_calls_with_keys_under_way_and_those_that_are_cut_off_may_have_run() -> Result<()>
+{
+    let cluster = &Stage::start(crate::plan(3))?;
+    let eve = &cluster.token("eve", &["*"], false);
+    let (ended, statuses) = std::sync::mpsc::channel();
+    thread::scope(|scope| {
+        for number in 0..=RUNNING_KEYS_OF_A_PLAYER {
+            let (ended, key) = (ended.clone(), format!("Idempotency-Key: {number}\r\n"));
+            scope.spawn(move || {
+                ended.send(post(cluster, eve, "pitch/1/wait", &key, "\"ForRelease\""))
+            });
+        }
+        has(&statuses.recv()??.1.to_string(), "calls with keys under way")?;
+        decant(cluster, "ban eve").exits_with(0)?;
+        for _ in 0..RUNNING_KEYS_OF_A_PLAYER {
+            assert_eq!(statuses.recv()??.0, 503);
+        }
+        assert_eq!(post(cluster, eve, "pitch/1/wait", "", "\"ForRelease\"")?.0, 403);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_players_calls_count_against_its_limit_on_new_actors() -> Result<()> {
+    let cluster = &Stage::start(crate::plan(3).with(&["limits.player.new_actors_per_hour=2"]))?;
+    let eve = &cluster.token("eve", &["*"], false);
+    let call = |number| Ok(post(cluster, eve, &format!("counter/{number}/add"), "", "null")?.0);
+    let first = (0..12).map(call).collect::<Result<Vec<_>>>()?;
+    let made = first.iter().filter(|status| **status == 200).count();
+    ensure!((1..=6).contains(&made), "the calls got {first:?}");
+    assert_eq!((0..12).map(call).collect::<Result<Vec<_>>>()?, first);
     Ok(())
 }

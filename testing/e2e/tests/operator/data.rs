@@ -297,3 +297,120 @@ fn times_of_bulk_work() -> Result<()> {
     };
     time("100 calls by HTTP of 900 KB", &mut || (0..100).map(&mut call).collect())
 }
+
+#[test]
+fn a_sleeper_whose_stored_address_is_damaged_passes_for_no_other_actor() -> Result<()> {
+    let plan = league(3).with(&crate::HASTE[..2]).with(&["protocol.garbage_interval_ms=600000"]);
+    let cluster = &Stage::start(plan)?;
+    import(cluster, "", line_of(42))?.exits_with(0)?;
+    await_sleep(cluster, &Player::at(42))?;
+    for path in files_with(&cluster.snapshots_dir(), "player/42") {
+        let mut bytes = fs::read(&path)?;
+        while let Some(at) = bytes.windows(9).position(|it| it == b"player/42") {
+            bytes[at + 8] ^= 1;
+        }
+        fs::write(path, bytes)?;
+    }
+    import(cluster, "", line_of(43))?.exits_with(0)?;
+    let said = decant(cluster, "job start reset player new_day").exits_with(1)?;
+    has(&said, "1 done, 1 of any kind unreadable")
+}
+
+#[test]
+fn an_import_checks_timers_and_keeps_the_beat_of_an_overdue_tick() -> Result<()> {
+    const HOUR: u64 = 3_600_000_000;
+    let (cluster, ann) = (&Stage::start(heroes::plan(2))?, Hero::at("ann"));
+    wish(cluster, &ann, Wish::Ring { in_ms: HOUR / 2000, repeats: true, ring: Ring::default() })?;
+    let export = || {
+        anyhow::Ok(
+            parse(
+                &decant(
+                    cluster,
+                    &format!("export --admin {}", cluster.admin_address(&cluster.running()[0])),
+                )
+                .exits_with(0)?,
+            )?["hero/ann"]
+                .clone(),
+        )
+    };
+    let line = export()?;
+    let changed = |changes: Value| {
+        let mut timer = line["timers"][0].clone();
+        changes.as_object().into_iter().flatten().for_each(|(key, it)| timer[key] = it.clone());
+        timer
+    };
+    let send = |timers: Value, code| {
+        let mut line = line.clone();
+        line["timers"] = timers;
+        import(cluster, "--replace", line.to_string())?.exits_with(code)
+    };
+    has(&send(json!([line["timers"][0], line["timers"][0]]), 5)?, "the same id")?;
+    has(&send(json!([changed(json!({ "message": "rign" }))]), 5)?, "no message named")?;
+    has(&send(json!([changed(json!({ "body": { "panics_wile": "" } }))]), 5)?, "panics_w")?;
+    has(&send(json!([changed(json!({ "period_ns": 0 }))]), 5)?, "its period is 0")?;
+
+    let next = line["timers"][0]["due_us"].as_u64().context("no time")?;
+    send(
+        json!([changed(
+            json!({ "due_us": next - 3 * HOUR, "period_ns": HOUR * 1000, "skips": true })
+        )]),
+        0,
+    )?;
+    await_diary(cluster, &ann, |diary| diary.rings == 1)?;
+    cluster.crash_owner(&ann)?;
+    assert_eq!(eventually(export)?["timers"][0]["due_us"], next);
+    Ok(())
+}
+
+#[test]
+fn a_schedule_that_is_to_begin_now_has_its_first_run() -> Result<()> {
+    let cluster = &Stage::start(league(3))?;
+    let token = cluster.token("shop", &["decant.jobs/all"], true);
+    for (ago, runs) in [(1, 1), (3600, 0)] {
+        let from = std::time::UNIX_EPOCH.elapsed()?.as_secs() - ago;
+        let order = json!({ "name": ago.to_string(), "kind": "player", "message": "new_day", "json": "{}", "every_s": 86_400, "from": from });
+        let (_, answer) =
+            crate::calls::post(cluster, &token, "decant.jobs/all/order", "", &order.to_string())?;
+        assert_eq!(
+            (&answer["Ok"]["runs"], &answer["Ok"]["next"]),
+            (&json!(runs), &json!(from + 86_400)),
+            "{answer}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn jobs_that_come_due_together_leave_room_at_the_admin_ports() -> Result<()> {
+    let cluster = &Stage::start(league(3))?;
+    import(cluster, "", line_of(0))?.exits_with(0)?;
+    let (token, from) = (
+        cluster.token("shop", &["decant.jobs/all"], true),
+        std::time::UNIX_EPOCH.elapsed()?.as_secs() + 4,
+    );
+    for name in 0..40 {
+        let order = json!({ "name": name.to_string(), "kind": "player", "message": "new_day", "json": "{}", "every_s": null, "from": from });
+        assert_eq!(
+            crate::calls::post(cluster, &token, "decant.jobs/all/order", "", &order.to_string())?.0,
+            200
+        );
+    }
+    let (table, address) =
+        (format!("/proc/{}/net/tcp", cluster.pid("n1")?), cluster.admin_address("n1"));
+    let std::net::IpAddr::V4(host) = address.ip() else { unreachable!("the harness uses IPv4") };
+    let (own_end, mut most) =
+        (format!(": {:08X}:{:04X} ", u32::from_ne_bytes(host.octets()), address.port()), 0);
+    eventually(|| {
+        let is_open = |line: &&str| line.contains(&own_end) && line.contains(" 01 ");
+        most = most.max(fs::read_to_string(&table)?.lines().filter(is_open).count());
+        let (_, player) = crate::calls::post(
+            cluster,
+            &cluster.token("shop", &["*"], true),
+            "player/0/show",
+            "",
+            "",
+        )?;
+        check!(player["days"] == 40, "the player has {player}")
+    })?;
+    check!((1..128).contains(&most), "the port had {most} connections")
+}

@@ -189,12 +189,11 @@ fn a_node_that_is_starting_or_has_an_old_view_passes_for_no_cluster() -> Result<
     import(cluster, "", line_of(0))?.exits_with(0)?;
     let [n1, n2] = ["n1", "n2"].map(|node| cluster.admin_address(node));
     cluster.cut("n1", Cut::Directory, false)?;
-    decant(cluster, &format!("ban eve --admin {n2}")).output()?;
-    eventually(|| {
-        let status = cluster.tasks().block_on(cluster.admin("n1").cluster())?;
-        check!(!status.directory_reachable, "n1 has yet to notice")
-    })?;
+    // It waits for n1, which may notice in that time.
+    let banning = decant(cluster, &format!("ban eve --admin {n2}")).spawn()?;
+    eventually(|| has(&decant(cluster, &format!("bans --admin {n2}")).exits_with(0)?, "eve"))?;
     has(&decant(cluster, "bans").exits_with(0)?, "eve")?;
+    banning.wait_with_output()?;
 
     cluster.kill("n1")?;
     cluster.restart("n1")?;

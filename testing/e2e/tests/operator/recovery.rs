@@ -178,3 +178,13 @@ fn a_rebuilt_directory_still_knows_the_shapes_of_the_states() -> Result<()> {
     cluster.restart_with("n4", &cluster.plan().program, &["lots-2-gems-unversioned"])?;
     retry(PATIENCE, || has(&cluster.log("n4"), "`purse.gems` is new"))
 }
+
+#[test]
+fn a_directory_is_recovered_under_the_name_that_its_nodes_have() -> Result<()> {
+    let cluster = Cluster::start(plan(3).with(&["cluster=\"staging\""]))?;
+    cluster.directory().destroy()?;
+    start_an_empty_etcd(&cluster)?;
+    has(&decant(&cluster, &(recover(&cluster) + " --cluster decant")).exits_with(2)?, "staging")?;
+    retry(PATIENCE, || decant(&cluster, &recover(&cluster)).exits_with(0))?;
+    retry(PATIENCE, || decant(&cluster, "status").exits_with(0)).map(drop)
+}

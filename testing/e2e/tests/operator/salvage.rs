@@ -13,10 +13,15 @@ use decant_harness::{
     eventually,
     stage::Line,
 };
+use league::Player;
+use serde_json::json;
 
 use crate::{
+    calls::{league, post},
     command::{Exits, PATIENCE, decant, has},
+    data::{import, parse},
     market::{self, ASLEEP, AWAKE, COINS_EACH, Market, ask_each, plan, total},
+    orders::line_of,
 };
 
 /// The nodes that keep this node's log, itself first.
@@ -216,5 +221,56 @@ fn letters_flow_both_ways_between_an_actor_that_went_back_and_one_that_did_not()
     let anns = cluster.player("ann", &ann)?;
     ensure!(anns.ask(Show)?.sent == 1, "no turn was lost");
     ensure!(trade(&anns, 3, 4)? == 55);
+    Ok(())
+}
+
+#[test]
+fn neither_a_job_nor_a_call_with_a_key_runs_again_at_an_actor_that_lost_nothing() -> Result<()> {
+    let plan = Plan { store: StoreKind::S3, ..league(6) };
+    let cluster = &Cluster::start(plan.with(&["protocol.checkpoint_interval_ms=200"]))?;
+    import(cluster, "", String::from_iter((0..60).map(line_of)))?.exits_with(0)?;
+    let jobs = cluster.locate(&["decant.jobs/all".parse()?])?.remove(0).node;
+    let lost = replicas_of(cluster, &jobs)?;
+    let mut sound =
+        cluster.locate(&Vec::from_iter((0..60).map(|it| Player::at(it).address().clone())))?;
+    sound.retain(|it| !lost.contains(&it.node));
+    let shop = cluster.token("shop", &["*"], true);
+    let pay = |actor| {
+        let (path, key) = (format!("{actor}/credit"), format!("Idempotency-Key: {actor}\r\n"));
+        eventually(|| {
+            let (status, body) = post(cluster, &shop, &path, &key, r#"{"gems": 1}"#)?;
+            check!(
+                status == 200 || body.to_string().contains("it has run before"),
+                "{status}: {body}"
+            )
+        })
+    };
+    let await_the_run = || {
+        eventually(|| {
+            let job = &run(cluster, "job list --json").json(0)?[0]["progress"];
+            ensure!(job["parts_sent"].as_u64() >= Some(64), "{job}");
+            has(&run(cluster, "actor list --kind decant.part").exits_with(0)?, "no such actors")
+        })
+    };
+    let from = std::time::UNIX_EPOCH.elapsed()?.as_secs() + 5;
+    let order = json!({ "name": "day", "kind": "player", "message": "new_day", "json": "{}", "every_s": null, "from": from });
+    run(cluster, &format!("actor call decant.jobs/all order {order}")).exits_with(0)?;
+    sleep(Duration::from_secs(3));
+    // No checkpoint has what follows.
+    cluster.store().kill()?;
+    sound.iter().try_for_each(|it| pay(&it.actor))?;
+    await_the_run()?;
+    cluster.kill_together(&lost)?;
+    cluster.store().restart()?;
+    kill_and_salvage(cluster, &lost)?;
+    cluster.wait_settled()?;
+
+    sound.iter().try_for_each(|it| pay(&it.actor))?;
+    await_the_run()?;
+    let players = parse(&run(cluster, "export").exits_with(0)?)?;
+    ensure!(players.values().all(|it| it["state"]["days"] == 1), "{players:?}");
+    for state in sound.iter().map(|it| &players[it.actor.as_str()]["state"]) {
+        ensure!(state["gems"] == 1001, "a player has {state}");
+    }
     Ok(())
 }

@@ -241,6 +241,24 @@ fn an_order_about_parked_letters_spares_a_good_one_whose_try_has_to_wait() {
 }
 
 #[test]
+fn an_order_to_discard_spares_the_letters_behind_that_cannot_run_yet() {
+    tell(|world| {
+        let (one, keeper) =
+            (Deed::Tell(KEEPER, Deed::OnlyIn(2).into()), ActorName::Address(address(KEEPER)));
+        world.sit(KEEPER)?;
+        world.ask_and_let_sleep(
+            SAVED,
+            Deed::Both(Deed::Ask(KEEPER, Deed::OnlyIn(2).into()).into(), one.into()),
+        )?;
+        world.treat_parked(keeper.clone(), ParkedAction::Discard)?;
+        world.run_for(SECOND)?;
+        assert_eq!(world.parked_at(KEEPER)?, 1);
+        world.treat_parked(keeper, ParkedAction::Return)?;
+        world.until("the returned letter", |world| world.has_run(has_come_back))
+    });
+}
+
+#[test]
 fn an_order_to_discard_spares_timers_and_results_that_only_wait_for_their_turn() {
     for occasion in [Occasion::Timer { ms: 10, repeats: false }, Occasion::Result] {
         tell_with(
@@ -273,6 +291,16 @@ fn park_letters_of_an_earlier_life(world: &mut World) -> Result<ActorName, Viola
     world.sit(MATCH)?;
     assert_eq!(world.parked_at(MATCH)?, 16);
     Ok(ActorName::Address(address(MATCH)))
+}
+
+#[test]
+fn the_list_says_that_a_parked_letter_is_an_earlier_lifes() {
+    tell(|world| {
+        let name = park_letters_of_an_earlier_life(world)?;
+        let shown = format!("{:?}", world.ask_owner(Command::ShowActor(name.clone()))?);
+        assert_eq!(shown.matches("a retry would give it to a later actor").count(), 16, "{shown}");
+        world.treat_parked(name, ParkedAction::Retry)
+    });
 }
 
 #[test]

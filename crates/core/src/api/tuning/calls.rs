@@ -8,6 +8,8 @@ use super::secs;
 pub const MAX_KEY_BYTES: usize = 255;
 /// A desk keeps a call's outcome for at least this long.
 pub const RECEIPTS_KEPT: Duration = secs(24 * 3600);
+/// The time of the last salvage is written anew once it is this old.
+pub const SALVAGE_NOTED_EVERY: Duration = secs(30);
 /// A desk drops its old receipts this often. It is also the span in which it counts a player's actors.
 pub const DESK_SWEEP: Duration = secs(3600);
 /// A backend's calls are spread over so many desks. Changing it would lose their receipts.
@@ -16,6 +18,8 @@ pub(crate) const DESKS_OF_A_BACKEND: u64 = 64;
 pub const PLAYER_RECEIPT_BYTES: u64 = 1 << 20;
 /// The same for each desk of a backend. It leaves room in the state for the answers that are on their way.
 pub const BACKEND_RECEIPT_BYTES: u64 = 128 << 20;
+/// How many of a player's calls with keys may run at once. Each answer must be kept, however large it is.
+pub const RUNNING_KEYS_OF_A_PLAYER: u32 = 8;
 /// What a receipt weighs besides its key and its answer.
 pub const RECEIPT_BYTES: u64 = 100;
 /// How many repeats may wait for one call. Of more, the oldest run out of time.
@@ -31,6 +35,8 @@ pub const JOB_WINDOW: u32 = 16;
 pub const JOB_REPORT: Duration = secs(1);
 /// After so many reports, it stops waiting for the answers so far. So a halted actor holds up no other.
 pub const JOB_PATIENCE_REPORTS: u32 = 10;
+/// A new job whose first run was due no longer ago than this runs at once. An older time only gives its beat.
+pub const JOB_START_GRACE: Duration = secs(120);
 /// How many jobs a cluster keeps, finished ones included.
 pub const MAX_JOBS: usize = 256;
 /// The longest name of a job.

@@ -327,6 +327,7 @@ mod tests {
                 content: Content::Tell(message, Life::default()),
                 instigator: Default::default(),
                 salvaged_from: None,
+                may_not_create: false,
             };
             let (mail, others) =
                 (Mail::Letter { to: to.clone(), letter, is_probe, made_at: None }, &mut 0);

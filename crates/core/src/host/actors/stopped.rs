@@ -4,6 +4,7 @@ use decant_wire::Address;
 
 use crate::api::actors::ActorName;
 use crate::api::errors::{DataError, Halt};
+use crate::api::quoting::for_a_shell;
 use crate::api::warning::Warning;
 use crate::ids::ActorId;
 use crate::mail::{Envelope, Mail, Outgoing};
@@ -26,7 +27,7 @@ impl Stopped {
 
     /// Describes why the actor can't run, and what an operator can do about it.
     pub(crate) fn advise(&self, id: ActorId) -> String {
-        let name = self.name(id);
+        let name = for_a_shell(self.name(id));
         let advice = match self.why {
             Halt::WaitsForReader(_) | Halt::WaitsForRelease(_) => {
                 "start a node of such a build, and it goes on by itself".into()

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use decant_wire::Address;
 
 use super::Outcome;
 use crate::actor::{ADDRESS_BYTES, Inspection, UnsavedTurns, address_in, inspect};
@@ -17,7 +18,7 @@ use crate::context::Context;
 use crate::driver::Action;
 use crate::encoding::Rope;
 use crate::host::Host;
-use crate::ids::{self, ActorId, Range};
+use crate::ids::{self, ActorId, AddressKey, Range};
 use crate::jobs::{Errand, Fetched, JobResult};
 use crate::log::Log;
 use crate::snapshots::Fetcher;
@@ -39,7 +40,7 @@ enum Step {
     Listing(BTreeMap<ActorId, ActorSummary>, Option<ActorId>),
     ToShow(Unsaved),
     /// A sleeper's image is being fetched.
-    Fetching(ActorSummary, Box<Image>),
+    Fetching(ActorSummary, Place),
     /// A worker reads the image.
     Reading(ActorSummary),
     Done(Outcome),
@@ -182,7 +183,7 @@ impl Host {
             },
             (None, Some(place)) => {
                 look.fetcher.fetch(look.id, place.extents().collect());
-                Step::Fetching(summary, Box::new(Image::at(place)))
+                Step::Fetching(summary, place)
             }
             (None, None) => Step::Done(Err(Refusal::NoSuchActor)),
         };
@@ -222,15 +223,25 @@ impl Host {
             match &mut look.step {
                 Step::Listing(actors, _) => {
                     let is_stale = stale.contains(&id);
-                    actors.entry(id).and_modify(|it| note_address(it, extents, is_stale));
+                    actors
+                        .entry(id)
+                        .and_modify(|it| note_address(it, self.setup.key, extents, is_stale));
                 }
-                Step::Fetching(summary, image) => {
+                Step::Fetching(summary, place) => {
+                    let is_stale = self
+                        .storage
+                        .catalog()
+                        .get(id)
+                        .is_none_or(|it| !it.extents().eq(place.extents()));
+                    let mut image = Image::at(place.clone());
                     let (summary, filled) =
                         (summary.clone(), extents.and_then(|it| image.fill(it)));
                     look.step = match image.contents() {
                         Some(image) => {
                             self.read(cx, (look.ticket, summary), image, UnsavedTurns::default())
                         }
+                        // It has woken or was stored anew, and the store may have freed the old place.
+                        None if is_stale => Step::ToShow(Unsaved::Awaited(None)),
                         None => self.details(
                             ActorSummary {
                                 why: filled.err().map(|why| why.to_string()),
@@ -282,12 +293,18 @@ impl Host {
 /// A failure says nothing of the actor if its place `is_stale`, since the store may have freed that.
 fn note_address(
     summary: &mut ActorSummary,
+    key: AddressKey,
     beginning: Result<Vec<Bytes>, DataError>,
     is_stale: bool,
 ) {
     let read =
         |it: Vec<Bytes>| address_in(it.concat().get(Snapshot::LEDGER_OFFSET..).unwrap_or_default());
-    match beginning.and_then(read) {
+    // Only the whole image has a checksum.
+    let check = |address: Address| match key.id_of(&address) == summary.id {
+        true => Ok(address),
+        false => Err(DataError::Inconsistent("its stored address is damaged")),
+    };
+    match beginning.and_then(read).and_then(check) {
         Ok(address) => summary.actor = Some(address),
         Err(_) if is_stale => {}
         Err(why) => summary.why = Some(why.to_string()),

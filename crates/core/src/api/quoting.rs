@@ -1,0 +1,32 @@
+//! Other people's words within a sentence for an operator.
+
+use std::fmt::Display;
+
+/// A name as one word of a command that an operator may paste into a shell. Players choose actors' names.
+pub fn for_a_shell(name: impl Display) -> String {
+    let quoter = shlex::Quoter::new().allow_nul(true);
+    quoter.quote(&name.to_string()).expect("it refuses nothing else").into()
+}
+
+/// Marks the words of a panic or a failed load, which may quote a state.
+pub fn of_the_game(words: impl Display) -> String {
+    format!("«{words}»")
+}
+
+/// The sentence without any words [of the game](of_the_game), whichever marks those have themselves.
+pub fn without_the_games_words(text: &str) -> Option<String> {
+    let (before, rest) = text.split_once('«')?;
+    Some(format!("{before}«…»{}", rest.rsplit_once('»').unwrap_or_default().1))
+}
+
+#[test]
+fn advice_runs_nothing_that_a_player_wrote() {
+    use super::{warning::Warning, work::Quarantine};
+
+    let name = "room/7; echo 'a' $(b)";
+    let quarantine = Quarantine::ForAll("move".into());
+    let advice = Warning::Quarantined { actor: name.parse().unwrap(), quarantine }.to_string();
+    let words = shlex::split(advice.split('`').nth(1).unwrap()).unwrap();
+    assert_eq!(words, ["decant", "quarantine", "lift", name]);
+    assert_eq!(for_a_shell("room/7"), "room/7");
+}

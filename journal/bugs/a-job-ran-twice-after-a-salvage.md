@@ -1,0 +1,13 @@
+# After a salvage, a job ran twice
+
+**Found by** the tester of the operator's tools, a model; operator-3.
+
+**How it showed.** All actors on the unharmed nodes got a run's message twice.
+
+**Cause.** The actor that keeps the jobs went back to before the run, and began it again.
+
+**Fix.** A run's id follows from the last one's, so a repeated run has the same. Its receivers [know that id](a-keyed-call-ran-twice-after-a-salvage.md), and those that went back too get the message again, as they should.
+
+**Test.** `neither_a_job_nor_a_call_with_a_key_runs_again_at_an_actor_that_lost_nothing`.
+
+**What is left.** A salvage in the middle of a run can lose reports, so that the run seems to be under way for good. The runbook says to start the job again. A salvage that comes over a day later repeats the run.

@@ -1,0 +1,13 @@
+# Calls ignored the limit on a player's new actors
+
+**Found by** the tester of access, a model; access-11.
+
+**How it showed.** With a limit of 5 on each of three nodes, calls made 60 actors.
+
+**Cause.** The owner charged only joins, and a call comes as a desk's letter.
+
+**Fix.** It charges such a letter to its player, if the actor doesn't exist. One that is over the limit goes back, and its caller gets 429.
+
+**Test.** `a_players_calls_count_against_its_limit_on_new_actors`.
+
+**What is left.** A refused call leaves a tombstone for some minutes, and a join there isn't counted. The desk's own 1,000 actors an hour bound that.

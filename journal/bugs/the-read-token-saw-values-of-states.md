@@ -1,0 +1,11 @@
+# `read.token` saw values of states
+
+**Found by** the tester of access, a model; access-6.
+
+**How it showed.** The fleet's problems quoted a card number, from a failed `migrate` or an effect's panic.
+
+**Cause.** The game's words were part of plain sentences.
+
+**Fix.** They are marked where they enter a sentence, and left out where a request of the scope `read` or `deploy` ends. So it doesn't matter which field or node they have passed through.
+
+**Test.** `a_token_that_only_reads_sees_none_of_the_games_words`.
