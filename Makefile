@@ -3,7 +3,7 @@
 export PATH := $(CURDIR)/target/tools/bin:$(CURDIR)/target/node/node_modules/.bin:$(HOME)/.cargo/bin:$(PATH):/usr/sbin:/sbin
 
 .PHONY: kubernetes chart-lint python-lint lint-pages links
-.PHONY: build check test clients networks packages dependencies simulate mutants audit demo figures
+.PHONY: build check test clients networks packages dependencies simulate mutants audit known-issues demo figures
 .PHONY: lint formatting clippy rustdoc mutant-patches build-tools lab-tools test-tools
 
 # Link-time optimization generates a whole node anew for each program, so this builds only these two.
@@ -91,6 +91,12 @@ audit: lab-tools
 	cargo build --release --locked -p audit-game -p decant-cli
 	python3 -m unittest $(addprefix testing.audit.check.test_,planted rewinds services shares)
 	python3 -m testing.audit run $(AUDIT)
+
+# The open bugs, on real processes. Each is expected to fail. `CASES="zones --controls"` chooses.
+known-issues: test-tools
+	$(MAKE) clients
+	testing/cases/build
+	python3 testing/cases/run.py $(CASES)
 
 lint: formatting clippy rustdoc mutant-patches
 
