@@ -26,4 +26,4 @@ promise.
 
 **What is left.** `a_cluster_that_loses_power_with_its_disks_nearly_full_comes_back` fills a disk for 6 of its first 150 seeds. In each of the six, some disk held under 60 KB a few syncs before, so the old logs had been dropped.
 Thirty players have a turn of 10 KB each, and the disks hold 300 KB. The turns that waited go to the workers together, before any has reached the log. We first blamed the 8 MB that a log may have uncommitted, which the story doesn't
-scale down. With 32 KB, 11 of 300 seeds still failed. A mend would have to know a turn's size before it runs, or hand out few turns at a time on every disk. So it is a [limit](../../docs/known-issues.md#turns-that-have-begun-must-fit-on-the-disk), and the story is unchanged.
+scale down. With 32 KB, 11 of 300 seeds still failed. A mend would have to know a turn's size before it runs, or hand out few turns at a time on every disk. So it is a [limit](../../docs/known-issues.md), and the story is unchanged.
