@@ -31,10 +31,7 @@ pub(crate) fn run(port: u16, kept: Option<PathBuf>, app: App) -> Result<(), Erro
     fs::create_dir_all(folder.join("snapshots")).map_err(unusable)?;
     let folder = &folder.canonicalize().map_err(unusable)?;
     process::hand_on(FOLDER_VARIABLE, folder.clone());
-    if !folder.join("credentials").exists() {
-        Credentials::generate(&[])?.write(&folder.join("credentials"))?;
-    }
-    let credentials = Credentials::read(&folder.join("credentials"))?;
+    let credentials = credentials_in(&folder.join("credentials"))?;
     let mut config = Config::parse(&settings(port), folder)?;
     config.snapshots = Snapshots::in_folder(&folder.join("snapshots"));
     let result = in_process(&config, || {
@@ -44,6 +41,19 @@ pub(crate) fn run(port: u16, kept: Option<PathBuf>, app: App) -> Result<(), Erro
         node.run()
     });
     if is_kept { result } else { result.and(fs::remove_dir_all(folder).map_err(Error::from)) }
+}
+
+/// New ones are written under another name first, so that no Ctrl-C leaves half a set.
+fn credentials_in(folder: &Path) -> Result<Credentials, Error> {
+    if !folder.exists() {
+        let draft = folder.with_extension("new");
+        if draft.exists() {
+            fs::remove_dir_all(&draft)?;
+        }
+        Credentials::generate(&[])?.write(&draft)?;
+        fs::rename(draft, folder)?;
+    }
+    Ok(Credentials::read(folder)?)
 }
 
 /// TLS is off, so that a browser's console can connect without trusting a certificate.
@@ -92,4 +102,23 @@ fn greeting(
         format!("  credentials:  {}", folder.join("credentials").display()),
     ]
     .join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_folder_of_credentials_is_whole_from_the_moment_that_it_exists() {
+        for _ in 0..20 {
+            let data = tempfile::tempdir().unwrap();
+            let folder = data.path().join("credentials");
+            Credentials::generate(&[]).unwrap().write(&folder.with_extension("new")).unwrap();
+            std::thread::scope(|scope| {
+                let run = scope.spawn(|| credentials_in(&folder).unwrap());
+                while !folder.exists() && !run.is_finished() {}
+                Credentials::read(&folder).unwrap();
+            });
+        }
+    }
 }
