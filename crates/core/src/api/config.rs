@@ -11,6 +11,7 @@ use super::front::Layout;
 use super::tuning::Tuning;
 use super::tuning::credit::{MEMORY_FOR_FULL_POOLS, MEMORY_PARTS_FOR_RETENTION};
 use super::tuning::limits::MAX_RUNTIME_BYTES;
+use crate::api::tuning::log::{PIECE_BYTES, UNCOMMITTED_BYTES};
 use crate::ids::{AddressKey, BuildId, DiskId, NodeId};
 
 /// What the other nodes know about this one.
@@ -276,6 +277,11 @@ impl Config {
     /// The size to which a log may still grow on a disk that is short of room.
     pub(crate) fn small_log_bytes(&self) -> u64 {
         self.log_trim_bytes / 32
+    }
+
+    /// What turns may add to a log before its replicas have said how much room that leaves them.
+    pub(crate) fn burst_bytes(&self) -> usize {
+        UNCOMMITTED_BYTES.min((self.log_trim_bytes / 4) as usize).max(PIECE_BYTES / 4)
     }
 
     /// The most of one actor that a recovery writes into another log. All the shards that it gives

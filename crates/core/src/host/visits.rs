@@ -7,7 +7,6 @@ use super::actors::{Obstacle, SnapshotJob, State};
 use super::moves::Moves;
 use super::scheduler::{Class, Running};
 use super::shard::Gate;
-use super::writes::Then;
 use crate::actor::{Chores, Interim, Report, Terms, Visit};
 use crate::api::access::Refused;
 use crate::api::errors::Halt;
@@ -147,9 +146,13 @@ impl Host {
         cx: &mut Context,
         log: &mut Log,
         job: JobId,
-        Interim { entries, mut outputs }: Interim,
+        interim: Interim,
     ) {
         let Some(id) = self.scheduler.actor_of(job) else { return };
+        let Some(Interim { entries, mut outputs }) = self.admit_interim(cx, log, job, interim)
+        else {
+            return;
+        };
         self.write_whole(log, id, &entries);
         let slot = self.actors.get_mut(id).expect("it is visited");
         slot.shown_after = slot.last_batch;
@@ -173,6 +176,7 @@ impl Host {
                 drop(report);
             });
         };
+        self.results.complete(job, &mut report);
         if let Some(why) = report.taken_back.take() {
             return self.take_back_unsaved(cx, id, why, report);
         }
@@ -196,8 +200,7 @@ impl Host {
         }
         self.scheduler.charge(&mut slot.usage, lane);
         self.storage.note_use(cx, slot, &report);
-        let entries = std::mem::take(&mut report.entries);
-        self.write_entries(cx, log, id, entries, Then::Report(report));
+        self.log_report(cx, log, id, report);
     }
 
     /// Finishes a visit, once its entries are in the log.
@@ -304,6 +307,7 @@ impl Host {
     /// Discards the result of a visit, if it ever has one.
     fn give_up(&mut self, job: JobId) {
         let Some(Running { actor: id, .. }) = self.scheduler.end(job) else { return };
+        self.results.give_up(job);
         self.actors.get_mut(id).expect("it is visited").usage.note_given_up();
         self.restore(id);
     }

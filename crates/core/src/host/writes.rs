@@ -45,7 +45,21 @@ pub(super) struct Writes {
     awaited: Option<u64>,
 }
 
+/// Entries that are one piece have the class 0. Others share theirs only with those of a like size.
+pub(super) fn size_class(bytes: usize) -> u32 {
+    if bytes <= PIECE_BYTES { 0 } else { bytes.ilog(4) }
+}
+
 impl Writes {
+    /// The size of the visits under way that have the same class as one of `bytes`.
+    pub(super) fn bytes_like(&self, bytes: usize) -> usize {
+        if bytes <= PIECE_BYTES {
+            return 0;
+        }
+        let visits = self.queue.iter().filter(|it| matches!(it.then, Then::Report(_)));
+        visits.map(|it| it.bytes.len()).filter(|it| size_class(*it) == size_class(bytes)).sum()
+    }
+
     pub(super) fn any_in(&self, range: Range) -> bool {
         self.queue.iter().any(|write| range.contains(write.pieces.actor))
     }

@@ -113,9 +113,12 @@ impl Log {
         self.in_flight.front().is_some_and(|oldest| cx.is_past(oldest.sent + cx.config.lease))
     }
 
+    pub(crate) fn uncommitted_bytes(&self) -> usize {
+        self.in_flight.iter().map(|it| it.batch.len()).sum::<usize>() + self.open.len()
+    }
+
     pub(crate) fn has_room(&self) -> bool {
-        let in_flight: usize = self.in_flight.iter().map(|it| it.batch.len()).sum();
-        in_flight + self.open.len() < UNCOMMITTED_BYTES
+        self.uncommitted_bytes() < UNCOMMITTED_BYTES
     }
 
     pub(crate) fn has_room_for_large_visits(&self) -> bool {
