@@ -142,7 +142,7 @@ pub enum Action {
     Notice(operator::Notice),
     /// The cluster has given this node up. Start again under a new id, with the same disk.
     Restart { reason: RestartReason },
-    /// The whole cluster stops, and the object store has all of this node's actors. End the process.
+    /// The node was told to stop, and nothing needs it or its disk any more. End the process.
     Exit,
 }
 
@@ -154,6 +154,11 @@ pub enum RestartReason {
     DeclaredDead,
     #[error("another node took its name while it joined")]
     NameTaken,
-    #[error("all nodes stop, and its time is up; the next start needs the disks of its log")]
+    #[error("all nodes stop, and its time is up; the next start needs this node's disk")]
     StopIsLate,
+    #[error(
+        "all nodes stop, but one has died or joined meanwhile, and only its log has its last turns; \
+         the next start needs this node's disk"
+    )]
+    DisksAreNeeded,
 }

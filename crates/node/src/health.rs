@@ -9,7 +9,6 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-use decant_core::api::disk::Inventory;
 use decant_core::api::tuning::log::SLOW_REPLICA;
 use decant_core::ids::{ActorId, EffectId, NodeId};
 use decant_store::Wait;
@@ -38,17 +37,11 @@ impl Runs {
     }
 }
 
-fn may_hold_replicas(inventory: &Inventory) -> bool {
-    !inventory.segments.is_empty() || inventory.damaged || inventory.unread
-}
-
 #[derive(Clone)]
 pub(crate) struct Health {
     /// The run that used this very data folder before, and so has ended. That of a folder which may
     /// be a copy doesn't count, since it may still be running on the original.
     pub(crate) last_run: Option<NodeId>,
-    /// Whether that run may have left replicas of logs on the disk.
-    pub(crate) began_with_replicas: bool,
     runs: Runs,
     runs_path: PathBuf,
     disk: Wait,
@@ -60,7 +53,7 @@ pub(crate) struct Health {
 
 impl Health {
     /// Notes on the disk that this run has begun.
-    pub(crate) fn begin(data_dir: &Path, me: NodeId, disk: Wait, inventory: &Inventory) -> Self {
+    pub(crate) fn begin(data_dir: &Path, me: NodeId, disk: Wait) -> Self {
         let runs_path = data_dir.join(RUNS_FILE);
         let before = fs::read(&runs_path).ok().and_then(|text| serde_json::from_slice(&text).ok());
         let before: Runs = before.unwrap_or_default();
@@ -72,7 +65,6 @@ impl Health {
         let (namesake, blocked_stop, failing_effects) = Default::default();
         let health = Self {
             last_run: before.last.filter(|_| is_original),
-            began_with_replicas: may_hold_replicas(inventory),
             runs,
             runs_path,
             disk,
@@ -165,19 +157,4 @@ fn place_of(_: &Path) -> Option<String> {
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
     shared.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_disk_that_refused_a_read_does_not_pass_for_an_empty_one() {
-        let folder = tempfile::tempdir().unwrap();
-        let began_with_replicas = |unread| {
-            let inventory = Inventory { unread, ..Inventory::default() };
-            Health::begin(folder.path(), NodeId(1), Wait::default(), &inventory).began_with_replicas
-        };
-        assert_eq!([false, true].map(began_with_replicas), [false, true]);
-    }
 }

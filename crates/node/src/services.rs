@@ -250,8 +250,8 @@ async fn obey_signals(
         if mode == Mode::Cluster {
             tracing::info!("told to stop; draining first");
             shutdown::drain(&inbox, &health, within).await;
-        } else {
-            shutdown::save_all(&inbox).await;
+        } else if shutdown::save_all(&inbox, within).await.is_err() {
+            abandon(shutdown::NOT_SAVED);
         }
         inbox.post(Input::Exit);
         std::future::pending().await

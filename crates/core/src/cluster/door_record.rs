@@ -10,7 +10,7 @@ use crate::api::operator::Standing;
 use crate::ids::{Generation, NodeId};
 
 /// Says which node has a door. During a move only the source writes this record, and at other times
-/// only the owner does. Another node may write it only once that node is dead.
+/// only the owner does. Another node may write it only once that node is dead or drained.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DoorRecord {
     pub(crate) door: DoorId,
@@ -43,6 +43,12 @@ impl DoorRecord {
     /// Whether every node that it names is dead.
     pub(crate) fn has_no_live_node(&self, view: &View) -> bool {
         is_gone(view, self.owner) && self.source.is_none_or(|source| is_gone(view, source))
+    }
+
+    /// Whether its owner has ended a drain with it, because no node could take it then.
+    pub(crate) fn is_given_up(&self, view: &View) -> bool {
+        self.source.is_none()
+            && view.member(self.owner).is_some_and(|it| it.standing == Standing::Drained)
     }
 
     /// The transaction that puts this record in the place of `last`.

@@ -92,11 +92,12 @@ fn move_id(ownership: Ownership) -> MoveId {
 
 impl Doors {
     /// Whether a drain must wait for doors. If no other node can hold one, they stay, and their
-    /// clients must hand over.
+    /// clients must hand over. Once the node is drained, whoever can hold them claims them.
     pub(crate) fn must_move(&self, cx: &Context) -> bool {
         let moving = self.here.values().any(|door| door.record.source.is_some());
         let wanted = || planner::eligible_nodes(cx).any(|node| node != cx.me.id);
-        moving || !self.writing.is_empty() || (!self.here.is_empty() && wanted())
+        let serves = self.here.values().any(|door| !door.record.is_given_up(&cx.view));
+        moving || !self.writing.is_empty() || (serves && wanted())
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -336,6 +337,10 @@ impl Doors {
         if next.source.is_some() {
             // A node that has begun to drain since then must not be sent a door.
             txn.expect.push(records::standing(next.owner, cx.view.standing_record(next.owner)));
+        }
+        if let Some(DoorRecord { owner, .. }) = last.filter(|it| it.is_given_up(&cx.view)) {
+            // One that was uncordoned since then may have clients there again.
+            txn.expect.push(records::standing(owner, cx.view.standing_record(owner)));
         }
         self.writing.insert(next.door, (cx.submit(txn), next));
     }

@@ -6,7 +6,7 @@ use super::Drains;
 use super::plan::{self, Assignment, Place};
 use super::sizes::Sizes;
 use crate::api::door::DoorId;
-use crate::api::operator::DoorStatus;
+use crate::api::operator::{DoorStatus, Standing};
 use crate::api::tuning::liveness::WATCHERS;
 use crate::api::tuning::placement::IN_VAIN_TO_NAME;
 use crate::cluster::door_record::{DoorRecord, is_gone};
@@ -54,6 +54,7 @@ fn places(cx: &Context) -> Vec<(DoorId, Place)> {
     let place = |door| match cx.view.door(door).filter(|record| !record.has_no_live_node(&cx.view))
     {
         None => Place::Nowhere,
+        Some(record) if record.is_given_up(&cx.view) => Place::Nowhere,
         Some(DoorRecord { owner, source: None, .. }) => Place::At(owner),
         Some(DoorRecord { owner, source: Some(source), .. }) => {
             Place::Heading(if is_gone(&cx.view, owner) { source } else { owner })
@@ -68,8 +69,15 @@ fn places(cx: &Context) -> Vec<(DoorId, Place)> {
 fn are_served(cx: &Context, doors: &[DoorId]) -> bool {
     let is_served = |it: DoorRecord| {
         !it.source.into_iter().chain([it.owner]).any(|node| is_gone(&cx.view, node))
+            && !it.is_given_up(&cx.view)
     };
     doors.iter().all(|door| cx.view.door(*door).is_some_and(is_served))
+}
+
+/// How many nodes are dead, and which are drained.
+fn gone_nodes(cx: &Context) -> (usize, Vec<NodeId>) {
+    let drained = cx.view.members().filter(|it| it.standing == Standing::Drained);
+    (cx.view.dead().len(), drained.map(|it| it.id()).collect())
 }
 
 /// Whether no door is moving or should be.
@@ -100,8 +108,8 @@ pub(super) struct Planner {
     stable_at: Instant,
     /// Whether the last plan was final and empty, and nothing has changed since.
     is_done: bool,
-    /// Whether every door is known to have a record that names no dead node, and how many were dead then.
-    all_served_at: Option<usize>,
+    /// Whether every door is known to have a record that names no dead or drained node, and which had gone then.
+    all_served_at: Option<(usize, Vec<NodeId>)>,
     /// How many doors wait to be claimed, and since when it has been that many.
     unclaimed: (usize, Instant),
     /// The moves whose source is dead and whose target lives, each with the time that was first seen.
@@ -113,7 +121,7 @@ impl Planner {
     /// Takes in a change of members, or of these doors' records.
     pub(super) fn learn(&mut self, cx: &Context, doors: &[DoorId]) {
         self.is_done = false;
-        self.all_served_at.take_if(|dead| *dead != cx.view.dead().len() || !are_served(cx, doors));
+        self.all_served_at.take_if(|gone| *gone != gone_nodes(cx) || !are_served(cx, doors));
     }
 
     pub(super) fn obstacle(&self, cx: &Context) -> Option<String> {
@@ -162,8 +170,7 @@ impl Planner {
         let was_served = self.all_served_at.is_some();
         if !was_served {
             self.find_orphans(cx);
-            self.all_served_at =
-                are_served(cx, &cx.config.doors.doors).then(|| cx.view.dead().len());
+            self.all_served_at = are_served(cx, &cx.config.doors.doors).then(|| gone_nodes(cx));
         }
         if !eligible_nodes(cx).eq(self.eligible.iter().copied()) {
             (self.eligible, self.stable_at) = (

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crate::api::config::Identity;
 use crate::api::operator::{Health, Standing};
 use crate::cluster::records::{self, ReplicaRecord};
+use crate::cluster::stop_record::StopRecord;
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -25,8 +26,13 @@ pub(super) struct Score {
 /// The writer and those after it on the ring that `fit`, so that each node keeps about as many
 /// replicas.
 pub(super) fn best(cx: &Context, writer: &Identity, fits: impl Fn(&Member) -> bool) -> Choice {
-    let usable =
-        |it: &&Member| matches!(it.standing, Standing::Active | Standing::Draining) && fits(it);
+    // A node that has saved its actors stays only for those that stop with it.
+    let stops = StopRecord::of(&cx.view, writer.id).is_some();
+    let usable = |it: &&Member| {
+        matches!(it.standing, Standing::Active | Standing::Draining)
+            && fits(it)
+            && (stops || !StopRecord::is_saved(&cx.view, it.id()))
+    };
     let mut chosen = vec![writer];
     while chosen.len() < cx.config.replicas {
         let is_new = |it: &&Member| chosen.iter().all(|other| other.id != it.id());

@@ -51,6 +51,17 @@ impl Node {
             Command::Park(_) if !cx.config.hold_points => return Err(Refusal::HoldPointsOff),
             Command::Park(phase) => self.set_hold_point(Some(phase)),
             Command::Unpark => self.set_hold_point(None),
+            Command::SaveAll => {
+                self.is_stopping = true;
+                self.host.save_all();
+            }
+            Command::Stop { .. } if self.began_with_replicas && !self.membership.is_joined() => {
+                return Err(Refusal::NotReady);
+            }
+            Command::Stop { within_ms } => {
+                let deadline = cx.after(Duration::from_millis(within_ms).min(LONGEST_DEADLINE));
+                self.stop.get_or_insert_with(|| Stop::new(deadline));
+            }
             _ if !self.membership.is_joined() => return Err(Refusal::NotReady),
             Command::Ordered(order, _) if order.has_expired(cx.clock.time()) => {
                 return Err(Refusal::Expired);
@@ -79,14 +90,6 @@ impl Node {
             Command::Treat(actor, remedy) => {
                 self.host.treat(cx, ticket, &actor, OrderedRemedy { remedy, order });
                 return Ok(None);
-            }
-            Command::SaveAll => {
-                self.is_stopping = true;
-                self.host.save_all();
-            }
-            Command::Stop { within_ms } => {
-                let deadline = cx.after(Duration::from_millis(within_ms).min(LONGEST_DEADLINE));
-                self.stop.get_or_insert_with(|| Stop::new(cx, deadline));
             }
             Command::Backup(step) => {
                 if let BackupOrder::Cut(number) = step {

@@ -99,7 +99,9 @@ impl Node {
             }
         }
         for node in died {
-            if node == cx.me.id {
+            if node == cx.me.id && cx.expects_death {
+                return Stop::conclude(cx);
+            } else if node == cx.me.id {
                 return cx.restart(RestartReason::DeclaredDead);
             }
             self.chain.forget_link(node);

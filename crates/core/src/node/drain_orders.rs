@@ -29,6 +29,11 @@ impl Node {
 
     pub(super) fn answer_drain_orders(&mut self) {
         for mut order in std::mem::take(&mut self.drain_orders.unanswered) {
+            if self.stays_for_recoveries() {
+                let why = "all nodes stop, and must recover a dead one first".into();
+                self.cx.act(Action::Reply(order.ticket, Err(Refusal::NoRoom(why))));
+                continue;
+            }
             let cx = &mut self.cx;
             let is_view_newer = order.refresh.is_some_and(|it| cx.view.is_refreshed(it));
             let refusal = Drain::refusal(cx, self.host.awake_count());

@@ -1,23 +1,28 @@
 //! A whole cluster stops in order.
 //!
 //! A node that is told to stop drains, and says in the directory that it was told. Once all nodes have
-//! said so, no drain can end. So each ends its log with a checkpoint instead, and names that in the
-//! directory. Whichever nodes start next recover its actors from the object store, and need none of the
-//! old disks or names.
+//! said so, no drain can end. So they finish their recoveries, and then each ends its log with a
+//! checkpoint, and names that in the directory. Whichever nodes start next recover its actors from the
+//! object store, and need none of the old disks or names.
 //!
 //! To the rest of the protocol this is a crash just after a checkpoint. So moves that are under way need
 //! no care, and a node that is killed at any step loses nothing.
+//!
+//! Last, the node declares itself dead. No log can choose a dead node as a replica, so the first view
+//! that shows its death says for good whether its disk is needed. Only that view lets it exit with success.
 
+use super::membership::Membership;
 use crate::api::directory::Txn;
 use crate::api::operator::{Notice, Standing};
-use crate::api::tuning::recovery::{TICKS_TO_CATCH_UP, WAIT_FOR_LAST_CHECKPOINTS};
+use crate::api::tuning::recovery::TIME_FOR_LAST_CHECKPOINTS;
+use crate::cluster::stop_record::{LastCheckpoint, StopRecord};
+use crate::cluster::view::{Member, View};
 use crate::cluster::writes::Write;
 use crate::context::Context;
-use crate::driver::RestartReason;
+use crate::driver::{Action, RestartReason};
 use crate::host::Host;
 use crate::ids::Index;
 use crate::log::{Log, Record};
-use crate::recovery::{LastCheckpoint, StopRecord};
 use crate::time::Instant;
 
 pub(super) struct Stop {
@@ -27,60 +32,87 @@ pub(super) struct Stop {
 }
 
 enum Step {
+    /// It has yet to learn whether it is a member of a cluster that has shards.
+    Unsure,
     Telling(Write),
     /// Some other node is to stay.
     Told,
-    /// Real-time actors are being saved, for this many more ticks at most.
-    CatchingUp(u32),
+    /// All were told, and a dead node's shards need new owners, whose logs must not have ended.
+    Recovering,
+    /// Real-time actors are being saved.
+    CatchingUp,
     Cutting,
     /// The log has ended with this batch.
     Uploading(Index, LastCheckpoint),
     Naming(Write),
-    /// Until this time at most, it stays for the logs that it keeps replicas of.
-    Waiting(Instant),
+    /// It stays for the logs that have yet to commit their last checkpoints.
+    Waiting,
     /// It declares itself dead, so that the next nodes needn't find that out.
     Leaving(Write),
+    /// Its view has yet to show that.
+    Left,
 }
 
 impl Stop {
-    pub(super) fn new(cx: &mut Context, deadline: Instant) -> Self {
-        let (expect, write) = ((StopRecord::key(cx.me.id), None), StopRecord::Told.entry(cx.me.id));
-        let write = cx.submit(Txn { expect: vec![expect], write: vec![write] });
-        Self { step: Step::Telling(write), deadline }
+    pub(super) fn new(deadline: Instant) -> Self {
+        Self { step: Step::Unsure, deadline }
     }
 
-    /// Whether all nodes stop, so that none should recover another.
+    /// Whether all nodes end their logs, so that none should recover another.
     pub(super) fn is_general(&self) -> bool {
-        !matches!(self.step, Step::Telling(_) | Step::Told)
+        !matches!(self.step, Step::Unsure | Step::Telling(_) | Step::Told | Step::Recovering)
+    }
+
+    /// Whether the node must not drain, since somebody has to take a dead node's shards.
+    pub(super) fn awaits_recoveries(&self) -> bool {
+        matches!(self.step, Step::Recovering)
     }
 
     /// Takes the steps that depend on all members or all actors.
     pub(super) fn tick(&mut self, cx: &mut Context, host: &mut Host) {
         if self.is_general() && cx.is_past(self.deadline) {
-            return cx.restart(RestartReason::StopIsLate);
+            return cx.end_run(Action::Restart { reason: RestartReason::StopIsLate });
         }
         self.step = match self.step {
-            Step::Told if cx.view.reachable && all_have(cx, |_| true) => {
-                cx.notice(Notice::Info("all nodes stop, so this one saves its actors".into()));
-                host.save_all();
-                self.deadline = self.deadline.max(cx.after(WAIT_FOR_LAST_CHECKPOINTS));
-                Step::CatchingUp(TICKS_TO_CATCH_UP)
+            Step::Told | Step::Recovering if cx.view.reachable => {
+                // A node whose log has ended can't go back, and its actors wait for this one.
+                let has_begun =
+                    records(&cx.view).any(|it| matches!(it, Some(StopRecord::Saved(_))));
+                let has_time = cx.after(TIME_FOR_LAST_CHECKPOINTS) < self.deadline;
+                if !has_begun && records(&cx.view).any(|it| it.is_none()) {
+                    Step::Told
+                } else if !has_begun && has_time && lacks_a_recovery(&cx.view) {
+                    Step::Recovering
+                } else {
+                    cx.notice(Notice::Info("all nodes stop, so this one saves its actors".into()));
+                    host.save_all();
+                    self.deadline = self.deadline.max(cx.after(TIME_FOR_LAST_CHECKPOINTS));
+                    Step::CatchingUp
+                }
             }
-            Step::CatchingUp(left) if left == 0 || host.have_all_caught_up() => Step::Cutting,
-            Step::CatchingUp(left) => Step::CatchingUp(left - 1),
-            Step::Waiting(until)
-                if cx.is_past(until) || all_have(cx, |it| *it != StopRecord::Told) =>
-            {
-                let write = vec![(cx.guard().0, None)];
-                Step::Leaving(cx.submit(Txn { expect: Vec::new(), write }))
-            }
+            Step::CatchingUp if host.have_all_caught_up() => Step::Cutting,
+            Step::Waiting if records(&cx.view).all(|it| it != Some(StopRecord::Told)) => leave(cx),
             _ => return,
         };
     }
 
     /// Takes the other steps.
-    pub(super) fn advance(&mut self, cx: &mut Context, log: &mut Log, host: &mut Host) {
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context,
+        membership: &Membership,
+        log: &mut Log,
+        host: &mut Host,
+    ) {
         self.step = match &mut self.step {
+            // One whose disk has replicas from an earlier run takes no order to stop before it has joined.
+            Step::Unsure => match membership {
+                Membership::Outside => return cx.end_run(Action::Exit),
+                Membership::Joining(_) | Membership::Founding(..) | Membership::Founded => return,
+                Membership::Joined => tell(cx),
+                _ if cx.view.is_founded() => return,
+                _ => leave(cx),
+            },
             Step::Telling(write) if cx.writes.verdict(*write).is_some() => Step::Told,
             Step::Cutting => {
                 let number = log.next_checkpoint();
@@ -101,15 +133,34 @@ impl Stop {
                 name(cx, last)
             }
             Step::Naming(write) if cx.writes.verdict(*write).is_some() => {
-                cx.is_saved = true;
-                Step::Waiting(cx.after(WAIT_FOR_LAST_CHECKPOINTS))
+                cx.expects_death = true;
+                Step::Waiting
             }
             Step::Leaving(write) if cx.writes.verdict(*write).is_some() => {
-                return cx.restart(RestartReason::DeclaredDead);
+                cx.refresh_view();
+                Step::Left
             }
             _ => return,
         };
     }
+
+    /// Ends a run that [expects its death](Context::expects_death), once the view shows that.
+    pub(super) fn conclude(cx: &mut Context) {
+        let may_need_it =
+            |it: &Member| it.standing != Standing::Dead && !StopRecord::is_saved(&cx.view, it.id());
+        let is_needed = cx.view.is_founded()
+            && (lacks_a_recovery(&cx.view)
+                || cx.view.writers_kept_by(&cx.me.name).any(may_need_it));
+        cx.end_run(match is_needed {
+            true => Action::Restart { reason: RestartReason::DisksAreNeeded },
+            false => Action::Exit,
+        });
+    }
+}
+
+fn tell(cx: &mut Context) -> Step {
+    let (expect, write) = ((StopRecord::key(cx.me.id), None), StopRecord::Told.entry(cx.me.id));
+    Step::Telling(cx.submit(Txn { expect: vec![expect], write: vec![write] }))
 }
 
 fn name(cx: &mut Context, last: &LastCheckpoint) -> Step {
@@ -118,11 +169,20 @@ fn name(cx: &mut Context, last: &LastCheckpoint) -> Step {
     Step::Naming(cx.submit(Txn { expect, write }))
 }
 
-/// Whether every node that runs and isn't drained has such a record.
-fn all_have(cx: &Context, fits: impl Fn(&StopRecord) -> bool) -> bool {
-    let mut members = cx.view.members();
-    members.all(|it| {
-        matches!(it.standing, Standing::Dead | Standing::Drained)
-            || StopRecord::of(&cx.view, it.id()).is_some_and(|it| fits(&it))
-    })
+fn leave(cx: &mut Context) -> Step {
+    cx.expects_death = true;
+    let write = vec![(cx.guard().0, None)];
+    Step::Leaving(cx.submit(Txn { expect: Vec::new(), write }))
+}
+
+/// The record of every node that runs and isn't drained.
+fn records(view: &View) -> impl Iterator<Item = Option<StopRecord>> {
+    let works = |it: &&Member| !matches!(it.standing, Standing::Dead | Standing::Drained);
+    view.members().filter(works).map(|it| StopRecord::of(view, it.id()))
+}
+
+/// Whether some shard counts on a dead node of which only its log has the last turns.
+fn lacks_a_recovery(view: &View) -> bool {
+    let mut dead = view.members().filter(|it| it.standing == Standing::Dead).map(Member::id);
+    dead.any(|it| view.names(it) && !StopRecord::is_saved(view, it))
 }

@@ -56,6 +56,7 @@ struct Run {
     headway: Headway,
     /// Whether a backup needed its log in the last pass.
     awaited_backup: bool,
+    /// Since when it has been empty and closed to clients, with the directory showing it as drained.
     safe_at: Option<Instant>,
     /// Whether it began before the node restarted itself.
     is_inherited: bool,
@@ -243,7 +244,7 @@ impl Drain {
 
     /// Whether the node was found empty, so that nothing new may come to it.
     pub(crate) fn is_over(&self) -> bool {
-        self.run.as_ref().is_some_and(|run| run.empty || run.safe_at.is_some())
+        self.run.as_ref().is_some_and(|run| run.empty)
     }
 
     /// Whether the directory lets this node empty itself.
@@ -321,10 +322,8 @@ impl Drain {
         let Some(run) = &mut self.run else { return };
         run.unloaded.note(cx.now.instant, remains.actors == 0 && remains.connections == 0);
         run.is_unloaded = remains.connections == 0 && !cx.view.names(cx.me.id);
-        run.empty = !remains.working
-            && remains.connections == 0
-            && !cx.view.names(cx.me.id)
-            && replicas_kept(cx) == 0;
+        run.empty = is_empty(cx, remains);
+        run.safe_at.take_if(|_| !run.empty);
         let seen = self
             .record
             .filter(|_| self.writing.is_none())
@@ -354,7 +353,7 @@ impl Drain {
         let refusal = Self::refusal_unless(cx, remains.awake, needed);
         let blocked = refusal.map(|refusal| refusal.to_string()).or(blocked);
         Some(DrainStatus {
-            safe: run.safe_at.is_some(),
+            safe: run.safe_at.is_some() && is_empty(cx, remains),
             elapsed_ms: run.safe_at.unwrap_or(cx.now.instant).since(run.began).as_millis() as u64,
             actors_at_start: run.at_start.actors,
             actors_left: remains.actors,
@@ -439,6 +438,14 @@ fn why_nobody_takes(cx: &Context) -> String {
         None => "every other node is a canary".into(),
     };
     format!("{why}; start a node of version {version} or a newer one, without `canary_share`")
+}
+
+/// Whether nothing depends on the node or its disk.
+fn is_empty(cx: &Context, remains: Remains) -> bool {
+    !remains.working
+        && remains.connections == 0
+        && !cx.view.names(cx.me.id)
+        && replicas_kept(cx) == 0
 }
 
 fn replicas_kept(cx: &Context) -> u64 {

@@ -282,7 +282,25 @@ fn no_match_goes_back_if_all_nodes_are_stopped_one_after_the_other() {
     });
 }
 
-/// The pause begins as the node asks its workers to save, and outlasts its wait for them.
+#[test]
+fn no_match_goes_back_if_it_is_in_a_long_turn_when_all_nodes_stop() {
+    tell(|world| {
+        let seat = world.sit_at_home(MATCH)?;
+        world.be_shown(seat, Deed::Push)?;
+        world.machines[HOME].next_turn_takes = Some(4500 * MILLISECOND);
+        world.send_from(seat, Deed::Push)?;
+        world.until("the turn", |world| world.machines[HOME].next_turn_takes.is_none())?;
+        (0..5).for_each(|host| world.order(host, Command::Stop { within_ms: 60_000 }));
+        world.until("the end", |world| world.running().is_empty())?;
+
+        (0..5).for_each(|host| world.start(host));
+        world.until_acknowledged(seat)?;
+        ensure!(world.rewinds(seat) == 0, Rewinds, "it went back after a clean stop");
+        Ok(())
+    });
+}
+
+/// The pause begins as the node asks its workers to save.
 #[test]
 fn no_match_goes_back_if_its_node_is_paused_while_all_nodes_stop() {
     let only_the_last_checkpoint = |it: &mut Plan| {

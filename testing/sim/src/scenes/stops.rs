@@ -1,5 +1,8 @@
 //! A whole cluster stops in order, and returns smaller or under other names.
 
+use std::net::SocketAddrV4;
+
+use decant_core::api::door::DoorId;
 use decant_core::api::operator::Command;
 
 use super::stage::{KEEPER, SAVED, tell, tell_balanced, tell_with};
@@ -7,7 +10,7 @@ use crate::Plan;
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::{Deed, RealTime};
-use crate::world::{Disk, Host, World};
+use crate::world::{Death, Disk, Host, World, name};
 
 const STOP: Command = Command::Stop { within_ms: 60_000 };
 
@@ -96,5 +99,102 @@ fn no_node_says_that_it_is_saved_while_the_store_is_down() {
         ensure!(world.running().contains(&owner), Undisturbed, "n{owner} has stopped");
         world.replace_all_machines()?;
         world.ask(seat, Deed::Nothing)
+    });
+}
+
+/// Every node has taken its order to drain, so none would be a target.
+#[test]
+fn nodes_that_all_stop_first_recover_one_that_has_just_crashed() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit(SAVED)?;
+        world.stop(1, Death::Killed)?;
+        world.signal([0, 2, 3, 4]);
+        world.replace_all_machines()?;
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+/// The machine of a node that exits with success loses its disk.
+#[test]
+fn the_disks_are_kept_if_a_node_dies_while_all_stop() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        let seat = world.sit(SAVED)?;
+        world.objects.down_until = world.now() + 2 * SECOND;
+        world.ask(seat, Deed::Nothing)?;
+        (0..5).for_each(|host| world.order(host, STOP));
+        world.until("the stop", |world| world.operator.sure_to_stop.len() == 5)?;
+        world.stop(1, Death::Killed)?;
+        world.run_for(10 * SECOND)?;
+        (0..5).for_each(|host| world.start(host));
+        world.ask(seat, Deed::Nothing)
+    });
+}
+
+#[test]
+fn quick_nodes_stay_until_a_slow_one_has_saved_or_else_keep_their_disks() {
+    for outage in [25 * SECOND, 70 * SECOND] {
+        tell_with(
+            |_| {},
+            |world| {
+                world.place(SAVED, 1)?;
+                let seat = world.sit(SAVED)?;
+                world.run_for(SECOND)?;
+                world.objects.down_until = world.now() + outage;
+                world.ask(seat, Deed::Nothing)?;
+                world.run_for(SECOND)?;
+                (0..5).for_each(|host| world.order(host, STOP));
+                world.run_for(outage)?;
+                if outage < 60 * SECOND {
+                    world.replace_all_machines()?;
+                }
+                (0..5).for_each(|host| world.start(host));
+                world.ask(seat, Deed::Nothing)
+            },
+        );
+    }
+}
+
+#[test]
+fn a_node_that_has_yet_to_join_exits_only_if_its_disk_is_known_to_be_empty() {
+    tell(|world| {
+        for is_unread in [true, false] {
+            let host = world.add_machine();
+            world.machines[host].disk.is_unread = is_unread;
+            world.cut_directory(host, u64::MAX);
+            world.start(host);
+            world.order(host, STOP);
+            world.run_for(SECOND)?;
+            assert_eq!(world.running().contains(&host), is_unread);
+            world.retire(host)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_is_safe_stays_so_when_a_taker_for_its_doors_comes() {
+    tell(|world| {
+        let door = DoorId(SocketAddrV4::new([10, 0, 0, 1].into(), 443));
+        world.plan.config.doors.doors = vec![door];
+        let [first, second] = [(); 2].map(|()| world.add_machine());
+        world.start(first);
+        world.run_for(10 * SECOND)?;
+        world.order_drain(first, Command::Drain);
+        world.run_for(SECOND)?;
+        world.until_safe(first, 30 * SECOND)?;
+
+        world.start(second);
+        for _ in 0..3000 {
+            let status = world.status(first)?;
+            let is_safe =
+                status.moves.is_empty() && status.drain.as_ref().is_some_and(|it| it.safe);
+            ensure!(is_safe, NothingLost, "it was safe to switch off, and is {status:?}");
+        }
+        let mut views = world.operator.doubts.values().flatten().peekable();
+        assert!(views.peek().is_some());
+        assert!(views.all(|it| it.doors.iter().all(|it| it.owner == Some(name(second)))));
+        world.retire(first)
     });
 }

@@ -438,6 +438,8 @@ impl World {
             Action::Exit => {
                 self.operator.saved.insert(id);
                 self.stop(host, Death::Killed)?;
+                let machine = &mut self.machines[host];
+                (machine.disk, machine.backup) = (Disk::empty(&mut self.rng), None);
                 self.totals.count("stops with all nodes", 1);
                 if self.plan.faults.contains(&Fault::StopAll) {
                     let pause = self.rng.u64(..2 * SECOND);

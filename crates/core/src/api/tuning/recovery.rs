@@ -22,10 +22,8 @@ pub(crate) const WAIT_FOR_SEALS: Duration = secs(3);
 pub(crate) const SEAL_PAUSE: Duration = secs(1);
 /// How many records are read between two looks at the clock.
 pub(crate) const RECORDS_PER_LOOK: usize = 256;
-/// When all nodes stop, a real-time actor has this long to be saved before its node's last checkpoint.
-/// It is counted in ticks, so that a pause of the node doesn't use it up.
-pub(crate) const TICKS_TO_CATCH_UP: u32 = 30;
-/// A node then has at least this long for that checkpoint, and waits as long for the others' to be committed.
-pub(crate) const WAIT_FOR_LAST_CHECKPOINTS: Duration = secs(15);
+/// When all nodes stop, each has at least this long for its last checkpoint. It waits for recoveries
+/// only while it has more.
+pub(crate) const TIME_FOR_LAST_CHECKPOINTS: Duration = secs(15);
 /// A recovery that opens no shard for this long is named as a problem.
 pub(crate) const SLOW_RECOVERY: Duration = secs(10);

@@ -31,6 +31,10 @@ impl StopRecord {
         view.value(&Self::key(node))
     }
 
+    pub(crate) fn is_saved(view: &View, node: NodeId) -> bool {
+        matches!(Self::of(view, node), Some(Self::Saved(_)))
+    }
+
     pub(crate) fn entry(&self, node: NodeId) -> Entry {
         records::entry(Self::key(node), self)
     }
