@@ -6,7 +6,7 @@
 
 **The cause.** Only a body's bytes and levels were limited, and two bytes make a tree's node of 630. An `Opaque` then held two copies.
 
-**The fix.** Serde tells the reader the type of each value, so it adds up their sizes before they are allocated. A collection counts as at least 11 entries, and a value that is larger than its place is behind a pointer.
+**The fix.** Serde tells the reader the type of each value, so it adds up their sizes before they are allocated. A tree counts as at least 11 entries, and a value that is larger than its place is behind a pointer.
 A client's body may take 64 times its size and 4 MiB more, or fails as `too_large`. An `Opaque` drops its first copy before it reads the second.
 
 A fixed limit would be easier to state. But a body of 50 KB could reach it, and a player may have eighty of those under way.

@@ -10,4 +10,6 @@
 
 **The test.** `a_value_that_json_has_no_form_for_arrives_apart_and_goes_back_as_it_came`.
 
-**What it costs.** The key is `$none` in answers and pushes too. A key that is a `bool`, a tuple or a struct still can't be sent in JSON, and fails. One that is `Bytes` takes the bytes of its text.
+**What it costs.** The key is `$none` in answers and pushes too. A key that is a `bool`, a tuple or a struct still can't be sent in JSON, and fails.
+
+**What is left.** A key of `Bytes` comes back as the bytes of its text `[1,2]`, as `known_issue_a_key_of_bytes_comes_back_from_json_as_its_text` shows. To parse that would change what a text means for other clients, and in a `migrate`.

@@ -12,10 +12,10 @@ They also took any field but a bare `Option` for required, though serde reads a 
 so they now also see into a `Range`.
 
 **The tests.** `schema/tests/pairs` puts types together while it runs, from 42 real ones, and draws 100,000 pairs. Each that is admitted must keep every value or fail. With the old rules
-1,080 pairs failed the default migration. Two million pass now. It found three more faults on its way:
+1,080 pairs failed the default migration. Two million pass now. It found more faults on its way:
 
-- A variant that held a `None` was read as one without contents. That spelling is now for clients alone.
-- A `Some(None)` that became an `Opaque<Value>` was read as `null`.
+- A variant that held a `None` was read as one without contents. That change is now refused.
+- A `Some(None)` that becomes an `Opaque<Value>` is read as `null`. That [is still so](an-opaque-took-a-variant-for-another.md), and the test allows it.
 - In a first version of the fix, an empty array dropped the fields that its outer struct had retired.
 
 **What it costs.** A cluster can't see whether a game has its own `migrate`. So one that moves an added field must list it as `retired` too. The kit's

@@ -8,7 +8,7 @@
 
 **The fix.** Every type on the cycle is measured, with its keys and what its boxes hold. No shape changes.
 
-The snapshot of a logged state is no longer held to that limit. Otherwise a stored chain that loads well would have halted its actor under the new measure, as it would after a release that enlarges a link.
+A snapshot is no longer held to that limit. Otherwise a stored chain that loads well would have halted its actor under the new measure, as it would after a release that enlarges a link.
 
 **The tests.** `data/tests/chains.rs` loads the longest chain that can be saved, with the bulk in a tuple, a key or a box.
 

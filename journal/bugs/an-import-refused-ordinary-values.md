@@ -10,4 +10,4 @@
 
 **The test.** `an_operator_may_use_a_clients_spellings_and_no_unknown_field`.
 
-**What it costs.** An export with an `f64` is rounded if it is imported into a build that has an `f32` there.
+**What it costs.** An export with an `f64` is rounded if it is imported into a build that has an `f32` there. A line of an older `VERSION` still needs exact numbers for the default `migrate`.

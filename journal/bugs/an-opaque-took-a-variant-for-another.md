@@ -1,17 +1,16 @@
-# A release could change an `Opaque` unnoticed
+# A release can change an `Opaque` unnoticed
 
-**Found by** the tester who listed the known issues, a model, in [Failing closed](../failing-closed.md); known-14. It is mended only in part.
+**Found by** reading, in [Failing closed](../failing-closed.md), and listed by a tester, a model; known-14. **It is still open.**
 
-**How it showed.** By reading, and then in a unit test. After a rollback, `#[serde(other)]` read a new variant as the catch-all, and the next update stored that. An `f64` was rounded to an `f32` likewise.
+**How it shows.** After a rollback, `#[serde(other)]` reads a new variant as the catch-all, and the next update stores that. An `f64` is rounded to an `f32` likewise, and a `Value` reads `Some(None)` as `null`.
 
 **The cause.** A load compares where the items of a value are, but not what they are.
 
-**The fix.** The reader notes each variant's name that it hands over, and each float that it rounds. The value must write all of those again, or it isn't loaded.
+**What was tried.** The reader noted each variant's name and each float that it rounded, and the value had to write all of those again. That refused both changes, though not in the fields of a type with `tag`, `untagged` or `flatten`, which serde reads from a buffer of its own.
 
-**What is left.** Serde reads the fields of a type with `tag`, `untagged` or `flatten` from a buffer of its own, which the reader doesn't see. Nor does it see what a type's own code does.
-Comparing all values would find those. But the stored bytes of a type with `skip_deserializing`, or of one that normalises a vector, differ in just that way without any release, and their actors would stop.
+It was taken out again, since sound stored states have the very same bytes. A game may have retired a variant by `other` or an alias, and an import stores an operator's `0.1` for an `f32`. Their actors would have stopped at an upgrade.
+Comparing all values would also stop a type that normalises what it reads. A fix needs to know which build wrote each value, and so a new format.
+
 A client's unknown fields are still dropped and its floats rounded, by choice.
 
-**The tests.** `a_variant_is_not_taken_for_another_and_a_float_is_not_rounded`, and `known_issue_a_variant_within_a_tagged_one_is_taken_for_another`.
-
-**What it costs.** A stored variant that its type reads under an alias, or turns into another on purpose, now needs `Actor::migrate`.
+**The tests.** The two `known_issue_` tests in `data/tests/opaque.rs`.

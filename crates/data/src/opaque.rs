@@ -1,6 +1,5 @@
 //! Any serde value within a state or a message.
 
-use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::{any::type_name, fmt, marker::PhantomData, ops::Deref, sync::Arc};
 
@@ -8,7 +7,6 @@ use bytes::Bytes;
 use serde::de::{self, DeserializeOwned};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::codec::{Reader, Source};
 use crate::item::{self, Item};
 use crate::shape::{Builder, Format};
 use crate::{Data, Error, Result, codec};
@@ -21,7 +19,7 @@ use crate::{Data, Error, Result, codec};
 ///
 /// Each change writes and reads the whole value, and the log gets all of it. It may nest 128 levels deep. A
 /// cluster can't check a release that changes the type. A build only refuses to load a value of which it would
-/// drop a part, such as a field or a variant that it lacks or has renamed, or the last digits of a float.
+/// drop a part, such as a field that it lacks or has renamed, or a number that it takes for a variant.
 ///
 /// ```
 /// # use decant_data::Opaque;
@@ -56,12 +54,15 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
     }
 
     fn read_back(written: Vec<u8>) -> Result<Self> {
+        let first = Self::from_bytes(written)?;
         // What the type writes and doesn't read is left out, or it would pass for another release's field.
-        let bytes = match Self::read(written)? {
-            (whole, None) => return Ok(whole),
-            (_, Some(loss)) => loss.rest,
-        };
-        Self::load(bytes)
+        match first.shrunk()? {
+            Some(bytes) => {
+                drop(first);
+                Self::load(bytes)
+            }
+            None => Ok(first),
+        }
     }
 
     /// Changes a copy of the value, and then keeps that as [`new`](Self::new) does.
@@ -78,51 +79,30 @@ impl<T: Serialize + DeserializeOwned> Opaque<T> {
         codec::read_leniently(&self.0.bytes).expect("these bytes were read before")
     }
 
-    /// Also says what the next update would lose.
-    fn read(bytes: Vec<u8>) -> Result<(Self, Option<Loss>)> {
-        let bytes = Bytes::from(Box::<[u8]>::from(codec::restore_numbers(bytes.into())?));
-        let mut reader = Reader::new(&bytes, 0, Source::Client);
-        reader.doubtful = Some(Vec::new());
-        let value = T::deserialize(&mut reader)?;
-        let rest = Some(codec::write_raw(&value)?).filter(|it| *it != bytes);
-        let loss = rest.and_then(|rest| {
-            let drops_a_part = !has_all_parts(&rest, &bytes);
-            let is_lossy =
-                drops_a_part || !has_all_items(&rest, reader.doubtful.unwrap_or_default());
-            is_lossy.then_some(Loss { rest, drops_a_part })
-        });
-        Ok((Self(Arc::new(ReadBack { value, bytes })), loss))
+    fn from_bytes(bytes: Vec<u8>) -> Result<Self> {
+        let bytes = Bytes::from(bytes.into_boxed_slice());
+        Ok(Self(Arc::new(ReadBack { value: codec::read_leniently(&bytes)?, bytes })))
     }
 
-    /// It fails if the next update would lose anything, as it would a field or a variant that only another release has.
+    /// It fails if the next update would lose a part, as it would a field that only another release has.
     fn load(bytes: Vec<u8>) -> Result<Self> {
-        let name = type_name::<T>();
-        Err(Error::new(match Self::read(bytes) {
-            Ok((whole, None)) => return Ok(whole),
-            Ok(_) => format!("this build's `{name}` would drop a part of its value"),
-            Err(why) => format!("an `Opaque<{name}>` can't read its value: {why}"),
-        }))
+        let loaded = Self::from_bytes(bytes).map_err(|why| {
+            Error::new(format!("an `Opaque<{}>` can't read its value: {why}", type_name::<T>()))
+        })?;
+        match loaded.shrunk()? {
+            Some(_) => Err(Error::new(format!(
+                "this build's `{}` would drop a part of its value",
+                type_name::<T>()
+            ))),
+            None => Ok(loaded),
+        }
     }
-}
 
-/// What a type doesn't write again of the bytes that it has read.
-struct Loss {
-    /// What it does write.
-    rest: Vec<u8>,
-    /// If not, it has only rounded a number, or taken one variant for another.
-    drops_a_part: bool,
-}
-
-/// Whether each of these items is somewhere in the bytes.
-fn has_all_items(mut bytes: &[u8], items: Vec<&[u8]>) -> bool {
-    let mut missing = HashSet::<_>::from_iter(items);
-    while let start @ [_, ..] = bytes
-        && !missing.is_empty()
-        && item::take(&mut bytes).is_some()
-    {
-        missing.remove(&start[..start.len() - bytes.len()]);
+    /// The bytes of the value, if they lack a part of those that it was read from.
+    fn shrunk(&self) -> Result<Option<Vec<u8>>> {
+        Ok(Some(codec::write_raw(&self.0.value)?)
+            .filter(|it| *it != self.0.bytes && !has_all_parts(it, &self.0.bytes)))
     }
-    missing.is_empty()
 }
 
 /// Whether `new` has as many items as `old` in each place. A hashed collection may have changed their order.
@@ -131,7 +111,7 @@ fn has_all_parts(new: &[u8], old: &[u8]) -> bool {
     places(old).into_iter().all(|old| new.any(|new| new == old))
 }
 
-/// For each item, a hash of the names that lead to it and of whether it is a text, as a variant is, or a `Some` around a nil. They are sorted.
+/// For each item, a hash of the names that lead to it and of whether it is a text, as a variant is. They are sorted.
 fn places(mut bytes: &[u8]) -> Vec<u64> {
     struct Container {
         place: u64,
@@ -154,11 +134,7 @@ fn places(mut bytes: &[u8]) -> Vec<u64> {
             outer.items_left -= 1;
             outer.entry
         });
-        places.push(match item {
-            Item::Text(_) => place ^ 1,
-            Item::SomeNil(somes) => place ^ (u64::from(somes) << 1),
-            _ => place,
-        });
+        places.push(place ^ u64::from(matches!(item, Item::Text(_))));
         let (items_left, is_map) = match item {
             Item::List(count) => (count.into(), false),
             Item::Map(count) => (2 * u64::from(count), true),
@@ -254,15 +230,9 @@ impl<'de, T: Serialize + DeserializeOwned> de::Visitor<'de> for Visitor<T> {
 
     /// The bytes that a game has saved.
     fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<Opaque<T>, E> {
-        Opaque::load(bytes.into()).map_err(E::custom)
-    }
-
-    /// The bytes that an operator has written, whose numbers may be rounded.
-    fn visit_byte_buf<E: de::Error>(self, bytes: Vec<u8>) -> Result<Opaque<T>, E> {
-        match Opaque::<T>::read(bytes.clone()) {
-            Ok((_, Some(Loss { rest, drops_a_part: false }))) => self.visit_bytes(&rest),
-            _ => self.visit_bytes(&bytes),
-        }
+        codec::restore_numbers(bytes.into())
+            .and_then(|it| Opaque::load(it.into()))
+            .map_err(E::custom)
     }
 
     /// A client's value. Its own bytes aren't kept, since they may have more than the game can see.

@@ -37,10 +37,7 @@ pub struct Frozen<T> {
 impl<T: Data> Frozen<T> {
     /// Appends the whole state.
     pub fn write_whole(&self, out: &mut Vec<u8>) -> Result {
-        self.carried.write_with(out, |out| match self.is_logged {
-            true => codec::save_logged(out, &*self.value),
-            false => codec::save(out, &*self.value, usize::MAX),
-        })
+        self.carried.write_with(out, |out| codec::save_kept(out, &*self.value, self.is_logged))
     }
 }
 

@@ -40,6 +40,8 @@ fn a_body_that_would_swell_is_refused_before_it_has() {
     assert!(!is_read::<Vec<BTreeMap<String, String>>>(b"\x81\xa0\xa0"));
     assert!(!is_read::<Vec<BTreeSet<String>>>(b"\x91\xa0"));
     assert!(!is_read::<Vec<HashMap<u8, Board>>>(b"\x81\x00\x80"));
+    assert!(!is_read::<Opaque<Value>>(&[b"\x91".repeat(60), vec![0]].concat()));
+    assert!(!is_read::<Vec<List<Board>>>(b"\x91\x80"));
     assert!(!is_read::<List<Board>>(b"\x80"));
     assert!(!is_read::<Vec<Box<Board>>>(b"\x80"));
     assert!(!is_read::<Vec<Box<Option<Board>>>>(b"\xc0"));
@@ -61,7 +63,7 @@ fn the_smallest_values_of_the_other_types_stay_near_the_limit() {
 fn an_ordinary_body_of_any_size_is_read() {
     assert!(is_read::<Vec<u128>>(b"\x01"));
     assert!(is_read::<Vec<Option<String>>>(b"\xc0"));
-    assert!(is_read::<Vec<Vec<u32>>>(b"\x91\x01"));
+    assert!(is_read::<Vec<Vec<String>>>(b"\x91\xa0"));
     assert!(is_read::<Opaque<Value>>(b"\x01"));
     assert!(is_read::<Opaque<Value>>(b"\x92\x01\x02"));
     assert!(is_read::<Opaque<Value>>(b"\x82\xa2id\x01\xa4name\xa3ann"));

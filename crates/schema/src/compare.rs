@@ -7,11 +7,13 @@ use decant_data::codec;
 
 use crate::{Definition, Field, Format, Shape, Variant};
 
-/// What is demanded of the new shape. Each demands more than the one before.
+/// What is demanded of the new shape. A key demands all that a state does, and that all that a message does.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Hash)]
 pub(crate) enum Demand {
     /// It reads every old value, less the fields that it has retired.
     Message,
+    /// The same for a message to a handler, which takes a nil for whatever has no contents. So no such part may become an option.
+    Letter,
     /// The patches of either apply to the other's bytes.
     State,
     /// An old value keeps its very bytes, since patches find a key by those, and no two keys may become one.
@@ -29,22 +31,39 @@ pub(crate) fn difference(
     demand: Demand,
 ) -> Option<String> {
     let (path, met) = Default::default();
-    Comparison { old, is_exact, new, path, met }.compare(&old.root, &new.root, demand).err()
+    let takes_nils = demand == Demand::Letter && is_exact;
+    let mut comparison = Comparison { old, is_exact, takes_nils, new, path, met };
+    let swaps = || takes_nils && swaps_empty_bodies(old, new);
+    comparison.compare(&old.root, &new.root, demand).err().or_else(|| {
+        swaps().then(|| "that version can't tell its `None` from an empty message".into())
+    })
 }
 
-/// Whether the new shape puts an option around a struct that needs no field.
-pub(crate) fn wraps_an_empty_struct(old: &Shape, new: &Shape) -> bool {
-    let is_optional = |it: &Field| !it.required || may_be_nil(old.resolve(&it.format));
-    match (old.resolve(&old.root), new.resolve(&new.root)) {
-        (Format::Struct(fields), Format::Option(_)) => fields.iter().all(is_optional),
-        (Format::Tuple(elements), Format::Option(_)) => elements.is_empty(),
-        _ => false,
+/// Whether the old shape would misread a whole message of the new one, since `typed::decode_message` tries `null` as `{}`, and the reverse.
+fn swaps_empty_bodies(old: &Shape, new: &Shape) -> bool {
+    let [was, is] = [old, new].map(|it| [may_be_nil(it.resolve(&it.root)), may_be_empty(it)]);
+    was[0] != was[1] && is == [true; 2]
+}
+
+fn may_be_empty(shape: &Shape) -> bool {
+    let contents = std::iter::successors(Some(shape.resolve(&shape.root)), |it| match it {
+        Format::Option(inner) => Some(shape.resolve(inner)),
+        _ => None,
+    });
+    // An option may contain only itself.
+    match contents.take(u8::MAX.into()).last() {
+        Some(Format::Struct(fields)) => {
+            fields.iter().all(|it| !it.required || may_be_nil(shape.resolve(&it.format)))
+        }
+        Some(Format::Tuple(elements)) => elements.is_empty(),
+        other => matches!(other, Some(Format::Map(..))),
     }
 }
 
 struct Comparison<'a> {
     old: &'a Shape,
     is_exact: bool,
+    takes_nils: bool,
     new: &'a Shape,
     /// Where it is, such as `items[].count`.
     path: String,
@@ -91,13 +110,19 @@ impl<'a> Comparison<'a> {
             (_, Restricted(_, wider)) if !self.is_exact => self.compare(old_name, wider, demand),
             (Unit, Tuple(new)) if !self.is_exact && new.is_empty() => Ok(()),
             (Unit, Struct(new)) if !self.is_exact => self.fields(&[], new, retired(), demand),
-            (_, Option(inner)) if !may_be_nil(old) && !may_be_nil(self.new.resolve(inner)) => {
+            (_, Option(inner))
+                if !self.reads_a_nil(old) && !may_be_nil(self.new.resolve(inner)) =>
+            {
                 self.compare(old_name, inner, demand)
             }
             _ if fits(old, new, demand) => Ok(()),
             _ if self.path.is_empty() => Err(format!("it was {old}, and is {new}")),
             _ => Err(format!("the field `{}` was {old}, and is {new}", self.path)),
         }
+    }
+
+    fn reads_a_nil(&self, old: &Format) -> bool {
+        may_be_nil(old) || self.takes_nils && *old == Format::Tuple(Vec::new())
     }
 
     fn within(&mut self, step: &str, old: &'a Format, new: &'a Format, demand: Demand) -> Verdict {
@@ -131,7 +156,7 @@ impl<'a> Comparison<'a> {
                 false => {
                     self.object("field", gone, "is gone, and isn't listed in `#[data(retired)]`")?
                 }
-                true if demand > Demand::Message => self.object("field", gone, "is retired")?,
+                true if demand >= Demand::State => self.object("field", gone, "is retired")?,
                 true => {}
             }
         }
@@ -230,7 +255,7 @@ fn fits(old: &Format, new: &Format, demand: Demand) -> bool {
         (Restricted(_, wider), _) => fits(wider, new, demand),
         // A number of 128 bits is written as bytes.
         (Unsigned(..128) | Signed(..128), Unsigned(128) | Signed(128))
-            if demand > Demand::Message =>
+            if demand >= Demand::State =>
         {
             false
         }

@@ -1,11 +1,11 @@
 //! Every shape that a cluster has admitted, and the rules for the next build.
 
-use std::collections::BTreeMap;
+use std::{cmp::Ordering, collections::BTreeMap};
 
 use serde::{Deserialize, Serialize};
 
-use crate::compare::{Demand, difference, wraps_an_empty_struct};
-use crate::versions::misread_field;
+use crate::compare::{Demand, difference};
+use crate::versions::misread_fields;
 use crate::{Part, Schema, Shape};
 
 /// Shapes that one build was the first to have.
@@ -107,12 +107,10 @@ impl History {
         let (replies, is_asked) = (of(&self.exact, part), schema.parts().any(asks));
         let differs = |old, new| difference(old, true, new, Demand::Message);
         // As in `breach`, what milder rules have admitted holds up no later change.
-        let last_asked = replies.iter().map(|it| &it.1).rfind(|it| was_asked(it));
-        let mut earlier = replies.iter().rev().filter(|(_, old)| {
-            (is_asked || was_asked(old))
-                && last_asked
-                    .is_none_or(|last| differs(old, last).is_none() || differs(last, old).is_none())
-        });
+        let last = replies.iter().rposition(|it| !is_asked || was_asked(&it.1)).unwrap_or(0);
+        let before = replies[..last].iter().filter(|it| differs(&it.1, &replies[last].1).is_none());
+        let mut earlier =
+            before.chain(&replies[last..]).rev().filter(|it| is_asked || was_asked(&it.1));
         let (since, difference) =
             earlier.find_map(|(since, old)| Some((*since, differs(old, shape)?)))?;
         Some(Conflict::UnreadableMessage { part: part.clone(), since, difference })
@@ -137,7 +135,9 @@ impl History {
                 Some(Conflict::SameVersion { part, since: *since })
             }
             _ => {
-                let (since, difference) = self.breach(&part, shape, Demand::Message)?;
+                let demand =
+                    if let Part::Message { .. } = part { Demand::Letter } else { Demand::Message };
+                let (since, difference) = self.breach(&part, shape, demand)?;
                 Some(Conflict::UnreadableMessage { part, since, difference })
             }
         }
@@ -145,10 +145,6 @@ impl History {
 
     fn breach(&self, part: &Part, shape: &Shape, demand: Demand) -> Option<(u32, String)> {
         let against = |(since, old): &(u32, Shape), is_exact| {
-            // A handler takes a nil for a message without fields, as `typed::decode_message` says.
-            if matches!(part, Part::Message { .. }) && wraps_an_empty_struct(old, shape) {
-                return Some((*since, "that version would take a `None` for the message".into()));
-            }
             Some((*since, difference(old, is_exact, shape, demand)?))
         };
         match of(&self.exact, part) {
@@ -169,15 +165,21 @@ impl History {
 
     /// An actor may sleep through any number of releases, so every version of its kind counts.
     fn misreading(&self, wanted: &str, own: u32, shape: &Shape) -> Option<(u32, String)> {
-        self.exact.iter().find_map(|(part, shapes)| match part {
-            Part::State { kind, version } if kind == wanted && *version != own => {
-                shapes.iter().find_map(|(_, other)| {
-                    let (earlier, later) =
-                        if *version < own { (other, shape) } else { (shape, other) };
-                    Some((*version, misread_field(earlier, later)?))
-                })
-            }
-            _ => None,
+        let all = Vec::from_iter(self.exact.iter().flat_map(|(part, shapes)| {
+            shapes.iter().filter_map(move |(_, shape)| match part {
+                Part::State { kind, version } if kind == wanted => Some((*version, shape)),
+                _ => None,
+            })
+        }));
+        all.iter().find_map(|&(version, other)| {
+            let faults = |&(own, shape): &(u32, &Shape)| match version.cmp(&own) {
+                Ordering::Less => misread_fields(other, shape),
+                Ordering::Equal => Vec::new(),
+                Ordering::Greater => misread_fields(shape, other),
+            };
+            // As in `breach`, what milder rules have admitted holds up no later change.
+            let is_new = |fault: &String| all.iter().all(|it| !faults(it).contains(fault));
+            Some((version, faults(&(own, shape)).into_iter().find(is_new)?))
         })
     }
 

@@ -17,9 +17,11 @@ use crate::{Field, Format, Shape};
 /// MessagePack's nil, which is what a missing option is read as.
 const NONE: &[u8] = &[0xc0];
 
-/// The first field that a later version would misread in an earlier one's state, as a sentence.
-pub(crate) fn misread_field(earlier: &Shape, later: &Shape) -> Option<String> {
-    Walk { earlier, later, met: HashSet::new() }.visit("", &earlier.root, &later.root).err()
+/// What a later version would misread in an earlier one's state, as a sentence for each place.
+pub(crate) fn misread_fields(earlier: &Shape, later: &Shape) -> Vec<String> {
+    let mut walk = Walk { earlier, later, met: HashSet::new(), faults: Vec::new() };
+    walk.visit("", &earlier.root, &later.root);
+    walk.faults
 }
 
 /// Visits the places that both shapes have, and passes over all other differences.
@@ -27,18 +29,24 @@ struct Walk<'a> {
     earlier: &'a Shape,
     later: &'a Shape,
     met: HashSet<(*const Format, *const Format)>,
+    faults: Vec<String>,
 }
 
 impl<'a> Walk<'a> {
-    fn visit(&mut self, path: &str, old_name: &'a Format, new_name: &'a Format) -> Verdict {
+    fn visit(&mut self, path: &str, old_name: &'a Format, new_name: &'a Format) {
         use Format::*;
         let (old, new) = (written(self.earlier, old_name), written(self.later, new_name));
         if !self.met.insert((ptr::from_ref(old), ptr::from_ref(new))) {
-            return Ok(());
+            return;
         }
         let place = || if path.is_empty() { "it".into() } else { format!("the field `{path}`") };
         let mut element = |old, new| self.visit(&format!("{path}[]"), old, new);
         match (old, new) {
+            (Option(_) | Opaque, _) if [Unit, Tuple(Vec::new())].contains(new) => {
+                self.faults
+                    .push(format!("{} was {old}, whose nil would pass for no contents", place()));
+            }
+            (Option(old), Option(new)) => self.visit(path, old, new),
             (Option(old), _) => self.visit(path, old, new_name),
             (_, Option(new)) => self.visit(path, old_name, new),
             (Struct(old), Struct(new)) => self.fields(path, (old_name, old), (new_name, new)),
@@ -50,18 +58,19 @@ impl<'a> Walk<'a> {
             }
             (List(old) | Set(old), List(new) | Set(new)) => element(old, new),
             (Map(old_key, old), Map(new_key, new)) => {
-                element(old_key, new_key).and_then(|()| element(old, new))
+                element(old_key, new_key);
+                element(old, new);
             }
-            (Tuple(old), Tuple(new)) => old.iter().zip(new).try_for_each(|it| element(it.0, it.1)),
-            (Tuple(old), List(new) | Set(new)) => old.iter().try_for_each(|old| element(old, new)),
-            (List(old) | Set(old), Tuple(new)) => new.iter().try_for_each(|new| element(old, new)),
+            (Tuple(old), Tuple(new)) => old.iter().zip(new).for_each(|it| element(it.0, it.1)),
+            (Tuple(old), List(new) | Set(new)) => old.iter().for_each(|old| element(old, new)),
+            (List(old) | Set(old), Tuple(new)) => new.iter().for_each(|new| element(old, new)),
             (Enum(_), Enum(_)) => self.members(path, old, new),
             // All three are written as maps, so each might read another's bytes.
             (Struct(_) | Enum(_) | Map(..), Struct(_) | Enum(_) | Map(..)) | (_, Opaque) => {
                 let Some(name) = added_field(self.earlier, old, &mut HashSet::new()) else {
                     return self.members(path, old, new);
                 };
-                Err(format!(
+                self.faults.push(format!(
                     "{} was {old}, and as {new} would lack the added field `{name}`",
                     place()
                 ))
@@ -69,29 +78,25 @@ impl<'a> Walk<'a> {
             (Signed(128) | Bytes, Unsigned(128))
             | (Unsigned(128) | Bytes, Signed(128))
             | (Signed(128) | Unsigned(128), Bytes | String | List(_) | Set(_) | Tuple(_)) => {
-                Err(format!("{} was {old}, whose bytes would pass for {new}", place()))
+                self.faults.push(format!("{} was {old}, whose bytes would pass for {new}", place()))
             }
-            _ => Ok(()),
+            _ => {}
         }
     }
 
-    fn fields(
-        &mut self,
-        path: &str,
-        (old_name, old): Fields<'a>,
-        (new_name, new): Fields<'a>,
-    ) -> Verdict {
+    fn fields(&mut self, path: &str, (old_name, old): Fields<'a>, (new_name, new): Fields<'a>) {
         for old in old {
             let path = member(path, &old.name);
             match new.iter().find(|it| it.name == old.name) {
                 Some(new) if self.changes_while_unused(old, new) => {
-                    return Err(format!("the field `{path}` has another `#[data(added)]` value"));
+                    self.faults
+                        .push(format!("the field `{path}` has another `#[data(added)]` value"));
                 }
-                Some(new) => self.visit(&path, &old.format, &new.format)?,
+                Some(new) => self.visit(&path, &old.format, &new.format),
                 None if old.added.is_none()
                     || retired(self.later, new_name).contains(&old.name) => {}
                 None => {
-                    return Err(format!(
+                    self.faults.push(format!(
                         "the later one lacks the added field `{path}`, and doesn't list it in `#[data(retired)]`"
                     ));
                 }
@@ -100,21 +105,18 @@ impl<'a> Walk<'a> {
         let gone = retired(self.earlier, old_name);
         let is_back =
             |new: &&Field| gone.contains(&new.name) && old.iter().all(|it| it.name != new.name);
-        match new.iter().find(is_back) {
-            Some(new) => {
-                Err(format!("the field `{}` was retired for good", member(path, &new.name)))
-            }
-            None => Ok(()),
+        for new in new.iter().filter(is_back) {
+            self.faults
+                .push(format!("the field `{}` was retired for good", member(path, &new.name)));
         }
     }
 
     /// Visits each pair of members that may have the same key.
-    fn members(&mut self, path: &str, old: &'a Format, new: &'a Format) -> Verdict {
+    fn members(&mut self, path: &str, old: &'a Format, new: &'a Format) {
         let news = members(new);
-        members(old).into_iter().try_for_each(|(was, old)| {
-            let mut alike =
-                news.iter().filter(|(is, _)| was.zip(*is).is_none_or(|it| it.0 == it.1));
-            alike.try_for_each(|(is, new)| {
+        members(old).into_iter().for_each(|(was, old)| {
+            let alike = news.iter().filter(|(is, _)| was.zip(*is).is_none_or(|it| it.0 == it.1));
+            alike.for_each(|(is, new)| {
                 self.visit(&member(path, was.or(*is).unwrap_or("")), old, new)
             })
         })
@@ -132,8 +134,6 @@ impl<'a> Walk<'a> {
     }
 }
 
-type Verdict = Result<(), String>;
-
 /// The name of a struct or a variant, and its fields.
 type Fields<'a> = (&'a Format, &'a [Field]);
 
@@ -145,9 +145,10 @@ fn member(path: &str, name: &str) -> String {
 fn members(format: &Format) -> Vec<(Option<&str>, &Format)> {
     match format {
         Format::Struct(fields) => fields.iter().map(|it| (Some(&*it.name), &it.format)).collect(),
-        Format::Enum(variants) => {
-            variants.iter().filter_map(|it| Some((Some(&*it.name), it.format.as_ref()?))).collect()
-        }
+        Format::Enum(variants) => variants
+            .iter()
+            .map(|it| (Some(&*it.name), it.format.as_ref().unwrap_or(&Format::Unit)))
+            .collect(),
         Format::Map(_, value) => vec![(None, value)],
         _ => Vec::new(),
     }

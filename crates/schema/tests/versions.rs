@@ -112,3 +112,11 @@ fn a_new_version_may_change_whatever_cannot_be_misread() {
         assert_eq!(said, "");
     }
 }
+
+#[test]
+fn a_migration_that_milder_rules_have_admitted_holds_up_no_later_change() {
+    let admitted = [state::<(u128, Hale, Hale)>(1), state::<(String, Bare, Needed)>(2)];
+    assert_eq!(refusal(&admitted, state::<(Option<String>, Bare, Needed)>(2)), "");
+    assert_eq!(refusal(&admitted, state::<(String, Unit, Wide)>(3)), "");
+    assert!(refusal(&admitted, state::<(String, Bare, Frail)>(3)).contains("has another"));
+}

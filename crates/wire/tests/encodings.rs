@@ -276,6 +276,19 @@ fn a_large_float_may_come_as_its_shortest_digits_and_an_answer_is_never_rounded(
 }
 
 #[test]
+#[should_panic(expected = "the keys have changed")]
+fn known_issue_a_key_of_bytes_comes_back_from_json_as_its_text() {
+    let keys = [&b""[..], b"\x01\xff", b"[1]"].map(Bytes::from_static);
+    let map = std::collections::BTreeMap::from_iter(keys.into_iter().zip(0_u8..));
+    let shown = json::encode_body(&typed::encode(&map).unwrap());
+    assert_eq!(
+        typed::decode_from_client(&json::decode_body(shown.as_bytes()).unwrap()),
+        Ok(map),
+        "the keys have changed"
+    );
+}
+
+#[test]
 fn a_clients_negative_zero_keeps_its_sign_in_a_float_and_fits_an_integer() {
     let body = typed::encode(&(-0.0, -0.0, -0.0)).unwrap();
     let (float, small, wide) = typed::decode::<(f32, u8, i128)>(&body).unwrap();

@@ -9,7 +9,20 @@ const FREE_BYTES: usize = 4 << 20;
 const FOR_EACH_BYTE: usize = 64;
 
 /// A tree of the standard library has room for so many entries once it has one.
-const LEAST_ENTRIES: u32 = 11;
+pub(super) const LEAST_IN_A_TREE: u32 = 11;
+
+/// The same for a `Vec` that isn't told its length, as in a `serde_json::Value`.
+pub(super) const LEAST_IN_A_GROWN_LIST: u32 = 4;
+
+/// The same for a `C`. Serde asks for a set as it does for a list, so only the type's name tells.
+#[inline]
+pub(super) fn least_in<C>() -> u32 {
+    match std::any::type_name::<C>() {
+        name if name.starts_with("alloc::collections::btree") => LEAST_IN_A_TREE,
+        name if name.starts_with("alloc::") => 1,
+        _ => LEAST_IN_A_GROWN_LIST,
+    }
+}
 
 const TOO_LARGE: &str = "it would take over 64 times its size in memory";
 
@@ -24,12 +37,6 @@ impl Budget {
 
     pub(super) fn for_bytes(length: usize) -> Self {
         Self { left: length.saturating_mul(FOR_EACH_BYTE).saturating_add(FREE_BYTES), place: 0 }
-    }
-
-    /// How many places a collection of so many entries has.
-    #[inline]
-    pub(super) fn places_for(count: u32) -> u32 {
-        count.max(LEAST_ENTRIES)
     }
 
     /// The next value goes into a place for a `T`, of which so many are made now.

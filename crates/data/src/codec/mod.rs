@@ -46,15 +46,19 @@ pub fn save<T: Data>(out: &mut Vec<u8>, value: &T, most_bytes: usize) -> Result 
     let mut writer = Writer::new(out, most_bytes);
     value.serialize(&mut writer)?;
     check_limits::<T>(&writer)?;
-    if writer.has_displayed {
-        check_same(value, &T::deserialize(&mut Reader::new(&out[start..], 0, Source::Saved))?)?;
-    }
-    Ok(())
+    if writer.has_displayed { check_bytes(value, &out[start..]) } else { Ok(()) }
 }
 
-/// Appends the same bytes as [`save`], for a value whose every part is logged. It is too late to refuse that.
-pub(crate) fn save_logged<T: Data>(out: &mut Vec<u8>, value: &T) -> Result {
-    value.serialize(&mut Writer::new(out, usize::MAX))
+/// Appends the same bytes as [`save`], for a state that its actor has already. It is too late to hold that to the limits.
+pub(crate) fn save_kept<T: Data>(out: &mut Vec<u8>, value: &T, is_logged: bool) -> Result {
+    let start = out.len();
+    let mut writer = Writer::new(out, usize::MAX);
+    value.serialize(&mut writer)?;
+    if writer.has_displayed && !is_logged { check_bytes(value, &out[start..]) } else { Ok(()) }
+}
+
+fn check_bytes<T: Data>(value: &T, bytes: &[u8]) -> Result {
+    check_same(value, &T::deserialize(&mut Reader::new(bytes, 0, Source::Saved))?)
 }
 
 /// Fails unless a value is the same as the copy that was read back from its bytes.
@@ -66,7 +70,16 @@ pub(crate) fn check_same<T: Data>(value: &T, read_back: &T) -> Result {
 
 /// Reads what some build has saved. It fails on a field that `T` neither has nor has retired.
 pub fn load<T: Data>(bytes: &[u8]) -> Result<T> {
-    let mut reader = Reader::new(bytes, 0, Source::Saved);
+    load_from(Source::Saved, bytes)
+}
+
+/// The same, but a nil may stand for a struct or a variant without contents.
+pub fn load_with_nils<T: Data>(bytes: &[u8]) -> Result<T> {
+    load_from(Source::SavedWithNils, bytes)
+}
+
+fn load_from<'a, T: Data>(source: Source<'a>, bytes: &'a [u8]) -> Result<T> {
+    let mut reader = Reader::new(bytes, 0, source);
     let value = T::deserialize(&mut reader)?;
     // Only the entries of a collection can merge.
     if reader.entries > 1 {
@@ -100,7 +113,7 @@ pub(crate) fn check_spelling<T: Data>(value: &T, bytes: &[u8], parsed: &[&[u8]])
 
 /// Loads what was saved from another type. It also fails if two elements or keys would become one.
 pub fn convert<T: Data>(bytes: &[u8]) -> Result<T> {
-    convert_from(Source::Saved, bytes)
+    convert_from(Source::SavedWithNils, bytes)
 }
 
 /// The same for what an operator has written, which may have a client's spellings.

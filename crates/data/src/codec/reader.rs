@@ -6,6 +6,7 @@ use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
 use serde::de::value::SeqDeserializer;
 use serde::de::{self, DeserializeSeed, Deserializer, Error as _, Unexpected, Visitor};
 
+use super::budget::{LEAST_IN_A_GROWN_LIST, LEAST_IN_A_TREE, least_in};
 use super::{Budget, MAX_LEVELS, RAW, cut_short, too_deep};
 use crate::item::{self, Item};
 use crate::{Error, Result};
@@ -19,6 +20,9 @@ pub(crate) enum Source<'de> {
     Saved,
     /// The same, but such fields of the root are collected, each as the bytes of its name and its value.
     State(Vec<&'de [u8]>),
+    /// As `Saved`, but a nil may stand for a struct or a variant without contents. It is for a message, which an operator may have
+    /// written, and for a migration. The rules for their shapes see to it that such a nil is no `None`.
+    SavedWithNils,
     /// A game wrote them, and the reader wants only the fields that its type has. So a client reads a view.
     Game,
     /// A client wrote them. Beside unknown fields, it may have any of serde's other spellings of a value.
@@ -50,8 +54,6 @@ pub(crate) struct Reader<'de> {
     owner: &'static str,
     pub(crate) source: Source<'de>,
     pub(super) budget: Budget,
-    /// If this is set, it gets the bytes of each item that may be read as another: a variant's name, or a float that is rounded.
-    pub(crate) doubtful: Option<Vec<&'de [u8]>>,
     /// Whether a field was skipped.
     pub(super) has_skipped: bool,
     /// How many entries the lists, sets and maps so far have had.
@@ -76,7 +78,6 @@ impl<'de> Reader<'de> {
             parsed: Vec::new(),
             source,
             has_skipped: false,
-            doubtful: None,
             budget: Budget::UNLIMITED,
         }
     }
@@ -92,14 +93,18 @@ impl<'de> Reader<'de> {
         matches!(self.source, Source::Client | Source::Operator)
     }
 
+    fn takes_nils(&self) -> bool {
+        self.is_lenient() || matches!(self.source, Source::SavedWithNils)
+    }
+
     fn parse<V: Visitor<'de>>(&mut self, to: V) -> Result<V::Value> {
         let item = self.take()?;
         if let (Item::Text(text), false) = (item, self.is_lenient()) {
             self.parsed.push(text);
         }
         let places = match item {
-            Item::List(count) => count,
-            Item::Map(count) => Budget::places_for(count),
+            Item::List(count) => count.max(LEAST_IN_A_GROWN_LIST),
+            Item::Map(count) => count.max(LEAST_IN_A_TREE),
             _ => 0,
         };
         self.visit_with(places, item, to)
@@ -119,7 +124,7 @@ impl<'de> Reader<'de> {
     fn no_fields(&mut self, expected: &dyn de::Expected) -> Result {
         match self.take()? {
             Item::List(0) | Item::Bytes([]) => Ok(()),
-            Item::Nil if self.is_lenient() => Ok(()),
+            Item::Nil if self.takes_nils() => Ok(()),
             Item::Map(count) => self.within(count, 0, |fields| {
                 while de::MapAccess::next_entry::<String, de::IgnoredAny>(fields)?.is_some() {}
                 Ok(())
@@ -170,10 +175,7 @@ impl<'de> Reader<'de> {
             Item::F64(number) if digits == f64::MANTISSA_DIGITS => return to.visit_f64(number),
             Item::F64(number) if !number.is_finite() || f64::from(number as f32) == number => true,
             // Most clients have no narrower float, so theirs is rounded.
-            Item::F64(number) => {
-                self.note_doubt();
-                self.is_lenient() && (number as f32).is_finite()
-            }
+            Item::F64(number) => self.is_lenient() && (number as f32).is_finite(),
             Item::Unsigned(number) => fits(number),
             Item::Signed(number) => fits(number.unsigned_abs()),
             _ => true,
@@ -191,13 +193,6 @@ impl<'de> Reader<'de> {
         let value = read(self);
         self.owner = outer;
         value
-    }
-
-    #[inline]
-    fn note_doubt(&mut self) {
-        if let Some(items) = &mut self.doubtful {
-            items.push(&self.last[..self.last.len() - self.rest.len()]);
-        }
     }
 
     /// Tells an operator where to look.
@@ -411,12 +406,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     #[inline]
     fn deserialize_identifier<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
         match self.take()? {
-            name @ Item::Text(_) => {
-                if self.last.len() != self.key.len() {
-                    self.note_doubt();
-                }
-                visit_scalar(name, to)
-            }
+            name @ Item::Text(_) => visit_scalar(name, to),
             _ if !self.is_lenient() => Err(Error::new(format!(
                 "this build's `{}` finds another value in place of a field's or a variant's name",
                 super::type_in(self.owner)
@@ -486,7 +476,6 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
                 (Source::Game, Cow::Borrowed(raw)) => {
                     to.visit_newtype_struct(&mut Reader::new(raw, self.levels, Source::Client))
                 }
-                (Source::Operator, raw) => to.visit_byte_buf(raw.into()),
                 (_, raw) => to.visit_bytes(&raw),
             };
         }
@@ -500,7 +489,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         let item = self.take()?;
         let count = if let Item::Map(count) = item { count } else { 0 };
         self.entries += u64::from(count);
-        self.visit_with(Budget::places_for(count), item, to)
+        self.visit_with(count.max(LEAST_IN_A_TREE), item, to)
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
@@ -511,7 +500,7 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
             _ => 0,
         };
         self.entries += u64::from(count);
-        self.visit_list(Budget::places_for(count), item, to)
+        self.visit_list(count.max(least_in::<V::Value>()), item, to)
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, to: V) -> Result<V::Value> {
@@ -617,7 +606,7 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
     fn unit_variant(self) -> Result<()> {
         match self {
             Self(_, false) => Ok(()),
-            Self(reader, _) if reader.is_lenient() => de::Deserialize::deserialize(reader),
+            Self(reader, _) if reader.takes_nils() => de::Deserialize::deserialize(reader),
             _ => {
                 Err(Error::invalid_type(Unexpected::NewtypeVariant, &"a variant without contents"))
             }

@@ -6,8 +6,12 @@ use serde_json::Value;
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Meaning {
-    /// A nil inside this many `Some`.
+    /// A `None` inside this many `Some`.
     Nil(u8),
+    /// The same for `()`, which says nothing that a type without contents could lose.
+    Unit(u8),
+    /// A `serde_json::Value` has only one, and no shape says what an `Opaque` makes of its bytes.
+    AnyNil,
     /// A text, a variant's name, or all the digits of a number.
     Word(String),
     List(Vec<Meaning>),
@@ -18,7 +22,7 @@ pub(crate) enum Meaning {
     Retired,
 }
 
-use Meaning::{List, Members, Nil, Retired, Set, Word};
+use Meaning::{List, Members, Nil, Retired, Set, Unit, Word};
 
 pub(crate) fn word(value: &impl ToString) -> Meaning {
     Word(value.to_string())
@@ -31,6 +35,7 @@ pub(crate) fn members<const N: usize>(named: [(&str, Meaning); N]) -> Meaning {
 pub(crate) fn option(contents: Option<Meaning>) -> Meaning {
     match contents {
         Some(Nil(somes)) => Nil(somes + 1),
+        Some(Unit(somes)) => Unit(somes + 1),
         other => other.unwrap_or(Nil(0)),
     }
 }
@@ -41,7 +46,7 @@ pub(crate) fn bytes(bytes: &[u8]) -> Meaning {
 
 pub(crate) fn json(value: &Value) -> Meaning {
     match value {
-        Value::Null => Nil(0),
+        Value::Null => Meaning::AnyNil,
         Value::String(text) => word(text),
         Value::Number(number) if number.is_f64() => word(&number.as_f64().unwrap()),
         Value::Array(items) => List(items.iter().map(json).collect()),
@@ -67,6 +72,9 @@ impl Meaning {
         let same = |one: &Self, other| one.matches(other, may_lack);
         match (self, read) {
             (Retired, _) | (_, Retired) => true,
+            (Nil(_) | Unit(_), Self::AnyNil) | (Self::AnyNil, Nil(_)) => true,
+            (Unit(somes), _) => [Unit(*somes), Nil(*somes), members([])].contains(read),
+            (Members(_), Word(variant)) => *self == members([(variant, Unit(0))]),
             (List(own), List(read)) => {
                 own.len() == read.len() && own.iter().zip(read).all(|it| same(it.0, it.1))
             }

@@ -191,7 +191,7 @@ macro_rules! sorts {
 }
 
 sorts! { |d, it|
-    Nil(()), true: () => Meaning::Nil(0);
+    Nil(()), true: () => Meaning::Unit(0);
     Bool(bool), true: d(2) == 1 => word(it);
     U8(u8), true: pick(d, [0, 1, u8::MAX]) => word(it);
     U64(u64), true: pick(d, [0, 1, (1 << 24) + 1, u64::MAX]) => word(it);

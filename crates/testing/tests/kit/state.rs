@@ -228,3 +228,21 @@ fn a_higher_version_alone_drops_no_field_of_a_state() {
     world.move_to(Game::new(3).actor::<Gemless>()).unwrap();
     assert_eq!(world.ask_as_actor(&Gemless::at(1), Poke), Ok(3));
 }
+
+#[test]
+fn a_games_own_migration_may_round_a_float() {
+    thing!(Fine { speed: f64 }, |this| {
+        this.speed = 0.1;
+        0
+    });
+    thing!(Coarse { speed: f32 }, |this| (this.speed == 0.1).into(), {
+        const VERSION: u32 = 2;
+
+        fn migrate(saved: Saved) -> Result<Self, String> {
+            saved.decode()
+        }
+    });
+    let mut world = poked::<Fine>(1);
+    world.move_to(Game::new(2).actor::<Coarse>()).unwrap();
+    assert_eq!(world.ask_as_actor(&Coarse::at(1), Poke), Ok(1));
+}

@@ -105,9 +105,9 @@ pub fn decode_whole<T: Data>(body: &[u8]) -> Result<T, BodyError> {
 }
 
 /// The same for a letter's or a timer's message. In stored formats up to 11, a job or an imported timer has its operator's
-/// spelling, in which one without fields may be `null`.
+/// spelling, in which `null` may stand for whatever has no contents.
 pub fn decode_message<T: Data>(body: &[u8]) -> Result<T, BodyError> {
-    decode_whole(if T::HAS_FIELDS && body == NULL { EMPTY_MAP } else { body })
+    in_any_spelling(body, codec::load_with_nils)
 }
 
 /// Turns a body that an operator has written into the one that the game would save.
@@ -209,6 +209,14 @@ mod tests {
         #[decant_data::data]
         struct Tick;
         assert!(decode_message::<Tick>(NULL).is_ok() && decode_whole::<Tick>(NULL).is_err());
+
+        #[decant_data::data]
+        enum Prize {
+            Chest,
+        }
+        let body = crate::json::decode_body(br#"[{"Chest": null}, null]"#).unwrap();
+        assert!(decode_message::<(Prize, Tick)>(&body).is_ok());
+        assert_eq!(decode_message(EMPTY_MAP), Ok(None::<u8>));
     }
 
     #[test]
