@@ -10,4 +10,4 @@
 
 **Test.** `neither_a_job_nor_a_call_with_a_key_runs_again_at_an_actor_that_lost_nothing`.
 
-**What is left.** A salvage in the middle of a run can lose reports, so that the run seems to be under way for good. The runbook says to start the job again. A salvage that comes over a day later repeats the run.
+**What is left.** A salvage in the middle of a run can [lose parts of it](a-job-never-ran-again-after-a-salvage.md), and reports can count twice. A salvage that comes over a day later repeats the run.

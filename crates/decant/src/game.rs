@@ -223,12 +223,12 @@ impl protocol::Game for Kinds {
         self.0.get(address.kind()).is_none_or(|kind| kind.is_created_by(call))
     }
 
-    fn check_timer(
+    fn import_timer(
         &self,
         address: &Address,
         message: &decant_wire::Message,
-    ) -> Result<(), Failure> {
-        self.check(address.kind(), (&message.name, &message.body), Sender::Actor(address))
+    ) -> Result<bytes::Bytes, Failure> {
+        self.respell(address.kind(), (&message.name, &message.body), Sender::Actor(address))
     }
 
     fn is_real_time(&self, address: &Address) -> bool {

@@ -60,12 +60,12 @@ impl Game for CheckedGame {
         self.instance(address, logged, || self.game.load(address, state))
     }
 
-    fn check_timer(
+    fn import_timer(
         &self,
         address: &Address,
         message: &decant_wire::Message,
-    ) -> Result<(), Failure> {
-        self.game.check_timer(address, message)
+    ) -> Result<bytes::Bytes, Failure> {
+        self.game.import_timer(address, message)
     }
 
     fn import(&self, address: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {

@@ -95,7 +95,9 @@ impl Node {
         let aborts = value(ABORT).and_then(|it| serde_json::from_str::<Vec<Abort>>(&it).ok());
         let listed = serde_json::from_str::<Quarantine>(&quarantine).ok();
         let tasks = aborts.iter().flatten().map(|it| &*it.task);
-        let holds_an_effect = tasks.chain(listed.iter().map(Quarantine::task)).any(is_effect_task);
+        let holds_an_effect = tasks
+            .chain(listed.iter().flat_map(Quarantine::parts).map(Quarantine::task))
+            .any(is_effect_task);
         if holds_an_effect { Ok(()) } else { self.lift_quarantine(actor, order).await }
     }
 

@@ -127,6 +127,10 @@ async fn read_cluster<'a>(
         let Err(failure) = reading.attempt(cluster, owner, &mut left).await else {
             return Ok(());
         };
+        // The wait for its turn is no fault, and a cut whose owner has gone ends by itself.
+        if failure.kind == Kind::Refused {
+            reading.last_page.replace(Instant::now());
+        }
         let is_final = matches!(failure.kind, Kind::Interrupted | Kind::Unauthorized);
         if is_final || reading.last_page.borrow().elapsed() > PATIENCE {
             return Err(failure);

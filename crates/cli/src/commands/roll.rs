@@ -250,11 +250,13 @@ fn check_bystanders(before: &Fleet, now: &Fleet, rolling: &[String]) -> Result<(
         if same_run.is_none_or(|member| member.standing == Standing::Dead) {
             return Err(Kind::Unhealthy.because(format!("{name} went down, and not by this roll")));
         }
-        let mut problems = now.problems.iter().filter(|problem| problem.nodes.contains(name));
-        if let Some(first) = problems.next() {
-            // The first may only count the actors that the others don't name.
-            return Err(problems.take(2).fold(Kind::Unhealthy.because(first), Failure::and));
-        }
+    }
+    // That includes nodes that have only just joined.
+    let mut problems =
+        now.problems.iter().filter(|it| it.nodes.iter().any(|name| !rolling.contains(name)));
+    if let Some(first) = problems.next() {
+        // The first may only count the actors that the others don't name.
+        return Err(problems.take(2).fold(Kind::Unhealthy.because(first), Failure::and));
     }
     Ok(())
 }
@@ -262,4 +264,14 @@ fn check_bystanders(before: &Fleet, now: &Fleet, rolling: &[String]) -> Result<(
 /// A roll doesn't wait for clients to even out, since its next drain fills the emptiest nodes anyway.
 fn may_drain(fleet: &Fleet) -> bool {
     fleet.cluster.settled || fleet.cluster.evens_out_clients
+}
+
+#[test]
+fn a_problem_of_a_node_that_has_joined_meanwhile_holds_a_roll_up() {
+    let (cluster, nodes, problems, warnings, delays, top) = Default::default();
+    let before = Fleet { cluster, nodes, problems, warnings, delays, top };
+    let problem = decant_admin::Problem { nodes: vec!["new".into()], text: "it lacks etcd".into() };
+    let now = Fleet { problems: vec![problem], ..before.clone() };
+    assert!(check_bystanders(&before, &now, &["n1".into()]).is_err());
+    assert!(check_bystanders(&before, &now, &["new".into()]).is_ok());
 }

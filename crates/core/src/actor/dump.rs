@@ -180,9 +180,14 @@ fn set_timer(
     };
     let message = Message { name: timer.message.clone(), body };
     let game = &runner.setup.game;
-    runner
-        .run(actor, LOAD, || game.check_timer(actor, &message))
+    let body = runner
+        .run(actor, LOAD, || game.import_timer(actor, &message))
         .flatten()
         .map_err(|why| why.reason)?;
-    Ok(Output::SetTimer { id: timer.id, after: timer.due_us.since(now), repeat, message })
+    Ok(Output::SetTimer {
+        id: timer.id,
+        after: timer.due_us.since(now),
+        repeat,
+        message: Message { body, ..message },
+    })
 }

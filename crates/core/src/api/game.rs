@@ -31,9 +31,9 @@ pub trait Game {
         self.load(address, state)
     }
 
-    /// Fails if this build couldn't give the actor this message from one of its timers.
-    fn check_timer(&self, _address: &Address, _message: &Message) -> Result<(), Failure> {
-        Ok(())
+    /// The body of an imported timer's message, as this build saves it. Fails if the actor couldn't take it.
+    fn import_timer(&self, _address: &Address, message: &Message) -> Result<Bytes, Failure> {
+        Ok(message.body.clone())
     }
 
     /// Whether [`load`](Self::load) would run a migration. The state's patches are then folded into it

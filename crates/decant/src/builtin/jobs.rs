@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
+use decant_core::api::game::no_such_actor;
 use decant_core::api::jobs::{CancelJob, JOBS, JobStatus, ListJobs, OrderJob, Progress};
 use decant_core::api::once;
 use decant_core::api::tuning::calls::{
@@ -11,9 +12,10 @@ use decant_core::api::tuning::calls::{
 use decant_data::{codec, data};
 use decant_wire::json;
 
-use super::part::{Begin, Part, Report};
+use super::part::{Begin, Part, Report, RollCall};
 use crate::{
-    Actor, Context, Handle, HandleLater, Inbox, Map, Message, Ref, Sender, TimerId, message,
+    Actor, Context, Failure, Handle, HandleAnswer, HandleLater, Inbox, Map, Message, Ref, Sender,
+    TimerId, message,
 };
 
 /// The actor that keeps a cluster's jobs. Tell it a [`StartJob`].
@@ -128,7 +130,7 @@ impl Actor for Jobs {
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.backend::<OrderJob>().backend::<CancelJob>().backend::<ListJobs>();
-        inbox.internal::<StartJob>().internal::<Due>().internal::<Report>();
+        inbox.internal::<StartJob>().internal::<Due>().internal::<Report>().answer::<RollCall>();
     }
 }
 
@@ -196,7 +198,7 @@ impl Jobs {
         let job = self.jobs.get_mut(name).expect("it is there");
         job.is_overdue = job.began.is_some() && job.progress.is_sending();
         if job.is_overdue {
-            return;
+            return Roll::begin(name, job, cx);
         }
         self.runs += 1;
         let run = once::id_of(&[name.as_bytes(), &job.run.to_le_bytes()]);
@@ -205,7 +207,7 @@ impl Jobs {
         for number in 0..JOB_PARTS {
             let StartJob { name: job, kind, message, body, .. } = job.order.clone();
             let begin = Begin { job, run, number, kind, message, body };
-            cx.tell(&Part::at(format!("{run:x}-{number}")), begin);
+            cx.tell(&Part::of(run, number), begin);
         }
     }
 
@@ -262,7 +264,10 @@ impl Handle<CancelJob> for Jobs {
 }
 
 impl Handle<ListJobs> for Jobs {
-    fn handle(&mut self, _: ListJobs, _: &mut Context<Self>) -> Vec<JobStatus> {
+    fn handle(&mut self, _: ListJobs, cx: &mut Context<Self>) -> Vec<JobStatus> {
+        let under_way =
+            self.jobs.iter().filter(|(_, it)| it.began.is_some() && it.progress.is_sending());
+        under_way.for_each(|(name, job)| Roll::begin(name, job, cx));
         self.jobs.keys().map(|name| self.status(name)).collect()
     }
 }
@@ -286,5 +291,49 @@ impl Handle<Report> for Jobs {
             self.run(&name, cx);
         }
         true
+    }
+}
+
+/// Asks a run's parts in turn whether they still send, since one that a salvage has lost never reports.
+#[data]
+pub struct Roll {
+    job: String,
+    run: u64,
+    part: u32,
+}
+
+impl Roll {
+    fn begin(name: &str, job: &Job, cx: &mut Context<Jobs>) {
+        Self { job: name.into(), run: job.run, part: 0 }.call(cx);
+    }
+
+    fn call(self, cx: &mut Context<Jobs>) {
+        // A part that is backlogged is there.
+        let _ = cx.try_ask(&Part::of(self.run, self.part), RollCall {}, self);
+    }
+}
+
+impl HandleAnswer<RollCall> for Jobs {
+    type Then = Roll;
+
+    fn handle_answer(&mut self, sends: Result<bool, Failure>, roll: Roll, cx: &mut Context<Self>) {
+        let is_open = |job: &&mut Job| job.run == roll.run && job.progress.is_sending();
+        let Some(job) = self.jobs.get_mut(&roll.job).filter(is_open) else { return };
+        if sends.unwrap_or_else(|why| why != no_such_actor()) {
+            return;
+        } else if roll.part + 1 < JOB_PARTS {
+            return Roll { part: roll.part + 1, ..roll }.call(cx);
+        }
+        let why = "some of its parts: they were lost, so their actors may have missed this run";
+        job.progress.add(Progress {
+            sent: 1,
+            failed: 1 + job.progress.waiting(),
+            parts_sent: JOB_PARTS - job.progress.parts_sent,
+            ..Progress::default()
+        });
+        job.progress.first_failure = Some(why.into());
+        if job.is_overdue {
+            self.run(&roll.job, cx);
+        }
     }
 }

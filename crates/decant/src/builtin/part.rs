@@ -63,6 +63,11 @@ pub(crate) struct Report {
 }
 message!(Report, "report" => bool);
 
+/// Its answer says whether the part has yet to write to some actors. All its reports so far come before that.
+#[data]
+pub(crate) struct RollCall {}
+message!(RollCall, "roll_call" => bool);
+
 #[data]
 struct Tick;
 message!(Tick, "tick");
@@ -76,6 +81,7 @@ impl Actor for Part {
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.internal::<Begin>().internal::<Listed>().internal::<Tick>().answer::<Report>();
+        inbox.internal::<RollCall>();
         inbox.untyped_answer(ONCE, |part, answer, then, cx| {
             let (_, round, actor): (u64, _, _) =
                 typed::decode_whole(then).expect("this part wrote it");
@@ -92,6 +98,10 @@ impl Actor for Part {
 impl Part {
     /// How many ids each part has after its first.
     const SPAN: u128 = u128::MAX / JOB_PARTS as u128;
+
+    pub(super) fn of(run: u64, number: u32) -> crate::Ref<Self> {
+        Self::at(format!("{run}-{number}"))
+    }
 
     fn first_id(&self) -> u128 {
         u128::from(self.order.number) * (Self::SPAN + 1)
@@ -187,6 +197,12 @@ impl Handle<Listed> for Part {
         self.listing = next.map_or(Listing::Ended, Listing::From);
         self.news.unreadable += unreadable;
         self.go_on(cx);
+    }
+}
+
+impl Handle<RollCall> for Part {
+    fn handle(&mut self, _: RollCall, _: &mut Context<Self>) -> bool {
+        self.clock.is_some()
     }
 }
 

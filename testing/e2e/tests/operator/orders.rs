@@ -228,3 +228,38 @@ fn passing_errors_of_an_object_neither_undo_a_deletion_nor_cut_one_short() -> Re
     has(&importing.exits_with(5)?, "deleted for good")?;
     check!(credit(cluster, 1, 0)? == 1000, "the other has changed")
 }
+
+#[test]
+fn a_job_whose_part_is_lost_says_so_and_has_its_next_run() -> Result<()> {
+    let plan = league(3).with(&crate::HASTE[..2]).with(&["protocol.garbage_interval_ms=600000"]);
+    let cluster = &Stage::start(plan)?;
+    import(cluster, "", line_of(0))?.exits_with(0)?;
+    await_sleep(cluster, &Player::at(0))?;
+    // Some parts wait for this sleeper's address.
+    let objects = files_with(&cluster.snapshots_dir(), "player/0");
+    for path in &objects {
+        fs::rename(path, path.with_extension("aside"))?;
+        symlink(path, path)?;
+    }
+    decant(cluster, "job start once player new_day --no-wait").exits_with(0)?;
+    decant(cluster, "job start often player new_day --every 1s").exits_with(0)?;
+    let runs = || anyhow::Ok(decant(cluster, "job list --json").json(0)?[0]["runs"].as_u64());
+    eventually(|| check!(runs()? == Some(1), "it has yet to run"))?;
+    eventually(|| {
+        let list = decant(cluster, "job list").exits_with(0)?;
+        let admin = cluster.admin("n1");
+        let jobs = cluster.tasks().block_on(admin.show_actor(&"decant.jobs/all".parse()?))?;
+        for job in ["once", "often"] {
+            let run = &jobs.contents.as_ref().expect("it is awake").state["jobs"][job]["run"];
+            for number in 0..64 {
+                let _ = cluster
+                    .tasks()
+                    .block_on(admin.reset_actor(&format!("decant.part/{run}-{number}").parse()?));
+            }
+        }
+        has(&list, "may have missed this run")
+    })?;
+    objects.iter().try_for_each(|path| fs::rename(path.with_extension("aside"), path))?;
+    let before = runs()?;
+    eventually(|| check!(runs()? > before, "it doesn't run again"))
+}
