@@ -24,6 +24,18 @@ fn make_unreadable(path: &Path) -> Result<()> {
     Ok(symlink(path, path)?)
 }
 
+/// Nor can it list folders so deep that their path is too long.
+fn make_unlistable(path: &Path) -> Result<()> {
+    fs::create_dir(path)?;
+    let outer = path.with_extension("outer");
+    for _ in 0..20 {
+        fs::create_dir(&outer)?;
+        fs::rename(path, outer.join("x".repeat(250)))?;
+        fs::rename(&outer, path)?;
+    }
+    Ok(())
+}
+
 /// More of them come than a node has requests.
 #[test]
 fn players_of_unreadable_objects_hold_up_no_others_and_go_on_later() -> Result<()> {
@@ -77,10 +89,10 @@ fn a_garbage_collection_that_has_stopped_is_named() -> Result<()> {
     let cluster = Cluster::start(plan(1))?;
     Teller::at(&cluster, "n1")?.mint(0..10, &["n1"])?;
     let stray = packs(&cluster)[0].with_file_name("stray");
-    make_unreadable(&stray)?;
+    make_unlistable(&stray)?;
     await_problem(&cluster, "garbage collection has stopped")?;
     await_problem(&cluster, "listing fails")?;
     eventually(|| check!(cluster.status("n1")?.garbage_overdue_ms > 0, "it is not counted"))?;
-    fs::remove_file(stray)?;
+    fs::remove_dir_all(stray)?;
     await_no_problem(&cluster)
 }
