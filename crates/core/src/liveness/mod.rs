@@ -66,6 +66,8 @@ struct Watch {
     seconded_until: Instant,
     /// Ticks of the silence before another watcher last vouched for the node.
     vouched_ticks: u32,
+    /// Ticks of the silence without the directory. Nobody could act in those, so they are no part of the others' head start.
+    outage_ticks: u32,
     /// Ticks for which the node has been due to be declared dead, with the directory in reach.
     overdue_ticks: u32,
     condemning: Option<Write>,
@@ -179,7 +181,7 @@ impl Liveness {
             }
             LivenessMessage::Vouch(node) => {
                 if let Some(watch) = self.watches.get_mut(&node) {
-                    (watch.vouched_ticks, watch.overdue_ticks) = (watch.silent_ticks(), 0);
+                    (watch.vouched_ticks, watch.overdue_ticks) = (watch.head_start_ticks(), 0);
                 }
             }
         }
@@ -315,6 +317,12 @@ impl Liveness {
         for (&node, watch) in &mut self.watches {
             watch.silent_ticks += 1;
             watch.ticks_without_pong += 1;
+            watch.outage_ticks = watch.silent_ticks().min(match watch.outage_ticks {
+                ticks if cx.view.reachable => ticks,
+                // An outage is noticed late, so it may have begun with the silence.
+                0 => u32::MAX,
+                ticks => ticks + 1,
+            });
             if !watch.is_answering() {
                 cx.act(Action::CheckLink(node));
             }
@@ -355,6 +363,11 @@ impl Watch {
         self.silent_ticks.max(self.ticks_without_pong / TIMEOUTS_BUSY)
     }
 
+    /// For how long other nodes have been able to declare it dead, or this one.
+    fn head_start_ticks(&self) -> u32 {
+        self.silent_ticks().saturating_sub(self.outage_ticks)
+    }
+
     /// How long the node may be silent. What makes this node's own work wait, such as a busy machine or a
     /// surge, may well slow that one too.
     fn timeout(&self, cx: &Context, member: &Member) -> Duration {
@@ -380,14 +393,15 @@ impl Watch {
     /// Declares the node dead, if others agree with this evidence or have had their time to.
     fn judge(&mut self, cx: &mut Context, node: NodeId, evidence: Evidence, has_lease: bool) {
         let Some(member) = cx.view.member(node) else { return };
-        let silence = TICK * self.silent_ticks();
+        let (silence, head_start) = (TICK * self.silent_ticks(), TICK * self.head_start_ticks());
         let is_seconded = self.seconded_until > cx.now.instant
             || watchers::of(&cx.view, node).all(|it| it == cx.me.id);
-        let is_late = |timeout| silence >= timeout * TIMEOUTS_ALONE + TICK * self.vouched_ticks;
+        let is_late = |timeout| head_start >= timeout * TIMEOUTS_ALONE + TICK * self.vouched_ticks;
         let is_agreed = match evidence {
             Evidence::Refusal => is_seconded || is_late(self.timeout(cx, member)),
             Evidence::Silence { timeout } => {
-                let may_speak = has_lease || silence >= timeout * TIMEOUTS_CUT_OFF;
+                let may_speak =
+                    head_start >= timeout * if has_lease { 1 } else { TIMEOUTS_CUT_OFF };
                 (is_seconded && may_speak) || is_late(timeout)
             }
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use decant_core::ids::{NodeId, Range};
 
-use super::stage::{SAVED, Seat, tell_balanced, tell_with};
+use super::stage::{SAVED, Seat, tell, tell_balanced, tell_with};
 use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
@@ -184,6 +184,58 @@ fn a_node_that_refuses_only_one_peer_is_not_given_up() {
             Ok(())
         },
     );
+}
+
+/// The directory is out for 12 s, and `cut` strikes with it. Returns the machines that are given up afterwards.
+fn given_up_after_an_outage(
+    world: &mut World,
+    cut: fn(&mut World, Host, Host),
+) -> Result<Vec<Host>, Violation> {
+    world.run_for(2 * SECOND)?;
+    let nodes = Vec::from_iter((0..5).filter_map(|host| world.node_on(host)));
+    for host in 0..5 {
+        world.cut_directory(host, world.now() + 12 * SECOND);
+        (0..5).filter(|other| *other != host).for_each(|other| cut(world, host, other));
+    }
+    world.run_for(25 * SECOND)?;
+    Ok(Vec::from_iter((0..5).filter(|host| world.directory.has_given_up(nodes[*host]))))
+}
+
+#[test]
+fn the_end_of_an_outage_costs_no_node_whose_links_return_a_moment_later() {
+    tell(|world| {
+        let dead =
+            given_up_after_an_outage(world, |world, from, to| world.cut(from, to, 13 * SECOND))?;
+        ensure!(dead.is_empty(), Undisturbed, "{dead:?} are given up");
+        Ok(())
+    });
+}
+
+#[test]
+fn the_end_of_an_outage_costs_only_the_node_that_is_cut_from_all_others() {
+    tell(|world| {
+        let dead = given_up_after_an_outage(world, |world, from, to| {
+            if from == 1 || to == 1 {
+                world.cut(from, to, MINUTE);
+            }
+        })?;
+        ensure!(dead == [1], Undisturbed, "{dead:?} are given up");
+        Ok(())
+    });
+}
+
+#[test]
+fn the_end_of_an_outage_costs_no_node_that_refuses_only_one_peer() {
+    tell(|world| {
+        world.network.firewall_until = world.now() + MINUTE;
+        let dead = given_up_after_an_outage(world, |world, from, to| {
+            if from + to == 1 {
+                world.cut(from, to, MINUTE);
+            }
+        })?;
+        ensure!(dead.is_empty(), Undisturbed, "{dead:?} are given up");
+        Ok(())
+    });
 }
 
 /// A firewall makes a running node seem gone, so that it is declared dead long before its lease ends. The
