@@ -62,6 +62,10 @@ fn logs_stop_before_the_disks_are_full_and_go_on_when_the_store_is_back() -> Res
         let writers: Vec<_> = (0..40).map(start).collect();
         let problems = eventually(stand_still).and_then(|()| cluster.problems());
         is_over.store(true, Relaxed);
+        // A write that was under way has made the folder anew. A mount would hide that.
+        if store.exists() {
+            fs::remove_dir_all(&store)?;
+        }
         fs::rename(&away, &store)?;
         writers.into_iter().try_for_each(|writer| writer.join().expect("no writer panics"))?;
         problems
