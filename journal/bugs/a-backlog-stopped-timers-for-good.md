@@ -10,7 +10,7 @@
 **The fix.** The turn notes which receiver has refused it. If nobody can be told of its failure, the input waits for room there. Each visit looks whether there is some, and then tries those inputs one by one
 until one is refused again. So a halted receiver costs nothing. An absence or a return is owed to the game as an early client's is, and is tried in each sweep. `on_delete` meets no backlog.
 
-**A trap.** Parked answers make their sender backlogged. An answer whose handler asks the same actor again would have waited for itself, so those that wait for room don't count.
+**A trap.** Parked answers make their sender backlogged. An answer whose handler asks the same actor again would have waited for itself, so those that wait for room [don't count for answers](waiting-answers-piled-up.md).
 
 **What stays.** A client's message or a letter still fails, and its sender is told. If letters waited, two actors that write to each other could block each other for good.
 

@@ -18,5 +18,5 @@ the four that it has just seated. The creator's own join does stay in its turn, 
 
 **The tests.** `kit/early_clients.rs`. The simulator's game still has no such kind.
 
-**The cost.** The other early clients' `on_join` now follows the creating message, where it came before. Each such client attaches once more, and an actor that ends in its first turn tells them nothing.
+**The cost.** The other early clients' `on_join` now follows the creating message, where it came before. Each such client attaches once more.
 The stored format is 12, which only adds variants. A creating turn in an older log has no mark before it, so its joins don't run again.

@@ -237,15 +237,15 @@ impl<A: Actor> Inbox<A> {
         taker: Taker,
         name: &str,
     ) -> Result<RunUndelivered<A>, Failure> {
-        let advice = match self.returns.iter().find(|(told, ..)| *told == name) {
+        let (code, advice) = match self.returns.iter().find(|(told, ..)| *told == name) {
             Some(&(_, id, run)) if !self.listed.has_another(taker, name, id) => return Ok(run),
-            Some(_) => "its `inbox.undelivered` is for another type of that name",
-            None => "list it with `inbox.undelivered`",
+            Some(_) => (
+                Code::Denied,
+                "its `inbox.undelivered` is for another type; discard it, or retry it once that is for this one",
+            ),
+            None => (Code::Unknown, "list it with `inbox.undelivered`"),
         };
-        Err(Failure::new(
-            Code::Unknown,
-            format!("a {} doesn't take {name:?} back; {advice}", A::KIND),
-        ))
+        Err(Failure::new(code, format!("a {} doesn't take {name:?} back; {advice}", A::KIND)))
     }
 }
 

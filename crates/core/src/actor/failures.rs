@@ -206,6 +206,8 @@ impl RuntimeState {
             let reason = format!("its receiver ended while it was parked: {}", why.reason);
             self.send_back(input, Failure::new(Code::Ended, reason), sink);
         }
+        self.parking
+            .give_up_waits_for_room(&Failure::new(Code::Ended, "its sender has ended since"));
         // None of those that stay is to be tried any more.
         self.parking.cancel_retries();
     }

@@ -124,6 +124,8 @@ impl Actor {
             }
         }
         let count = group.turns.len();
+        let ends_too_soon =
+            group.needs_undo && group.turns.last().is_some_and(TurnRecord::ends_actor);
         let began = (self.mailbox.len() > 0).then(|| run.runner.worker.now());
         let saved = self.save(run, &mut group);
         if let Some(began) = began {
@@ -131,6 +133,10 @@ impl Actor {
         }
         self.grouping.most_turns = saved.err().unwrap_or(self.grouping.most_turns.max(2 * count));
         if saved.is_err() && count > 1 {
+            return self.put_back(group);
+        }
+        if ends_too_soon {
+            self.runtime.parking.is_last_call = true;
             return self.put_back(group);
         }
         for turn in group.turns {

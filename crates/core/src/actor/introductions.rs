@@ -11,9 +11,13 @@
 use decant_wire::Failure;
 use serde::{Deserialize, Serialize};
 
+use super::run::Run;
+use super::runtime_state::RuntimeState;
 use super::session::Session;
 use super::sessions::Sessions;
-use crate::api::game::Call;
+use super::state::{Culprit, State};
+use super::turn::Input;
+use crate::api::game::{Call, Output, Turn};
 use crate::ids::SessionId;
 use crate::mail::{News, Outgoing};
 
@@ -120,4 +124,37 @@ impl Sessions {
             Acquaintance::Known | Acquaintance::Closed(_) => {}
         });
     }
+}
+
+/// The turn of this input ends the actor, so its early clients get no join. Returns the outputs that let those whom
+/// its last state admits have what was broadcast. Each answers for that call, as for a join.
+pub(super) fn admit_before_the_end(
+    run: &mut Run,
+    (runtime, state): (&RuntimeState, &mut State),
+    input: &Input,
+) -> Vec<Output> {
+    let (address, node) = (&runtime.address, &*run.runner.setup.node);
+    let is_creator = |id| matches!(*input, Input::Send { session, .. } if session == id);
+    let early = runtime.sessions.all.iter().filter(|(id, it)| {
+        it.is_early() || (!runtime.started && it.is_open() && !is_creator(**id))
+    });
+    let admitted = early.filter(|(id, it)| {
+        let call = Call::Admit { session: **id, client: &it.client };
+        let culprit = Culprit { address, handler: call.name(), caller: call.caller() };
+        let turn = Turn {
+            address,
+            time: run.time,
+            node,
+            generation: run.generation,
+            backlogged: &[],
+            refused_by: &Default::default(),
+            is_last_call: true,
+            missed_firings: 0,
+            random: run.random.fork(),
+            outputs: Vec::new(),
+        };
+        run.runner.admits(address, culprit.handler, culprit.caller) == Ok(true)
+            && matches!(state.run_handler(run.runner, culprit, call, turn), Ok(Ok(_)))
+    });
+    admitted.map(|(id, _)| Output::Admitted(*id)).collect()
 }

@@ -296,7 +296,6 @@ impl Actor {
             return self.halt().is_none() || is_for_writer;
         };
         let known = self.runtime.sessions.get(id).filter(|it| Some(it.binding) == binding);
-        let is_attach = matches!(envelope.mail, Mail::Session(.., SessionMail::Attach { .. }));
         let why = match self.halt() {
             Some(Halt::WaitsForReader(_)) => return false,
             Some(Halt::WaitsForRelease(_)) if setup.knows_newer_release => return false,
@@ -305,8 +304,6 @@ impl Actor {
                 Some(session) if session.binding == VOID => went_back(),
                 _ => expired(),
             },
-            // Its introduction has the gateway attach again.
-            None if known.is_some_and(|it| it.is_early()) && is_attach => return false,
             None => match known.and_then(|it| it.expiry_of_change(&envelope.mail)) {
                 None | Some(Expiry::Valid) => return true,
                 Some(Expiry::Renewable) => return false,
@@ -494,6 +491,9 @@ impl Actor {
 
     /// The input that is next, unless the `group` must be logged before that can run.
     pub(super) fn next_input(&mut self, run: &mut Run, group: &Group) -> Option<Input> {
+        if let Some(id) = self.runtime.parking.next_in_last_call() {
+            return Some(Input::Retry(id));
+        }
         if let Some(id) = self.runtime.sessions.next_to_introduce(|id| !self.mailbox.postpones(id))
         {
             return Some(Input::Introduce(id)).filter(|input| group.takes(input));

@@ -87,6 +87,12 @@ pub(super) struct Parking {
     /// Those that wait for room, by their reasons, which name the receivers.
     #[serde(skip)]
     waits_for_room: BTreeMap<String, WaitForRoom>,
+    /// The weight of the answers and returned letters among those, by whom they came from.
+    #[serde(skip)]
+    waiting_from: BTreeMap<Address, usize>,
+    /// Whether all those are to run now, whatever their receivers' backlogs, since the actor is about to end.
+    #[serde(skip)]
+    pub(super) is_last_call: bool,
     /// What an operator wants done with the letters in line up to this one, if they can't run.
     order: Option<(ParkedId, ParkedAction)>,
 }
@@ -110,10 +116,16 @@ pub(super) fn waits_for_its_turn() -> Failure {
 }
 
 const WAITS_FOR_ROOM: &str = "it waits for a receiver that is halted or far behind: ";
+const BEHIND_ANSWERS: &str = "one that holds up the answers of ";
 
 /// Why an input is parked whose turn couldn't write to this receiver.
 pub(super) fn waits_for_room_at(receiver: &Address) -> Failure {
     Failure::new(Code::Limited, format!("{WAITS_FOR_ROOM}{receiver}"))
+}
+
+/// The same if that is only because this one's earlier answers wait for room elsewhere.
+pub(super) fn waits_behind_answers_of(receiver: &Address) -> Failure {
+    Failure::new(Code::Limited, format!("{WAITS_FOR_ROOM}{BEHIND_ANSWERS}{receiver}"))
 }
 
 pub(super) fn waits_for_room(why: &Failure) -> bool {
@@ -140,8 +152,16 @@ impl Parked {
         matches!(&self.input, Unrun::Letter { content, .. } if content.is_orphan_in(life))
     }
 
+    /// Whether it has come back, and the game has said that its handler isn't meant. A later build might not know.
+    fn is_turned_down(&self) -> bool {
+        let has_come_back =
+            matches!(self.input, Unrun::Letter { content: Content::Undelivered { .. }, .. });
+        has_come_back && self.why.code == Code::Denied
+    }
+
     fn needs_order(&self, life: Life) -> bool {
-        !self.is_ordered && (self.may_have_run() || self.is_orphan_in(life))
+        !self.is_ordered
+            && (self.may_have_run() || self.is_orphan_in(life) || self.is_turned_down())
     }
 }
 
@@ -279,6 +299,9 @@ impl Parking {
             let wait = self.waits_for_room.entry(why.reason.clone()).or_default();
             wait.inputs.insert(id);
             wait.may_be_over = false;
+            if let (Unrun::Letter { from, .. }, Some(weight)) = (input, input.stranded_weight()) {
+                *self.waiting_from.entry(from.clone()).or_default() += weight;
+            }
         } else if let (Unrun::Letter { from, .. }, Some(weight)) = (input, input.stranded_weight())
         {
             *self.stranded_from.entry(from.clone()).or_default() += weight;
@@ -287,17 +310,22 @@ impl Parking {
 
     fn unlist_by_reason(&mut self, id: ParkedId) {
         let Some(Parked { input, why, .. }) = self.inputs.get(&id) else { return };
+        let mut weights = &mut self.stranded_from;
         if waits_for_room(why) {
+            // One that came with the image is listed only by its next try.
             let wait = self.waits_for_room.get_mut(&why.reason);
-            if wait.is_some_and(|it| it.inputs.remove(&id) && it.inputs.is_empty()) {
+            let Some(wait) = wait.filter(|it| it.inputs.contains(&id)) else { return };
+            wait.inputs.remove(&id);
+            if wait.inputs.is_empty() {
                 self.waits_for_room.remove(&why.reason);
             }
-        } else if let (Unrun::Letter { from, .. }, Some(weight)) = (input, input.stranded_weight())
-        {
-            let bytes = self.stranded_from.get_mut(from).expect("it was counted");
+            weights = &mut self.waiting_from;
+        }
+        if let (Unrun::Letter { from, .. }, Some(weight)) = (input, input.stranded_weight()) {
+            let bytes = weights.get_mut(from).expect("it was counted");
             *bytes -= weight;
             if *bytes == 0 {
-                self.stranded_from.remove(from);
+                weights.remove(from);
             }
         }
     }
@@ -310,6 +338,10 @@ impl Parking {
 
     /// Takes out an input that has run. Of a repeating timer that is one firing.
     pub(super) fn finish(&mut self, id: ParkedId) -> Option<Unrun> {
+        // What it asks for takes room only once it has come, so the next such input waits for another visit.
+        let reason = &self.inputs.get(&id)?.why.reason;
+        let wait = self.waits_for_room.get_mut(reason).filter(|_| reason.contains(BEHIND_ANSWERS));
+        wait.into_iter().for_each(|it| it.may_be_over = false);
         if let Unrun::Timer { firings: firings @ 2.., .. } = &mut self.inputs.get_mut(&id)?.input {
             *firings -= 1;
             return None;
@@ -393,14 +425,46 @@ impl Parking {
         !self.waits_for_room.is_empty()
     }
 
-    pub(super) fn note_room_but_at(&mut self, full: &[Address]) {
-        let full = BTreeSet::from_iter(full.iter().map(|it| waits_for_room_at(it).reason));
+    pub(super) fn note_room_but_at(&mut self, full: &[Address], most_waiting: usize) {
+        let behind = self.senders_of_waiting(most_waiting).map(waits_behind_answers_of);
+        let full = BTreeSet::from_iter(
+            full.iter().map(waits_for_room_at).chain(behind).map(|it| it.reason),
+        );
         self.waits_for_room.iter_mut().for_each(|(why, it)| it.may_be_over = !full.contains(why));
+    }
+
+    /// The actors from which `limit` bytes or more wait for room, as answers or as letters that have come back.
+    pub(super) fn senders_of_waiting(&self, limit: usize) -> impl Iterator<Item = &Address> {
+        self.waiting_from.iter().filter(move |(_, bytes)| **bytes >= limit).map(|(from, _)| from)
+    }
+
+    /// The oldest input that waits for room, whether or not it has had a try since the actor was loaded.
+    pub(super) fn first_waiting(&self) -> Option<ParkedId> {
+        self.iter().find(|(_, it)| waits_for_room(&it.why)).map(|(id, _)| id)
+    }
+
+    pub(super) fn next_in_last_call(&mut self) -> Option<ParkedId> {
+        let next = self
+            .is_last_call
+            .then(|| self.first_waiting())?
+            .filter(|id| !self.postponed.contains(id));
+        self.is_last_call = next.is_some();
+        next
+    }
+
+    /// Gives the inputs that wait for room another reason, so that room no longer has them tried.
+    pub(super) fn give_up_waits_for_room(&mut self, why: &Failure) {
+        let waiting = self.iter().filter(|(_, it)| waits_for_room(&it.why)).map(|(id, _)| id);
+        Vec::from_iter(waiting).into_iter().for_each(|id| self.change_reason(id, why.clone()));
     }
 
     fn next_with_room(&self) -> Option<ParkedId> {
         let waits = self.waits_for_room.values().filter(|it| it.may_be_over);
-        waits.filter_map(|it| it.inputs.first()).min().copied()
+        waits
+            .filter_map(|it| it.inputs.first())
+            .filter(|id| !self.postponed.contains(id))
+            .min()
+            .copied()
     }
 
     pub(super) fn try_all_again(&mut self) {
@@ -546,9 +610,12 @@ mod tests {
             let answer = Unrun::Letter { from: bank.clone(), content };
             parking.add(answer, Instigator::default(), why.clone(), WallTime(0));
         }
-        parking.note_room_but_at(&[bank]);
+        parking.note_room_but_at(&[bank], 1);
         assert_eq!((parking.next_to_try(life), parking.backlogged(1).count()), (None, 0));
-        parking.note_room_but_at(&[]);
+        parking.note_room_but_at(&[], 1);
+        parking.postpone(ParkedId(1));
+        assert_eq!(parking.next_to_try(life), None);
+        parking.resume_postponed();
         assert_eq!(parking.next_to_try(life), Some(ParkedId(1)));
         parking.note_failure(ParkedId(1), Failure::new(Code::Panicked, ""));
         assert_eq!(parking.next_to_try(life), Some(ParkedId(2)));

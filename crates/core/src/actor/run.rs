@@ -10,7 +10,8 @@ use decant_wire::{Code, Failure};
 use super::fan_out::{deliveries_of, payer_of};
 use super::group::Group;
 use super::interim::Outlet;
-use super::parking::{waits_for_its_turn, waits_for_room_at};
+use super::introductions::admit_before_the_end;
+use super::parking::{waits_behind_answers_of, waits_for_its_turn, waits_for_room_at};
 use super::runtime_state::Sink;
 use super::sessions::Sessions;
 use super::state::{Culprit, GameRunner, State};
@@ -46,7 +47,7 @@ pub(super) struct Run<'a, 'b, 'c> {
 /// A turn that has run, and is yet to be saved and logged.
 pub(super) struct Ran {
     pub(super) turn: TurnRecord,
-    /// Whether it has failed after it may have changed the state.
+    /// Whether it has failed after it may have changed the state, or would end its actor too soon.
     pub(super) needs_undo: bool,
 }
 
@@ -196,17 +197,17 @@ impl Actor {
         let address = &runtime.address;
         let culprit = Culprit { address, handler: call.name(), caller };
         let refused_by = &Default::default();
-        let backlogged = &match input {
-            // It can't wait, and no other turn follows it.
-            Input::LastTurn => Vec::new(),
-            _ => runtime.backlogged(caller.player(), run.terms),
-        };
+        let is_last_call = runtime.parking.is_last_call || matches!(input, Input::LastTurn);
+        let mut backlogged = runtime.backlogged(caller.player(), run.terms);
+        let behind = backlogged.len();
+        backlogged.extend(runtime.overanswered(call, run.terms).cloned());
         let turn = Turn {
             address,
             time,
             node: &setup.node,
             generation: run.generation,
-            backlogged,
+            backlogged: &backlogged,
+            is_last_call,
             refused_by,
             missed_firings: runtime.missed_firings(&input, time),
             random: fastrand::Rng::with_seed(seed),
@@ -215,7 +216,12 @@ impl Actor {
         let start = run.begin_turn(runtime, &input, (call, caller));
         let ran = state.run_handler(run.runner, culprit, call, turn);
         let ran = ran.map_err(|why| match refused_by.take() {
-            Some(receiver) if !runtime.tells_its_sender(&input) => waits_for_room_at(&receiver),
+            Some(receiver) if !runtime.tells_its_sender(&input) => {
+                match backlogged.iter().position(|it| *it == receiver) {
+                    Some(place) if place >= behind => waits_behind_answers_of(&receiver),
+                    _ => waits_for_room_at(&receiver),
+                }
+            }
             _ => runtime.hide_panic(setup, &input, why, "the handler panicked"),
         });
         let is_untouched = matches!(ran, Ok(Err(_)));
@@ -232,7 +238,17 @@ impl Actor {
             }
             Ok(turn)
         });
-        let result = run.end_turn(&start, result);
+        let mut result = run.end_turn(&start, result);
+        match &mut result {
+            Ok(turn) if runtime.ends_too_soon(&input, &turn.outputs) => {
+                let turn = TurnRecord { time, seed, input, result };
+                return Some(Ran { turn, needs_undo: true });
+            }
+            Ok(turn) if turn.outputs.contains(&Output::End) => {
+                turn.outputs.splice(..0, admit_before_the_end(run, (runtime, state), &input));
+            }
+            _ => {}
+        }
         if let Ok(turn) = &result {
             if !runtime.started && setup.game.view_kind(address).is_some() {
                 *author = Author::Nobody;

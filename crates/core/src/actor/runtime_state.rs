@@ -377,6 +377,7 @@ impl RuntimeState {
             }
             // `apply` handles these, because it knows who asked.
             Output::Defer { .. } | Output::Reply => {}
+            Output::Admitted(session) => self.sessions.introduce(session, sink.out),
             Output::Answer { ask, body } => self.answer_deferred(ask, || Ok(body), sink),
             Output::Close { session, reason } => self.sessions.with(session, |it, feed| {
                 it.close(feed, Failure::new(Code::Ended, reason), sink.out);

@@ -91,6 +91,24 @@ impl RuntimeState {
         all
     }
 
+    /// The actors that a call may send no more to, since much that has come from them waits for room. The handler
+    /// of an answer may, or it could wait for itself.
+    pub(super) fn overanswered(&self, call: Call, terms: &Terms) -> impl Iterator<Item = &Address> {
+        let is_spared = matches!(call, Call::Answer { .. } | Call::Undelivered { .. });
+        let limit = terms.room_to_linger / RECEIVERS_TO_FILL_PARKING;
+        let any = !is_spared && self.parking.stranded_bytes() >= limit;
+        any.then(|| self.parking.senders_of_waiting(limit)).into_iter().flatten()
+    }
+
+    /// Whether this turn would end the actor ahead of inputs that came before it, and wait for room.
+    pub(super) fn ends_too_soon(&self, input: &Input, outputs: &[Output]) -> bool {
+        let is_overtaken = |first| match input {
+            Input::Retry(id) => first < *id,
+            _ => !matches!(input, Input::LastTurn),
+        };
+        outputs.contains(&Output::End) && self.parking.first_waiting().is_some_and(is_overtaken)
+    }
+
     /// Has the inputs tried again whose receivers have room now. Whether one has, whose letters keep coming
     /// back, depends on the input's player. So that is left to a try in each sweep.
     pub(super) fn end_waits_for_room(&mut self, terms: &Terms, is_sweep: bool) {
@@ -98,7 +116,7 @@ impl RuntimeState {
             let mut full = self.letters.backlogged(&terms.room_for_letters);
             let limit = terms.room_to_linger / RECEIVERS_TO_FILL_PARKING;
             full.extend(self.parking.backlogged(limit).filter(|_| !is_sweep).cloned());
-            self.parking.note_room_but_at(&full);
+            self.parking.note_room_but_at(&full, limit);
         }
     }
 

@@ -190,6 +190,7 @@ impl Node {
             node: "n1",
             generation: Generation(1),
             backlogged: &[],
+            is_last_call: false,
             refused_by: &Default::default(),
             missed_firings: 0,
             random: fastrand::Rng::with_seed(0),
@@ -387,4 +388,21 @@ fn the_answer_to_an_ask_that_was_deferred_before_a_salvage_waits_for_an_operator
         assert_eq!(why.as_ref().is_some_and(super::parking::may_have_run), is_parked);
         assert!(matches!(runtime.call_for(&answer), Some(Call::Answer { .. })));
     }
+}
+
+#[test]
+fn a_returned_letter_that_waited_for_room_when_its_actor_was_reset_reaches_no_later_life() {
+    let (mut node, bank): (_, Address) = (Node::new(), "bank/1".parse().unwrap());
+    letter_of(&mut node, Input::LastTurn, Vec::new());
+    let (message, life) =
+        (Message { name: "pay".into(), body: Bytes::new() }, node.actor.runtime.life);
+    let why = super::parking::waits_for_room_at(&bank);
+    let content = crate::mail::Content::Undelivered { message, why: why.clone(), life };
+    let letter = super::parking::Unrun::Letter { from: bank, content };
+    node.actor.runtime.parking.add(letter, Default::default(), why, WallTime(0));
+    letter_of(&mut node, Input::Reset, vec![Output::End]);
+
+    let parking = &mut node.actor.runtime.parking;
+    parking.note_room_but_at(&[], usize::MAX);
+    assert_eq!((parking.len(), parking.next_to_try(Default::default())), (1, None));
 }

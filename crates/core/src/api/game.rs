@@ -109,6 +109,7 @@ pub trait Instance: Send {
     ///
     /// [`Code::Unknown`] and [`Code::Malformed`] say that this build can't read the call, so a
     /// letter is parked for another build. After any other failure it goes back to its sender.
+    /// One that has come back and is [`Code::Denied`] is tried again only by an operator's order.
     fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure>;
 
     /// Appends the patch from the last logged state to the live one, or nothing if they are equal.
@@ -267,6 +268,8 @@ pub struct Turn<'a> {
     /// The last of those that the handler has tried to write to. If it then panics, that counts as the
     /// backlog's doing, and an input whose sender can't be told is tried again once there is room.
     pub refused_by: &'a RefCell<Option<Address>>,
+    /// Whether the turn can't wait, since its actor is about to end. No backlog then keeps it from writing.
+    pub is_last_call: bool,
     /// If the turn is a firing of a timer that [skips](Repeat::Skipping), how many it stands in for.
     pub missed_firings: u64,
     /// The turn's only source of randomness. The ids of timers and effects must come from a part of
@@ -308,6 +311,8 @@ pub enum Output {
     End,
     /// Marks where the answer to the turn's own ask leaves. Without it, that follows all that is sent.
     Reply,
+    /// The runtime's own, in a turn that ends the actor: this client, which has yet to join it, may have its broadcasts.
+    Admitted(SessionId),
 }
 
 /// Whether a timer fires again, and what becomes of the firings that it is too late for.
@@ -349,7 +354,11 @@ impl Output {
             Self::Ask { message, then, .. } => message.body.len().max(then.body.len()),
             Self::Close { reason, .. } => reason.len(),
             Self::Answer { body, .. } => body.len(),
-            Self::Defer { .. } | Self::CancelTimer(_) | Self::End | Self::Reply => 0,
+            Self::Defer { .. }
+            | Self::CancelTimer(_)
+            | Self::End
+            | Self::Reply
+            | Self::Admitted(_) => 0,
         }
     }
 

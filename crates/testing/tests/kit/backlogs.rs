@@ -22,8 +22,15 @@ enum Do {
     Report(String),
     Note(String),
     Fail,
+    End,
+    Subscribe,
+    Order,
 }
 message!(Do, "do");
+
+#[data]
+struct Fetch;
+message!(Fetch, "fetch" => String);
 
 #[data]
 struct Work;
@@ -38,6 +45,7 @@ impl Actor for Desk {
 
     fn register(inbox: &mut Inbox<Self>) {
         inbox.public::<Do>().answer::<Do>().undelivered::<Do>();
+        inbox.internal::<Fetch>().answer::<Fetch>();
     }
 
     fn on_away(&mut self, _: SessionId, _: &Client, cx: &mut Context<Self>) {
@@ -64,6 +72,9 @@ impl Handle<Do> for Desk {
             }
             Do::Report(line) => report(cx, &line),
             Do::Note(line) => self.lines.push(line),
+            Do::End => cx.end(),
+            Do::Subscribe => _ = cx.every(Duration::from_secs(1), Do::Order),
+            Do::Order => cx.ask(&Desk::at("source"), Fetch, ()),
             Do::Fail => panic!("as asked"),
         }
     }
@@ -74,6 +85,20 @@ impl HandleAnswer<Do> for Desk {
 
     fn handle_answer(&mut self, _: Result<(), Failure>, (): (), cx: &mut Context<Self>) {
         report(cx, "answer");
+    }
+}
+
+impl Handle<Fetch> for Desk {
+    fn handle(&mut self, _: Fetch, _: &mut Context<Self>) -> String {
+        "a".repeat(1 << 20)
+    }
+}
+
+impl HandleAnswer<Fetch> for Desk {
+    type Then = ();
+
+    fn handle_answer(&mut self, _: Result<String, Failure>, (): (), cx: &mut Context<Self>) {
+        report(cx, "page");
     }
 }
 
@@ -134,4 +159,29 @@ fn the_actor_hears_in_the_end_whether_a_client_is_away() {
         world.come_back(&ann);
     };
     assert_eq!(lines_after(&mut world, flickers), ["away", "back"]);
+}
+
+#[test]
+fn what_waits_runs_before_a_turn_ends_its_actor() {
+    let ((mut world, ann), editor) = (start(), &Desk::at("editor"));
+    world.set_backlogged(editor, true);
+    world.ask(&ann, Do::Begin).unwrap();
+    world.run_effects();
+    world.advance(A_WHILE);
+    world.ask(&ann, Do::End).unwrap();
+    let mut lines = world.state(editor).unwrap_or_default().lines;
+    lines.sort();
+    assert_eq!(lines, ["answer", "result", "timer", "undelivered"]);
+    assert!(world.state(&Desk::at("reporter")).is_none());
+}
+
+#[test]
+fn a_timer_asks_for_no_more_while_its_answers_wait_and_then_catches_up() {
+    let (mut world, ann) = start();
+    let lines = lines_after(&mut world, |world| {
+        world.ask(&ann, Do::Subscribe).unwrap();
+        world.advance(A_WHILE);
+        assert_eq!(world.parked(&Desk::at("reporter")).len(), 3);
+    });
+    assert_eq!(lines.len(), 60);
 }

@@ -113,11 +113,11 @@ fn only_those_whom_the_created_actor_admits_get_its_broadcasts_and_its_view() {
 }
 
 #[test]
-fn nor_does_an_actor_that_ends_in_its_first_turn_tell_them_anything() {
-    let (mut world, [eve, ann]) = join_early(["eve", "ann"]);
-    world.ask(&ann, Open { ends: true, ..open(&["ann"]) }).unwrap();
-    assert_eq!(world.closed(&eve).unwrap().code, Code::Ended);
-    assert_eq!([&eve, &ann].map(|it| heard(&mut world, it).len()), [0, 2]);
+fn so_it_is_if_the_actor_ends_in_its_first_turn() {
+    let (mut world, [eve, bob, ann]) = join_early(["eve", "bob", "ann"]);
+    world.ask(&ann, Open { ends: true, ..open(&["ann", "bob"]) }).unwrap();
+    assert_eq!([&eve, &bob].map(|it| world.closed(it).unwrap().code), [Code::Ended; 2]);
+    assert_eq!([&eve, &bob, &ann].map(|it| heard(&mut world, it).len()), [0, 2, 2]);
 }
 
 #[test]

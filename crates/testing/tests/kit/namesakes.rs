@@ -133,3 +133,11 @@ fn a_turn_fails_if_what_it_starts_would_reach_a_namesakes_handler() {
     let results = orders.map(|order| world.ask(&ann, order).map_err(|why| why.code));
     assert_eq!(results, [Err(Code::Panicked); 4]);
 }
+
+#[test]
+fn nor_does_it_reach_the_other_once_its_receiver_has_dropped_the_name() {
+    let (mut world, hero) = (start(), &Hero::at("ann"));
+    world.ask_as_actor(hero, Do::Boast).unwrap();
+    world.move_to(Game::new(2).actor::<Hero>().actor::<Bank>()).unwrap();
+    assert_eq!((world.state(hero).unwrap().coins, world.parked(hero).len()), (0, 1));
+}
