@@ -42,6 +42,7 @@ mod recovery;
 mod relays;
 mod requests;
 mod snapshots;
+mod stop_record;
 mod stored;
 
 pub use front::{Ending as ForwarderEnding, Forwarder};

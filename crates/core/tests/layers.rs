@@ -9,7 +9,7 @@ const LAYERS: &[&[&str]] = &[
     &["range_map", "pool"],
     &["api"],
     &["mail", "cluster", "stored"],
-    &["load", "actor", "requests"],
+    &["load", "actor", "requests", "stop_record"],
     &["peer", "jobs"],
     &["driver"],
     &["context"],

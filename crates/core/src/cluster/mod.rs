@@ -11,6 +11,5 @@ pub(crate) mod paths;
 pub(crate) mod records;
 pub(crate) mod routes;
 pub(crate) mod shares;
-pub(crate) mod stop_record;
 pub(crate) mod view;
 pub(crate) mod writes;

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use crate::api::config::Identity;
 use crate::api::operator::{Health, Standing};
 use crate::cluster::records::{self, ReplicaRecord};
-use crate::cluster::stop_record::StopRecord;
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::load::Cargo;
 use crate::peer::log::Choice;
+use crate::stop_record::StopRecord;
 
 /// Rates a set of replicas. Each field counts the replicas with some quality, and the most
 /// important field comes first.

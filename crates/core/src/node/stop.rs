@@ -15,7 +15,6 @@ use super::membership::Membership;
 use crate::api::directory::Txn;
 use crate::api::operator::{Notice, Standing};
 use crate::api::tuning::recovery::TIME_FOR_LAST_CHECKPOINTS;
-use crate::cluster::stop_record::{LastCheckpoint, StopRecord};
 use crate::cluster::view::{Member, View};
 use crate::cluster::writes::Write;
 use crate::context::Context;
@@ -23,6 +22,7 @@ use crate::driver::{Action, RestartReason};
 use crate::host::Host;
 use crate::ids::Index;
 use crate::log::{Log, Record};
+use crate::stop_record::{LastCheckpoint, StopRecord};
 use crate::time::Instant;
 
 pub(super) struct Stop {
