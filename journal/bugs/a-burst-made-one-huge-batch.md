@@ -9,7 +9,7 @@
 **The fix.** A result waits in `host/results.rs` while 8 MB are uncommitted. So do the first turns of a visit that goes on, which then go with its end. No batch has more than that and one visit of 1 MB.
 A recovery's page and a move's chunk are made of what one batch or pass has logged, so this bounds them too.
 
-**The test.** `turns_that_begin_together_make_no_batch_that_is_too_large`. Every simulated disk now fails its run for a batch of over 10 MB.
+**The test.** `turns_that_begin_together_make_no_batch_that_is_too_large` makes a batch of 12 MB if results never wait. Its first version passed without the fix, since its disks were too quick. Every simulated disk now fails its run for a batch of over 10 MB.
 
 **What was turned down.** Splitting a batch as it is sent. Outputs are held by the index of their batch, and it would not [spare the disks](turns-that-began-together-filled-the-disks.md).
 
