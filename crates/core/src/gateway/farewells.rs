@@ -15,9 +15,10 @@ use crate::ids::{ActorId, Range, SessionId};
 use crate::mail::{Attempt, Epoch, Mail, News, Receipt, SessionMail};
 use crate::time::Instant;
 
-#[derive(Default)]
-pub(super) struct Farewells(BTreeMap<SessionId, Farewell>);
+#[derive(Debug, Default)]
+pub(crate) struct Farewells(BTreeMap<SessionId, Farewell>);
 
+#[derive(Debug)]
 struct Farewell {
     actor: ActorId,
     /// Mail needs this, and a join that was cut off has yet to learn it.
@@ -42,9 +43,32 @@ impl Farewells {
         self.take_leave(cx, connection, true);
     }
 
+    /// Prepares those of an exported connection, in case the node dies that it has gone to.
+    pub(crate) fn keep_for(&mut self, cx: &Context, exported: &[u8]) {
+        if let Some(connection) = super::unpack(cx, exported) {
+            self.0.extend(Self::of(cx, &connection, false));
+        }
+    }
+
+    /// Sends those that were kept.
+    pub(super) fn add_kept(&mut self, cx: &mut Context, kept: Self) {
+        for (session, mut farewell) in kept.0 {
+            farewell.forget_at = cx.after(cx.config.session_timeout);
+            self.0.entry(session).or_insert(farewell).send(cx, session);
+        }
+    }
+
+    fn take_leave(&mut self, cx: &mut Context, connection: &Connection, is_denied: bool) {
+        for (session, mut farewell) in Self::of(cx, connection, is_denied) {
+            farewell.send(cx, session);
+            self.0.insert(session, farewell);
+        }
+    }
+
     /// A client that was asked to hand over is probably on another node. So only the actors that watch
     /// presence are told, and only once they can know of that node. Then they ignore this.
-    fn take_leave(&mut self, cx: &mut Context, connection: &Connection, is_denied: bool) {
+    fn of(cx: &Context, connection: &Connection, is_denied: bool) -> Vec<(SessionId, Farewell)> {
+        let mut farewells = Vec::new();
         let may_resume = !connection.plain && !is_denied;
         let is_in_doubt = may_resume && connection.may_have_handed_over(cx);
         // A new epoch, so that a late attach of this connection can't bring its client back.
@@ -55,24 +79,30 @@ impl Farewells {
             false => SessionMail::Dismiss { epoch, is_denied },
         };
         for state in connection.channels.values().filter(|it| it.flight.is_opened()) {
+            // A page that ends can't wait for the acknowledgements that its leave waits for.
+            let has_left =
+                may_resume && state.leaving && !state.is_withdrawn && !state.is_finishing;
+            let news =
+                if has_left { SessionMail::Dismiss { epoch, is_denied } } else { news.clone() };
+            let is_in_doubt = is_in_doubt && !has_left;
             let binding = match state.stage {
                 Stage::Joining(_) => None,
                 Stage::Claimed(_) => continue,
                 Stage::Bound(_) if is_in_doubt && state.presence == Presence::Ignored => continue,
                 Stage::Bound(binding) => Some(binding),
             };
-            let mut farewell = Farewell {
+            let farewell = Farewell {
                 actor: state.actor,
                 binding,
                 last_copy: state.last_copy(),
-                news: news.clone(),
+                news,
                 silent_ticks: None,
                 send_at: if is_in_doubt { cx.after(LONGEST_RESEND) } else { cx.now.instant },
                 forget_at: cx.after(cx.config.session_timeout),
             };
-            farewell.send(cx, state.session);
-            self.0.insert(state.session, farewell);
+            farewells.push((state.session, farewell));
         }
+        farewells
     }
 
     /// Takes leave of the actor of a channel that this news is about to close as halted. A halted actor

@@ -166,6 +166,42 @@ fn a_client_is_not_away_whose_nodes_mail_is_late_for_over_the_session_timeout() 
 }
 
 #[test]
+fn nor_is_it_if_its_actor_moves_meanwhile() {
+    tell_with(
+        |plan| plan.config.session_timeout = Duration::from_secs(12),
+        |world| {
+            let (seat, gateway, owner) = world.sit_apart()?;
+            world.put_off_mail(gateway, 40 * SECOND);
+            world.order_move(SAVED, (owner + 1) % 5)?;
+            world.expect_no_absence(seat, 45 * SECOND)
+        },
+    );
+}
+
+/// Its actor knows only that the client's last node has died.
+#[test]
+#[should_panic(expected = "its channel was closed: Some(Expired)")]
+fn known_issue_a_session_outlasts_a_resume_that_is_late_for_over_the_session_timeout() {
+    tell_with(
+        |plan| plan.config.session_timeout = Duration::from_secs(12),
+        |world| {
+            let (seat, gateway, owner) = world.sit_apart()?;
+            world.stop(gateway, Death::Killed)?;
+            world.until("the new connection", |world| world.last_dialled() != Some(gateway))?;
+            let holder = world.last_dialled().expect("it has dialled");
+            world.start(gateway);
+            if holder != owner {
+                world.put_off_mail(holder, 25 * SECOND);
+                world.run_for(35 * SECOND)?;
+                let code = world.closing_code(seat);
+                ensure!(code.is_none(), Undisturbed, "its channel was closed: {code:?}");
+            }
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn a_client_is_not_away_whose_socket_waits_at_a_hold_point() {
     let adjust = |plan: &mut Plan| {
         plan.config.session_timeout = Duration::from_secs(4);
@@ -180,5 +216,35 @@ fn a_client_is_not_away_whose_socket_waits_at_a_hold_point() {
         ensure!(world.status(gateway)?.parked.is_some(), Progress, "no batch is parked");
         world.order(gateway, Command::Unpark);
         world.expect_no_absence(seat, SECOND)
+    });
+}
+
+/// The client is plain, and so doesn't resume.
+#[test]
+fn a_client_is_reported_whose_doors_target_dies_before_it_has_attached() {
+    let adjust = |plan: &mut Plan| {
+        plan.config.session_timeout = Duration::from_secs(120);
+        plan.config.doors.doors = vec![DoorId(SocketAddrV4::new([10, 0, 0, 1].into(), 443))];
+    };
+    tell_with(adjust, |world| {
+        let player = world.add_player(true);
+        let seat = world.try_to_sit(player, SAVED)?;
+        world.ask(seat, Deed::Nothing)?;
+        let (flow, source) = (world.dials() - 1, world.last_dialled().expect("it has dialled"));
+        let owner = (source + 1) % 5;
+        world.place(SAVED, owner)?;
+        world.ask(seat, Deed::Nothing)?;
+        world.order_drain(source, Command::Drain);
+        world.until("the restore", |world| world.last_dialled() != Some(source))?;
+        let target = world.last_dialled().expect("it has a socket");
+        if target != owner {
+            world.put_off_mail(target, SECOND);
+            world.until("the release", |world| world.host_of_flow(flow) == Some(target))?;
+            world.stop(target, Death::Killed)?;
+            world.run_for(10 * SECOND)?;
+            let has_left = world.history().any_turn(|turn| matches!(turn.input, Input::Leave(_)));
+            ensure!(has_left, Progress, "the actor has yet to hear of it");
+        }
+        Ok(())
     });
 }
