@@ -1,6 +1,6 @@
 # Clients' own TCP waited for a minute after a door's move between starved nodes
 
-This is traced as far as the clients' kernel, and isn't mended.
+This traced it as far as the clients' kernel. It was [mended later](late-packets-were-refused-for-their-timestamps.md).
 
 **How it showed.** [One run](a-stall-slowed-the-next-failover.md#a-cap-on-the-wait-which-lost) of `starved.toml` with `--quota 0.056` ended with two connected clients that lacked 69 and 53 answers.
 The nodes were idle. Both sockets had moved in the drain. Both clients played through their players and said goodbye to their rooms directly, and neither got through. So whole connections stood still, and not single channels.

@@ -66,3 +66,10 @@ pub(crate) fn begin_large_message(client: &mut Client) {
     client.get_mut().write_all(&[header, vec![0; 30_000]].concat()).unwrap();
     std::thread::sleep(Duration::from_millis(50));
 }
+
+/// The next message that is no ping.
+pub(crate) fn read_data(client: &mut Client) -> Message {
+    let deadline = std::time::Instant::now() + PATIENCE;
+    let mut messages = std::iter::repeat_with(|| client.read().unwrap());
+    messages.find(|it| !it.is_ping() || std::time::Instant::now() > deadline).unwrap()
+}

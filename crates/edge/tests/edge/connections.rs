@@ -465,3 +465,19 @@ fn an_upload_whose_path_has_died_does_not_keep_its_subjects_next_one_waiting() {
     dead.iter_mut().for_each(clients::begin_large_message);
     assert_echoes(&mut connect(0), vec![7; 100_000]);
 }
+
+#[test]
+fn a_call_that_is_refused_by_its_head_can_send_its_body_and_read_why() {
+    let server = server();
+    let (mut caller, id) = server.call(server.address);
+    server.with(move |edge| {
+        edge.set_tag(id, 0);
+        edge.send(id, Kind::Http, b"401");
+        edge.close(id);
+    });
+    for _ in 0..9 {
+        caller.write_all(&[0; 100_000]).unwrap();
+        thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!(caller.read_to_end(&mut Vec::new()).unwrap(), 3);
+}

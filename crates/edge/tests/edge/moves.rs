@@ -331,23 +331,22 @@ fn a_packet_that_is_passed_on_counts_though_later_ones_have_overtaken_it() {
     let Some([a, b]) = two_hosts(None) else { return };
     let mut client = clients::connect(DOOR);
     assert_echoes(&mut client, "hello");
-    let moved = a.move_socket(&b);
+    a.move_socket(&b);
     a.act(DoorAction::Yield);
-    // No data comes straight to the target, as if the client waited for a minute before it sent any again.
-    let rule = "table ip t { chain c { type filter hook input priority 0; iif eth0 ip length > 70 drop; }; }";
+    shell("echo 0 > /proc/sys/net/ipv4/tcp_retrans_collapse");
+    // No copy of the second message comes straight to the target, as if the client waited for a minute with that.
+    let rule = "table ip t { chain c { type filter hook input priority 0; iif eth0 ip length > 150 drop; }; }";
     b.0.with(move |_| shell(&format!("echo '{rule}' | nft -f -")));
     let (go_on, stall) = std::sync::mpsc::sync_channel::<()>(0);
     a.0.remote.send(Some(Box::new(move |_| stall.iter().for_each(drop))));
     go_on.send(()).unwrap();
-    client.send("late".into()).unwrap();
+    client.send("first".into()).unwrap();
+    client.send(vec![7; 200].into()).unwrap();
     b.announce();
-    thread::sleep(SILENCE);
-    // Its acknowledgement comes straight to the target, with a later timestamp.
-    b.0.with(move |edge| edge.send(moved, Kind::Text, b"push"));
-    assert_eq!(client.read().unwrap(), "push".into());
-    thread::sleep(SILENCE);
+    // TCP sends that one again, with a later timestamp.
+    assert_eq!(clients::read_data(&mut client), "first".into());
     drop(go_on);
-    while client.read().unwrap() != "late".into() {}
+    assert_eq!(clients::read_data(&mut client).len(), 200);
 }
 
 #[test]
@@ -357,7 +356,7 @@ fn a_client_on_the_targets_own_machine_goes_on_there_and_after_the_next_move() {
     for (from, to) in [(&a, &b), (&b, &a)] {
         assert_eq!(from.move_door(to), 1);
         client.send("from next door".into()).unwrap();
-        while client.read().unwrap() != "from next door".into() {}
+        assert_eq!(clients::read_data(&mut client), "from next door".into());
     }
 }
 

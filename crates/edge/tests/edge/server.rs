@@ -83,7 +83,7 @@ impl Server {
     }
 
     /// Makes a call at this address, and learns its id.
-    pub(crate) fn call(&self, address: SocketAddr) -> (impl Read + use<>, ConnectionId) {
+    pub(crate) fn call(&self, address: SocketAddr) -> (impl Read + Write + use<>, ConnectionId) {
         let tls = clients::tls(&rustls::version::TLS13);
         let mut caller = rustls::StreamOwned::new(tls, clients::dial(address));
         caller.write_all(b"POST /v1/call/room/7/look HTTP/1.1\r\n\r\n").unwrap();

@@ -54,6 +54,7 @@ impl Table {
         if mem::replace(&mut connection.stage, Stage::Closing) != Stage::Closing {
             connection.counted_at_door = None;
             connection.take_progress();
+            connection.was_a_call = connection.stream.websocket.is_call();
             connection.stream.end(code);
             self.closing_deadlines.push_back((Instant::now() + CLOSING_TIMEOUT, id));
             self.want_write(id);
