@@ -168,6 +168,7 @@ namespace Decant
             polledAt = now;
             connectBy += pausedMs;
             closeBy += pausedMs;
+            driver.Session.HandlePause(pausedMs);
         }
 
         void GiveUpIfDue()

@@ -104,6 +104,18 @@ namespace Decant.Tests
             Check.Same(door.sent.ToArray(), Cases.FromHex("09 01 62"));
         }
 
+        public static void APauseInPollingTakesNoneOfAFetchsTime()
+        {
+            var door = new PlayedDoor(() => new TaskCompletionSource<string>().Task);
+            var denied = new byte[] { 0x8b, (byte)Code.Denied, 0 };
+            door.Say(new byte[] { 0x8e, 0 }, denied);
+            Thread.Sleep(10100);
+            door.sent.Clear();
+            while (door.sent.Count == 0) door.Say();
+            door.Say(denied);
+            Check.That(door.client.Ended == null, "the session has ended");
+        }
+
         public static void ACallFailsAsItsTaskDoesAndNeverBlocks()
         {
             var door = new PlayedDoor();

@@ -33,6 +33,9 @@ namespace Decant.Protocol
         /// <summary>The number of the newest token that wasn't refused. A fetch during which it rises is outdated.</summary>
         public long TokenNumber => tokens.Newest.Number;
 
+        /// <summary>The game hasn't polled for so long, and a fetch on its thread has stood still too.</summary>
+        public void HandlePause(double milliseconds) => tokens.ExtendFetch(milliseconds);
+
         void SendToken()
         {
             // The old door would pass later messages on with the claims of the token before.

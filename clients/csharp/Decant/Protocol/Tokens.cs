@@ -110,6 +110,8 @@ namespace Decant.Protocol
             return true;
         }
 
+        public void ExtendFetch(double milliseconds) => fetchUntil += milliseconds;
+
         public bool IsFetching(double now) => fetchUntil != null && now < fetchUntil.Value;
 
         /// <summary>A token has proved good. A welcome doesn't show that, since it may be one on trial.</summary>
