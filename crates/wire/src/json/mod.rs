@@ -56,7 +56,7 @@ pub fn encode_failure(why: &crate::Failure) -> String {
 
 /// Writes a body as a JSON connection gets it.
 pub fn encode_body(body: &[u8]) -> String {
-    write(&unpack::unpack(body))
+    unpack::write(unpack::Sort::Body, body)
 }
 
 /// Reads a body as a JSON connection's is read.

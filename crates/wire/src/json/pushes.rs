@@ -4,7 +4,11 @@ use std::io::Write;
 
 use bytes::Bytes;
 
-use super::{encode_body, encode_door, unpack::unpack_view, write};
+use super::{
+    encode_body, encode_door,
+    unpack::{self, Sort},
+    write,
+};
 use crate::{Channel, Delivery, DoorFrame, Message};
 
 /// Writes what [`encode_door`] does.
@@ -22,10 +26,18 @@ impl DoorWriter {
         if let DoorFrame::View { channel: Channel(channel), version, whole, confirm, body } = frame
         {
             self.last_view.take_if(|(last, _)| last != body);
-            let (_, body) =
-                self.last_view.get_or_insert_with(|| (body.clone(), write(&unpack_view(body))));
+            let (_, body) = self
+                .last_view
+                .get_or_insert_with(|| (body.clone(), unpack::write(Sort::View, body)));
             return write!(out, r#"{{"type":"view","channel":{channel},"version":{version},"#)
                 .and(write!(out, r#""whole":{whole},"confirm":{confirm},"body":{body}}}"#))
+                .expect("writing to memory doesn't fail");
+        }
+        if let DoorFrame::Deliver { channel: Channel(channel), seq, ack, delivery } = frame
+            && let Delivery::Answer { to, body } = delivery
+        {
+            return write!(out, r#"{{"type":"answer","channel":{channel},"seq":{seq},"#)
+                .and(write!(out, r#""ack":{ack},"to":{to},"body":{}}}"#, encode_body(body)))
                 .expect("writing to memory doesn't fail");
         }
         let DoorFrame::Deliver {
@@ -74,6 +86,12 @@ mod tests {
             push(1, "a", "x"),
             push(2, "a", "x"),
             DoorFrame::Pong,
+            DoorFrame::Deliver {
+                channel: Channel(7),
+                seq: 3,
+                ack: 2,
+                delivery: Delivery::Answer { to: 1, body: encode("x").unwrap() },
+            },
             push(3, "a", "\"y"),
             push(u64::MAX, "\"b", "\"y"),
         ];
