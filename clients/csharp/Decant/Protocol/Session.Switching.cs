@@ -81,11 +81,25 @@ namespace Decant.Protocol
             return tokens.IsFetching(now);
         }
 
+        /// <summary>If a lost connection may have accepted the token in time, it goes on trial.</summary>
+        void HandleExpiredHello(double now, string reason)
+        {
+            if (catchingUp.Token != tokens.InForce) HandleRefusal(now, catchingUp.Link, Code.Denied, reason);
+            else
+            {
+                tokens.NoteCaughtUp(catchingUp.Token);
+                HandleWelcome(now, catchingUp.Link, catchingUp.Welcome);
+            }
+        }
+
         void HandleCatchingUp(double now, DoorFrame frame)
         {
             if (frame is DoorFrame.Renewed renewed && tokens.NoteCaughtUp(catchingUp.Token))
                 Events.Enqueue(new SessionEvent.Noticed { Notice = renewed });
             if (frame is DoorFrame.Renewed) HandleWelcome(now, catchingUp.Link, catchingUp.Welcome);
+            else if (frame is DoorFrame.RenewFailed expiry && expiry.Code == Code.Expired) HandleExpiredHello(now, expiry.Reason);
+            else if (frame is DoorFrame.Expiring expiring && tokens.IsOfDial(catchingUp.Token))
+                Events.Enqueue(new SessionEvent.Noticed { Notice = expiring });
             else if (frame is DoorFrame.RenewFailed refusal && IsFinal(refusal.Code) && tokens.IsOfDial(catchingUp.Token))
                 HandleRefusal(now, catchingUp.Link, refusal.Code, refusal.Reason);
             else if (frame is DoorFrame.Moved moved) catchingUp.Welcome.Node = moved.Node;

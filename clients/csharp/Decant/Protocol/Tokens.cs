@@ -73,7 +73,9 @@ namespace Decant.Protocol
 
         public string ForHello(bool mayShowPass)
         {
-            var shown = (mayShowPass ? pass : null) ?? (goesBack ? Find(InForce) : null) ?? Newest;
+            // A recall is for a token that a door has judged, so one with messages goes first.
+            var untried = All.Find(it => accepted > 0 && it.Number > InForce && it.LastMessages.Count > 0);
+            var shown = (mayShowPass ? pass : null) ?? (goesBack ? Find(InForce) : null) ?? untried ?? Newest;
             ofDial = shown.Number;
             goesBack = false;
             inHello = shown == pass ? Shown.Pass : accepted == 0 || accepted == ofDial ? Shown.Token : Shown.Untried;
@@ -172,7 +174,7 @@ namespace Decant.Protocol
         }
 
         /// <summary>A connection that is lost may have accepted a renewal, so that still counts.</summary>
-        long InForce => Math.Max(inRenewals.LastOrDefault(), accepted);
+        public long InForce => Math.Max(inRenewals.LastOrDefault(), accepted);
 
         Token Find(long number) => All.Find(it => it.Number == number);
 

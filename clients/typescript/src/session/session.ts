@@ -375,6 +375,14 @@ export class Session {
     token: number,
     frame: DoorFrame,
   ): void {
+    if (frame.type === "expiring" && this.#tokens.isOfDial(token)) this.events.push(frame);
+    if (frame.type === "renew_failed" && frame.code === "expired") {
+      if (!this.#tokens.isInForce(token))
+        return this.#handleRefusal(now, link, { ...frame, code: "denied" });
+      // A lost connection may have accepted it in time, so it goes on trial.
+      this.#tokens.noteCaughtUp(token);
+      return this.#handleWelcome(now, link, welcome);
+    }
     if (frame.type === "renew_failed" && isFinal(frame) && this.#tokens.isOfDial(token)) {
       return this.#handleRefusal(now, link, frame);
     }

@@ -74,7 +74,12 @@ export class Tokens {
       [this.#hello, this.#ofDial] = ["pass", this.#pass.number];
       return this.#pass.text;
     }
-    const { number, text } = this.#find(this.#goesBack ? this.#inForce : 0) ?? this.newest;
+    // A recall is for a token that a door has judged, so one with messages goes first.
+    const untried = this.earlier.find(
+      (it) => this.#accepted > 0 && it.number > this.#inForce && it.lastMessages.length > 0,
+    );
+    const { number, text } =
+      this.#find(this.#goesBack ? this.#inForce : 0) ?? untried ?? this.newest;
     this.#hello = [0, number].includes(this.#accepted) ? "token" : "untried";
     [this.#ofDial, this.#goesBack] = [number, false];
     return text;
@@ -132,6 +137,10 @@ export class Tokens {
   /** Gives the last hello's token up if it isn't in force, and says whether it did. */
   noteRefusedHello(): boolean {
     return this.#giveUp(this.#ofDial);
+  }
+
+  isInForce(number: number): boolean {
+    return number === this.#inForce;
   }
 
   isOfDial(number: number): boolean {

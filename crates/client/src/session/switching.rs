@@ -77,10 +77,27 @@ impl Session {
                 self.events.extend(self.tokens.note_caught_up(token).then_some(Event::Renewed));
                 return self.handle_welcome(now, welcomed);
             }
+            // A lost connection may have accepted it in time, so it goes on trial.
+            DoorFrame::RenewFailed { why }
+                if why.code == Code::Expired && token == self.tokens.in_force() =>
+            {
+                self.tokens.note_caught_up(token);
+                return self.handle_welcome(now, welcomed);
+            }
+            DoorFrame::RenewFailed { why } if why.code == Code::Expired => {
+                return self.handle_refusal(
+                    now,
+                    welcomed.link,
+                    Failure { code: Code::Denied, ..why },
+                );
+            }
             DoorFrame::RenewFailed { why } if is_final(&why) && token == self.tokens.of_dial => {
                 return self.handle_refusal(now, welcomed.link, why);
             }
             DoorFrame::Moved { node } => welcomed.node = node,
+            DoorFrame::Expiring { seconds } if token == self.tokens.of_dial => {
+                self.report_expiring(seconds)
+            }
             DoorFrame::Expiring { .. } | DoorFrame::Behind { .. } => {}
             _ => return self.hang_up(now, welcomed.link),
         }

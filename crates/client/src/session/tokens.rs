@@ -105,7 +105,10 @@ impl Tokens {
         }
         let goes_back = std::mem::take(&mut self.goes_back);
         let in_force = self.find(self.in_force()).filter(|_| goes_back);
-        let Token { number, text, .. } = in_force.unwrap_or(self.newest()).clone();
+        // A recall is for a token that a door has judged, so one with messages goes first.
+        let is_untried = |it: &&Token| self.accepted > 0 && it.number > self.in_force();
+        let untried = self.all.iter().filter(is_untried).find(|it| !it.last_messages.is_empty());
+        let Token { number, text, .. } = in_force.or(untried).unwrap_or(self.newest()).clone();
         self.of_dial = number;
         self.in_hello =
             if [0, number].contains(&self.accepted) { Shown::Token } else { Shown::Untried };
@@ -211,7 +214,7 @@ impl Tokens {
     }
 
     /// A connection that is lost may have accepted a renewal, so that still counts.
-    fn in_force(&self) -> u64 {
+    pub(super) fn in_force(&self) -> u64 {
         self.in_renewals.back().map_or(self.accepted, |it| self.accepted.max(*it))
     }
 

@@ -306,7 +306,19 @@ impl Actor {
             },
             None => match known.and_then(|it| it.expiry_of_change(&envelope.mail)) {
                 None | Some(Expiry::Valid) => return true,
-                Some(Expiry::Renewable) => return false,
+                Some(Expiry::Renewable) => {
+                    if let (Some(session), Mail::Session(.., SessionMail::Attach { bearer, .. })) =
+                        (known, &envelope.mail)
+                    {
+                        let receipt = session.receipt(&self.runtime.sessions.feed).as_of(0);
+                        report.refusals.push(Outgoing::news(
+                            envelope.via,
+                            receipt,
+                            News::OtherClaims(bearer.mark),
+                        ));
+                    }
+                    return false;
+                }
                 Some(Expiry::Final) => outdated_claims(),
             },
         };

@@ -8,10 +8,11 @@
 use std::sync::Arc;
 
 use decant_wire::{Channel, Code, DoorFrame, Failure};
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::admission::{expired, refusal};
-use super::channel::{ChannelState, Stage};
+use super::channel::ChannelState;
 use super::expiry::Standing;
 use super::recall::Recall;
 use super::watchlist::Watchlist;
@@ -20,7 +21,6 @@ use crate::api::access::Refused;
 use crate::api::client::{ClientAction, Grant, Recalled};
 use crate::api::trust::KeyName;
 use crate::api::tuning::gateway::{FIRST_REMINDER, OLDER_BEARER_BYTES, REMINDER_PAUSES};
-use crate::api::tuning::mail::TICKS_TO_RESEND;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::ids::ConnectionId;
@@ -121,7 +121,46 @@ impl Connection {
             let reason = "a new token must have the same `sub` and `backend` as the one before";
             return Err(refusal(cx, Refused::BadToken, Code::Denied, reason));
         }
-        if new.has_expired(cx.now.wall) { Err(expired(cx)) } else { Ok(new) }
+        if !new.has_expired(cx.now.wall) {
+            return Ok(new);
+        }
+        // An earlier connection may have accepted the hello's token, which can then still resume.
+        let may_resume = new == *self.own_grant()
+            && self.standing != Standing::Admitted
+            && self.channels.is_empty();
+        let why = expired(cx);
+        Err(if may_resume { Failure { code: Code::Expired, ..why } } else { why })
+    }
+
+    fn older_bearers(&mut self) -> impl Iterator<Item = &mut Arc<Bearer>> {
+        self.channels
+            .values_mut()
+            .flat_map(|it| &mut it.older_bearers)
+            .flat_map(|it| &mut it.bearer)
+    }
+
+    /// Leaves only the mark of claims that an earlier channel has too, so that an export has each once.
+    pub(super) fn drop_repeated_claims(&mut self) {
+        let mut marks = FxHashSet::default();
+        for bearer in self.older_bearers().filter(|it| !marks.insert(it.mark)) {
+            *bearer = Arc::new(Bearer {
+                claims: String::new(),
+                mark: bearer.mark,
+                key: bearer.key.clone(),
+            });
+        }
+    }
+
+    pub(super) fn restore_repeated_claims(&mut self) {
+        let (mut claims, mut shared) = (FxHashMap::default(), FxHashMap::default());
+        for bearer in self.older_bearers() {
+            let (mark, key) = (bearer.mark, bearer.key.clone());
+            let claims = claims.entry(mark).or_insert_with(|| bearer.claims.clone());
+            let whole = shared.entry((mark, key.0.clone()));
+            *bearer = whole
+                .or_insert_with(|| Arc::new(Bearer { claims: claims.clone(), mark, key }))
+                .clone();
+        }
     }
 
     /// Has its new grant count from each channel's next message on.
@@ -133,9 +172,11 @@ impl Connection {
         watched: &mut Watchlist,
     ) {
         let old = std::mem::replace(&mut self.bearer, bearer_of(cx, &self.grant));
-        let size = |bearer: &Bearer| size_of::<Bearer>() + bearer.claims.len();
-        let older = self.channels.values().flat_map(|it| &it.older_bearers);
-        let mut kept: usize = older.flat_map(|it| &it.bearer).map(|it| size(it)).sum();
+        let mut marks = FxHashSet::default();
+        let mut size = |it: &Bearer| {
+            size_of::<Bearer>() + if marks.insert(it.mark) { it.claims.len() } else { 0 }
+        };
+        let mut kept: usize = self.older_bearers().map(|it| size(it)).sum();
         for state in self.channels.values_mut() {
             let upto = match self.grant.covers(&state.address) {
                 true if old.mark == self.bearer.mark => continue,
@@ -227,8 +268,7 @@ impl ChannelState {
         self.older_bearers.front().is_some_and(|it| {
             let is_ignored = it.had_expired
                 && self.is_resuming
-                && matches!(self.stage, Stage::Bound(_))
-                && self.silent_ticks >= 2 * TICKS_TO_RESEND;
+                && it.bearer.as_ref().is_some_and(|it| Some(it.mark) == self.refused_claims);
             let has_run = it.upto <= self.last_settled() && !self.is_joining();
             it.upto < u64::MAX && (has_run || is_ignored)
         })

@@ -349,6 +349,8 @@ pub(crate) enum News {
     Farewell,
     /// Its receipts only name the sessions.
     View(ViewNews),
+    /// The actor has ignored an attach, whose expired token would give the session these claims.
+    OtherClaims(ClaimsMark),
 }
 
 impl News {

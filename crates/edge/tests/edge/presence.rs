@@ -158,3 +158,35 @@ fn a_watched_client_is_pinged_all_through_a_download() {
     (0..29).for_each(|_| assert!(client.read().unwrap().is_ping()));
     assert!(client.read().unwrap() == text.into());
 }
+
+/// Its pong would wait behind its upload, and it might read nothing meanwhile.
+#[test]
+fn a_client_that_uploads_or_is_left_unread_gets_no_pings_between_its_output() {
+    for is_paused in [false, true] {
+        let server = server();
+        let (mut client, id) = server.connect();
+        server.with(move |edge| edge.watch(id, false));
+        match is_paused {
+            true => server
+                .with(move |edge| _ = (edge.pause(id), edge.send(id, Kind::Binary, &[7; 100_000]))),
+            false => client.send(vec![7; 100_000].into()).unwrap(),
+        }
+        assert_eq!(client.read().unwrap().len(), 100_000);
+    }
+}
+
+#[test]
+fn a_listener_that_is_closed_behind_pings_reads_all_at_its_own_pace() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| {
+        edge.watch(id, false);
+        (0..8).for_each(|_| edge.send(id, Kind::Binary, &[7; 5000]));
+        edge.close(id);
+    });
+    for _ in 0..8 {
+        assert_eq!(crate::clients::read_data(&mut client).len(), 5000);
+        thread::sleep(Duration::from_millis(500));
+    }
+    assert!(client.read().unwrap().is_close());
+}

@@ -205,8 +205,7 @@ fn a_connection_that_names_messages_and_never_sends_them_stays_small() {
         }
         it.renew(&format!("{:200}", upto % 2));
     }
-    let mut bytes = Vec::new();
-    crate::encoding::encode_into(&mut bytes, it.connection());
+    let bytes = it.gateway.export(&it.cx, Cramped::ID).unwrap();
     assert!(bytes.len() < 256 << 10, "it moves as {} bytes, which no pool counts", bytes.len());
 }
 

@@ -137,3 +137,55 @@ fn a_message_whose_claims_find_no_room_ends_its_channel() {
     });
     assert!(last > Some(15) && it.has_closed_as_expired(), "{last:?}");
 }
+
+#[test]
+fn only_its_actors_word_makes_the_messages_of_an_expired_token_void() {
+    for is_refused in [false, true] {
+        let mut it = Cramped::roomy();
+        it.resume_under(Recalled::Genuine(Grant { expires: WallTime(0), ..it.with_claims("old") }));
+        it.acknowledge(1, 0);
+        if is_refused {
+            let state = &it.connection().channels[&Channel(1)];
+            let (session, news) = (state.session, News::OtherClaims(state.bearer.mark));
+            let receipt = Receipt { session, binding: Binding(1), seq: 0, ack: 0, last_failure: 0 };
+            it.gateway.handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news });
+        }
+        for _ in 0..40 {
+            let instant = it.cx.after(TICK);
+            it.cx.begin_pass(Now { instant, ..it.cx.now });
+            it.gateway.tick(&mut it.cx);
+        }
+        it.answer_attach(0);
+        assert_eq!(it.has_closed_as_expired(), is_refused);
+    }
+}
+
+#[test]
+fn claims_that_many_channels_wait_for_count_once_and_move_once() {
+    let mut it = Cramped::roomy();
+    it.good.backend = false;
+    it.gateway.connections.get_mut(&Cramped::ID).unwrap().grant.backend = false;
+    let claims = "x".repeat(6000);
+    it.renew(&claims);
+    for number in 1..=60 {
+        it.resume(number);
+        it.tell(number);
+    }
+    it.renew("next");
+    let exported = it.gateway.export(&it.cx, Cramped::ID).unwrap();
+    assert!(exported.len() < 20_000, "it moves as {} bytes", exported.len());
+    it.gateway.import(&mut it.cx, Cramped::ID, &exported);
+    assert!(it.connection().channels.values().all(|it| it.bearer.claims == claims));
+}
+
+#[test]
+fn the_check_of_a_hellos_token_tells_its_expiry_from_another_subject() {
+    for (subject, code) in [("ann", Code::Expired), ("bob", Code::Denied)] {
+        let mut it = Cramped::with(Config::default(), true, false);
+        it.recall(Recalled::Genuine(Grant { subject: subject.into(), ..it.with_claims("old") }));
+        it.handle(ClientEvent::Renewal(Ok(it.connection().own_grant().clone())));
+        assert!(
+            matches!(it.frames().pop(), Some(DoorFrame::RenewFailed { why }) if why.code == code)
+        );
+    }
+}

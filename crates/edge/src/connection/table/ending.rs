@@ -5,6 +5,7 @@
 
 use std::{
     mem,
+    ops::RangeInclusive,
     time::{Duration, Instant},
 };
 
@@ -21,6 +22,9 @@ use crate::{
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
 /// One that has taken this much in that time has as long again.
 const CLOSING_PROGRESS_BYTES: u64 = 32 << 10;
+/// So has one that has sent a little, once for each ping that was between its output. A pong for a closed socket
+/// would reset it.
+const PONG_BYTES: RangeInclusive<usize> = 1..=32 << 10;
 /// A kernel doesn't report an acknowledgement, so it is asked. The pauses double from the first of these to the second.
 const RESPONSE_LOOKS: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(250));
 
@@ -65,7 +69,11 @@ impl Table {
     /// Gives a closed connection up, unless its client is still busy reading.
     pub(super) fn stop_closing(&mut self, id: ConnectionId, now: Instant) {
         let reads_on = |it: &mut Connection| {
-            it.take_progress() >= CLOSING_PROGRESS_BYTES && it.undelivered_bytes() > 0
+            let sends_pongs =
+                PONG_BYTES.contains(&mem::take(&mut it.ignored_bytes)) && it.pings_between > 0;
+            it.pings_between = it.pings_between.saturating_sub(1);
+            (it.take_progress() >= CLOSING_PROGRESS_BYTES && it.undelivered_bytes() > 0)
+                || sends_pongs
         };
         if find(&mut self.slots, id).is_some_and(reads_on) {
             // Its owner has freed the room that it had set aside.

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use decant_core::ids::ConnectionId;
 use serde::{Deserialize, Serialize};
 
-use super::{Stage, Table, find};
+use super::{Stage, Table, find, room::Permit};
 use crate::{EdgeEvent, Kind, connection::Connection};
 
 /// A connection is silent after this many steps in which nothing came.
@@ -22,6 +22,9 @@ const STEPS_TO_SILENCE: u32 = 4;
 const STEPS_TO_ANSWER: u32 = 2;
 /// The most output between two pings. The libraries' pieces are shorter, and so stay whole.
 const BYTES_PER_PING: usize = 8 << 10;
+/// A client that has lately sent more than this gets no pings between its output. Its pong could wait behind its
+/// upload, and some stop reading meanwhile.
+const BUSY_UPLOAD_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Default, Clone, Copy)]
 pub(in crate::connection) struct Presence {
@@ -32,6 +35,8 @@ pub(in crate::connection) struct Presence {
     /// A connection has this while it is watched, and after a move until it sends anything.
     quiet: Option<Quiet>,
     unpinged_bytes: usize,
+    /// What was read lately. Each look halves it.
+    uploaded_bytes: usize,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -74,7 +79,8 @@ impl Presence {
     }
 
     /// What is read may include a pong that the kernel has yet to announce, and now never will.
-    pub(in crate::connection) fn note_read(&mut self) {
+    pub(in crate::connection) fn note_read(&mut self, bytes: usize) {
+        self.uploaded_bytes += if self.is_watched { bytes } else { 0 };
         match self.quiet {
             Some(Quiet { is_pinged: true, .. }) => self.begin_anew(),
             _ => self.note_hindrance(Instant::now),
@@ -114,7 +120,10 @@ impl Presence {
 impl Connection {
     pub(super) fn send(&mut self, kind: Kind, payload: &[u8]) {
         let (websocket, presence) = (&mut self.stream.websocket, &mut self.presence);
-        if !presence.is_watched || kind == Kind::Http || payload.is_empty() {
+        let uploads = self.paused
+            || self.permit == Permit::Awaited
+            || presence.uploaded_bytes > BUSY_UPLOAD_BYTES;
+        if !presence.is_watched || uploads || kind == Kind::Http || payload.is_empty() {
             return websocket.send(kind, payload);
         }
         // Growing fragment by fragment would leave up to half of the buffer unused.
@@ -124,6 +133,7 @@ impl Connection {
             presence.unpinged_bytes += part.len();
             if presence.unpinged_bytes > BYTES_PER_PING {
                 presence.unpinged_bytes = part.len();
+                self.pings_between = self.pings_between.saturating_add(1);
                 websocket.ping();
             }
             websocket.send_fragment(kind, payload, part);
@@ -190,6 +200,7 @@ impl Table {
         let Some(connection) = find(&mut self.slots, id) else { return };
         let Presence { is_watched, is_silent, quiet, .. } = connection.presence;
         connection.presence.awaits_look = false;
+        connection.presence.uploaded_bytes /= if connection.paused { 1 } else { 2 };
         let Some(mut quiet) = quiet.filter(|_| is_watched) else { return };
         if quiet.is_pinged && !is_silent {
             if std::mem::take(&mut quiet.may_be_longer) {
