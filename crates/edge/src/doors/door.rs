@@ -137,10 +137,11 @@ impl Door {
         table.events.push_back(EdgeEvent::Door(self.ownership, event));
     }
 
-    pub(super) fn wake(&mut self, table: &mut Tables, worker: &Worker) {
-        let clients = self.restored.iter().map(|(_, it)| it.flow.client).collect();
-        table.wake(mem::take(&mut self.restored));
-        worker.submit(self.ownership, Job::Welcome(clients));
+    pub(super) fn announce(&mut self, table: &mut Tables, worker: &Worker) {
+        self.is_announced = true;
+        worker.submit(self.ownership, Job::Announce);
+        let clients = table.at_door(self.ownership.door.0).into_iter().map(|(_, client)| client);
+        worker.submit(self.ownership, Job::TurnOwnClients(clients.collect()));
     }
 
     /// A kernel refuses a packet that a much later one has overtaken, for its timestamp. So a copy without

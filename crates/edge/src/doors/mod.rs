@@ -190,10 +190,7 @@ impl Doors {
                 door.diversion.iter_mut().for_each(|diversion| diversion.undo(table, &self.kernel));
                 self.worker.submit(ownership, Job::Deliver);
             }
-            DoorAction::Announce => {
-                door.is_announced = true;
-                self.worker.submit(ownership, Job::Announce);
-            }
+            DoorAction::Announce => door.announce(table, &self.worker),
             DoorAction::AnswerArp(span) => {
                 if let Announcer::Arp(arp) = &self.announcer {
                     arp.hold(*address.ip(), Instant::now() + span);
@@ -226,7 +223,7 @@ impl Doors {
                 table.note_passage(address, lag.and_then(|lag| Instant::now().checked_sub(lag)))
             }
             DoorAction::Restore(images) => door.restore(&images, table),
-            DoorAction::Wake => door.wake(table, &self.worker),
+            DoorAction::Wake => table.wake(mem::take(&mut door.restored)),
             DoorAction::Inject(packets) => door.inject(&packets, &self.kernel),
             DoorAction::Close => self.close(ownership.door, table),
         }

@@ -36,8 +36,8 @@ pub(crate) const REPAIR_EVERY: Duration = Duration::from_secs(1);
 pub(super) enum Job {
     Deliver,
     Divert,
-    /// The sockets of these clients have moved here.
-    Welcome(Vec<SocketAddrV4>),
+    /// The door has these clients. Those on this machine are to stop sending to its last owner.
+    TurnOwnClients(Vec<SocketAddrV4>),
     FindHalfOpen,
     Announce,
     Probe,
@@ -222,10 +222,13 @@ impl State {
                 kernel::wait_for_packets_in_flight();
                 self.reporter.report(ownership, Ok(Report::Diverted));
             }
-            Job::Welcome(mut clients) => {
-                clients.retain(is_on_this_machine);
+            Job::TurnOwnClients(mut clients) => {
+                let known = self.own_clients.entry(ownership.door).or_default();
+                clients.retain(|it| !known.contains(it) && is_on_this_machine(it));
                 Self::set_shortcuts(ownership.door, &clients, true);
-                self.own_clients.entry(ownership.door).or_default().extend(clients);
+                known.extend(clients);
+                // New connections would go on reaching the last owner. Mostly there is nothing to forget.
+                let _ = netlink::forget_neighbour(&self.interface, address);
             }
             Job::FindHalfOpen => {
                 // If the kernel won't say, the door waits as if there were some.

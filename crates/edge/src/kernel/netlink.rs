@@ -86,6 +86,19 @@ pub(crate) fn set_shortcut(
     }
 }
 
+/// Drops what this machine has learned of an address by ARP.
+pub(crate) fn forget_neighbour(interface: &str, address: Ipv4Addr) -> io::Result<()> {
+    let index = super::syscalls::interface_index(interface)?.to_ne_bytes();
+    let header = [[INET, 0, 0, 0], index, [0; 4]];
+    request(
+        libc::NETLINK_ROUTE,
+        libc::RTM_DELNEIGH,
+        0,
+        header.as_flattened(),
+        &[(libc::NDA_DST, &address.octets())],
+    )
+}
+
 /// Says whether the rule was missing. `prefixes` are the lengths of its destination and its source.
 pub(super) fn add_rule(
     rule: (u32, u32),

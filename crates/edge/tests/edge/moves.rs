@@ -375,3 +375,20 @@ fn full_buffers_move_in_a_user_namespace_too() {
     let ran = unshare().arg(std::env::current_exe().unwrap()).args(tests).output().unwrap();
     assert!(String::from_utf8_lossy(&ran.stdout).contains("ok. 2 passed"), "{ran:?}");
 }
+
+#[test]
+fn the_targets_own_machine_keeps_a_connection_from_during_the_move_and_forgets_the_source() {
+    let Some([a, b]) = two_hosts(None) else { return };
+    a.divert_to(&b);
+    a.send_batch(&b);
+    a.release(&b);
+    let namespace = b.0.with(|_| std::fs::File::open("/proc/thread-self/ns/net").unwrap());
+    nix::sched::setns(namespace, nix::sched::CloneFlags::CLONE_NEWNET).unwrap();
+    let mut client = clients::connect(DOOR);
+    a.finish_move(&b);
+    client.send("from next door".into()).unwrap();
+    assert_eq!(clients::read_data(&mut client), "from next door".into());
+    shell(
+        "timeout 30 sh -c 'while ip neighbour show 10.0.0.100 | grep -q lladdr; do sleep 0.1; done'",
+    );
+}

@@ -39,7 +39,7 @@ struct Image {
 pub(crate) struct Dormant {
     socket: SilentSocket,
     stream: Stream,
-    pub(crate) flow: Flow,
+    flow: Flow,
     origin: Origin,
     pub(crate) tag: u32,
     silence: Option<Silence>,
