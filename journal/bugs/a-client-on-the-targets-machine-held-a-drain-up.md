@@ -7,7 +7,7 @@
 **The cause.** A machine doesn't hear its own ARP, and the doors' rules take only packets from the interface. So the backend went on sending to the old node.
 
 **The fix.** When a door is announced, each of its clients that has one of the machine's own addresses gets a rule that sends its packets by the door's route, until the door closes (`edge/src/doors/worker.rs`). The machine also forgets the old node's hardware address.
-At first only sockets that had moved got a rule, and nothing was forgotten. A tester of the fixes, a model, wrote a case with short connections, which neither covers.
+At first only sockets that had moved got a rule, and nothing was forgotten. A tester of the fixes, a model, showed that calls from that machine then still held the drain up; mended-orders-8. Those now fail at that door, as at any that is announced there.
 
 **What failed.** A route for all of the machine's packets to the door would outlast a crash, and cut its programs off from that door for good. A rule that is left behind concerns one port. Our first version removed the rule when the door began to leave.
 The client then sent to the owner before, which was the new target and had no socket yet, and was reset.

@@ -481,3 +481,15 @@ fn a_call_that_is_refused_by_its_head_can_send_its_body_and_read_why() {
     }
     assert_eq!(caller.read_to_end(&mut Vec::new()).unwrap(), 3);
 }
+
+#[test]
+fn a_caller_whose_window_stays_closed_for_seconds_is_not_silent() {
+    let server =
+        Server::start(config(Limits { silence: Duration::from_millis(200), ..Limits::default() }));
+    let (_caller, id) = server.call(server.address);
+    server.with(move |edge| {
+        edge.send(id, Kind::Http, &vec![7; 4_000_000]);
+        edge.watch(id, false);
+    });
+    assert!(server.events.recv_timeout(Duration::from_secs(6)).is_err());
+}

@@ -65,8 +65,9 @@ impl Connection {
         self.stream.unsent_bytes() + self.sending().unacknowledged_bytes
     }
 
-    pub(super) fn is_stuck(&self) -> bool {
-        self.outflow(&self.sending()) == Outflow::Stuck
+    /// A closed window doesn't count, since a slow reader opens its own only now and then.
+    pub(super) fn is_path_dead(&self) -> bool {
+        self.sending().retransmits >= STUCK_RETRANSMITS
     }
 
     /// What its client's end has taken since this was last asked.

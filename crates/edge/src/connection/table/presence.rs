@@ -202,13 +202,16 @@ impl Table {
         connection.presence.awaits_look = false;
         connection.presence.uploaded_bytes /= if connection.paused { 1 } else { 2 };
         let Some(mut quiet) = quiet.filter(|_| is_watched) else { return };
+        // A call can't be pinged and sends nothing, so only TCP shows whether its client is there.
+        let is_live_call = connection.stream.websocket.is_call() && !connection.is_path_dead();
+        if is_live_call && std::mem::take(&mut connection.presence.is_silent) {
+            self.events.push_back(EdgeEvent::Heard(id));
+        }
         if quiet.is_pinged && !is_silent {
             if std::mem::take(&mut quiet.may_be_longer) {
                 quiet.since = connection.last_input().map_or(quiet.since, |it| it.min(quiet.since));
             }
-            // A call can't be pinged, so only a response that is stuck shows that its client has gone.
-            let is_call = connection.stream.websocket.is_call() && !connection.is_stuck();
-            if has_late_packets || is_call || connection.is_kept_from_answering() {
+            if has_late_packets || is_live_call || connection.is_kept_from_answering() {
                 quiet.free_since = now;
             } else if quiet.due(step) <= now {
                 connection.presence.is_silent = true;
