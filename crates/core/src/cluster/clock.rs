@@ -197,9 +197,8 @@ impl Clock {
             format!("the cluster's clock is {by} s ahead of the machines', so timers run slow until those catch up")
         });
         let is_short = self.time.is_none() && self.living() <= self.voters() / 2;
-        let unknown = is_short.then(|| {
-            format!("it runs no turn until {} nodes are up to tell the time", self.voters() / 2 + 1)
-        });
+        let unknown = is_short
+            .then(|| "it runs no turn yet, since too few nodes are up to tell the time".to_owned());
         [overruled, ahead, unknown].into_iter().flatten()
     }
 
@@ -217,10 +216,7 @@ impl Clock {
             self.readings.clear();
             self.find_median();
         }
-        // Until then the living may include all nodes of an earlier run, beside those that replace them.
-        if self.time.is_some() {
-            self.electorate.note_living(self.living(), instant);
-        }
+        self.electorate.note_living(self.living(), self.time.is_some(), instant);
         if self.voters() != voters {
             self.find_median();
         }

@@ -1,8 +1,8 @@
 //! How many machines have a say in a large step of the cluster's clock.
 //!
 //! Those that are up may be a minority, as after a stop of all nodes, when the machines that don't wait for NTP
-//! start first. So the absent count too, for a while. After that, as many clocks as a log has replicas are enough,
-//! since that many nodes must be able to go on.
+//! start first. So the absent count too, until as many nodes as a log has replicas have waited a while for them.
+//! That many must be able to go on.
 
 use std::collections::BTreeSet;
 
@@ -12,11 +12,10 @@ use crate::time::Instant;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Electorate {
-    /// The size that the cluster has lately had, and when.
+    /// The size that the cluster has lately had, and when the wait for the absent began.
     recent: usize,
     seen_at: Instant,
-    /// The size of which a log's replicas are a majority.
-    lasting: usize,
+    replicas: usize,
 }
 
 impl Electorate {
@@ -24,16 +23,20 @@ impl Electorate {
     pub(crate) fn of(view: &View, replicas: usize, now: Instant) -> Self {
         let with_logs = view.members().filter(|it| !it.record.segments.is_empty());
         let names = BTreeSet::from_iter(with_logs.map(|it| &it.identity().name));
-        Self { recent: names.len(), seen_at: now, lasting: 2 * replicas - 1 }
+        Self { recent: names.len(), seen_at: now, replicas }
     }
 
     pub(super) fn size(self, living: usize, now: Instant) -> usize {
         let are_awaited = now < self.seen_at + ABSENT_CLOCKS_COUNT_FOR;
-        living.max(if are_awaited { self.recent } else { self.recent.min(self.lasting) })
+        if are_awaited { living.max(self.recent) } else { living }
     }
 
-    pub(super) fn note_living(&mut self, living: usize, now: Instant) {
-        if living == self.size(living, now) {
+    /// Until a node `knows_the_time`, the living may include all nodes of an earlier run, beside those that replace them.
+    pub(super) fn note_living(&mut self, living: usize, knows_the_time: bool, now: Instant) {
+        if living < self.replicas {
+            self.seen_at = now;
+        }
+        if knows_the_time && living == self.size(living, now) {
             (self.recent, self.seen_at) = (living, now);
         }
     }

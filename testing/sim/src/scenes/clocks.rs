@@ -770,6 +770,22 @@ fn no_timer_fires_early_because_only_the_few_machines_with_wrong_clocks_are_up()
 }
 
 #[test]
+fn one_clock_that_is_behind_holds_up_no_timer_of_three_nodes_that_once_were_more() {
+    tell(|world| {
+        for host in [3, 4] {
+            world.drain(host);
+            world.until("the drain's end", |world| world.machines[host].retired)?;
+        }
+        expect_timer_by_the_clocks(world, |world| {
+            (0..2).for_each(|host| {
+                world.machines[host].wall_offset = i64::from(JUMP) * SECOND as i64
+            });
+            world.run_for(5 * SECOND)
+        })
+    });
+}
+
+#[test]
 fn status_names_a_clock_that_is_overruled_and_a_cluster_that_is_ahead() {
     tell(|world| {
         let hosts_that_say = |world: &mut World, words: &str| {
