@@ -1,6 +1,6 @@
 //! What nodes and forwarders say to each other. Reports are whole and are repeated, so any may be lost.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,8 @@ pub(crate) struct ForwarderReport {
     pub(crate) sent_at: u64,
     /// The generation at which it has told the network, and whether a packet for the address has come to it since.
     pub(crate) announced: Option<(Generation, bool)>,
+    /// While the address moves, the doors that don't answer it.
+    pub(crate) unanswered: Vec<SocketAddrV4>,
     /// What an operator must know of it. A forwarder has no admin API, so a node shows these.
     pub(crate) problem: Option<String>,
     pub(crate) warning: Option<String>,

@@ -161,6 +161,17 @@ fn the_address_does_not_move_to_a_forwarder_whose_tunnel_is_blocked() {
 }
 
 #[test]
+fn the_address_moves_though_a_node_is_out_of_both_forwarders_reach() {
+    tell(|world, [holder, _]| {
+        (world.front.must_be_whole, world.front.without_tunnel) = (false, Some(1));
+        world.tell_to_leave(holder);
+        world.until_left(holder)?;
+        world.front.without_tunnel = None;
+        world.until_whole()
+    });
+}
+
+#[test]
 fn a_holder_without_the_directory_keeps_its_lease_while_most_nodes_are_replaced() {
     tell(|world, [holder, _]| {
         world.front.must_be_whole = false;

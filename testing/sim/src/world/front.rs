@@ -54,6 +54,8 @@ pub(crate) struct Front {
     pub(crate) is_idle: bool,
     /// With a shared front, the machines that the balancer sends packets to.
     pub(crate) targets: Vec<Host>,
+    /// In a story, a node's machine that drops the tunnel's packets.
+    pub(crate) without_tunnel: Option<Host>,
     /// A node whose kernel takes no new steering.
     pub(crate) stuck_kernel: Option<NodeId>,
     /// Whether it is a violation if any door is out of reach for a moment.
@@ -125,7 +127,9 @@ impl World {
         let host = Host::from(there.octets()[3]);
         let node = self.node_on(host).filter(|node| self.doors.is_open(door, *node))?;
         let Steering { senders, exit, second_exit, .. } = self.front.kernels.get(&node)?;
-        let is_let_in = senders.contains(&here) && machine.kernel.senders.contains(there);
+        let is_let_in = senders.contains(&here)
+            && machine.kernel.senders.contains(there)
+            && self.front.without_tunnel != Some(host);
         let is_linked = machine.no_links_until.max(machine.no_tunnel_until) <= self.now();
         (is_let_in && is_linked && [*exit, *second_exit].contains(&Some(here)))
             .then_some((node, host))

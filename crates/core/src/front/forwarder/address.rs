@@ -80,6 +80,9 @@ impl Forwarder {
             // The new holder waits for a packet, and there may be no client to send one.
             return self.knock(self.layout.address);
         }
+        if is_source {
+            self.try_tunnel();
+        }
         if !self.nodes.grant_a_lease(now) {
             return;
         }

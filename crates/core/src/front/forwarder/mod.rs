@@ -229,6 +229,9 @@ impl Forwarder {
             FrontMessage::FromForwarder(report) => {
                 self.learn(&report.record);
                 self.taken_by_another = self.taken_by_another.max(report.announced);
+                if self.record.source == Some(from) {
+                    self.trial.excused = report.unanswered;
+                }
             }
             FrontMessage::Probe(ownership) => self.probe(from, ownership),
             _ => {}
@@ -283,6 +286,7 @@ impl Forwarder {
         let report = ForwarderReport {
             record: self.record.clone(),
             sent_at: now.0,
+            unanswered: self.trial.unanswered.iter().copied().collect(),
             announced: announcement
                 .filter(|it| it.has_succeeded)
                 .map(|it| (it.generation, self.trial.arrival == Check::Passed)),
