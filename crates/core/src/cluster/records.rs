@@ -138,9 +138,9 @@ pub(crate) struct StandingRecord {
     /// without it is written again as it was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) invites_clients: bool,
-    /// Whether other nodes keep refusing its shards, for want of room or of a build that runs them. It is left out likewise.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) keeps_surplus: bool,
+    /// If all nodes that lack shards keep refusing its own, the checksum of the living as they did. It is left out likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) keeps_surplus: Option<u64>,
     /// Goes up with each change, so that the record never repeats an earlier value.
     pub(crate) serial: u64,
 }
@@ -152,7 +152,7 @@ impl StandingRecord {
         health: Health::Well,
         knows_old_checkpoint: false,
         invites_clients: false,
-        keeps_surplus: false,
+        keeps_surplus: None,
         serial: 0,
     };
 }

@@ -7,6 +7,8 @@
 //! A target refuses a shard that it can't run, or has no room for. The source then offers others. If those are
 //! refused too, it says so in the directory, and the cluster counts as balanced without it. It goes on trying.
 
+use std::collections::BTreeSet;
+
 use super::heavy::HeavyActors;
 use super::{Choice, canary, relieves};
 use crate::api::config::Identity;
@@ -37,6 +39,9 @@ pub(super) struct Balancer {
     /// The shards that a target couldn't take, and how many it couldn't since the last move.
     unwanted: Vec<Range>,
     unwanted_in_a_row: u32,
+    /// Those targets, since the checksum of the living was last another.
+    refusers: BTreeSet<NodeId>,
+    living: u64,
     heavy: HeavyActors,
 }
 
@@ -48,7 +53,7 @@ pub(crate) fn is_balanced(view: &View) -> bool {
 }
 
 fn can_give(view: &View, node: &Identity) -> bool {
-    view.standing_record(node.id).is_none_or(|it| !it.keeps_surplus)
+    view.standing_record(node.id).is_none_or(|it| it.keeps_surplus != Some(view.totals.checksum))
 }
 
 /// Only the surplus of a node that `gives` counts.
@@ -128,17 +133,32 @@ impl Balancer {
     }
 
     /// One unwanted shard may be an exception.
-    pub(super) fn keeps_surplus(&self) -> bool {
-        self.unwanted_in_a_row > 1
+    pub(super) fn keeps_surplus(&self) -> Option<u64> {
+        (self.unwanted_in_a_row > 1).then_some(self.living)
+    }
+
+    /// It counts only once no other node is left to give to.
+    fn note_unwanted(&mut self, cx: &Context, range: Range, target: NodeId) {
+        if std::mem::replace(&mut self.living, cx.view.totals.checksum) != self.living {
+            (self.refusers, self.unwanted_in_a_row) = (BTreeSet::new(), 0);
+        }
+        self.unwanted.retain(|it| !it.overlaps(range));
+        self.unwanted.push(range);
+        self.refusers.insert(target);
+        let (slack, takes) = (SHARE_TOLERANCE * shares::move_unit(&cx.view), relieves(&cx.me));
+        let may_take = |(node, surplus): (&Identity, f64)| {
+            -surplus > slack && takes(node) && !self.refusers.contains(&node.id)
+        };
+        if !Shares::of(&cx.view).surpluses().any(may_take) {
+            self.unwanted_in_a_row = self.unwanted_in_a_row.saturating_add(1);
+        }
     }
 
     pub(super) fn note(&mut self, cx: &mut Context, ended: &Ended) {
         match ended.result {
             Ok(_) => return (self.refusals, self.unwanted_in_a_row) = (0, 0),
             Err(Objection::Unfit(_) | Objection::Full) if !cx.is_cordoned() => {
-                self.unwanted.retain(|it| !it.overlaps(ended.range));
-                self.unwanted.push(ended.range);
-                self.unwanted_in_a_row = self.unwanted_in_a_row.saturating_add(1);
+                self.note_unwanted(cx, ended.range, ended.target)
             }
             Err(_) => {}
         }

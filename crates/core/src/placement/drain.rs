@@ -82,7 +82,7 @@ pub(crate) struct Drain {
     pub(crate) lacks_the_store: bool,
     pub(crate) knows_old_checkpoint: bool,
     pub(super) invites_clients: bool,
-    pub(super) keeps_surplus: bool,
+    pub(super) keeps_surplus: Option<u64>,
     /// This node's standing as the directory records it.
     record: Option<StandingRecord>,
     writing: Option<(Write, StandingRecord)>,

@@ -118,6 +118,11 @@ fn a_field_that_the_release_added_outlasts_turns_sleeps_and_crashes_of_the_old_g
     });
 }
 
+fn share_of(world: &mut World, host: Host) -> Result<f64, Violation> {
+    let share = |it: &Range| (it.last.0 - it.first.0) as f64 / u128::MAX as f64;
+    Ok(world.status(host)?.ranges.iter().map(share).sum())
+}
+
 /// All nodes run the release, and so many awake actors use it. Returns the share of an old node that joins them.
 fn share_of_an_old_newcomer(world: &mut World, outgrown: u32) -> Result<f64, Violation> {
     world.running().into_iter().try_for_each(|host| upgrade(world, host))?;
@@ -130,8 +135,15 @@ fn share_of_an_old_newcomer(world: &mut World, outgrown: u32) -> Result<f64, Vio
     world.run_for(SECOND)?;
     world.wait_until("the cluster doesn't settle", World::unrest)?;
     ensure!(world.now() < began + 30 * SECOND, Progress, "the cluster settles late");
-    let share = |it: &Range| (it.last.0 - it.first.0) as f64 / u128::MAX as f64;
-    let share = world.status(old)?.ranges.iter().map(share).sum();
+    let share = share_of(world, old)?;
+
+    // What the old node has refused is no reason to leave a new one empty.
+    world.operator.upgraded = true;
+    let new = world.add_machine();
+    world.start(new);
+    world.wait_until("the cluster doesn't settle", World::unrest)?;
+    let percent = (share_of(world, new)? * 100.0) as u32;
+    ensure!(percent >= 18, Progress, "it has settled, and the new node has {percent}%");
     seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Nothing))?;
     expect_waiting(world, &[])?;
     upgrade(world, old).map(|()| share)

@@ -1,0 +1,13 @@
+# One full node made a cluster look settled while a sound one was empty
+
+**Found by** a tester of the fixes, a model; mended-store-9.
+
+**How it showed.** One node was at its `max_actors`. A new node joined, and all said "settled" before it had any actor.
+
+**The cause.** [The mark of a node that keeps its surplus](a-rollback-never-settled.md) held whoever had refused, and until the next move.
+
+**The fix.** A refusal counts only once every node that lacks shards has refused. The mark names the living members by their checksum, so it ends when one joins or dies.
+
+**The tests.** Both stories of an old newcomer now add a sound node, which must have its share once the cluster has settled.
+
+**What it costs.** After each step of a roll, the givers try again before the cluster settles.
