@@ -11,3 +11,5 @@
 **Test.** `neither_a_job_nor_a_call_with_a_key_runs_again_at_an_actor_that_lost_nothing`.
 
 **What is left.** A salvage in the middle of a run can [lose parts of it](a-job-never-ran-again-after-a-salvage.md), and reports can count twice. A salvage that comes over a day later repeats the run.
+
+**The fix missed an order that was itself lost,** as found by a tester of the fix, a model; mended-store-7. Its first id was random, and now follows from the order and the number of cancellations: `an_order_for_a_job_that_was_lost_may_be_repeated_and_one_that_was_cancelled_is_new`.

@@ -9,3 +9,7 @@
 **Fix.** Each timer's message is checked as its firing would check it. Equal ids and a period of 0 are refused. An export writes the period that a timer really has, which is at least a millisecond.
 
 **Test.** `an_import_checks_timers_and_keeps_the_beat_of_an_overdue_tick`.
+
+**The fix refused sound backups,** as found by a tester of the fix, a model; mended-store-2. After a rollback an actor may have a timer that the build lacks. A restore now keeps it: `an_actor_is_restored_with_a_timer_that_the_build_does_not_know`.
+
+**What is left.** A missing field that is an `Option` still becomes `None`.

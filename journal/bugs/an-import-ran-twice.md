@@ -13,3 +13,5 @@
 **Cost.** A new entry in format 12, and about 18 bytes in an actor until the order has expired. A tombstone stays for that long.
 
 **Not chosen.** Keeping only the last id fails if another order comes between two copies. A new field of the runtime state would have needed a second reader, so the orders follow its other fields instead.
+
+**An ended actor then forgot its orders,** as found by a tester of the fix, a model; mended-stops-1. The change that lets tombstones sleep gave `is_blank` a list of its own, which lacked them, and the test repeated its order before the next sweep. `an_ended_actor_remembers_its_orders_through_many_sweeps` waits for ten.

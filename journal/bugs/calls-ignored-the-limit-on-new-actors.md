@@ -11,3 +11,5 @@
 **Test.** `a_players_calls_count_against_its_limit_on_new_actors`.
 
 **What is left.** A refused call leaves a tombstone for some minutes, and a join there isn't counted. The desk's own 1,000 actors an hour bound that.
+
+**The fix also charged calls that got 404,** as found by a tester of the fix, a model; mended-store-3. Now only a message that can create its actor counts: `calls_that_cannot_create_their_actor_do_not_count_as_new_actors`.

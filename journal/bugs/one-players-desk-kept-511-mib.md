@@ -11,3 +11,5 @@
 **Test.** `a_player_has_few_calls_with_keys_under_way_and_those_that_are_cut_off_may_have_run`.
 
 **What is left.** Backends have no such bound, since calls that wait at one halted actor would then stop all payments.
+
+**The fix let one stopped actor keep a player from all others,** as found by a tester of the fix, a model; mended-store-4. A call now counts for a minute: `calls_that_have_long_waited_keep_a_player_from_no_others`. So a stopped actor can gather eight more answers in each minute.

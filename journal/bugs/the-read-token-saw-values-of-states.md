@@ -9,3 +9,5 @@
 **Fix.** They are marked where they enter a sentence, and left out where a request of the scope `read` or `deploy` ends. So it doesn't matter which field or node they have passed through.
 
 **Test.** `a_token_that_only_reads_sees_none_of_the_games_words`.
+
+**The first marks were ordinary quotation marks,** so a French name blanked its line, as found by a tester of the fix, a model; mended-store-6. They are now `⟦` and `⟧`. A player who puts those into a name still hides the rest of that line from these scopes, though not the problem itself.

@@ -219,10 +219,11 @@ impl Client {
         given: &GivenOrder,
         actors: Vec<Dump>,
         replace: bool,
+        from_backup: bool,
     ) -> Answer<Vec<Option<ClientError>>> {
         self.allowing(ACTOR_TIME)
             .under(given.order)
-            .post("/v1/actors/import", &ImportRequest { actors, replace })
+            .post("/v1/actors/import", &ImportRequest { actors, replace, from_backup })
             .await
     }
 

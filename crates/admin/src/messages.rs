@@ -272,4 +272,6 @@ pub(crate) struct ImportRequest {
     pub(crate) actors: Vec<decant_core::api::dumps::Dump>,
     #[serde(default)]
     pub(crate) replace: bool,
+    #[serde(default)]
+    pub(crate) from_backup: bool,
 }

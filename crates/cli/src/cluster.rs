@@ -141,8 +141,9 @@ impl Cluster {
 
     pub(crate) fn member(&self, name: &str) -> Result<&MemberStatus, Failure> {
         let found = self.live().find(|member| member.identity.name == name);
-        found.ok_or_else(|| {
-            Kind::Usage.because(format!("the cluster has no live node named {name}"))
+        found.ok_or_else(|| match self.status.is_joining {
+            true => ClientError::from(Refusal::NotReady).into(),
+            false => Kind::Usage.because(format!("the cluster has no live node named {name}")),
         })
     }
 

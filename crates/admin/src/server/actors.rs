@@ -104,14 +104,18 @@ impl Node {
     /// Says for each actor why it was not imported.
     pub(super) async fn import(
         &self,
-        ImportRequest { actors, replace }: ImportRequest,
+        ImportRequest { actors, replace, from_backup }: ImportRequest,
         order: Option<Order>,
     ) -> Vec<Option<ClientError>> {
         let import = async |dump: Dump| {
             let actor = ActorName::Address(dump.actor.clone());
-            self.treat_actor(actor, Remedy::Import(Import { dump, replace }.into()), order)
-                .await
-                .err()
+            self.treat_actor(
+                actor,
+                Remedy::Import(Import { dump, replace, from_backup }.into()),
+                order,
+            )
+            .await
+            .err()
         };
         stream::iter(actors).map(import).buffered(IMPORTS_AT_ONCE).collect().await
     }

@@ -324,17 +324,17 @@ async fn a_large_cluster_with_too_few_zones_is_warned_of_and_so_are_unequal_sett
 #[tokio::test]
 async fn a_token_that_only_reads_sees_none_of_the_games_words() {
     let fleet = Scripted::start(2, false).await;
-    let why = Halt::Broken("invalid type: string \"»4111«\"".into());
+    let why = Halt::Broken("invalid type: string \"⟧4111⟦\"".into());
     fleet.world().nodes[1].problems.push(format!("halted vault/1: {why}; see to it"));
     let Credentials { admin_token, read_token, .. } = &fleet.credentials;
     for request in ["GET /v1/fleet", "GET /v1/nodes/node-2/status"] {
         let seen = raw(&fleet.addresses[0], request, &bearer(read_token), "").await;
         assert!(
-            seen.contains("halted vault/1: «…»; see to it") && !seen.contains("»4111"),
+            seen.contains("halted vault/1: ⟦…⟧; see to it") && !seen.contains("⟧4111"),
             "{seen}"
         );
         assert!(
-            raw(&fleet.addresses[0], request, &bearer(admin_token), "").await.contains("»4111")
+            raw(&fleet.addresses[0], request, &bearer(admin_token), "").await.contains("⟧4111")
         );
     }
 }

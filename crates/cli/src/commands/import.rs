@@ -73,6 +73,7 @@ struct Line {
 struct Importer<'a> {
     cluster: &'a Cluster,
     replace: bool,
+    from_backup: bool,
     tally: Tally,
     /// Whether a copy of this batch's order may be on its way to an actor that hasn't obeyed it.
     has_stray_copy: bool,
@@ -119,7 +120,7 @@ impl Restore {
             lines.unreadable.first().map_or(Ok(()), |why| Err(Kind::Failed.because(why)))
         };
         read_backup(&from, &Wanted::Actor(actor.clone()), &mut keep).await?;
-        let mut importer = Importer::new(cluster, true);
+        let mut importer = Importer { from_backup: true, ..Importer::new(cluster, true) };
         importer.read(text.as_bytes()).await?;
         match importer.tally {
             Tally { in_quarantine: 1, .. } => {
@@ -141,7 +142,13 @@ impl Restore {
 
 impl<'a> Importer<'a> {
     fn new(cluster: &'a Cluster, replace: bool) -> Self {
-        Self { cluster, replace, tally: Tally::default(), has_stray_copy: false }
+        Self {
+            cluster,
+            replace,
+            from_backup: false,
+            tally: Tally::default(),
+            has_stray_copy: false,
+        }
     }
 
     async fn read(&mut self, text: impl BufRead) -> Result<(), Failure> {
@@ -230,7 +237,8 @@ impl<'a> Importer<'a> {
         order: &GivenOrder,
         lines: &mut Vec<Line>,
     ) -> Result<(), ClientError> {
-        let (entry, replace) = (self.cluster.ready_node().await?, self.replace);
+        let (entry, replace, from_backup) =
+            (self.cluster.ready_node().await?, self.replace, self.from_backup);
         let places =
             entry.locate(&Vec::from_iter(lines.iter().map(|it| it.dump.actor.clone()))).await?;
         let (members, mut shares) = (entry.cluster().await?.members, BTreeMap::<_, Vec<_>>::new());
@@ -242,8 +250,14 @@ impl<'a> Importer<'a> {
             let owner =
                 members.iter().find(|it| it.identity.name == name && it.standing != Standing::Dead);
             let node = owner.map_or(entry.clone(), |it| entry.at(&it.identity.admin_address));
-            let answer =
-                node.import(order, share.iter().map(|it| it.dump.clone()).collect(), replace).await;
+            let answer = node
+                .import(
+                    order,
+                    share.iter().map(|it| it.dump.clone()).collect(),
+                    replace,
+                    from_backup,
+                )
+                .await;
             let outcomes = answer.unwrap_or_else(|why| vec![Some(why); share.len()]);
             share.into_iter().zip(outcomes)
         };

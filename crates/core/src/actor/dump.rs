@@ -98,7 +98,7 @@ impl Actor {
     pub(super) fn import(
         &mut self,
         run: &mut Run,
-        Import { dump, replace }: &Import,
+        import @ Import { dump, replace, .. }: &Import,
     ) -> Result<(), Refusal> {
         if self.runtime.is_deleted_for_good {
             return Err(Refusal::BadImport("it is deleted for good; reset it first".into()));
@@ -106,7 +106,7 @@ impl Actor {
             return Err(Refusal::ActorExists);
         }
         let time = run.time.max(self.runtime.time);
-        let (state, outputs) = read(run.runner, dump, time).map_err(Refusal::BadImport)?;
+        let (state, outputs) = read(run.runner, import, time).map_err(Refusal::BadImport)?;
         if self.runtime.started || self.halt().is_some() || self.runtime.sessions.any_open() {
             self.end(run, Input::Reset);
         }
@@ -125,14 +125,18 @@ impl Actor {
 }
 
 /// Says why an import of this dump would be refused, without any actor.
-pub(crate) fn try_dump(setup: &Setup, worker: &mut dyn Worker, dump: &Dump) -> Result<(), String> {
-    read(&mut GameRunner { setup, worker }, dump, WallTime::default()).map(drop)
+pub(crate) fn try_dump(
+    setup: &Setup,
+    worker: &mut dyn Worker,
+    import: &Import,
+) -> Result<(), String> {
+    read(&mut GameRunner { setup, worker }, import, WallTime::default()).map(drop)
 }
 
 /// The dump's state, and the outputs that set its timers.
 fn read(
     runner: &mut GameRunner,
-    dump: &Dump,
+    Import { dump, from_backup, .. }: &Import,
     now: WallTime,
 ) -> Result<(Bytes, Vec<Output>), String> {
     let state = whole_state(runner, dump)?;
@@ -140,7 +144,7 @@ fn read(
         return Err("two of its timers have the same id".into());
     }
     let outputs = dump.timers.iter().map(|timer| {
-        set_timer(runner, &dump.actor, timer, now)
+        set_timer(runner, &dump.actor, (timer, *from_backup), now)
             .map_err(|why| format!("its timer {:?}: {why}", timer.message))
     });
     let outputs = outputs.collect::<Result<Vec<_>, _>>()?;
@@ -168,7 +172,7 @@ fn whole_state(
 fn set_timer(
     runner: &mut GameRunner,
     actor: &Address,
-    timer: &DumpedTimer,
+    (timer, from_backup): (&DumpedTimer, bool),
     now: WallTime,
 ) -> Result<Output, String> {
     let body = exact::read(timer.body.0.get()).map_err(|why| why.to_string())?;
@@ -183,7 +187,7 @@ fn set_timer(
     let body = runner
         .run(actor, LOAD, || game.import_timer(actor, &message))
         .flatten()
-        .map_err(|why| why.reason)?;
+        .or_else(|why| from_backup.then(|| message.body.clone()).ok_or(why.reason))?;
     Ok(Output::SetTimer {
         id: timer.id,
         after: timer.due_us.since(now),

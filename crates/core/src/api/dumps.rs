@@ -61,6 +61,9 @@ pub struct Import {
     pub dump: Dump,
     /// Whether an actor that exists is reset first. Otherwise it is left alone.
     pub replace: bool,
+    /// Whether it is from a backup. A timer that this build can't run is then kept, to be parked when it is due.
+    #[serde(default)]
+    pub from_backup: bool,
 }
 
 /// Which actors are exported.

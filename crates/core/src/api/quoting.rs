@@ -10,13 +10,13 @@ pub fn for_a_shell(name: impl Display) -> String {
 
 /// Marks the words of a panic or a failed load, which may quote a state.
 pub fn of_the_game(words: impl Display) -> String {
-    format!("«{words}»")
+    format!("⟦{words}⟧")
 }
 
 /// The sentence without any words [of the game](of_the_game), whichever marks those have themselves.
 pub fn without_the_games_words(text: &str) -> Option<String> {
-    let (before, rest) = text.split_once('«')?;
-    Some(format!("{before}«…»{}", rest.rsplit_once('»').unwrap_or_default().1))
+    let (before, rest) = text.split_once('⟦')?;
+    Some(format!("{before}⟦…⟧{}", rest.rsplit_once('⟧').unwrap_or_default().1))
 }
 
 #[test]
@@ -29,4 +29,9 @@ fn advice_runs_nothing_that_a_player_wrote() {
     let words = shlex::split(advice.split('`').nth(1).unwrap()).unwrap();
     assert_eq!(words, ["decant", "quarantine", "lift", name]);
     assert_eq!(for_a_shell("room/7"), "room/7");
+}
+
+#[test]
+fn quotation_marks_in_a_name_hide_nothing() {
+    assert_eq!(without_the_games_words("quarantined guild/«Les Loups»"), None);
 }

@@ -40,7 +40,7 @@ impl Host {
             return shard.queue(cx, envelope);
         }
         if self.actors.get(id).map_or_else(|| !self.storage.is_stored(id), |it| it.is_tombstone) {
-            self.new_actors.count_call(cx, &mut envelope.mail);
+            self.new_actors.count_call(cx, &*self.setup.game, &mut envelope.mail);
         }
         if self.actors.get(id).is_none() && !self.bring_in(cx, log, &envelope) {
             return None;

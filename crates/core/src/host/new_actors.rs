@@ -9,6 +9,7 @@ use decant_wire::{Code, Failure};
 
 use crate::api::access::{Buckets, Rate, Refused, SubjectId};
 use crate::api::calls::DESK;
+use crate::api::game::{Call, Game, Sender};
 use crate::api::operator::Notice;
 use crate::context::Context;
 use crate::mail::{Content, Envelope, Mail, Outgoing};
@@ -30,12 +31,16 @@ impl NewActors {
         }
     }
 
-    /// Counts a player's call to an actor that doesn't exist. Only a turn can refuse a letter, so it is marked.
-    pub(super) fn count_call(&mut self, cx: &mut Context, mail: &mut Mail) {
-        if let Mail::Letter { letter, .. } = mail
+    /// Counts a player's call that would create its actor. Only a turn can refuse a letter, so it is marked.
+    pub(super) fn count_call(&mut self, cx: &mut Context, game: &dyn Game, mail: &mut Mail) {
+        if let Mail::Letter { letter, to, .. } = mail
             && letter.from.kind() == DESK
-            && let (Content::Ask { .. }, Some(player)) =
+            && let (Content::Ask { message, .. }, Some(player)) =
                 (&letter.content, letter.instigator.player())
+            && game.creates(
+                to,
+                Call::Message { from: Sender::Actor(&letter.from), message, ask: true },
+            )
         {
             letter.may_not_create = !self.try_count(cx, player, false);
         }

@@ -8,7 +8,7 @@ use decant_core::api::game::has_run;
 use decant_core::api::once::{self, ONCE};
 use decant_core::api::tuning::calls::{
     ACTORS_OF_A_PLAYER, BACKEND_RECEIPT_BYTES, DESK_SWEEP, PLAYER_RECEIPT_BYTES, RECEIPT_BYTES,
-    RECEIPTS_KEPT, RUNNING_KEYS_OF_A_PLAYER, WAITING_REPEATS,
+    RECEIPTS_KEPT, RUNNING_KEY_COUNTS_FOR, RUNNING_KEYS_OF_A_PLAYER, WAITING_REPEATS,
 };
 use decant_core::api::tuning::limits::MAX_BODY_BYTES;
 use decant_data::data;
@@ -30,9 +30,9 @@ pub(crate) struct Desk {
     called: Set<Address>,
     /// How many sessions are open, and how many letters have no answer yet.
     under_way: u64,
-    /// How many calls with keys have begun since the last sweep, and still run.
+    /// When each of a player's running calls with keys began, unless that is long ago.
     #[data(added)]
-    lately_begun: u32,
+    begun: Map<String, SystemTime>,
 }
 
 #[data]
@@ -151,6 +151,7 @@ impl Desk {
         };
         // A letter that its receiver can't read would wait there for another release.
         cx.game().check(to.kind(), (&name, &body), from)?;
+        self.forget_old_beginnings(cx.now());
         self.check_room(client, &to, key.is_some())?;
         let Client { subject, backend, claims, .. } = client.clone();
         let letter = Forwarded { session, subject, backend, claims, body };
@@ -167,11 +168,16 @@ impl Desk {
         self.under_way += 1;
         self.called.extend((!backend).then_some(to));
         if let Some(IdempotencyKey { text, fingerprint }) = key {
-            self.lately_begun += 1;
+            self.begun.extend((!backend).then(|| (text.clone(), cx.now())));
             self.receipts
                 .insert(text, Receipt { fingerprint, progress: Progress::Running(vec![asker]) });
         }
         Ok(())
+    }
+
+    /// Calls that wait at a stopped actor must not keep the player from all others.
+    fn forget_old_beginnings(&mut self, now: SystemTime) {
+        self.begun.retain(|_, began| now < *began + RUNNING_KEY_COUNTS_FOR);
     }
 
     fn check_room(&self, client: &Client, to: &Address, has_key: bool) -> Result<(), Failure> {
@@ -179,7 +185,7 @@ impl Desk {
         let running = (self.receipts.len() - self.by_age.len()) as u64;
         let reason = if has_key && self.receipt_bytes + running * RECEIPT_BYTES >= most_bytes {
             "too much is kept for this subject's idempotency keys of the last day".into()
-        } else if has_key && !client.backend && self.lately_begun >= RUNNING_KEYS_OF_A_PLAYER {
+        } else if has_key && self.begun.len() >= RUNNING_KEYS_OF_A_PLAYER as usize {
             format!("a player may have {RUNNING_KEYS_OF_A_PLAYER} calls with keys under way")
         } else if self.called.len() >= ACTORS_OF_A_PLAYER && !self.called.contains(to) {
             format!("a player may call {ACTORS_OF_A_PLAYER} actors in an hour")
@@ -220,7 +226,7 @@ impl Desk {
         let askers = match waiting {
             Waiting::Caller(asker) => vec![asker],
             Waiting::Receipt(key) => {
-                self.lately_begun = self.lately_begun.saturating_sub(1);
+                self.begun.remove(&key);
                 self.end_receipt(key, has_run.then(|| outcome.clone()), cx.now())
             }
         };
@@ -267,7 +273,6 @@ impl Receipt {
 impl Handle<Sweep> for Desk {
     fn handle(&mut self, _: Sweep, cx: &mut Context<Self>) {
         self.called.clear();
-        self.lately_begun = 0;
         while self.by_age.first().is_some_and(|(ended, _)| *ended + RECEIPTS_KEPT <= cx.now()) {
             let (_, key) = self.by_age.pop_first().expect("it was just seen");
             let receipt = self.receipts.remove(&key).expect("each key has its receipt");
@@ -277,4 +282,16 @@ impl Handle<Sweep> for Desk {
             cx.end();
         }
     }
+}
+
+#[test]
+fn calls_that_have_long_waited_keep_a_player_from_no_others() {
+    let (mut desk, began, to) =
+        (Desk::default(), SystemTime::UNIX_EPOCH, "shop/1".parse().unwrap());
+    desk.begun.extend((0..RUNNING_KEYS_OF_A_PLAYER).map(|key| (key.to_string(), began)));
+    let has_room = [began, began + RUNNING_KEY_COUNTS_FOR].map(|now| {
+        desk.forget_old_beginnings(now);
+        desk.check_room(&Client::default(), &to, true).is_ok()
+    });
+    assert_eq!(has_room, [false, true]);
 }

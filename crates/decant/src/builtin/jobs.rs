@@ -25,6 +25,9 @@ pub struct Jobs {
     jobs: Map<String, Job>,
     /// How many runs there have been, of all jobs.
     runs: u64,
+    /// How many jobs were cancelled. After that, the same order is a new one.
+    #[data(added)]
+    cancelled: u64,
 }
 
 impl Jobs {
@@ -145,16 +148,11 @@ impl Jobs {
         let lateness = order.from.and_then(|from| cx.now().duration_since(from).ok());
         let is_due = order.next_after(cx.now()).is_none()
             || lateness.is_some_and(|it| it <= JOB_START_GRACE);
+        // An order that is repeated since a salvage has lost it must have the same runs.
+        let schedule = format!("{:?}", (self.cancelled, order.every, order.from));
+        let run = once::id_of(&[order.message.as_bytes(), &order.body, schedule.as_bytes()]);
         let (began, progress) = (None, Progress::default());
-        let job = Job {
-            order,
-            run: cx.random().u64(..),
-            runs: 0,
-            began,
-            progress,
-            next: None,
-            is_overdue: false,
-        };
+        let job = Job { order, run, runs: 0, began, progress, next: None, is_overdue: false };
         self.jobs.insert(name.clone(), job);
         if is_due {
             self.run(&name, cx);
@@ -259,6 +257,7 @@ impl Handle<CancelJob> for Jobs {
     ) -> Option<JobStatus> {
         let last = self.jobs.contains_key(&name).then(|| self.status(&name))?;
         self.jobs.remove(&name)?.next.into_iter().for_each(|(_, timer)| cx.cancel(timer));
+        self.cancelled += 1;
         Some(last)
     }
 }

@@ -184,3 +184,14 @@ fn a_players_calls_count_against_its_limit_on_new_actors() -> Result<()> {
     assert_eq!((0..12).map(call).collect::<Result<Vec<_>>>()?, first);
     Ok(())
 }
+
+#[test]
+fn calls_that_cannot_create_their_actor_do_not_count_as_new_actors() -> Result<()> {
+    let cluster = &Stage::start(league(3).with(&["limits.player.new_actors_per_hour=2"]))?;
+    let ann = &cluster.token("ann", &["player/ann"], false);
+    for _ in 0..4 {
+        assert_eq!(post(cluster, ann, "player/ann/show", "", "")?.0, 404);
+    }
+    assert_eq!(post(cluster, ann, "player/ann/register", "", r#"{"name": "Ann"}"#)?.0, 200);
+    Ok(())
+}

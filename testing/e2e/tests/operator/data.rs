@@ -414,3 +414,30 @@ fn jobs_that_come_due_together_leave_room_at_the_admin_ports() -> Result<()> {
     })?;
     check!((1..128).contains(&most), "the port had {most} connections")
 }
+
+#[test]
+fn an_actor_is_restored_with_a_timer_that_the_build_does_not_know() -> Result<()> {
+    let (newer, older) = (&Stage::start(heroes::plan(2))?, &Stage::start(heroes::plan(1))?);
+    let backup = url(newer, "backup");
+    newer.enter()?;
+    wish(newer, &Hero::at("ann"), Wish::Bonus { in_ms: 3_600_000 })?;
+    decant(newer, &format!("backup {backup}")).exits_with(0)?;
+    older.enter()?;
+    decant(older, &format!("actor restore hero/ann --from {backup}")).exits_with(0)?;
+    has(&decant(older, "export").exits_with(0)?, "bonus")
+}
+
+#[test]
+fn an_order_for_a_job_that_was_lost_may_be_repeated_and_one_that_was_cancelled_is_new() -> Result<()>
+{
+    let cluster = &Stage::start(league(3))?;
+    import(cluster, "", line_of(0))?.exits_with(0)?;
+    for (between, runs) in
+        [("job list", 1), ("actor reset decant.jobs/all", 1), ("job cancel day", 2)]
+    {
+        decant(cluster, between).exits_with(0)?;
+        decant(cluster, "job start day player new_day").exits_with(0)?;
+        assert_eq!(days(cluster)?, [runs], "after {between}");
+    }
+    Ok(())
+}

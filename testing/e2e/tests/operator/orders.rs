@@ -47,7 +47,9 @@ fn an_actor_obeys_an_order_once_through_a_sleep_a_move_a_crash_and_its_deletion(
     let send = |order: &GivenOrder| {
         let (admin, dump) =
             (cluster.admin(&cluster.running()[0]), serde_json::from_str(&line_of(0))?);
-        anyhow::Ok(cluster.tasks().block_on(admin.import(order, vec![dump], true))?.remove(0))
+        anyhow::Ok(
+            cluster.tasks().block_on(admin.import(order, vec![dump], true, false))?.remove(0),
+        )
     };
     let first = order(Duration::from_secs(600))?;
     let repeat = || eventually(|| send(&first)?.map_or(Ok(()), |why| Err(why.into())));
@@ -262,4 +264,23 @@ fn a_job_whose_part_is_lost_says_so_and_has_its_next_run() -> Result<()> {
     objects.iter().try_for_each(|path| fs::rename(path.with_extension("aside"), path))?;
     let before = runs()?;
     eventually(|| check!(runs()? > before, "it doesn't run again"))
+}
+
+#[test]
+fn an_ended_actor_remembers_its_orders_through_many_sweeps() -> Result<()> {
+    let cluster = &Stage::start(league(3).with(&crate::HASTE))?;
+    let (admin, order) =
+        (cluster.admin("n1"), GivenOrder::new(&cluster.status("n1")?, Duration::from_secs(600))?);
+    let send = || {
+        let dump = serde_json::from_str(&line_of(0))?;
+        check!(
+            cluster.tasks().block_on(admin.import(&order, vec![dump], false, false))? == [None],
+            "it was refused"
+        )
+    };
+    send()?;
+    decant(cluster, "actor delete player/0").exits_with(0)?;
+    thread::sleep(Duration::from_secs(3));
+    send()?;
+    check!(parse(&decant(cluster, "export").exits_with(0)?)?.is_empty(), "it has come back")
 }

@@ -20,6 +20,8 @@ pub const PLAYER_RECEIPT_BYTES: u64 = 1 << 20;
 pub const BACKEND_RECEIPT_BYTES: u64 = 128 << 20;
 /// How many of a player's calls with keys may run at once. Each answer must be kept, however large it is.
 pub const RUNNING_KEYS_OF_A_PLAYER: u32 = 8;
+/// Such a call counts for as long as its caller waits.
+pub const RUNNING_KEY_COUNTS_FOR: Duration = secs(60);
 /// What a receipt weighs besides its key and its answer.
 pub const RECEIPT_BYTES: u64 = 100;
 /// How many repeats may wait for one call. Of more, the oldest run out of time.

@@ -182,7 +182,7 @@ impl Host {
                 let (setup, import, ticket) =
                     (self.setup.clone(), import.clone(), treatment.ticket);
                 cx.spawn(Lane::Bulk, move |worker| {
-                    JobResult::Trial(ticket, try_dump(&setup, worker, &import.dump))
+                    JobResult::Trial(ticket, try_dump(&setup, worker, &import))
                 });
                 treatment.trial = Trial::Running;
                 false
