@@ -19,10 +19,12 @@ pub(crate) const BLOCK: usize = 4096;
 /// Large reads and writes are done in steps of this size, so that other syncs can run in between.
 pub(crate) const STEP_BYTES: usize = 256 << 10;
 
-/// An operator makes an empty file of this name before taking a file of the log away. Without its newest
-/// file, a folder would else look like a sound one that had not got as far.
+/// An operator can make an empty file of this name, to say that the folder lacks something.
 const DAMAGE_NOTE: &str = "damaged";
 const LOSS_NOTE: &str = "lost-frames-";
+/// Begins the name of an empty file, which ends with the id of the newest file of the log. That one says what
+/// the others must hold, and without it a folder would look like a sound one that had not got as far.
+const NEWEST_NOTE: &str = "newest-file-";
 
 /// Names a file. It says nothing about the age of what is inside, because files are reused.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,6 +90,11 @@ impl Folder {
     }
 
     pub(crate) fn delete(&self, id: FileId) -> io::Result<()> {
+        // Its first frame was never written, and the disk has taken none since.
+        if self.note_of(id).try_exists()? {
+            fs::remove_file(self.note_of(id))?;
+            disk::sync_folder(&self.path)?;
+        }
         fs::remove_file(self.path.join(id.to_string()))
     }
 
@@ -121,14 +128,40 @@ impl Folder {
     }
 
     /// The id that the cluster knows the disk by, given the one in its frames.
-    pub(crate) fn id(&self, DiskId(mut id): DiskId) -> Result<DiskId, OpenError> {
-        let refused = |source| OpenError::Io { path: self.path.clone(), source };
-        for entry in fs::read_dir(&self.path).map_err(refused)? {
-            let name = entry.map_err(refused)?.file_name();
-            let digits = name.to_str().and_then(|it| it.strip_prefix(LOSS_NOTE));
-            id ^= digits.and_then(|it| u64::from_str_radix(it, 16).ok()).unwrap_or(0);
+    pub(crate) fn id(&self, DiskId(id): DiskId) -> io::Result<DiskId> {
+        Ok(DiskId(self.numbers_of(LOSS_NOTE)?.into_iter().fold(id, |id, loss| id ^ loss)))
+    }
+
+    /// Records that this file is about to get the newest frames.
+    pub(crate) fn note_newest(&self, id: FileId) -> io::Result<()> {
+        match self.newest()? {
+            Some(last) => fs::rename(self.note_of(last), self.note_of(id))?,
+            None => File::create(self.note_of(id))?.sync_all()?,
         }
-        Ok(DiskId(id))
+        disk::sync_folder(&self.path)
+    }
+
+    pub(crate) fn lacks_its_newest_file(&self) -> io::Result<bool> {
+        let Some(id) = self.newest()? else { return Ok(false) };
+        Ok(!self.path.join(id.to_string()).try_exists()?)
+    }
+
+    fn newest(&self) -> io::Result<Option<FileId>> {
+        Ok(self.numbers_of(NEWEST_NOTE)?.into_iter().max().map(|id| FileId(id as u32)))
+    }
+
+    fn note_of(&self, newest: FileId) -> PathBuf {
+        self.path.join(format!("{NEWEST_NOTE}{:x}", newest.0))
+    }
+
+    fn numbers_of(&self, note: &str) -> io::Result<Vec<u64>> {
+        let mut numbers = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let name = entry?.file_name();
+            let digits = name.to_str().and_then(|it| it.strip_prefix(note));
+            numbers.extend(digits.and_then(|it| u64::from_str_radix(it, 16).ok()));
+        }
+        Ok(numbers)
     }
 
     pub(crate) fn delete_notes(&self, forgotten: &[SegmentId]) -> io::Result<()> {

@@ -128,8 +128,10 @@ impl Store {
     ) -> Result<(Self, DiskId, Inventory), OpenError> {
         let folder = Folder::lock(path)?;
         let files = folder.open_all()?;
-        let mut found =
-            recovery::recover(&files, folder.forgotten()?, folder.has_note_of_damage()?)?;
+        let refused = |source| OpenError::Io { path: path.into(), source };
+        let lacks_a_file =
+            folder.has_note_of_damage()? || folder.lacks_its_newest_file().map_err(refused)?;
+        let mut found = recovery::recover(&files, folder.forgotten()?, lacks_a_file)?;
         let inventory = found.inventory();
         if found.frames_lost
             && !inventory.unread
@@ -138,7 +140,7 @@ impl Store {
             // The next write would hide the loss.
             found.refusal = Some(format!("can't make a file in {}: {error}", path.display()));
         }
-        let disk = folder.id(found.disk)?;
+        let disk = folder.id(found.disk).map_err(refused)?;
         let bookmark = Bookmark {
             disk,
             found: (!inventory.damaged && !inventory.unread).then_some(found.next_frame),

@@ -208,6 +208,26 @@ fn a_folder_that_an_operator_has_taken_its_newest_file_from_is_damaged_for_good(
 }
 
 #[test]
+fn a_folder_that_lacks_any_one_file_is_damaged_though_nobody_has_said_so() {
+    for index in FIRST..FIRST + 20 {
+        let folder = written(20);
+        fs::remove_file(find(folder.path(), index).0).unwrap();
+        assert!(Disk::open(folder.path()).inventory.damaged, "without the file of batch {index}");
+    }
+}
+
+#[test]
+fn a_folder_from_before_the_note_of_the_newest_file_opens_whole() {
+    let (folder, old) = (written(20), tempdir().unwrap());
+    for file in files(folder.path()) {
+        fs::copy(&file, old.path().join(file.file_name().unwrap())).unwrap();
+    }
+    let disk = Disk::open(old.path());
+    assert_eq!(disk.inventory, holding(FIRST + 19, false));
+    assert_eq!(disk.id, Disk::open(folder.path()).id);
+}
+
+#[test]
 fn a_disk_that_has_lost_frames_never_has_its_old_id_again() {
     let by_an_operator = |folder: &Path| fs::write(folder.join("damaged"), "").unwrap();
     let by_rot = |folder: &Path| flip(folder, FIRST + 1);

@@ -51,6 +51,7 @@ fn read(number: u32, from: u64, max_bytes: usize) -> DiskRequest {
 
 fn files(folder: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).collect();
+    files.retain(|it| !it.file_name().unwrap().to_string_lossy().starts_with("newest-file-"));
     files.sort();
     files
 }
