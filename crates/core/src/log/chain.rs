@@ -228,6 +228,12 @@ impl Chain {
             && lasting.count() <= cx.config.replicas / 2
     }
 
+    /// The replicas of all segments that the directory lists, or is about to.
+    pub(crate) fn keepers(&self) -> impl Iterator<Item = &ReplicaRecord> {
+        let records = self.pending.iter().map(|(_, record)| record).chain([&self.record]);
+        records.flat_map(|record| &record.segments).flat_map(|segment| &segment.replicas)
+    }
+
     pub(crate) fn is_closed(&self) -> bool {
         self.record.segments.is_empty() && self.pending.is_none()
     }

@@ -1,5 +1,7 @@
 //! Joining the cluster, and founding it if there is none: empty, or from a backup.
 
+use std::collections::BTreeMap;
+
 use crate::api::backup::Manifest;
 use crate::api::directory::{RESTORED, Txn};
 use crate::api::errors::DataError;
@@ -11,7 +13,7 @@ use crate::context::Context;
 use crate::driver::RestartReason;
 use crate::host::{Host, Queue};
 use crate::ids::{AddressKey, Generation, Index, Range};
-use crate::log::{Log, Record};
+use crate::log::{Chain, Log, Record};
 use crate::placement::Drain;
 use crate::time::Instant;
 
@@ -93,7 +95,7 @@ impl Membership {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        log: &mut Log,
+        (log, chain): (&mut Log, &Chain),
         host: &mut Host,
         drain: &mut Drain,
     ) {
@@ -134,10 +136,18 @@ impl Membership {
                     Self::Unrestorable(why)
                 }
             },
+            // A node that stops before the founding throws its disk away, so all replicas must still live.
             Self::Logging(index, origin) if log.committed() >= index => {
+                let keepers = BTreeMap::from_iter(chain.keepers().map(|it| (it.id, &it.name)));
+                if keepers.keys().any(|it| cx.view.is_dead(*it)) && !cx.view.is_founded() {
+                    return;
+                }
                 let founded = records::entry(records::FOUNDED.into(), &origin.key);
                 let mut expect = vec![(records::FOUNDED.into(), None)];
                 expect.extend((!origin.is_backup).then(|| (RESTORED.into(), None)));
+                let others =
+                    keepers.into_iter().filter(|(id, _)| *id != cx.me.id && !cx.view.is_dead(*id));
+                expect.extend(others.map(|(id, name)| records::live(name, id)));
                 let write = vec![founded, origin.shard(cx).entry()];
                 Self::Founding(cx.submit(Txn { expect, write }), origin)
             }

@@ -148,6 +148,7 @@ impl Stop {
     pub(super) fn conclude(cx: &mut Context) {
         let may_need_it =
             |it: &Member| it.standing != Standing::Dead && !StopRecord::is_saved(&cx.view, it.id());
+        // No founding wins that counts on a dead node's disk.
         let is_needed = cx.view.is_founded()
             && (lacks_a_recovery(&cx.view)
                 || cx.view.writers_kept_by(&cx.me.name).any(may_need_it));

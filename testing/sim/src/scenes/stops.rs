@@ -5,12 +5,12 @@ use std::net::SocketAddrV4;
 use decant_core::api::door::DoorId;
 use decant_core::api::operator::Command;
 
-use super::stage::{KEEPER, SAVED, tell, tell_balanced, tell_with};
-use crate::Plan;
+use super::stage::{KEEPER, SAVED, plan, tell, tell_balanced, tell_with};
 use crate::agenda::{MILLISECOND, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::{Deed, RealTime};
 use crate::world::{Death, Disk, Host, World, name};
+use crate::{Plan, Trace};
 
 const STOP: Command = Command::Stop { within_ms: 60_000 };
 
@@ -197,4 +197,32 @@ fn a_node_that_is_safe_stays_so_when_a_taker_for_its_doors_comes() {
         assert!(views.all(|it| it.doors.iter().all(|it| it.owner == Some(name(second)))));
         world.retire(first)
     });
+}
+
+/// Those that exit with success come back with empty disks, which the founder's log must not have counted on.
+#[test]
+fn a_cluster_starts_though_all_nodes_were_stopped_while_it_was_founded() {
+    for seed in 0..40 {
+        let world = &mut World::new(Plan { nodes: 3, ..plan(seed) }, Trace::Story);
+        let mut story = || {
+            while world.machines.len() < 3 {
+                world.add_machine();
+            }
+            (0..3).for_each(|host| world.start(host));
+            let has_log = |world: &World, host: Host| {
+                let segments = world.machines[host].disk.inventory().segments;
+                segments.iter().any(|it| Some(it.0.writer) == world.node_on(host))
+            };
+            world.until("the logs", |world| (0..3).all(|host| has_log(world, host)))?;
+            let founder = (0..3).min_by_key(|host| world.node_on(*host)).expect("three run");
+            let stop = Command::Stop { within_ms: 1000 };
+            world.ring_after(founder).into_iter().for_each(|host| world.order(host, stop.clone()));
+            world.run_for(20 * MILLISECOND)?;
+            world.order(founder, stop);
+            world.run_for(20 * SECOND)?;
+            (0..3).for_each(|host| world.start(host));
+            world.wait_until("the cluster doesn't start", World::unrest)
+        };
+        story().unwrap_or_else(|violation| panic!("\nseed {seed} of this story: {violation:?}"));
+    }
 }
