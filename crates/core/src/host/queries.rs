@@ -103,7 +103,9 @@ impl Host {
     /// Whether [`save_all`](Self::save_all) has reached every actor, and the log has committed
     /// that.
     pub(crate) fn has_saved_all(&self, log: &Log) -> bool {
-        let is_saved = |slot: &Slot| slot.has_caught_up() && slot.last_batch <= log.committed();
+        // Later turns show nothing before their commit, and may never all be committed at once.
+        let last = |slot: &Slot| slot.last_batch.min(self.caught_up_by.unwrap_or(slot.last_batch));
+        let is_saved = |slot: &Slot| slot.has_caught_up() && last(slot) <= log.committed();
         let mut slots = self.actors.within(Range::ALL);
         self.saves_all
             && slots.all(|(id, slot)| is_saved(slot) || self.actors.stopped(id).is_some())

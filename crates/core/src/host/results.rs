@@ -15,10 +15,18 @@ use crate::context::Context;
 use crate::ids::{ActorId, Range};
 use crate::log::Log;
 
+/// Results wait only behind those of their own sort.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Sort {
+    /// If not, it goes into the reserve of a disk that is short of room.
+    may_wait_for_the_store: bool,
+    size_class: u32,
+}
+
 #[derive(Default)]
 pub(super) struct Results {
-    /// By their class of size, so that none waits for a much larger one. No line is empty.
-    lines: BTreeMap<u32, VecDeque<(ActorId, Box<Report>)>>,
+    /// No line is empty.
+    lines: BTreeMap<Sort, VecDeque<(ActorId, Box<Report>)>>,
     /// The first turns of visits that go on, which now wait for the rest.
     interims: BTreeMap<JobId, Interim>,
     /// What was let into the log since a disk has been short of room.
@@ -57,6 +65,10 @@ impl Results {
 }
 
 impl Host {
+    pub(crate) fn has_waiting_results(&self) -> bool {
+        !self.results.lines.is_empty()
+    }
+
     /// Returns the first turns of a visit, if they may be logged now.
     pub(super) fn admit_interim(
         &mut self,
@@ -65,10 +77,11 @@ impl Host {
         job: JobId,
         mut interim: Interim,
     ) -> Option<Interim> {
+        let sort = Sort { may_wait_for_the_store: true, size_class: 0 };
         if let Some(earlier) = self.results.interims.get_mut(&job) {
             earlier.entries.append(&mut interim.entries);
             earlier.outputs.append(&mut interim.outputs);
-        } else if self.may_skip_the_line(cx, log, interim.entries.len()) {
+        } else if self.may_skip_the_line(cx, log, sort, interim.entries.len()) {
             return Some(interim);
         } else {
             self.results.interims.insert(job, interim);
@@ -85,35 +98,39 @@ impl Host {
         report: Box<Report>,
     ) {
         let bytes = report.entries.len();
-        if bytes == 0 || self.may_skip_the_line(cx, log, bytes) {
+        // A real-time actor has shown these turns already, and an operator's order expires.
+        let has_run_ahead = self.actors.get(id).is_some_and(|slot| slot.unsaved.is_some());
+        let may_wait_for_the_store = !has_run_ahead && !report.was_treated;
+        let sort = Sort { may_wait_for_the_store, size_class: size_class(bytes) };
+        if bytes == 0 || self.may_skip_the_line(cx, log, sort, bytes) {
             return self.write_report(cx, log, id, report);
         }
         self.actors.enter(id, State::Writing);
-        self.results.lines.entry(size_class(bytes)).or_default().push_back((id, report));
+        self.results.lines.entry(sort).or_default().push_back((id, report));
     }
 
     pub(super) fn advance_results(&mut self, cx: &mut Context, log: &mut Log) {
-        for class in Vec::from_iter(self.results.lines.keys().copied()) {
-            while let Some(line) = self.results.lines.get(&class)
-                && self.reserve(cx, log, line[0].1.entries.len())
+        for sort in Vec::from_iter(self.results.lines.keys().copied()) {
+            while let Some(line) = self.results.lines.get(&sort)
+                && self.reserve(cx, log, sort, line[0].1.entries.len())
             {
-                let line = self.results.lines.get_mut(&class).expect("it was just there");
+                let line = self.results.lines.get_mut(&sort).expect("it was just there");
                 let (id, report) = line.pop_front().expect("no line is empty");
                 if line.is_empty() {
-                    self.results.lines.remove(&class);
+                    self.results.lines.remove(&sort);
                 }
                 self.write_report(cx, log, id, report);
             }
         }
     }
 
-    fn may_skip_the_line(&mut self, cx: &Context, log: &Log, bytes: usize) -> bool {
-        !self.results.lines.contains_key(&size_class(bytes)) && self.reserve(cx, log, bytes)
+    fn may_skip_the_line(&mut self, cx: &Context, log: &Log, sort: Sort, bytes: usize) -> bool {
+        !self.results.lines.contains_key(&sort) && self.reserve(cx, log, sort, bytes)
     }
 
     /// Takes room for so many bytes, if there is some. A disk that is short still has its reserve. A little
     /// of that goes to the turns that had begun, since an actor whose result waits can't move.
-    fn reserve(&mut self, cx: &Context, log: &Log, bytes: usize) -> bool {
+    fn reserve(&mut self, cx: &Context, log: &Log, sort: Sort, bytes: usize) -> bool {
         let most = cx.config.burst_bytes();
         if log.uncommitted_bytes() >= most || self.writes.bytes_like(bytes) >= most / 2 {
             return false;
@@ -121,6 +138,7 @@ impl Host {
         let overdrawn = &mut self.results.overdrawn_bytes;
         match log.lacks_disk_room(cx) {
             false => *overdrawn = 0,
+            true if !sort.may_wait_for_the_store => {}
             true if *overdrawn < most / 2 => *overdrawn += bytes,
             true => return false,
         }

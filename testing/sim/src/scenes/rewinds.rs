@@ -12,7 +12,7 @@ use super::stage::{SAVED, Seat, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Heard, Input, Verdict, Violation, ensure};
 use crate::game::{Deed, Occasion, RealTime, address};
-use crate::world::{Host, World};
+use crate::world::{Host, Slowness, World};
 use crate::{Fault, Plan};
 
 /// Two real-time actors.
@@ -679,4 +679,46 @@ fn a_client_with_credit_for_one_message_does_not_wait_for_the_next_save() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_node_has_saved_all_though_its_batches_keep_overlapping() {
+    tell(|world| {
+        let seat = world.sit_at_home(WALLET)?;
+        let (until, sync) = (world.now() + 3 * SECOND, 20 * MILLISECOND);
+        world
+            .machines
+            .iter_mut()
+            .for_each(|it| it.slowness = Slowness { until, sync, ..Slowness::default() });
+        world.keep_asking(seat, SECOND / 5)?;
+        world.order(HOME, Command::SaveAll);
+        world.keep_asking(seat, SECOND)?;
+        ensure!(world.status(HOME)?.all_saved, Progress, "it is still saving");
+        Ok(())
+    });
+}
+
+#[test]
+fn matches_are_saved_though_a_disk_is_short_of_room_and_the_store_is_down() {
+    let many_matches = |it: &mut Plan| {
+        plan(it);
+        (it.actors, it.real_time, it.config.log_trim_bytes) = (16, RealTime(0xaaaa), 128 << 10);
+    };
+    tell_with(many_matches, |world| {
+        let seats = (0..8).map(|it| world.sit(2 * it + 1)).collect::<Result<Vec<_>, _>>()?;
+        let owner = world.owner(1)?;
+        world.machines.iter_mut().for_each(|it| it.disk.capacity = Some(600_000));
+        world.objects.down_until = u64::MAX;
+        for _ in 0..100 {
+            seats.iter().try_for_each(|seat| world.send_from(*seat, Deed::Resize(9000)))?;
+            world.run_for(30 * MILLISECOND)?;
+        }
+        world.await_problem(owner, "is nearly full of logs")?;
+        world.order(owner, Command::SaveAll);
+        world.run_for(SECOND)?;
+        ensure!(world.status(owner)?.all_saved, Rewinds, "a kill would take its matches back");
+        // One visit to such a backlog can write 1 MB, which is more than a simulated disk's whole reserve.
+        world.machines.iter_mut().for_each(|it| it.disk.capacity = None);
+        Ok(())
+    });
 }
