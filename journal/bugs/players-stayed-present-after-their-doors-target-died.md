@@ -10,6 +10,6 @@
 
 **What was rejected.** To keep them beyond the move would report a client whose socket the target has passed on since.
 
-**The test.** `a_client_is_reported_whose_doors_target_dies_before_it_has_attached`, in `sim/src/scenes/absences.rs`.
+**The test.** `a_client_is_reported_whose_doors_target_dies_before_it_has_attached`, in `sim/src/scenes/absences.rs`. The case with a drain was run from a copy whose client puts [fragments](a-proxy-hid-a-plain-clients-download.md) together. The original lost the actors' large records from its seventh death on.
 
 **The cost.** The source decodes each batch once, and keeps about 200 bytes for each channel during the move. A target that gets no attach through until after the move's end, and then dies, still leaves that minute.
