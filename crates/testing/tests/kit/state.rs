@@ -246,3 +246,17 @@ fn a_games_own_migration_may_round_a_float() {
     world.move_to(Game::new(2).actor::<Coarse>()).unwrap();
     assert_eq!(world.ask_as_actor(&Coarse::at(1), Poke), Ok(1));
 }
+
+#[test]
+fn a_games_own_migration_may_drop_a_field_that_was_not_added() {
+    thing!(Penniless {}, |_this| 7, {
+        const VERSION: u32 = 2;
+
+        fn migrate(saved: Saved) -> Result<Self, String> {
+            saved.decode()
+        }
+    });
+    let mut world = poked::<Dollars>(3);
+    world.move_to(Game::new(2).actor::<Penniless>()).unwrap();
+    assert_eq!(world.ask_as_actor(&Penniless::at(1), Poke), Ok(7));
+}
