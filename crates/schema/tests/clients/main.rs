@@ -229,6 +229,9 @@ fn check_mirror(folder: &Path, program: &mut Command, same_nans: &[&str]) {
         });
         let difference = view::diff(&back, &sent, usize::MAX).unwrap();
         assert_eq!(difference.map(|it| it.escape_ascii().to_string()), None, "frame {at}");
+        let had_a_view = frames[..at].last().is_some_and(|it| it.view.is_some());
+        let may_begin_anew = !had_a_view || (frame.patch.is_some() && frame.may_need_whole);
+        assert!(may_begin_anew || !line.starts_with("first "), "frame {at}");
         let old = frames[..at].last().filter(|_| !line.starts_with("first "));
         assert_eq!(reported, changes(old.and_then(|it| it.view.as_ref()), view), "frame {at}");
     }

@@ -214,6 +214,7 @@ fn neither_a_refused_client_nor_a_bad_message_starts_an_actor() {
     assert_eq!(world.ask(&bob, Unlisted).unwrap_err().code, Code::Unknown);
     world.ask(&bob, Do::Mumble(diary.clone())).unwrap();
     assert_eq!(world.parked(&diary).len(), 1);
+    assert_eq!(world.ask_as_actor(&diary, Garbage(0.5)).unwrap_err().code, Code::Malformed);
     assert!(world.state(&diary).is_none());
 }
 

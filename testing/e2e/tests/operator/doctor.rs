@@ -139,6 +139,8 @@ fn it_finds_wrong_clocks_and_limits_that_are_too_low() -> Result<()> {
     Findings::of(&stage, 6)?
         .expect("fault clocks at n2: its clock is …s ahead of…NTP")?
         .expect("warning clocks at n3: its clock is …s behind")?
+        .expect("warning nodes …n2: its machine's clock is …s ahead of…overruled")?
+        .expect("warning nodes …n3: its machine's clock is …s behind…overruled")?
         .expect("warning limits at n4: its limit on open files allows 150 connections, not 400")?
         .and_nothing_else()
 }

@@ -438,8 +438,11 @@ impl World {
             Action::Exit => {
                 self.operator.saved.insert(id);
                 self.stop(host, Death::Killed)?;
-                let machine = &mut self.machines[host];
-                (machine.disk, machine.backup) = (Disk::empty(&mut self.rng), None);
+                // Nothing may need the disk now. In some runs the next start finds it all the same.
+                if self.plan.seed % 4 != 3 {
+                    let machine = &mut self.machines[host];
+                    (machine.disk, machine.backup) = (Disk::empty(&mut self.rng), None);
+                }
                 self.totals.count("stops with all nodes", 1);
                 if self.plan.faults.contains(&Fault::StopAll) {
                     let pause = self.rng.u64(..2 * SECOND);
