@@ -11,3 +11,5 @@
 **Test.** `exports_that_begin_together_each_have_their_own_actors`.
 
 **Cost.** One more round trip for each cut.
+
+**The test is weak.** It also passed, once, with only the node's check of the owner taken out. The tester's cases hold.

@@ -11,3 +11,5 @@
 **Test.** `passing_errors_of_an_object_neither_undo_a_deletion_nor_cut_one_short`.
 
 **Cost.** To restore an actor whose object errs for good, reset it first.
+
+**The test doesn't guard this yet.** It also passes without the fix, perhaps because no other read succeeds meanwhile, so that the whole store counts as away. The tester's cases hold.
