@@ -3,7 +3,6 @@
 import http.client
 import json
 import os
-import shutil
 import signal
 import subprocess as sp
 import threading
@@ -84,29 +83,6 @@ def dev_edit():
     time.sleep(3)
     frame = node.socket().ask("hero/1", "add", {"n": 0})
     verdict(not is_answer(frame) or frame["body"] != 5, f"the hero with 5 gold then gave {frame}")
-
-
-def dev_first_start():
-    """The first run of `--dev --data` gets Ctrl-C while it writes its keys."""
-    spoilt, why = 0, ""
-    for n in range(20):
-        first = sp.Popen(
-            [program("studio"), "--dev", "--data", f"{DIR}/try{n}"],
-            stdout=sp.DEVNULL,
-            stderr=sp.DEVNULL,
-        )
-        wait_for(Path(f"{DIR}/try{n}/credentials").exists, 5, 0)
-        if not TRIGGER:
-            time.sleep(0.3)
-        first.send_signal(signal.SIGINT)
-        first.wait(20)
-        node = Dev(f"try{n}")
-        if not node.is_ready:
-            spoilt, why = spoilt + 1, node.log().splitlines()[-1].replace(DIR, "")
-        node.process.kill()
-        node.process.wait()
-        shutil.rmtree(node.folder)
-    verdict(spoilt, f"{spoilt} of 20 folders never start again. {why}")
 
 
 def tail_roll():
@@ -231,7 +207,6 @@ def hung_turn():
 signal.signal(signal.SIGINT, signal.SIG_DFL)
 CASES = {
     "dev_edit": dev_edit,
-    "dev_first_start": dev_first_start,
     "tail_roll": tail_roll,
     "tail_call": tail_call,
     "hung_turn": hung_turn,

@@ -1,11 +1,14 @@
-"""Cases of saves and effects, as case=NAME. With trigger=0 each runs without its trigger."""
+"""Cases of saves, effects and sessions, as case=NAME. With trigger=0 each runs without its
+trigger."""
 
+import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from common import ARGS, DIR, Socket, arg, ip, verdict, wait_for
-from rig import Cluster
+from common import ARGS, DIR, Socket, arg, heal, ip, separate, verdict, wait_for
+from rig import Cluster, etcd
 
 TRIGGER = arg("trigger", 1)
 
@@ -90,9 +93,55 @@ def many_effects():
     verdict((runs := sum(effects().values())) != count, f"{count} effects of 2 s ran {runs} times")
 
 
+def paused_reader():
+    """A client reads all that it gets, but its node stands still for a second."""
+    c = Cluster(5, "protocol.retention_bytes=2000000", game="steps")
+    actor = "cell/1"
+    home = c.owner(actor)
+    [replicas] = [
+        it["replicas"] for it in c.api("cluster")["members"] if it["identity"]["name"] == home
+    ]
+    node = next(it for it in c.names if it not in replicas)
+    reader, speaker = Player(node, "ann", actor), Socket(ip(home), "speaker")
+    speaker.send(type="join", channel=0, actor=actor, subscribe=False)
+    heard = ThreadPoolExecutor(1).submit(reader.hear, 8)
+    for tick in range(60):
+        if TRIGGER and tick == 20:
+            c.pause(node)
+        if TRIGGER and tick == 40:
+            c.resume(node)
+        speaker.send(type="tell", channel=0, name="do", body={"steps": [{"Shout": 200_000}]})
+        time.sleep(0.05)
+    frames = heard.result()
+    pushes = sum(it["type"] == "push" for it in frames)
+    verdict(
+        pushes != 60,
+        f"the reader got {pushes} of 60 pushes; closes: "
+        f"{[it['code'] for it in frames if 'code' in it]}",
+    )
+
+
+def waiting_join():
+    """While etcd is out, a join's node is cut from the others for longer than session_timeout."""
+    c = Cluster(3, "protocol.session_timeout_ms=10000", game="steps")
+    actor = "cell/1"
+    node = other(c, actor)
+    link = Socket(ip(node), "ann", backend=False)
+    etcd.pause()
+    separate([node], c.names)
+    link.send(type="join", channel=0, actor=actor)
+    threading.Timer(15 if TRIGGER else 3, heal).start()
+    end = time.time() + 30
+    while (frame := link.receive(end)) and frame["type"] not in ("joined", "closed", "error"):
+        pass
+    verdict(frame["type"] != "joined", f"the join got {frame}")
+
+
 CASES = {
     "late_save": late_save,
     "result_in_backlog": result_in_backlog,
     "many_effects": many_effects,
+    "paused_reader": paused_reader,
+    "waiting_join": waiting_join,
 }
 CASES[ARGS["case"]]()

@@ -1,10 +1,12 @@
 """cases.py NAME [trigger=0] [KEY=VALUE]..."""
 
 import asyncio
+import os
+import subprocess as sp
 import sys
 
-from common import arg, verdict
-from rig import Cluster, crowd, cut, failed_logins, harmed, put, read, wait_for
+from common import DECANT, DIR, arg, sh, verdict
+from rig import Cluster, crowd, cut, failed_logins, harmed, ip, put, read, run_on, wait_for
 
 TRIGGER = arg("trigger", 1)
 NODES = ["n1", "n2", "n3", "n4"]
@@ -47,5 +49,49 @@ async def one_link():
     )
 
 
-CASES = {"late_hook": late_hook, "one_link": one_link}
+async def unread_log():
+    """The only forwarder's log goes into a pipe that is full. It is told to stop."""
+    c = await Cluster("held").start(*NODES[:3])
+    run_on("f1", ["true"]).wait()
+    _reader, writer = os.pipe()
+    put("f1.toml", c.table("f1") + f'health.listen="{ip("f1")}:7480"\nstop_within_ms=3000\n')
+    if TRIGGER:
+        os.write(writer, bytes(65536))
+    c.forwarders["f1"] = await asyncio.to_thread(
+        sp.Popen,
+        ["nsenter", "--net=/run/netns/f1", DECANT, "forward", "--config", f"{DIR}/f1.toml"],
+        stdout=writer,
+        stderr=writer,
+    )
+    assert await wait_for(lambda: "decant_forwarder_holder 1" in c.get("f1", "/metrics")[1], 20)
+    await crowd(c.addresses, 4)
+    await asyncio.sleep(2)
+    code = await c.stop("f1", 12)
+    if code is None:
+        code = await c.stop("f1", 8)
+    verdict(
+        code is None,
+        f"with stop_within_ms=3000, its exit code after up to two SIGTERMs and 20 s: {code}",
+    )
+
+
+async def idle_holder():
+    """The holder is stopped while it has no players. The router doesn't turn the forwarders' own
+    packets back to the front."""
+    c = await Cluster("held", hook=True).start(*NODES, "f1", "f2")
+    await crowd(c.addresses, 0 if TRIGGER else 8)
+    holder = c.view()["front"]["holder"]
+    sh("""ip netns exec router nft 'table ip cut { chain f {
+        type filter hook forward priority 0; iifname hub oifname hub ip daddr 10.99.0.0/16 drop;
+    }; }'""")
+    code = await c.stop(holder, 25)
+    verdict(code != 0, f"the holder's exit code after up to 25 s: {code}")
+
+
+CASES = {
+    "late_hook": late_hook,
+    "one_link": one_link,
+    "unread_log": unread_log,
+    "idle_holder": idle_holder,
+}
 asyncio.run(CASES[sys.argv[1]]())

@@ -14,6 +14,8 @@ enum Step {
     Micros(u64),
     Dice,
     Push,
+    /// A broadcast of so many bytes.
+    Shout(u32),
 }
 
 #[data]
@@ -27,6 +29,12 @@ struct Done {
     notes: BTreeMap<String, u64>,
 }
 message!(Done, "done");
+
+#[data]
+struct Noise {
+    text: String,
+}
+message!(Noise, "noise");
 
 #[data]
 struct Work {
@@ -65,6 +73,7 @@ impl<const IS_MATCH: bool> Cell<IS_MATCH> {
                 Step::Times(count, steps) => (0..count).for_each(|_| self.run(steps.clone(), cx)),
                 Step::Micros(micros) => std::thread::sleep(Duration::from_micros(micros)),
                 Step::Dice => _ = self.notes.insert("dice".into(), cx.random().u64(..1_000_000)),
+                Step::Shout(bytes) => cx.broadcast(&Noise { text: "x".repeat(bytes as usize) }),
                 Step::Push => cx.broadcast(&Done { notes: self.notes.clone() }),
             }
         }

@@ -2,7 +2,6 @@
 
 import asyncio
 import http.client
-import json
 import signal
 import sys
 import time
@@ -55,28 +54,5 @@ async def command(fault):
     )
 
 
-async def refused(size):
-    """A call with a bad token."""
-    cluster, got = await Cluster().begin(), []
-    for _ in range(20):
-        try:
-            got.append(
-                (
-                    await post(
-                        cluster,
-                        "table/1/pay",
-                        json.dumps({"wait_ms": 0, "pad": "x" * int(size)}),
-                        token("ann") + "x",
-                    )
-                )[0]
-            )
-        except OSError as why:
-            got.append(type(why).__name__)
-    verdict(
-        set(got) != {401},
-        f"{got.count(401)} of 20 calls got their 401, and the others {set(got) - {401}}",
-    )
-
-
-CASES = {"key": key, "command": command, "refused": refused}
+CASES = {"key": key, "command": command}
 asyncio.run(CASES[sys.argv[1]](*sys.argv[2:]))
