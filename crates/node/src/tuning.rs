@@ -72,6 +72,8 @@ pub(crate) mod stopping {
     pub(crate) const STALLS_MERGED_WITHIN: Duration = ms(250);
     /// Lines of the log that wait beyond these are dropped.
     pub(crate) const QUEUED_LINES: usize = 8192;
+    /// How long the last lines wait for their reader.
+    pub(crate) const LAST_WORDS_WITHIN: Duration = secs(2);
 }
 
 /// Bounds on settings, and the defaults of optional ones.

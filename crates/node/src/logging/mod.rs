@@ -7,7 +7,6 @@ use std::{
     io::{self, Write},
     sync::{Mutex, mpsc},
     thread,
-    time::Duration,
 };
 
 use decant_core::api::operator::Notice;
@@ -20,14 +19,11 @@ use self::scope::WithScope;
 pub use self::scope::current_trace;
 pub(crate) use self::scope::{Scope, is_in_scope, set_scope, trace_id, within};
 use crate::config::{Log, LogFormat, LogLevel};
-use crate::tuning::stopping::QUEUED_LINES;
+use crate::tuning::stopping::{LAST_WORDS_WITHIN, QUEUED_LINES};
 
 /// At `debug` and below these libraries print what they carry, credentials included.
 const TALKATIVE: [&str; 9] =
     ["h2", "hyper", "hyper_util", "mio", "reqwest", "rustls", "tonic", "tower", "tungstenite"];
-
-/// How long the last lines wait for their reader.
-const LAST_WORDS_WITHIN: Duration = Duration::from_secs(2);
 
 static WRITER: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 
@@ -131,6 +127,8 @@ pub(crate) fn log(notice: &Notice) {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
