@@ -10,8 +10,6 @@ pub(crate) enum Meaning {
     Nil(u8),
     /// The same for `()`, which says nothing that a type without contents could lose.
     Unit(u8),
-    /// A `serde_json::Value` has only one, and no shape says what an `Opaque` makes of its bytes.
-    AnyNil,
     /// A text, a variant's name, or all the digits of a number.
     Word(String),
     List(Vec<Meaning>),
@@ -46,7 +44,7 @@ pub(crate) fn bytes(bytes: &[u8]) -> Meaning {
 
 pub(crate) fn json(value: &Value) -> Meaning {
     match value {
-        Value::Null => Meaning::AnyNil,
+        Value::Null => Nil(0),
         Value::String(text) => word(text),
         Value::Number(number) if number.is_f64() => word(&number.as_f64().unwrap()),
         Value::Array(items) => List(items.iter().map(json).collect()),
@@ -72,7 +70,6 @@ impl Meaning {
         let same = |one: &Self, other| one.matches(other, may_lack);
         match (self, read) {
             (Retired, _) | (_, Retired) => true,
-            (Nil(_) | Unit(_), Self::AnyNil) | (Self::AnyNil, Nil(_)) => true,
             (Unit(somes), _) => [Unit(*somes), Nil(*somes), members([])].contains(read),
             (Members(_), Word(variant)) => *self == members([(variant, Unit(0))]),
             (List(own), List(read)) => {

@@ -10,10 +10,16 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use decant::Actor;
 use decant_admin::{ClientError, GivenOrder};
-use decant_core::api::operator::Refusal;
+use decant_core::api::{
+    backup::{BackupOrder, CutNumber},
+    dumps::Wanted,
+    operator::{Command, Refusal, Reply},
+    orders::{Order, OrderId},
+};
+use decant_core::{ids::Range, time::WallTime};
 use decant_harness::{
     check,
     cluster::{Cluster, Cut, Plan, StoreKind},
@@ -186,6 +192,26 @@ fn exports_that_begin_together_each_have_their_own_actors() -> Result<()> {
 }
 
 #[test]
+fn a_cut_obeys_only_the_command_that_took_it() -> Result<()> {
+    let cluster = &Stage::start(league(3))?;
+    let obey = |id, order| {
+        let admin = cluster.admin("n1").under(Order { id: OrderId(id), until: WallTime(u64::MAX) });
+        match cluster.tasks().block_on(admin.command(Command::Backup(order)))? {
+            Reply::Backup(status) => Ok(status),
+            other => bail!("{other:?}"),
+        }
+    };
+    let number = CutNumber(obey(1, BackupOrder::Look)?.number.0 + 1);
+    let own = obey(1, BackupOrder::Cut(number))?;
+    let export =
+        BackupOrder::Export { number, wanted: Wanted::All, ranges: vec![Range::ALL], taken: 0 };
+    for order in [BackupOrder::Cut(number), export, BackupOrder::End(number)] {
+        assert_eq!(obey(2, order)?, own);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_node_that_is_starting_or_has_an_old_view_passes_for_no_cluster() -> Result<()> {
     let cluster = &Stage::start(league(4))?;
     import(cluster, "", line_of(0))?.exits_with(0)?;
@@ -226,8 +252,11 @@ fn passing_errors_of_an_object_neither_undo_a_deletion_nor_cut_one_short() -> Re
     }
     let importing = import(cluster, "--replace", line_of(0))?.spawn()?;
     decant(cluster, "actor delete player/1").exits_with(7)?;
+    // By the end of its minute, the nodes know that the store works and these objects don't.
+    ensure!(!importing.wait_with_output()?.status.success(), "it has come back");
+    decant(cluster, "actor delete player/1").exits_with(7)?;
     objects.iter().try_for_each(|path| fs::rename(path.with_extension("aside"), path))?;
-    has(&importing.exits_with(5)?, "deleted for good")?;
+    has(&import(cluster, "--replace", line_of(0))?.exits_with(5)?, "deleted for good")?;
     check!(credit(cluster, 1, 0)? == 1000, "the other has changed")
 }
 

@@ -700,6 +700,20 @@ fn a_node_has_saved_all_though_its_batches_keep_overlapping() {
 
 #[test]
 fn matches_are_saved_though_a_disk_is_short_of_room_and_the_store_is_down() {
+    save_on_short_disks(|world| world.machines.iter_mut().for_each(|it| it.disk.capacity = None));
+}
+
+/// It depends on the draws, so a pass is only reported.
+#[test]
+fn known_issue_the_saves_of_matches_fill_no_short_disk() {
+    let Err(panic) = std::panic::catch_unwind(|| save_on_short_disks(|_| {})) else {
+        return println!("KNOWN ISSUE did not show");
+    };
+    let why = panic.downcast_ref::<String>().expect("a story fails with a text");
+    assert!(why.contains("have filled a disk"), "{why}");
+}
+
+fn save_on_short_disks(afterwards: fn(&mut World)) {
     let many_matches = |it: &mut Plan| {
         plan(it);
         (it.actors, it.real_time, it.config.log_trim_bytes) = (16, RealTime(0xaaaa), 128 << 10);
@@ -717,8 +731,7 @@ fn matches_are_saved_though_a_disk_is_short_of_room_and_the_store_is_down() {
         world.order(owner, Command::SaveAll);
         world.run_for(SECOND)?;
         ensure!(world.status(owner)?.all_saved, Rewinds, "a kill would take its matches back");
-        // One visit to such a backlog can write 1 MB, which is more than a simulated disk's whole reserve.
-        world.machines.iter_mut().for_each(|it| it.disk.capacity = None);
+        afterwards(world);
         Ok(())
     });
 }

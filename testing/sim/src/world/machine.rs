@@ -438,8 +438,8 @@ impl World {
             Action::Exit => {
                 self.operator.saved.insert(id);
                 self.stop(host, Death::Killed)?;
-                // Nothing may need the disk now. In some runs the next start finds it all the same.
-                if self.plan.seed % 4 != 3 {
+                // Nothing may need the disk now. In some random runs the next start finds it all the same.
+                if !self.plan.faults.contains(&Fault::StopAll) || self.plan.seed % 4 != 3 {
                     let machine = &mut self.machines[host];
                     (machine.disk, machine.backup) = (Disk::empty(&mut self.rng), None);
                 }
