@@ -3,6 +3,8 @@
 Each entry says how the bug showed, what caused it, how it was mended, which test shows it and what the fix costs. What is left of a bug is in
 its entry, and among the [known issues](../../docs/known-issues.md).
 
+- [`--check-shapes` admitted a build that the cluster refused](a-check-admitted-a-lowered-version.md)
+- [`actor show` called a sound actor missing](a-sound-actor-was-shown-as-missing.md)
 - [A `migrate` ran again under turns that were acknowledged](migrate-ran-again.md)
 - [A backup in an outage of the store never ended, and blocked drains](backup-in-an-outage.md)
 - [A backup lacked a ban, and a list of parked inputs ended without a word](a-backup-lacked-bans.md)
@@ -347,8 +349,156 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [`decant credentials` didn't sync its files](unsynced-credentials.md)
 - [`decant directory recover` took a blank node's answer for its memory](a-blank-node-counted-as-having-answered.md)
 - [`decant parked discard` dropped good letters that were only held up](a-discard-dropped-good-letters.md)
+- [`decant parked` hid that a letter was an earlier life's](the-list-hid-an-earlier-lifes-letter.md)
+- [`decant roll` couldn't take a release back, since the cluster never settled](a-rollback-never-settled.md)
 - [`directory recover` believed a node that had died with etcd, and lost an acknowledged turn](a-node-that-died-with-etcd-was-believed.md)
 - [`directory recover` wrote a directory that the nodes had outlived](an-outlived-directory-was-recovered.md)
+- [`directory recover` wrote over another cluster's prefix](a-recovery-took-another-clusters-prefix.md)
 - [`leave()` and `close()` reported success for messages that failed or never ran](false-success-of-leave-and-close.md)
+- [`parked discard` destroyed the letters that it promised to spare](a-discard-destroyed-letters-that-were-held-up.md)
+- [`read.token` could shut out the admin and `/healthz`](the-read-token-filled-the-admin-port.md)
+- [`read.token` saw values of states](the-read-token-saw-values-of-states.md)
+- [A `Blob` in a view froze TypeScript and C# clients](a-blob-froze-its-mirrors.md)
+- [A backlog stopped an actor's timers for good](a-backlog-stopped-timers-for-good.md)
+- [A blanking's late upload undid an operator's repair](a-late-blanking-undid-a-repair.md)
+- [A call that had run got 429](a-call-that-had-run-got-429.md)
+- [A call that never ran used up its key](a-call-that-never-ran-used-up-its-key.md)
+- [A call's response was cut off](a-calls-response-was-cut-off.md)
+- [A client behind a narrow link was taken for away after its actor's move](away-behind-a-narrow-link-after-a-move.md)
+- [A client couldn't leave while a late answer was open](a-client-could-not-leave-an-open-ask.md)
+- [A client on the target's own machine held a drain up](a-client-on-the-targets-machine-held-a-drain-up.md)
+- [A client that heard pushes stayed on a stalled path](a-client-that-heard-pushes-stayed-on-a-stalled-path.md)
+- [A close gave up on a backlog that was running](a-close-gave-up-on-a-backlog.md)
+- [A cluster's own build couldn't restore a backup that was taken beside a canary](a-canary-raised-a-backups-version.md)
+- [A deep state was acknowledged, and its load ended the node](a-tuple-hid-a-large-link.md)
+- [A delete that got 404 counted as done](a-delete-that-got-404-counted-as-done.md)
+- [A dependency's feature of `serde_json` turned numbers into objects](a-feature-turned-numbers-into-objects.md)
+- [A disk that lacked its newest file passed for sound](a-disk-lacked-its-newest-file.md)
+- [A door refused most floats from 2^55 to 2^64 that JavaScript writes](a-door-refused-large-floats.md)
+- [A drain took a slow caller for silent](a-drain-took-a-slow-caller-for-silent.md)
 - [A draining node reset a login that had just connected](a-closing-entrance-reset-a-login.md)
+- [A forwarder exited as safe while nobody else carried the address](a-holder-left-the-address-to-nobody.md)
+- [A forwarder that had no nodes took the address from a living cluster](a-forwarder-without-nodes-took-the-address.md)
+- [A forwarder that restarted while etcd was lost blocked the directory's recovery](a-forwarder-founded-a-directory.md)
+- [A game with an alias on a variant was refused once it was ported](an-alias-refused-a-port.md)
+- [A job that was to begin now skipped its first run](a-job-skipped-its-first-run.md)
+- [A JSON client that sent a map back turned its key `None` into `Some("null")`](a-key-came-back-as-a-text.md)
+- [A JSON mirror took new bytes for a list of steps](a-json-mirror-took-bytes-for-steps.md)
+- [A large call with a bad token got no 401](a-large-call-got-no-401.md)
+- [A late copy of a letter ran again](a-late-copy-of-a-letter-ran-again.md)
+- [A letter came back to the handler of another type](a-letter-came-back-to-a-namesake.md)
+- [A letter that waited for room was refunded to the next life](a-waiting-letter-reached-the-next-life.md)
+- [A listing that failed passed for an empty one](a-failed-listing-passed-for-an-empty-one.md)
+- [A loading screen used up a fetch's time](a-loading-screen-used-up-a-fetchs-time.md)
+- [A missed handover never ended](a-missed-handover-never-ended.md)
+- [A move and a short gap looked like a drop](a-move-and-a-short-gap-looked-like-a-drop.md)
+- [A namesake that got a name of its own was refunded after all](a-renamed-namesake-was-refunded-after-all.md)
+- [A new letter that creates its receiver went back in a roll](a-new-creating-letter-went-back-in-a-roll.md)
+- [A node that was safe to switch off drained again](a-safe-node-drained-again.md)
+- [A node that was starting passed for an empty cluster](a-starting-node-passed-for-an-empty-cluster.md)
+- [A node whose log wasn't read hung at its restart](an-unread-log-kept-a-node-from-ending.md)
+- [A page that was reloaded in mid-play left no channel](a-reloaded-page-left-no-channel.md)
+- [A panic's words reached a player with the fifth ask](a-panics-words-came-with-the-fifth-ask.md)
+- [A parked answer held up its sender's letters](a-parked-answer-held-up-letters.md)
+- [A passing fault at the start ended a node for good](a-passing-fault-at-the-start-ended-a-node.md)
+- [A permit stayed behind a moved upload](a-permit-stayed-behind-a-moved-upload.md)
+- [A player's choice of a key spoiled every JSON mirror](a-key-was-spelled-by-its-neighbours.md)
+- [A player's message counted as a save or a join](a-player-chose-a-metrics-label.md)
+- [A port that couldn't read its times was admitted](a-port-could-not-read-its-times.md)
+- [A proxy hid a plain client's download](a-proxy-hid-a-plain-clients-download.md)
+- [A release can change an `Opaque` unnoticed](an-opaque-took-a-variant-for-another.md)
+- [A reply's change wasn't checked when an actor first asked for it](a-reply-changed-when-it-was-first-asked.md)
+- [A restore reset its actor for a minute, and then said "refused"](a-restore-reset-its-actor-for-a-minute.md)
+- [A roll overlooked the problem of a node that had just joined](a-roll-overlooked-a-newcomers-problem.md)
+- [A Rust mirror stayed stale if its view came back unchanged](a-rust-mirror-stayed-stale.md)
+- [A second hang rewound a match, and held up drains](a-second-hang-rewound-a-match.md)
+- [A short disk kept real-time actors unsaved, and let an import land late](saves-and-orders-waited-for-the-store.md)
+- [A slow client never got the last keys](a-slow-client-never-got-the-last-keys.md)
+- [A stop of all nodes took a real-time actor back](a-stop-gave-up-on-a-long-turn.md)
+- [A store that needed over 3 s was down for good](a-slow-store-was-down-for-good.md)
+- [A tick that a build couldn't read stopped without a word](a-tick-stopped-without-a-word.md)
+- [A token in a hello escaped a renewal's checks](a-token-in-a-hello-escaped-the-checks.md)
+- [A token overtook a join that was asked for again](a-token-overtook-a-join-that-was-asked-for-again.md)
+- [A view showed a migrated state that was never saved](a-view-showed-a-state-that-was-never-saved.md)
+- [A wrong read was written over the only sound copy of an object](a-wrong-read-was-written-over-its-object.md)
+- [Actors waited though the build that reads them ran](a-lower-version-read-more.md)
+- [After a migration that milder rules had admitted, a state couldn't gain a field](an-old-migration-refused-a-new-field.md)
+- [After a move, early clients were taken for away](early-clients-looked-away-after-a-move.md)
+- [After a salvage, a call with a key ran twice](a-keyed-call-ran-twice-after-a-salvage.md)
+- [After a salvage, a job ran twice](a-job-ran-twice-after-a-salvage.md)
+- [After a salvage, a repeating job never ran again](a-job-never-ran-again-after-a-salvage.md)
+- [After the upgrade, one machine's former clock set the cluster's](an-old-actors-time-set-the-clusters-clock.md)
+- [All nodes exited with 0, though a crashed run's log was still needed](a-stop-left-a-dead-log-behind.md)
+- [An admitted build couldn't read a variant that had gained a field](a-variant-could-not-gain-a-field.md)
+- [An ask among pushes hid that it had run](an-ask-among-pushes-hid-that-it-had-run.md)
+- [An ask was answered twice after a salvage](an-ask-was-answered-twice-after-a-salvage.md)
+- [An early Ctrl-C spoiled a folder of `--dev --data` for good](half-a-set-of-credentials.md)
+- [An empty continuation token made a listing endless](an-empty-token-made-a-listing-endless.md)
+- [An end dropped what waited for room](an-end-dropped-what-waited-for-room.md)
+- [An export lost a NaN's sign](an-export-lost-a-nans-sign.md)
+- [An export or an import couldn't finish over a modest link](an-export-could-not-finish-over-a-modest-link.md)
+- [An import didn't check timers](an-import-did-not-check-timers.md)
+- [An import exited with 0 though it left its actor alone](an-import-exited-with-0-though-it-left-its-actor-alone.md)
+- [An import ran twice, and undid answered turns](an-import-ran-twice.md)
+- [An import refused `0.1`, and ordinary dates](an-import-refused-ordinary-values.md)
+- [An imported tick lost its beat](an-imported-tick-lost-its-beat.md)
+- [An object's passing errors undid a deletion for good](passing-errors-undid-a-deletion.md)
+- [An old build read `None` as a value](an-old-build-read-none-as-a-value.md)
+- [An old build respelled a text in an answer](an-old-build-respelled-an-answer.md)
+- [An order came after its command had ended](an-order-came-after-its-command-had-ended.md)
+- [Answers that waited for room piled up, and halted their actor](waiting-answers-piled-up.md)
+- [Asks beyond the window waited for ever](asks-beyond-the-window-waited-for-ever.md)
+- [Bans went by the raw clock of the node that was asked](bans-went-by-a-raw-clock.md)
+- [Behind HAProxy, a caller stopped repeating too soon](a-caller-behind-a-proxy-stopped-too-soon.md)
+- [C# couldn't read an answer that was over 512 levels deep](csharp-refused-a-deep-answer.md)
+- [Calls ignored the limit on a player's new actors](calls-ignored-the-limit-on-new-actors.md)
+- [Ctrl-C took 90 s on a development node with ticking actors](a-busy-node-never-had-saved-all.md)
+- [Doors and fronts went dark for good when their interface was made anew](a-new-interface-left-doors-dark.md)
+- [Early clients got nothing of an actor that ended before their joins](early-clients-missed-an-actors-last-words.md)
+- [Early clients had no join of their own](early-clients-had-no-join-of-their-own.md)
+- [Exports that began together took each other's pages](exports-took-each-others-pages.md)
+- [Exports took turns only for a minute](exports-took-turns-only-for-a-minute.md)
+- [Fetches of tokens hung, came late or came too slowly](fetches-of-tokens-got-in-each-others-way.md)
+- [Files that hung took the whole store from every node](files-that-hung-took-all-threads.md)
+- [Four messages of one player took 2 GB](a-body-swelled-when-it-was-read.md)
+- [Full windows made a door unmovable](full-windows-made-a-door-unmovable.md)
+- [In a user namespace, a drain broke busy connections](a-user-namespace-broke-busy-connections.md)
+- [Jobs that came due together filled the admin ports](jobs-filled-the-admin-ports.md)
+- [Late packets were refused for their timestamps](late-packets-were-refused-for-their-timestamps.md)
 - [Letters waited for an actor that had gone on](letters-waited-for-an-actor-that-had-gone-on.md)
+- [Mirrors merged and dropped rows once a map's key had gained a field](a-mirror-merged-rows-after-a-release.md)
+- [Nobody answered for a view that hung or crashed](nobody-answered-for-a-view.md)
+- [Nodes that stopped during the founding exited with 0, though the founder's log needed them](a-stop-during-the-founding.md)
+- [One bad file stopped every actor after a loss of power](one-bad-file-stopped-all-recoveries.md)
+- [One burst of turns made a batch that no link took](a-burst-made-one-huge-batch.md)
+- [One clock that was behind held back three nodes that once were more](one-slow-clock-held-three-nodes-back.md)
+- [One damaged bit had a job run twice at a sound actor](a-damaged-address-had-a-job-run-twice.md)
+- [One far job made `decant job list` panic](a-far-job-made-the-list-panic.md)
+- [One full node made a cluster look settled while a sound one was empty](one-full-node-excused-an-empty-one.md)
+- [One key ran twice, for a backend and a player of one name](a-key-is-kept-apart-for-backends.md)
+- [One node's blocked tunnel held up the move of a front](one-blocked-tunnel-held-a-fronts-move-up.md)
+- [One player's desk kept 511 MiB](one-players-desk-kept-511-mib.md)
+- [One player's JSON answers stopped the node's other clients](json-answers-stopped-other-clients.md)
+- [One slow actor used up the room for all letters](one-slow-actor-used-up-the-room-for-letters.md)
+- [Passing on a deep `Opaque` ended a C# client's session](a-deep-opaque-ended-a-session.md)
+- [Players stayed present after their door's target had died](players-stayed-present-after-their-doors-target-died.md)
+- [Quick nodes left a stop before a slow one had saved](quick-nodes-left-a-stop-early.md)
+- [Status told the operator to run a command that a player wrote](status-advised-a-players-command.md)
+- [The budget of memory miscounted lists both ways](the-budget-miscounted-lists.md)
+- [The command changed texts in its JSON](the-command-changed-texts-in-its-json.md)
+- [The command's errors sent a player's escape sequences to the terminal](errors-sent-escape-sequences.md)
+- [The default migration lost an added field that had its added value](a-migration-lost-an-unused-field.md)
+- [The default migration turned a negative `i128` into a huge `u128`](a-wide-integer-lost-its-sign.md)
+- [The end of an outage of etcd failed over sound nodes](the-end-of-an-outage-killed-sound-nodes.md)
+- [The holder stopped answering ARP if half of the nodes that it had last read were gone](a-holders-lease-counted-nodes-that-were-gone.md)
+- [The new rules for tokens ended channels in ordinary renewals](void-messages-closed-channels-in-ordinary-renewals.md)
+- [The pings between output harmed plain clients](pings-between-output-harmed-plain-clients.md)
+- [The Rust library rounded an `f64` to an `f32`](a-rust-client-rounded-an-answer.md)
+- [The stricter reader refused what an unchanged game had stored](strict-reading-broke-stored-data.md)
+- [The test kit passed what a node refuses](the-kit-passed-what-a-node-refuses.md)
+- [Tombstones filled the nodes](tombstones-filled-the-nodes.md)
+- [Turns that began together filled all disks](turns-that-began-together-filled-the-disks.md)
+- [Two wrong clocks of seven took the cluster's clock along](the-few-that-were-up-set-the-clock.md)
+- [Untested drafts for five open bugs](drafts-for-replicas-and-effects.md)
+- [With `panic = "abort"`, each panic restarted a node](each-panic-restarted-a-node.md)
+- [With `rust_crypto` of `jsonwebtoken`, the first login ended each node](a-second-provider-ended-each-node.md)

@@ -12,4 +12,4 @@
 
 **Cost.** One more round trip for each cut.
 
-**The test is weak.** It also passed, once, with only the node's check of the owner taken out. The tester's cases hold.
+**What failed.** That test also passed with only the node's check of the owner taken out. `a_cut_obeys_only_the_command_that_took_it` fails without that.

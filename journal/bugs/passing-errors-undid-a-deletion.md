@@ -12,4 +12,4 @@
 
 **Cost.** To restore an actor whose object errs for good, reset it first.
 
-**The test doesn't guard this yet.** It also passes without the fix, perhaps because no other read succeeds meanwhile, so that the whole store counts as away. The tester's cases hold.
+**What failed.** The test first passed without the fix too, since it mended the object after 15 s. It now leaves the errors for the import's whole minute, and fails with "it has come back".
