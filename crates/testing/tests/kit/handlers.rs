@@ -214,7 +214,9 @@ fn neither_a_refused_client_nor_a_bad_message_starts_an_actor() {
     assert_eq!(world.ask(&bob, Unlisted).unwrap_err().code, Code::Unknown);
     world.ask(&bob, Do::Mumble(diary.clone())).unwrap();
     assert_eq!(world.parked(&diary).len(), 1);
-    assert_eq!(world.ask_as_actor(&diary, Garbage(0.5)).unwrap_err().code, Code::Malformed);
+    let garbled = std::panic::AssertUnwindSafe(|| world.ask_as_actor(&diary, Garbage(0.5)));
+    assert!(std::panic::catch_unwind(garbled).is_err(), "a parked letter gets no answer");
+    assert_eq!(world.parked(&diary).len(), 2);
     assert!(world.state(&diary).is_none());
 }
 
