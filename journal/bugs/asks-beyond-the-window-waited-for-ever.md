@@ -6,10 +6,11 @@
 
 **The cause.** The actor waited for confirmations, which lay behind the asks in a socket that was left unread until the actor took those.
 
-**The fix.** Such a connection ends with `limited`, and the reason says why. A resume brings the confirmations and loses nothing. The gateway tells this from a slow actor by the actor's own answer: that has taken no message for 5 s, not even into its mailbox.
+**A fix that was undone.** Such a connection ends with `limited`, and the reason says why. A resume brings the confirmations and loses nothing. The gateway tells this from a slow actor by the actor's own answer: that has taken no message for 5 s, not even into its mailbox.
 
 **What was rejected.** To read on and keep the asks would let one client take any amount of memory.
 
-**The test.** `a_client_beyond_its_window_is_told_if_its_actor_waits_for_its_unread_confirmations`, in `core/src/gateway/tests/grants.rs`.
+**The test.** `known_issue_a_client_beyond_its_window_is_told_if_its_actor_waits_for_its_unread_confirmations`, in `core/src/gateway/tests/grants.rs`.
 
-**The cost.** A reconnect for a client that ignores its window. The libraries keep to theirs.
+**Why it is still open.** That close raced `deliveries_that_are_never_confirmed_fill_no_node`, whose hostile player must stay connected until its quota stops it. The test failed in four runs of six.
+The fix needs a test that reaches the quota all the same, or a rule that spares such a player.

@@ -9,20 +9,16 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
-use decant_wire::{Channel, ClientFrame, Code, Failure, binary};
+use decant_wire::{Channel, ClientFrame, Failure, binary};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::admission::refusal;
-use super::channel::ChannelState;
 use super::credit::Credit;
 use super::input::pool_bytes;
 use super::{Connection, Gateway};
-use crate::api::access::Refused;
 use crate::api::client::{ClientAction, Grant, Recalled};
 use crate::api::tuning::credit::{
     MOST_UNGRANTED_BYTES, OVERFLOW_CHUNK_BYTES, SUBJECTS_TO_FILL_POOL,
 };
-use crate::api::tuning::liveness::TICK;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::encoding::{encode_into, take};
@@ -118,26 +114,6 @@ impl Credit {
         if std::mem::replace(&mut self.holds_large_messages, holds) != holds {
             cx.act(Action::HoldLargeMessages(holds));
         }
-    }
-}
-
-impl ChannelState {
-    /// Fails if the actor answers, but has long `taken` no message of a channel that has much to confirm. The
-    /// confirmations of a resuming client that is paused lie behind its messages, so each would wait for the other.
-    pub(super) fn check_for_deadlock(&self, cx: &mut Context, taken: u64) -> Result<(), Failure> {
-        let tuning = &cx.config.tuning.credit;
-        let is_held_back = self.in_flight() > 0
-            && taken <= self.last_settled()
-            && TICK * self.silent_ticks >= tuning.longest_stall;
-        if is_held_back
-            && self.received < self.delivered
-            && self.unreported_bytes > tuning.session_allowance_bytes
-        {
-            let reason = "this client's messages wait for confirmations that lie behind them; \
-                          resume, and keep to the window";
-            return Err(refusal(cx, Refused::Stalled, Code::Limited, reason));
-        }
-        Ok(())
     }
 }
 
