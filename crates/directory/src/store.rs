@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use decant_core::api::directory::Entry;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, lineage::Mark};
 
 /// The key of the [`Lineage`](crate::lineage::Lineage). The protocol never sees it.
 pub(crate) const LINEAGE_KEY: &str = "_lineage";
@@ -23,13 +23,13 @@ pub(crate) trait Store: Send + Sync + 'static {
     }
 
     /// A cheap read that succeeds only while the store has a quorum. It ends within a second, and
-    /// the store's slowness.
-    fn head(&self) -> impl Future<Output = Result<Head, Error>> + Send;
+    /// the store's slowness. If several stores answer at its addresses, it prefers the one that `mark` is of.
+    fn head(&self, mark: Option<&Mark>) -> impl Future<Output = Result<Head, Error>> + Send;
 
     /// Why the store refuses every write though it answers reads, if it says so. It ends within a
     /// second.
-    fn alarm(&self) -> impl Future<Output = Option<String>> + Send {
-        async { None }
+    fn alarm(&self) -> impl Future<Output = Result<Option<String>, Error>> + Send {
+        async { Ok(None) }
     }
 
     /// All keys as of one moment.

@@ -20,8 +20,6 @@ const INTERVAL: Duration = Duration::from_millis(400);
 const INTERVAL_WITHOUT_A_WATCH: Duration = Duration::from_millis(1200);
 const LEAST_INTERVAL: Duration = Duration::from_millis(20);
 const ALARM_INTERVAL: Duration = Duration::from_secs(2);
-/// Such a node looks at once when a write of its own fails, too.
-const ALARM_INTERVAL_WITHOUT_A_WATCH: Duration = Duration::from_secs(10);
 const WRITE_DEADLINE: Duration = Duration::from_secs(1);
 
 pub(super) async fn run<S: Store>(
@@ -75,10 +73,10 @@ struct Alarm {
 impl Alarm {
     async fn check<S: Store>(&mut self, store: &S, shared: &Shared) -> Option<String> {
         let suspect = self.raised.is_some() || lock(&shared.failures).are_recent();
-        let watches = shared.gathering.borrow().is_some();
-        let interval = if watches { ALARM_INTERVAL } else { ALARM_INTERVAL_WITHOUT_A_WATCH };
-        if suspect || self.checked.is_none_or(|at| at.elapsed() >= interval) {
-            (self.raised, self.checked) = (store.alarm().await, Some(Instant::now()));
+        if (suspect || self.checked.is_none_or(|at| at.elapsed() >= ALARM_INTERVAL))
+            && let Ok(raised) = store.alarm().await
+        {
+            (self.raised, self.checked) = (raised, Some(Instant::now()));
         }
         self.raised.clone()
     }
@@ -88,7 +86,7 @@ async fn probe<S: Store>(store: &S, shared: &Shared) -> Result<Option<Distrust>,
     loop {
         let request = lock(&shared.delivered).asked;
         let mark = shared.memory().mark.clone();
-        let head = store.head().await?;
+        let head = store.head(mark.as_ref()).await?;
         let deadline = WRITE_DEADLINE + store.slowness();
         match (judge(mark.as_ref(), &head), mark) {
             (Ok(Some(lineage)), _) => {

@@ -20,6 +20,7 @@ enum Fault {
     Lags,
     /// No watch can be opened.
     Refuses,
+    IsFullAfter(u64),
 }
 
 /// Transaction `n` sets the key `n`. Only the test adds transactions.
@@ -50,8 +51,12 @@ impl Faulty {
 impl Store for Faulty {
     type Watch = (Self, u64);
 
-    async fn head(&self) -> Result<Head, Error> {
+    async fn head(&self, _: Option<&Mark>) -> Result<Head, Error> {
         Ok(Self::at(*lock(&self.count)).head)
+    }
+
+    async fn alarm(&self) -> Result<Option<String>, Error> {
+        Ok((self.fault == Fault::IsFullAfter(*lock(&self.count))).then(|| "it is full".into()))
     }
 
     async fn snapshot(&self) -> Result<Snapshot, Error> {
@@ -144,6 +149,18 @@ async fn a_watch_that_falls_ever_further_behind_is_given_up_though_it_is_never_s
         *lock(&store.count) = count;
     }
     assert_eq!(*lock(&store.watches), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_without_a_watch_notices_a_full_store_within_three_seconds() {
+    let store = Faulty::new(Fault::IsFullAfter(1));
+    let directory = Directory::on(store.clone(), None, true, |_| {});
+    directory.watch(None);
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(directory.problem(), None);
+    *lock(&store.count) = 1;
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(directory.problem().as_deref(), Some("it is full"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -51,7 +51,7 @@ impl Embedded {
 impl Store for Embedded {
     type Watch = Connection;
 
-    async fn head(&self) -> Result<Head, Error> {
+    async fn head(&self, _: Option<&crate::lineage::Mark>) -> Result<Head, Error> {
         within(HEAD_DEADLINE, self.call(Request::Head)).await
     }
 

@@ -1,11 +1,13 @@
 //! A connection to each member of etcd, and the choice among them.
 //!
-//! gRPC's own balancer would send every third request to a paused member.
+//! gRPC's own balancer would send every third request to a paused member. Nor would it notice a *stray*:
+//! a member that answers for another etcd, as when its machine was set up anew.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -18,7 +20,7 @@ use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
 use super::{
     client::Client,
-    messages::{Range, RangeResponse},
+    messages::{Header, Range, RangeResponse},
     slowness::Slowness,
 };
 use crate::{Error, EtcdOptions, EtcdTls, store::within};
@@ -28,13 +30,14 @@ const HEAD_START: Duration = Duration::from_millis(200);
 const READ_DEADLINE: Duration = Duration::from_millis(700);
 /// A silent connection is replaced this often: after a cut, TCP's back-off outlasts the cut.
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(2);
-const CHECK_DEADLINE: Duration = Duration::from_secs(3);
 const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct Members {
     all: Vec<Arc<Member>>,
     /// The leader if it is known and answers: through a follower a commit takes a hop more.
     preferred: Arc<AtomicUsize>,
+    /// The etcd that it belongs to.
+    cluster_id: AtomicU64,
     /// The member for the next watch. Nodes start at random, which spreads their watches.
     turn: AtomicUsize,
     search: Arc<Mutex<Search>>,
@@ -118,8 +121,12 @@ impl Members {
         };
         let all: Vec<_> = options.endpoints.iter().map(member).collect::<Result<_, Error>>()?;
         let turn = fastrand::usize(..all.len()).into();
-        let (preferred, search, slowness) = Default::default();
-        Ok(Self { all, preferred, turn, search, slowness })
+        let (preferred, cluster_id, search, slowness) = Default::default();
+        Ok(Self { all, preferred, cluster_id, turn, search, slowness })
+    }
+
+    pub(super) fn cluster_id(&self) -> u64 {
+        self.cluster_id.load(Relaxed)
     }
 
     pub(super) fn preferred(&self) -> Client {
@@ -130,8 +137,14 @@ impl Members {
         self.all[self.turn.fetch_add(1, Relaxed) % self.all.len()].client()
     }
 
-    /// A linearizable read from whichever member gives it, which is then preferred.
-    pub(super) async fn read_anywhere(&self, range: Range) -> Result<RangeResponse, Error> {
+    /// A linearizable read from any member of the `known` etcd, or of one that has most of the addresses. That
+    /// member is then preferred. Fewer count only if no other etcd answers, and their read `is_usable`.
+    pub(super) async fn read_anywhere(
+        &self,
+        range: Range,
+        known: Option<u64>,
+        is_usable: impl Fn(&RangeResponse) -> bool,
+    ) -> Result<RangeResponse, Error> {
         let began = Instant::now();
         let deadline = began + READ_DEADLINE + self.slowness.get();
         let ask = |index: usize| {
@@ -146,37 +159,61 @@ impl Members {
             ended = reads.join_next() => ended,
             () = sleep(HEAD_START) => None,
         };
-        if !matches!(ended, Some(Ok((_, Ok(_))))) {
+        let is_known = |read: &RangeResponse| Some(read.header.cluster_id) == known;
+        let choose = |index, read: RangeResponse| {
+            if index != first {
+                self.preferred.store(index, Relaxed);
+            }
+            self.cluster_id.store(read.header.cluster_id, Relaxed);
+            self.seek_leader(index, read.header);
+            Ok(read)
+        };
+        if !matches!(&ended, Some(Ok((_, Ok(read)))) if is_known(read)) {
             reads.extend((0..self.all.len()).filter(|index| *index != first).map(ask));
         }
         let mut failure = Error::Unreachable("no member was asked".into());
+        let mut others = BTreeMap::<u64, Vec<(usize, RangeResponse)>>::new();
         loop {
             match ended {
                 Some(Ok((index, Ok(read)))) => {
-                    if index != first {
-                        self.preferred.store(index, Relaxed);
+                    let alike = others.entry(read.header.cluster_id).or_default();
+                    if is_known(&read) || 2 * (alike.len() + 1) > self.all.len() {
+                        self.slowness.note_answer(began);
+                        return choose(index, read);
                     }
-                    self.slowness.note_answer(began);
-                    self.seek_leader(index, read.header.raft_term);
-                    return Ok(read);
+                    alike.push((index, read));
                 }
                 Some(Ok((_, Err(error)))) => failure = error,
                 Some(Err(_)) | None => {}
             }
             ended = reads.join_next().await;
             if ended.is_none() {
-                if Instant::now() >= deadline {
-                    // Nobody waits for this one. It only shows whether etcd answers at all.
-                    let (read, slowness) = (self.next().range(range), self.slowness.clone());
-                    tokio::spawn(async move { slowness.time(read).await });
-                }
-                return Err(failure);
+                break;
             }
         }
+        if Instant::now() >= deadline {
+            // Nobody waits for this one. It only shows whether etcd answers at all.
+            let (read, slowness) = (self.next().range(range), self.slowness.clone());
+            tokio::spawn(async move { slowness.time(read).await });
+        }
+        let mut each = others.into_values().filter_map(|mut alike| alike.pop());
+        let url = |index: usize| &self.all[index].url;
+        let doubt = match (each.next(), each.next()) {
+            (None, _) => return Err(failure),
+            (Some((index, read)), None) if is_usable(&read) => return choose(index, read),
+            (Some((index, _)), None) => {
+                format!(
+                    "{} belongs to another etcd, and no member of the known one answers",
+                    url(index)
+                )
+            }
+            (Some((one, _)), Some((other, _))) => disagreement(url(one), url(other)),
+        };
+        Err(Error::Unreachable(doubt))
     }
 
     /// Asks every member whether it leads, unless the one that just answered is known to.
-    fn seek_leader(&self, answered: usize, term: u64) {
+    fn seek_leader(&self, answered: usize, Header { cluster_id, raft_term: term, .. }: Header) {
         let mut search = self.search.lock().expect("nothing panics under this lock");
         let too_soon = search.started.is_some_and(|at| at.elapsed() < SEARCH_INTERVAL);
         if too_soon || search.found == Some((answered, term)) || self.all.len() == 1 {
@@ -187,6 +224,7 @@ impl Members {
             let (preferred, search) = (self.preferred.clone(), self.search.clone());
             tokio::spawn(async move {
                 if let Ok(status) = member.call(Client::status, READ_DEADLINE).await
+                    && status.header.cluster_id == cluster_id
                     && status.header.member_id == status.leader
                     && status.raft_term >= term
                 {
@@ -199,20 +237,14 @@ impl Members {
     }
 }
 
-/// Connects anew to each member of etcd. Returns their URLs, each with why it can't be used.
-pub async fn check_members(options: &EtcdOptions) -> Vec<(String, Option<String>)> {
-    let check = async |url: &str| {
-        let tls = options.tls.as_ref().map(read_pems).transpose()?.as_ref().map(tls_config);
-        let client = Client::new(endpoint(url, tls)?.connect_lazy());
-        // A member answers a linearizable read only while it is part of a majority.
-        let any_key = Range { key: format!("{}/", options.prefix), end: String::new() };
-        within(CHECK_DEADLINE, client.range(any_key)).await
-    };
-    let each = options
-        .endpoints
-        .iter()
-        .map(|url| async move { (url.clone(), check(url).await.err().map(|why| why.to_string())) });
-    futures_util::future::join_all(each).await
+/// A new connection, with the certificates as they are now.
+pub(super) fn connect(url: &str, files: Option<&EtcdTls>) -> Result<Client, Error> {
+    let tls = files.map(read_pems).transpose()?.as_ref().map(tls_config);
+    Ok(Client::new(endpoint(url, tls)?.connect_lazy()))
+}
+
+pub(super) fn disagreement(one: &str, other: &str) -> String {
+    format!("{one} and {other} belong to different etcds; see \"A stray member\" in the runbook")
 }
 
 fn endpoint(url: &str, tls: Option<ClientTlsConfig>) -> Result<Endpoint, Error> {

@@ -173,6 +173,8 @@ pub(super) struct CreateWatch {
 
 #[derive(Clone, Message)]
 pub(super) struct WatchResponse {
+    #[prost(message, required, tag = "1")]
+    pub(super) header: Header,
     #[prost(bool, tag = "4")]
     pub(super) canceled: bool,
     #[prost(uint64, tag = "5")]

@@ -3,6 +3,7 @@
 //! Every transaction also puts the key `_count`, so that key's version counts them. etcd's own
 //! revision can't: it also rises with writes under other prefixes.
 
+mod checks;
 mod client;
 mod members;
 mod messages;
@@ -11,13 +12,15 @@ mod watch;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub use self::members::check_members;
+pub use self::checks::check_members;
+pub(crate) use self::checks::require_one_etcd;
 use self::{
     members::Members,
-    messages::{Answer, Compare, Header, KeyValue, Operation, Range, Txn},
+    messages::{Answer, Compare, Header, KeyValue, Operation, Range, RangeResponse, Txn},
 };
 use crate::{
     Error, EtcdOptions,
+    lineage::{Mark, judge},
     store::{Committed, Head, LINEAGE_KEY, Snapshot, Store, Write, within},
 };
 
@@ -110,18 +113,21 @@ impl Store for Etcd {
         self.members.slowness.get()
     }
 
-    async fn head(&self) -> Result<Head, Error> {
+    async fn head(&self, mark: Option<&Mark>) -> Result<Head, Error> {
         // One range over both keys, because a reading transaction costs etcd 3.4 much more.
         let past_lineage = format!("{}\0", self.prefix.key(LINEAGE_KEY));
         let both = Range { key: self.prefix.key(COUNT_KEY), end: past_lineage };
-        let read = self.members.read_anywhere(both).await?;
-        Ok(self.prefix.snapshot(read.header, &read.pairs).head)
+        let head = |read: &RangeResponse| self.prefix.snapshot(read.header, &read.pairs).head;
+        let known = mark.map(|mark| mark.lineage.store);
+        let is_usable = |read: &RangeResponse| judge(mark, &head(read)).is_ok() || mark.is_none();
+        Ok(head(&self.members.read_anywhere(both, known, is_usable).await?))
     }
 
-    async fn alarm(&self) -> Option<String> {
-        let status = within(STATUS_DEADLINE, self.members.preferred().status()).await.ok()?;
+    async fn alarm(&self) -> Result<Option<String>, Error> {
+        let deadline = STATUS_DEADLINE + self.slowness();
+        let status = within(deadline, self.members.preferred().status()).await?;
         let raised = |alarm| status.errors.iter().any(|error| error.contains(alarm));
-        raised("NOSPACE").then(|| FULL.into())
+        Ok(raised("NOSPACE").then(|| FULL.into()))
     }
 
     async fn snapshot(&self) -> Result<Snapshot, Error> {
@@ -145,7 +151,8 @@ impl Store for Etcd {
     }
 
     async fn watch(&self, revision: u64) -> Result<Self::Watch, Error> {
-        watch::EtcdWatch::open(self.members.next(), self.prefix.clone(), revision).await
+        let member = (self.members.next(), self.members.cluster_id());
+        watch::EtcdWatch::open(member, self.prefix.clone(), revision).await
     }
 }
 

@@ -37,16 +37,21 @@ impl Manifest {
 pub(crate) struct EtcdWatch {
     stream: Streaming<WatchResponse>,
     prefix: Prefix,
+    cluster_id: u64,
     _ends_requests: oneshot::Sender<()>,
 }
 
 impl EtcdWatch {
-    pub(super) async fn open(client: Client, prefix: Prefix, after: u64) -> Result<Self, Error> {
+    pub(super) async fn open(
+        (client, cluster_id): (Client, u64),
+        prefix: Prefix,
+        after: u64,
+    ) -> Result<Self, Error> {
         let Range { key, end } = prefix.all();
         let (_ends_requests, ended) = oneshot::channel();
         let stream =
             client.watch(CreateWatch { key, end, start_revision: after + 1 }, ended).await?;
-        Ok(Self { stream, prefix, _ends_requests })
+        Ok(Self { stream, prefix, cluster_id, _ends_requests })
     }
 
     /// `None` for a revision that is incomplete, or that someone wrote by hand.
@@ -72,6 +77,10 @@ impl Watch for EtcdWatch {
     async fn next(&mut self) -> Result<Vec<Change>, Error> {
         let message = self.stream.message().await.map_err(unreachable)?;
         let message = message.ok_or_else(|| Error::Unreachable("the watch ended".into()))?;
+        // etcd's own proxy leaves the id out of some messages.
+        if ![0, self.cluster_id].contains(&message.header.cluster_id) {
+            return Err(Error::Unreachable("the member belongs to another etcd".into()));
+        }
         if message.compact_revision > 0 {
             return Err(Error::Gap("etcd has compacted them".into()));
         }

@@ -51,6 +51,31 @@ async fn the_loss_of_any_one_member_is_worked_around() {
 }
 
 #[tokio::test]
+async fn a_member_of_another_etcd_is_passed_over_and_named() {
+    let (etcd, other) = (Etcd::start().await, Etcd::start().await);
+    let stray = other.members[other.leader().await].client;
+    let mixed = options([stray, etcd.members[1].client, etcd.members[2].client]);
+    let mut founder = Node::join(etcd.backend(), None).await;
+    founder.swap(absent("shard"), is("shard", 1)).await;
+    let mut node = Node::join(Backend::Etcd(mixed.clone()), None).await;
+    assert_eq!(node.directory.cluster(), founder.directory.cluster());
+
+    etcd.members.iter().for_each(|member| member.signal("STOP"));
+    node.complains(&format!("{stray} belongs to another etcd")).await;
+    etcd.members.iter().for_each(|member| member.signal("CONT"));
+    node.swap(is("shard", 1), is("shard", 2)).await;
+    node.sees(is("shard", 2)).await;
+
+    let findings = decant_directory::check_members(&mixed).await;
+    assert!(
+        findings[0].1.as_ref().is_some_and(|it| it.contains("different etcds")),
+        "{findings:?}"
+    );
+    let refusal = recover(&Backend::Etcd(mixed), &[], |_| Ok(())).await.unwrap_err();
+    assert!(refusal.to_string().contains("different etcds"), "{refusal}");
+}
+
+#[tokio::test]
 async fn a_pause_of_every_member_is_an_outage() {
     let etcd = Etcd::start().await;
     let mut node = Node::join(etcd.backend(), None).await;
