@@ -9,13 +9,14 @@ use clap::Args;
 use decant_core::api::operator::Standing;
 use decant_credentials::{BadKey, Claims, Keys, Minter, file};
 use decant_wire::{Address, typed::Message};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::StatusCode;
 use rustls::{
     ClientConfig, RootCertStore,
     pki_types::{CertificateDer, pem::PemObject},
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     cluster::Access,
@@ -27,6 +28,8 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(75);
 const CONNECT_TIME: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(200);
+/// A try that stays unanswered for this long gets another beside it, since its node may have frozen.
+const HEDGE_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub(crate) struct Door {
@@ -78,16 +81,21 @@ impl Door {
         let path = format!("v1/call/{}/{}", escape(actor.as_str()), escape(message));
         let (began, mut why) = (Instant::now(), "no node takes clients".to_owned());
         let mut may_have_run = false;
-        for url in
-            self.urls(access).await?.iter().cycle().take_while(|_| began.elapsed() < PATIENCE)
-        {
+        let (urls, mut tries) = (self.urls(access).await?, FuturesUnordered::new());
+        for url in urls.iter().cycle().take_while(|_| began.elapsed() < PATIENCE) {
             let request = http.post(format!("{url}/{path}")).bearer_auth(token.trim());
             let request = request.header("Idempotency-Key", &key).body(json.clone());
             let exchange = async {
                 let response = request.send().await?;
                 Ok::<_, reqwest::Error>((response.status(), response.text().await?))
             };
-            why = match exchange.await {
+            may_have_run |= !tries.is_empty();
+            tries.push(async move { (url, exchange.await) });
+            let Ok(Some((url, outcome))) = timeout(HEDGE_AFTER, tries.next()).await else {
+                why = format!("{url}: no answer");
+                continue;
+            };
+            why = match outcome {
                 Ok((StatusCode::OK, answer)) => return Ok(answer.trim_end().into()),
                 Ok((status, text)) if is_passing(status, &text) => {
                     may_have_run = true;
