@@ -129,6 +129,15 @@ impl Client {
         self.get("/v1/status").await
     }
 
+    /// The id of this node's run, whichever release of Decant it has.
+    pub async fn run_id(&self) -> Answer<decant_core::ids::NodeId> {
+        #[derive(serde::Deserialize)]
+        struct Status {
+            id: decant_core::ids::NodeId,
+        }
+        self.get("/v1/status").await.map(|it: Status| it.id)
+    }
+
     /// The status of the node with this name.
     pub async fn node_status(&self, node: &str) -> Answer<NodeStatus> {
         self.get(&node_path(node, "status")).await

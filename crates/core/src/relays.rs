@@ -132,6 +132,7 @@ impl Relays {
                 let update = self.update_after(count, cx.view.position);
                 send(cx, from, RelayMessage::Update(update));
             }
+            RelayMessage::Glimpse(glimpse) => cx.act(Action::Remember(glimpse)),
             RelayMessage::Leave => _ = self.followers.remove(&from),
             RelayMessage::Update(_) if !self.is_followed(from) => {
                 send(cx, from, RelayMessage::Leave)

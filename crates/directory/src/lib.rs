@@ -15,6 +15,7 @@ mod lineage;
 mod memory;
 mod recovery;
 mod store;
+mod watermark;
 
 use std::{net::SocketAddr, path::PathBuf};
 
@@ -24,6 +25,7 @@ pub use etcd::check_members;
 pub use files::replace as replace_file;
 pub use memory::Memory;
 pub use recovery::{Recovered, recover};
+pub use watermark::Watermark;
 
 /// Which directory a node uses.
 #[derive(Debug, Clone)]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::store::Head;
+use crate::{Watermark, store::Head};
 
 /// The directory's record of its own history. Every transaction is conditional on it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +67,10 @@ pub(crate) enum Distrust {
     Unused,
     #[error("it went back from transaction {seen} to {now}, as a restored backup does; {WAY_BACK}")]
     WentBack { seen: u64, now: u64 },
+    #[error(
+        "it is older than the mark {0} in the object store, as a restored backup is; {WAY_BACK}"
+    )]
+    BelowWatermark(Watermark),
     #[error("it went back to before a recovery, as a restored backup does; {WAY_BACK}")]
     OldEra,
     #[error("its cluster id changed, as that of a restored backup does; {WAY_BACK}")]

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use decant_core::api::directory::{Entry, Update};
+use decant_core::api::directory::{Glimpse, Update};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    files,
+    Watermark, files,
     lineage::{Lineage, Mark},
     store,
 };
@@ -24,8 +24,11 @@ pub(crate) const MEMORY_FILE: &str = "directory-memory.json";
 pub struct Memory {
     pub(crate) mark: Option<Mark>,
     pub(crate) view: Option<View>,
-    /// What outcomes have shown and the watch has not yet.
+    /// What outcomes have shown and the watch has not yet: its own, and those of the nodes whose logs it keeps.
     pub(crate) glimpses: Vec<Glimpse>,
+    /// Those that the object store had when this run last looked.
+    #[serde(default)]
+    pub(crate) watermarks: Vec<Watermark>,
     /// An earlier run of the node saw the directory come this far, and saved only the count.
     #[serde(default)]
     pub(crate) forgotten: u64,
@@ -45,20 +48,12 @@ pub(crate) struct View {
     pub(crate) entries: BTreeMap<String, String>,
 }
 
-/// Some keys, after `count` transactions.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Glimpse {
-    pub(crate) count: u64,
-    /// Whether they include all that transaction `count` wrote.
-    pub(crate) whole: bool,
-    pub(crate) entries: Vec<Entry>,
-}
-
 impl Memory {
     pub(crate) fn load(folder: &Path) -> Self {
         let mark: Option<Mark> = read(&folder.join(MARK_FILE));
         let saved: Self = read(&folder.join(MEMORY_FILE)).unwrap_or_default();
-        let mut memory = Self { first_hand: false, reachable: false, ..saved };
+        let mut memory =
+            Self { first_hand: false, reachable: false, watermarks: Vec::new(), ..saved };
         if let Some(mark) = mark.filter(|mark| memory.era() <= Some(mark.lineage.era())) {
             let saved = memory.mark.clone();
             memory.adopt(mark.lineage, mark.count);

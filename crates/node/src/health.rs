@@ -47,6 +47,7 @@ pub(crate) struct Health {
     disk: Wait,
     namesake: Arc<Mutex<Option<(String, Instant)>>>,
     blocked_stop: Arc<Mutex<Option<String>>>,
+    wait_to_join: Arc<Mutex<Option<String>>>,
     /// The effects that keep failing, each with its work and its last failure.
     failing_effects: Arc<Mutex<BTreeMap<(ActorId, EffectId), String>>>,
 }
@@ -70,6 +71,7 @@ impl Health {
             disk,
             namesake,
             blocked_stop,
+            wait_to_join: Arc::default(),
             failing_effects,
         };
         health.save(&health.runs);
@@ -92,6 +94,15 @@ impl Health {
         *lock(&self.blocked_stop) = why;
     }
 
+    /// Why the node can't join yet, if it can't.
+    pub(crate) fn note_wait_to_join(&self, why: Option<String>) {
+        let problem = why.map(|why| format!("it waits to join, because {why}"));
+        let before = std::mem::replace(&mut *lock(&self.wait_to_join), problem.clone());
+        if let Some(problem) = problem.filter(|it| Some(it) != before.as_ref()) {
+            tracing::warn!("{problem}");
+        }
+    }
+
     /// How an effect keeps failing, or nothing once it is done.
     pub(crate) fn note_effect(&self, effect: (ActorId, EffectId), failure: Option<String>) {
         let mut failing = lock(&self.failing_effects);
@@ -104,6 +115,7 @@ impl Health {
     pub(crate) fn problems(&self) -> Vec<String> {
         let blocked = |why| format!("it was told to stop, and its drain is blocked: {why}");
         let mut problems = Vec::from_iter(lock(&self.blocked_stop).as_ref().map(blocked));
+        problems.extend(lock(&self.wait_to_join).clone());
         if self.runs.recent_restarts().count() >= LOOP_RUNS {
             let why = process::last_restart().unwrap_or("it crashed or was killed".into());
             let minutes = LOOP_TIME.as_secs() / 60;

@@ -18,6 +18,7 @@ mod marker;
 mod patience;
 mod requests;
 mod sign;
+mod watermarks;
 
 use std::{
     path::PathBuf,
@@ -182,6 +183,18 @@ impl Objects {
                 *service.mount() = None;
             }
         });
+    }
+
+    /// Reads the whole object with this key, if there is one. It is tried once.
+    pub async fn read(&self, key: String) -> Result<Option<bytes::Bytes>, Error> {
+        self.run(|service| async move {
+            match service.dispatch(ObjectRequest::Get { key, range: None }).await {
+                Ok(ObjectReply::Data(bytes)) => Ok(Some(bytes)),
+                Ok(_) | Err(Error::Missing) => Ok(None),
+                Err(why) => Err(why),
+            }
+        })
+        .await
     }
 
     /// Runs work on the store's own threads, to which its connections belong.

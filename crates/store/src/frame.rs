@@ -170,6 +170,11 @@ fn decode(frame: &[u8], offset: usize) -> Option<Frame<'_>> {
     Some(Frame { header, records, end: offset + frame.len().next_multiple_of(BLOCK) })
 }
 
+/// The format that a frame which begins with this block claims to have.
+pub(crate) fn format(block: &[u8]) -> Option<u32> {
+    block.starts_with(MAGIC).then(|| u32::from_le_bytes(field(block, 20)))
+}
+
 fn field<const N: usize>(header: &[u8], at: usize) -> [u8; N] {
     std::array::from_fn(|i| header[at + i])
 }

@@ -20,6 +20,7 @@ mod catalog;
 #[cfg_attr(all(feature = "linux", target_os = "linux"), path = "disk/linux.rs")]
 #[cfg_attr(not(all(feature = "linux", target_os = "linux")), path = "disk/portable.rs")]
 mod disk;
+mod earlier;
 mod folder;
 mod frame;
 mod janitor;
@@ -48,7 +49,7 @@ use decant_core::{
     ids::DiskId,
 };
 
-pub use crate::{bookmark::Bookmark, wait::Wait};
+pub use crate::{bookmark::Bookmark, earlier::EarlierBatches, wait::Wait};
 use crate::{
     folder::Folder,
     space::{Limits, Space},
@@ -102,6 +103,9 @@ pub struct Store {
     writer: mpsc::Sender<Input>,
     threads: Vec<JoinHandle<()>>,
     most_backlog: usize,
+    earlier: Option<EarlierBatches>,
+    /// Tells the writer whether the store is used, or closed unused.
+    first_use: mpsc::SyncSender<bool>,
 }
 
 impl Store {
@@ -160,16 +164,31 @@ impl Store {
         let (to_writer, inputs) = mpsc::channel();
         let (to_reader, reads) = mpsc::channel();
         let (to_janitor, chores) = mpsc::channel();
-        let space = Space::new(limits, files, to_janitor);
-        let writer = Writer::start(shared.clone(), found, space, to_reader);
+        let (first_use, is_used) = mpsc::sync_channel(1);
+        let earlier = EarlierBatches::find(&files, &found.catalog);
+        let for_writer = shared.clone();
+        let mut start: Box<dyn FnOnce() -> Writer + Send> = Box::new(move || {
+            Writer::start(for_writer, found, Space::new(limits, files, to_janitor), to_reader)
+        });
+        let waits = earlier.is_some();
+        if !waits {
+            let writer = start();
+            start = Box::new(|| writer);
+        }
 
         let mut store = Self {
             shared,
             writer: to_writer.clone(),
             threads: Vec::new(),
             most_backlog: limits.backlog_bytes,
+            earlier,
+            first_use,
         };
-        store.spawn("store-writer", move |_| writer.run(&inputs))?;
+        store.spawn("store-writer", move |_| {
+            if !waits || is_used.recv() == Ok(true) {
+                start().run(&inputs);
+            }
+        })?;
         store.spawn("store-reader", move |shared| reader::run(shared, reads))?;
         store.spawn("store-janitor", move |shared| janitor::run(shared, chores, &to_writer))?;
         Ok((store, disk, inventory))
@@ -208,7 +227,13 @@ impl Store {
         }
         backlog.fetch_add(requests.iter().map(batch_bytes).sum(), Relaxed);
         self.shared.wait.begin();
+        let _ = self.first_use.try_send(true);
         self.writer.send(Input::Requests(requests)).expect("the store's writer has panicked");
+    }
+
+    /// The batches, if the folder is as an earlier release has left it.
+    pub fn take_earlier_batches(&mut self) -> EarlierBatches {
+        self.earlier.take().unwrap_or_default()
     }
 
     /// A way to see how far the disk has got.
@@ -229,6 +254,7 @@ fn batch_bytes(request: &DiskRequest) -> usize {
 impl Drop for Store {
     fn drop(&mut self) {
         self.shared.closing.store(true, Relaxed);
+        let _ = self.first_use.try_send(false);
         // Both fail only after a thread's panic, which has been printed already.
         let _ = self.writer.send(Input::Close);
         for thread in self.threads.drain(..) {

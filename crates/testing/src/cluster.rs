@@ -110,7 +110,9 @@ impl Cluster {
             }
             Action::RefreshDirectory(it) => Event::Directory(DirectoryEvent::Refreshed(it)),
             // Every node is told of each change at once.
-            Action::WatchDirectory(_) | Action::UpdateDirectory(_) => return None,
+            Action::WatchDirectory(_) | Action::UpdateDirectory(_) | Action::Remember(_) => {
+                return None;
+            }
             Action::Disk(request) => Event::Disk(self.machines.get_mut(&id)?.disk.serve(request)?),
             Action::Object(number, request) => Event::Object(number, self.objects.serve(request)),
             Action::Work(job) => {

@@ -161,6 +161,9 @@ fn main() {
         network: NetworkKind::Loopback,
         ..Plan::of_this_program()
     };
+    if second.contains("crashed") {
+        return crash(&Cluster::start(plan).unwrap(), second);
+    }
     let settings = ["protocol.sleep_after_ms=500", "protocol.garbage_interval_ms=1000"];
     let cluster = &Cluster::start(plan.with(&settings)).unwrap();
     let folder = cluster.credentials_dir().parent().unwrap().to_owned();
@@ -199,6 +202,20 @@ fn main() {
     cluster.directory().kill_all().unwrap();
     let parts = ["n1", "n2", "n3", "directory", "snapshots", "backup", "bindings"];
     run(Command::new("tar").args(["-cSJf", second]).args(parts).current_dir(folder));
+}
+
+/// Leaves turns to replay at two actors: one's in the object store, and the other's only in its log.
+fn crash(cluster: &Cluster, archive: &str) {
+    let turns = || [Order::AddRows(400), Order::AddRows(1), Order::AddRows(1)];
+    order::<LARGE>(cluster, "stored", turns());
+    std::thread::sleep(Duration::from_secs(9));
+    order::<SAVED>(cluster, "sound", turns());
+    order::<LARGE>(cluster, "logged", turns());
+    cluster.kill_together(&cluster.running()).unwrap();
+    cluster.directory().kill_all().unwrap();
+    let parts = ["n1", "n2", "n3", "directory", "snapshots"];
+    let folder = cluster.credentials_dir().parent().unwrap().to_owned();
+    run(Command::new("tar").args(["-cSJf", archive]).args(parts).current_dir(folder));
 }
 
 /// Makes the sleepers of a kind, and a session that confirms nothing. Returns that, with its binding.

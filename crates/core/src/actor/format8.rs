@@ -26,7 +26,7 @@ use crate::api::actors::ParkedAction;
 use crate::api::game::Client;
 use crate::api::trust::KeyName;
 use crate::api::tuning::liveness::LARGE_STEP;
-use crate::encoding::{Stored, encode_into, recode, recode_with};
+use crate::encoding::{Stored, encode_into, recode, recode_with, take_stored};
 use crate::ids::{
     ActorId, AskId, EffectId, Generation, Life, NodeId, ParkedId, SessionId, StreamId, TimerId,
 };
@@ -83,6 +83,18 @@ impl<'a> Entry<'a> {
             Self::Anchor(_anchor) => New::Obsolete,
         })
     }
+}
+
+/// Whether these entries leave their actor with turns to replay, if they change that.
+pub(crate) fn needs_replay(mut entries: &[u8]) -> Option<bool> {
+    let each = std::iter::from_fn(|| take_stored(&mut entries).ok());
+    let changes = each.filter_map(|entry| match entry {
+        turn::Entry::TurnToReplay(turn) => Some(!turn.ends_actor()),
+        turn::Entry::Turn(turn) => turn.ends_actor().then_some(false),
+        turn::Entry::Delta(_) => Some(false),
+        _ => None,
+    });
+    changes.last()
 }
 
 #[derive(Serialize, Deserialize)]

@@ -111,6 +111,20 @@ impl Update {
     }
 }
 
+/// Some keys, as the outcome of a transaction has shown them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Glimpse {
+    /// As in a [`Position`].
+    #[serde(default)]
+    pub era: u64,
+    /// How many transactions had been applied.
+    pub count: u64,
+    /// Whether the keys include all that the last of those wrote.
+    pub whole: bool,
+    /// The keys.
+    pub entries: Vec<Entry>,
+}
+
 /// Numbers a node's requests for a view that is no older than the request.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Refresh(pub u64);
@@ -129,6 +143,8 @@ pub enum DirectoryEvent {
     Refreshed(Refresh),
     /// The directory stopped or started answering. It starts out unreachable.
     Reachable(bool),
+    /// What a transaction of this node has shown. It comes before the outcome.
+    Glimpsed(Glimpse),
     /// A transaction ended.
     Outcome(TxnId, Outcome),
 }

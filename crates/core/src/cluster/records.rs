@@ -67,6 +67,9 @@ pub(crate) struct MemberRecord {
     /// Whether it copies an index only once that checkpoint is committed, which nodes of format 8 didn't.
     #[serde(default)]
     pub(crate) copies_after_commit: bool,
+    /// The newest version of the peer protocol that it speaks.
+    #[serde(default)]
+    pub(crate) peer_protocol: u16,
 }
 
 /// The first batch that a recovery reads. A later start compares as greater, since it leaves less
@@ -94,7 +97,7 @@ pub(crate) fn member_key(node: NodeId) -> String {
 
 impl MemberRecord {
     /// A node's record before it has a log.
-    pub(crate) fn first(identity: Identity) -> Self {
+    pub(crate) fn first(identity: Identity, peer_protocol: u16) -> Self {
         let log_start = LogStart::empty(Index(1));
         Self {
             identity,
@@ -102,6 +105,7 @@ impl MemberRecord {
             segments: Vec::new(),
             next_segment: 0,
             copies_after_commit: true,
+            peer_protocol,
         }
     }
 

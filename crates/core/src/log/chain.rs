@@ -27,6 +27,7 @@ use crate::cluster::writes::{Verdict, Write};
 use crate::context::Context;
 use crate::ids::{Index, NodeId, SegmentId};
 use crate::load::{Cargo, Urgency};
+use crate::peer::PEER_VERSIONS;
 use crate::peer::Traffic;
 use crate::peer::liveness::LivenessMessage;
 use crate::peer::log::{Choice, Page, ProxyMessage};
@@ -67,7 +68,7 @@ pub(crate) struct Chain {
 impl Chain {
     pub(crate) fn new(cx: &Context) -> Self {
         Self {
-            record: MemberRecord::first(cx.me.clone()),
+            record: MemberRecord::first(cx.me.clone(), PEER_VERSIONS.1),
             pending: None,
             mark: (cx.now.instant, Index(0)),
             silent: BTreeMap::new(),

@@ -25,6 +25,10 @@ impl Node {
                 cx.facts_mut().view.apply(update.entries.iter().cloned())
             }
             DirectoryEvent::Reached(count) => return self.relays.note_reached(cx, count),
+            DirectoryEvent::Glimpsed(glimpse) => {
+                self.glimpses.add(cx, glimpse);
+                return self.glimpses.share(cx, self.chain.keepers().map(|it| it.id));
+            }
             DirectoryEvent::Refreshed(request) => {
                 cx.facts_mut().view.refreshed = request;
                 Changes::default()

@@ -14,6 +14,7 @@ use crate::driver::RestartReason;
 use crate::host::{Host, Queue};
 use crate::ids::{AddressKey, Generation, Index, Range};
 use crate::log::{Chain, Log, Record};
+use crate::peer::PEER_VERSIONS;
 use crate::placement::Drain;
 use crate::time::Instant;
 
@@ -172,7 +173,7 @@ impl Membership {
 }
 
 fn join(cx: &mut Context, drain: &mut Drain) -> Write {
-    let (member, live) = (MemberRecord::first(cx.me.clone()).entry(), cx.guard());
+    let (member, live) = (MemberRecord::first(cx.me.clone(), PEER_VERSIONS.1).entry(), cx.guard());
     let last_run = match cx.view.live_id(&cx.me.name) {
         Some(id) => records::live(&cx.me.name, id),
         None => (live.0.clone(), None),

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::directory::Update;
+use crate::api::directory::{Glimpse, Update};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum RelayMessage {
@@ -11,4 +11,6 @@ pub(crate) enum RelayMessage {
     Update(Update),
     /// The sender wants no more of them.
     Leave,
+    /// The receiver keeps a replica of the sender's log, and is to remember this in case the directory is lost.
+    Glimpse(Glimpse),
 }

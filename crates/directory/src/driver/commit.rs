@@ -2,13 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use decant_core::api::directory::{DirectoryEvent, Outcome, Txn};
+use decant_core::api::directory::{DirectoryEvent, Glimpse, Outcome, Txn};
 use tokio::time::{Instant, sleep_until};
 
 use super::{Asker, Shared, lock};
 use crate::{
     Error,
-    memory::Glimpse,
     store::{LINEAGE_KEY, Store, Write, within},
 };
 
@@ -88,7 +87,7 @@ async fn commit<S: Store>(store: &S, shared: &Shared, txn: Txn) -> Result<Outcom
     if committed.store != mark.lineage.store || committed.count < mark.count {
         return Err(unsound());
     }
-    let whole = committed.lost.is_none();
+    let (whole, is_a_look) = (committed.lost.is_none(), write.write.is_empty());
     let (outcome, entries) = match committed.lost {
         None => {
             write.expect.pop();
@@ -99,9 +98,12 @@ async fn commit<S: Store>(store: &S, shared: &Shared, txn: Txn) -> Result<Outcom
             (Outcome::Lost(values.clone()), values)
         }
     };
-    let glimpse = Glimpse { count: committed.count, whole, entries };
-    shared
-        .learn(&mark.lineage, |memory| memory.note_glimpse(glimpse))
-        .then_some(outcome)
-        .ok_or_else(unsound)
+    let glimpse = Glimpse { era: mark.lineage.id(), count: committed.count, whole, entries };
+    if !shared.learn(&mark.lineage, |memory| memory.note_glimpse(glimpse.clone())) {
+        return Err(unsound());
+    }
+    if whole || !is_a_look {
+        shared.emit(DirectoryEvent::Glimpsed(glimpse));
+    }
+    Ok(outcome)
 }

@@ -15,7 +15,7 @@ use std::{
 };
 
 use decant_core::api::directory::{
-    DirectoryEvent, LAST_LIFT, Outcome, Refresh, Txn, TxnId, Update,
+    DirectoryEvent, Glimpse, LAST_LIFT, Outcome, Refresh, Txn, TxnId, Update,
 };
 use tokio::{
     sync::{Notify, mpsc, oneshot, watch},
@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use crate::{
-    Backend, Error, Memory, Options,
+    Backend, Error, Memory, Options, Watermark,
     embedded::Embedded,
     etcd::Etcd,
     lineage::{Lineage, Mark},
@@ -164,6 +164,34 @@ impl Directory {
         if self.shared.trusted.borrow().is_some() {
             self.shared.deliver_update(update);
         }
+    }
+
+    /// Keeps what another node has seen, for [`recover`](crate::recover).
+    pub fn remember(&self, glimpse: Glimpse) {
+        let lineage = self.shared.memory().mark.clone().map(|mark| mark.lineage);
+        if let Some(lineage) = lineage.filter(|it| it.id() == glimpse.era) {
+            self.shared.learn(&lineage, |memory| memory.note_glimpse(glimpse));
+        }
+    }
+
+    /// How far this node has seen the directory come.
+    pub fn watermark(&self) -> Option<Watermark> {
+        self.shared.memory().mark.as_ref().map(|mark| Watermark::new(&mark.lineage, mark.count))
+    }
+
+    /// Takes the marks that the object store has. A directory that is below one is closed.
+    pub fn heed(&self, watermarks: Vec<Watermark>) {
+        self.shared.memory().watermarks = watermarks;
+        if !self.is_current() {
+            self.shared.probe_now.notify_one();
+        }
+    }
+
+    /// Whether the directory is reachable, and is known to have reached each of those marks.
+    pub fn is_current(&self) -> bool {
+        let (own, memory) = (self.watermark(), self.shared.memory());
+        memory.reachable
+            && own.is_some_and(|own| !memory.watermarks.iter().any(|it| it.is_above(own)))
     }
 
     /// Why the directory can't be used just now, as a sentence for an operator.

@@ -10,7 +10,7 @@ use tokio::{
 
 use super::{Shared, about, lock};
 use crate::{
-    Error,
+    Error, Watermark,
     lineage::{Distrust, Lineage, Mark, judge},
     store::{Head, LINEAGE_KEY, Store, Write, within},
 };
@@ -86,10 +86,22 @@ async fn probe<S: Store>(store: &S, shared: &Shared) -> Result<Option<Distrust>,
     loop {
         let request = lock(&shared.delivered).asked;
         let mark = shared.memory().mark.clone();
+        let watermarks = shared.memory().watermarks.clone();
         let head = store.head(mark.as_ref()).await?;
         let deadline = WRITE_DEADLINE + store.slowness();
         match (judge(mark.as_ref(), &head), mark) {
             (Ok(Some(lineage)), _) => {
+                let found = Watermark::new(&lineage, head.count);
+                if let Some(above) = watermarks.into_iter().find(|it| it.is_above(found)) {
+                    let distrust = Distrust::BelowWatermark(above);
+                    // No count makes up for a recovery.
+                    let count = if above.era == found.era { above.count } else { i64::MAX as u64 };
+                    let closing = close(store, &head, Mark { lineage, count }, &distrust);
+                    match within(deadline + store.slowness(), closing).await? {
+                        true => return Ok(Some(distrust)),
+                        false => continue,
+                    }
+                }
                 trust(shared, lineage.clone(), head.count);
                 shared.compare_with_head(&Mark { lineage, count: head.count }, request);
                 return Ok(None);

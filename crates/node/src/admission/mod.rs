@@ -7,6 +7,8 @@ mod members;
 mod release;
 pub(crate) mod schema;
 mod snapshots;
+mod upgrade;
+mod watermarks;
 mod zones;
 
 use std::{
@@ -19,6 +21,7 @@ use decant_core::api::{config::Identity, directory::DirectoryEvent};
 use decant_core::driver::Event;
 use decant_directory::Directory;
 use decant_schema::Schema;
+use decant_store::EarlierBatches;
 use tokio::{sync::Notify, time::sleep};
 
 pub(crate) use self::snapshots::SnapshotStore;
@@ -49,7 +52,9 @@ impl Gate {
         let is_call = |(key, _): &(String, _)| key.starts_with(members::ROLL_CALL);
         match &event {
             DirectoryEvent::Changed(update) if !update.entries.iter().any(is_call) => {}
-            DirectoryEvent::Outcome(..) | DirectoryEvent::Reached(_) => {}
+            DirectoryEvent::Outcome(..)
+            | DirectoryEvent::Reached(_)
+            | DirectoryEvent::Glimpsed(_) => {}
             _ => self.roll_call.notify_one(),
         }
         match &mut *self.held() {
@@ -85,9 +90,14 @@ pub(crate) struct Admission {
 
 impl Admission {
     /// Opens the gate and then defends the node's name, or ends the node with the reason why not.
-    pub(crate) async fn run(self, me: Identity, schema: Schema) {
-        let Self { gate, directory, health, .. } = &self;
-        if let Err(error) = self.check(&me, &schema).await {
+    pub(crate) async fn run(self, me: Identity, schema: Schema, batches: EarlierBatches) {
+        let marks = watermarks::keep(&self.directory, &self.store.objects);
+        tokio::join!(self.admit(me, schema, batches), marks);
+    }
+
+    async fn admit(&self, me: Identity, schema: Schema, batches: EarlierBatches) {
+        let Self { gate, directory, health, .. } = self;
+        if let Err(error) = self.check(&me, &schema, batches).await {
             return gate.inbox.post(Input::Failed(io::Error::other(error)));
         }
         gate.open();
@@ -103,7 +113,12 @@ impl Admission {
         );
     }
 
-    async fn check(&self, me: &Identity, schema: &Schema) -> Result<(), Error> {
+    async fn check(
+        &self,
+        me: &Identity,
+        schema: &Schema,
+        batches: EarlierBatches,
+    ) -> Result<(), Error> {
         let Self { directory, store, health, data_dir, .. } = self;
         let cluster = loop {
             match directory.cluster() {
@@ -111,6 +126,7 @@ impl Admission {
                 None => sleep(LOOK_GAP).await,
             }
         };
+        upgrade::require_no_other_release(directory, &self.admins).await?;
         members::require_enough_replicas(directory, me)?;
         zones::require_zone(directory, me)?;
         members::require_the_same_front(directory, me)?;
@@ -118,6 +134,8 @@ impl Admission {
             release::require_readable_states(directory, me, data_dir)?;
         }
         store.recognise(directory, cluster).await?;
+        watermarks::check(directory, store).await?;
+        upgrade::require_finished_turns((directory, &store.objects), batches, me, health).await?;
         self.backups.restore(directory, me).await?;
         let ways = (&self.admins, &store.objects);
         members::require_free_name(directory, ways, me, health.last_run).await?;

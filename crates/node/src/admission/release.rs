@@ -69,7 +69,7 @@ pub(super) fn note(me: &Identity, data_dir: &Path) {
 }
 
 /// The nodes that own shards, dead or alive.
-fn owners(directory: &Directory) -> Vec<Identity> {
+pub(super) fn owners(directory: &Directory) -> Vec<Identity> {
     #[derive(Deserialize)]
     struct Shard {
         owner: NodeId,

@@ -106,6 +106,17 @@ impl SnapshotStore {
         Ok(())
     }
 
+    /// Returns whether the call has worked. Only a node that knows the store may go on without it.
+    pub(super) async fn attempt<F: Future<Output = Result<(), StoreError>>>(
+        &self,
+        call: impl Fn() -> F,
+    ) -> Result<bool, Error> {
+        if self.note.is_some() {
+            return Ok(timeout(OLD_NODE_TRIES_FOR, call()).await == Ok(Ok(())));
+        }
+        patiently(call).await.map(|()| true).map_err(|why| self.explain(why))
+    }
+
     /// Returns the directory's value, which another node may have written first.
     async fn propose(&self, directory: &Directory, cluster: u64) -> Result<String, Error> {
         let marker = Marker { cluster, proposal: random()? };

@@ -15,6 +15,7 @@ mod erasure;
 mod heroes;
 mod market;
 mod old_data;
+mod old_directories;
 mod orders;
 mod parked;
 mod recovery;

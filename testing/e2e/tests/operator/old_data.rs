@@ -1,6 +1,6 @@
 //! What the commits of older formats stored opens whole. `old-data/writer.rs` says what the data holds.
 
-use std::{fs, path::PathBuf, process::Command};
+use std::{collections::BTreeMap, fmt::Display, fs, path::PathBuf, process::Command};
 
 use anyhow::{Context, Result, ensure};
 use decant::Actor;
@@ -39,6 +39,31 @@ fn a_cluster_of_format_10_that_stopped_cleanly_goes_on() -> Result<()> {
 #[test]
 fn a_cluster_of_format_11_that_stopped_cleanly_goes_on() -> Result<()> {
     go_on_from(11)
+}
+
+/// One actor's turns are in the object store, and the other's only in a log.
+#[test]
+fn a_cluster_of_format_8_with_turns_to_replay_is_left_to_its_release() -> Result<()> {
+    let cluster = wiped_cluster()?;
+    unpack(&cluster, "8-crashed", &["n1", "n2", "directory", "snapshots"])?;
+    let logs = || -> Result<_> {
+        let files = fs::read_dir(path(&cluster, "n1"))?.chain(fs::read_dir(path(&cluster, "n2"))?);
+        let files =
+            files.flatten().filter(|it| it.file_name().to_string_lossy().starts_with("log-"));
+        files.map(|it| Ok((it.path(), fs::read(it.path())?))).collect::<Result<BTreeMap<_, _>>>()
+    };
+    let before = logs()?;
+    cluster.directory().start_all()?;
+    // Its disk is empty, and shows nothing.
+    cluster.restart("n3")?;
+    eventually(|| has(&cluster.log("n3"), "has yet to start"))?;
+    ["n1", "n2"].into_iter().try_for_each(|node| cluster.restart(node))?;
+    for node in ["n1", "n2", "n3"] {
+        eventually(|| {
+            has(&cluster.log(node), "has left 2 actors with turns that only it can replay")
+        })?;
+    }
+    check!(logs()? == before, "a file of a log has changed")
 }
 
 #[test]
@@ -113,7 +138,7 @@ fn wiped_cluster() -> Result<Cluster> {
     Ok(cluster)
 }
 
-fn unpack(cluster: &Cluster, format: u32, names: &[&str]) -> Result<()> {
+fn unpack(cluster: &Cluster, format: impl Display, names: &[&str]) -> Result<()> {
     let archive = &format!("{}/old-data/format-{format}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = Command::new("tar");
     tar.args(["-xJf", archive]).args(names).current_dir(path(cluster, "")).exits_with(0).map(drop)

@@ -17,11 +17,11 @@ use crate::{
     plan,
 };
 
-fn recover(cluster: &Cluster) -> String {
+pub(crate) fn recover(cluster: &Cluster) -> String {
     format!("directory recover --etcd {}", cluster.directory().endpoints().join(","))
 }
 
-fn start_an_empty_etcd(cluster: &Cluster) -> Result<()> {
+pub(crate) fn start_an_empty_etcd(cluster: &Cluster) -> Result<()> {
     cluster.directory().start_all()?;
     retry(PATIENCE, || {
         has(&decant(cluster, "status").exits_with(6)?, "closed, because it is empty")

@@ -360,6 +360,7 @@ impl World {
             Action::Directory(txn_id, txn) => self.submit(id, txn_id, txn)?,
             Action::RefreshDirectory(request) => self.refresh_view(host, request),
             Action::WatchDirectory(gathering) => self.set_watch(host, gathering),
+            Action::Remember(_) => {}
             Action::UpdateDirectory(update) => self.take_update(host, update)?,
             Action::Disk(request) => {
                 let is_trim = matches!(request, DiskRequest::Trim { .. });
