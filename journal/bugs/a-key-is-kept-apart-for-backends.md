@@ -4,8 +4,15 @@
 
 **How it showed.** `shop` repeated a call with a token that lacked `backend`, and it ran again.
 
-**Cause.** The two have desks of their own, as they have sessions and budgets of their own. The page didn't say so.
+**Cause.** The two have desks of their own, as they have sessions and budgets of their own.
 
-**Fix.** None in the code, so this is open. The page now says it. With one desk for both, a player who has chosen a backend's name could read its answers, or use up its keys.
+**Fix.** A desk notes a new key, and then asks the key's other desk for the same call. It passes on that one's outcome, waits if the call runs there, and otherwise makes it. If both ask at once, the player's gives way.
+A desk that has no keys isn't asked again until it has asked in turn. That rests on the order of one actor's letters and answers. No receipt moves, so stored keys are found as before, and from both sides.
 
-**Test.** None.
+**What was turned down.** At first we only said so on the page. One desk for both would lose the stored keys of one, give a player 64 desks with 64 times its limits, and let a player with a backend's name use up its keys.
+So only the very same call counts as a repeat, and only if the token may send that message.
+
+**Test.** `a_call_with_a_key_runs_once_though_only_one_token_of_its_subject_has_backend`.
+
+**Cost.** The first key of each pair of desks takes two more commits, and its body makes one more round trip. That is once for each of a backend's desks, and up to 64 times in the life of a player's.
+Such a look makes the missing desk and ends it at once. If a subject does use both sorts of token, each new key pays, and waits while the other desk is stopped.

@@ -163,7 +163,7 @@ impl<A: Actor> Instance for Typed<A> {
     fn turn(&mut self, mut call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
         if let Call::Message { from: Sender::Actor(by), message, ask } = &mut call {
             match by.kind() {
-                Desk::KIND => return self.run_forwarded(message, turn),
+                Desk::KIND if A::KIND != Desk::KIND => return self.run_forwarded(message, turn),
                 // A job only waits for the turn, and not for a reply that may come later or never.
                 Part::KIND if A::KIND != crate::Jobs::KIND => *ask = false,
                 _ => {}

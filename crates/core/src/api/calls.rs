@@ -7,8 +7,18 @@ use bytes::Bytes;
 use decant_data::data;
 use decant_wire::{Address, Failure, message};
 
+use crate::api::tuning::calls::DESKS_OF_A_BACKEND;
+use crate::ids::SessionId;
+
 /// The desks' kind.
 pub const DESK: &str = "decant.desk";
+
+/// The desk that makes a subject's calls with this key, for its tokens with `backend` or for those without.
+pub fn desk_of(subject: &str, backend: bool, key: &[u8]) -> Address {
+    let lane = if backend { xxhash_rust::xxh3::xxh3_64(key) % DESKS_OF_A_BACKEND } else { 0 };
+    let id = SessionId::of_client(subject, backend, &lane.to_string());
+    Address::new(DESK, &id.to_string()).expect("an id is a key")
+}
 
 /// What a door asks a desk.
 #[data]

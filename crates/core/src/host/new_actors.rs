@@ -35,6 +35,7 @@ impl NewActors {
     pub(super) fn count_call(&mut self, cx: &mut Context, game: &dyn Game, mail: &mut Mail) {
         if let Mail::Letter { letter, to, .. } = mail
             && letter.from.kind() == DESK
+            && to.kind() != DESK
             && let (Content::Ask { message, .. }, Some(player)) =
                 (&letter.content, letter.instigator.player())
             && game.creates(

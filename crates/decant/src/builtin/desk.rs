@@ -1,9 +1,13 @@
 //! The [desk](decant_core::api::calls), which makes one subject's calls by HTTP.
+//!
+//! A key has two desks, its *twins*: one for the subject's tokens with `backend`, and one for those without. Each
+//! has its own limits, and neither can use up the other's keys. So before a desk makes a new call, it notes that and
+//! has its twin [`Look`] for the very same one. If both do so at once, the player's gives way.
 
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use decant_core::api::calls::{Call, DESK, IdempotencyKey, Outcome};
+use decant_core::api::calls::{Call, DESK, IdempotencyKey, Outcome, desk_of};
 use decant_core::api::game::has_run;
 use decant_core::api::once::{self, ONCE};
 use decant_core::api::tuning::calls::{
@@ -33,6 +37,39 @@ pub(crate) struct Desk {
     /// When each of a player's running calls with keys began, unless that is long ago.
     #[data(added)]
     begun: Map<String, SystemTime>,
+    /// The keys of the running calls that still wait for their twin's answer.
+    #[data(added)]
+    looking: Set<String>,
+    /// The twins that wait for the end of a running call.
+    #[data(added)]
+    lookers: Map<String, Asker<Look>>,
+    /// The twins that had no key at all. They needn't be asked until they have asked here.
+    #[data(added)]
+    empty_twins: Set<Address>,
+}
+
+/// Asks a twin what came of a call.
+#[data]
+struct Look {
+    key: IdempotencyKey,
+    is_backends: bool,
+}
+message!(Look, "look" => Found);
+
+#[data]
+enum Found {
+    Outcome(Outcome),
+    NotThisCall,
+    NoKeys,
+}
+
+/// A call that is made unless its twin has made it.
+#[data]
+struct Unmade {
+    key: IdempotencyKey,
+    to: Address,
+    name: String,
+    letter: Bytes,
 }
 
 #[data]
@@ -78,12 +115,18 @@ struct Sweep;
 message!(Sweep, "sweep");
 
 const OUTCOME: &str = "outcome";
+const FOUND: &str = "found";
 
 impl Actor for Desk {
     const KIND: &str = DESK;
 
     fn register(inbox: &mut Inbox<Self>) {
-        inbox.public::<Call>().internal::<Sweep>();
+        inbox.public::<Call>().internal::<Look>().internal::<Sweep>();
+        inbox.untyped_answer(FOUND, |desk, answer, then, cx| {
+            let found = answer.map(|it| typed::decode_whole(it).expect("a desk wrote it"));
+            desk.take_found(found, typed::decode_whole(then).expect("this desk wrote it"), cx);
+            Ok(())
+        });
         inbox.untyped_answer(OUTCOME, |desk, answer, then, cx| {
             desk.take_answer(answer, typed::decode_whole(then).expect("this desk wrote it"), cx);
             Ok(())
@@ -139,6 +182,27 @@ impl HandleLater<Call> for Desk {
     }
 }
 
+impl HandleLater<Look> for Desk {
+    fn handle_later(&mut self, look: Look, asker: Asker<Look>, cx: &mut Context<Self>) {
+        let Look { key: IdempotencyKey { text, fingerprint }, is_backends } = look;
+        if let Sender::Actor(twin) = cx.sender() {
+            self.empty_twins.remove(twin);
+        }
+        let gives_way = is_backends && self.looking.contains(&text);
+        let same = self.receipts.get(&text).filter(|it| it.fingerprint == fingerprint);
+        match same.map(|it| &it.progress) {
+            Some(Progress::Ended(outcome)) => cx.answer(asker, Found::Outcome(outcome.clone())),
+            Some(Progress::Running(_)) if !gives_way => _ = self.lookers.insert(text, asker),
+            _ if self.receipts.is_empty() => cx.answer(asker, Found::NoKeys),
+            _ => cx.answer(asker, Found::NotThisCall),
+        }
+        // A player's count of actors lasts until the sweep.
+        if self.called.is_empty() {
+            self.end_if_idle(cx);
+        }
+    }
+}
+
 impl Desk {
     fn forward(
         &mut self,
@@ -155,16 +219,22 @@ impl Desk {
         self.check_room(client, &to, key.is_some())?;
         let Client { subject, backend, claims, .. } = client.clone();
         let letter = Forwarded { session, subject, backend, claims, body };
-        let body = typed::encode(&letter).expect("it is plain data");
-        let message = decant_wire::Message { name, body };
-        match &key {
-            Some(IdempotencyKey { text, fingerprint }) => {
-                let then = (id_of(cx.address(), text, *fingerprint), text.clone());
-                cx.ask_untyped(&to, message, (ONCE, &then))
+        let letter = typed::encode(&letter).expect("it is plain data");
+        if let Some(key) = &key {
+            let twin = desk_of(&client.subject, !backend, key.text.as_bytes());
+            let call = Unmade { key: key.clone(), to: to.clone(), name, letter };
+            if self.empty_twins.contains(&twin) {
+                call.make(cx)?;
+            } else {
+                let look = Look { key: key.clone(), is_backends: backend };
+                let look = typed::pack(&look).expect("it is plain data");
+                cx.ask_untyped(&twin, look, (FOUND, &call)).map_err(try_again)?;
+                self.looking.insert(key.text.clone());
             }
-            None => cx.ask_untyped(&to, message, (OUTCOME, &Waiting::Caller(asker))),
+        } else {
+            let message = decant_wire::Message { name, body: letter };
+            cx.ask_untyped(&to, message, (OUTCOME, &Waiting::Caller(asker))).map_err(try_again)?;
         }
-        .map_err(|why| Failure::new(Code::Halted, why.to_string()))?;
         self.under_way += 1;
         self.called.extend((!backend).then_some(to));
         if let Some(IdempotencyKey { text, fingerprint }) = key {
@@ -173,6 +243,35 @@ impl Desk {
                 .insert(text, Receipt { fingerprint, progress: Progress::Running(vec![asker]) });
         }
         Ok(())
+    }
+
+    fn take_found(&mut self, found: Result<Found, &Failure>, call: Unmade, cx: &mut Context<Self>) {
+        let key = call.key.text.clone();
+        // After a salvage it may be a second answer, or one to a turn that is lost.
+        if !self.looking.contains(&key)
+            || self.receipts.get(&key).is_none_or(|it| it.fingerprint != call.key.fingerprint)
+        {
+            return;
+        }
+        self.looking.remove(&key);
+        if let (Ok(Found::NoKeys), Sender::Actor(twin)) = (&found, cx.sender()) {
+            self.empty_twins.insert(twin.clone());
+        }
+        let outcome = match found {
+            Ok(Found::Outcome(outcome)) => outcome,
+            Ok(Found::NotThisCall | Found::NoKeys) => match call.make(cx) {
+                Ok(()) => return,
+                Err(why) => Outcome::Failed(why),
+            },
+            Err(why) => Outcome::Failed(try_again(&why.reason)),
+        };
+        self.end_call(Waiting::Receipt(key), outcome, false, cx);
+    }
+
+    fn end_if_idle(&self, cx: &mut Context<Self>) {
+        if self.receipts.is_empty() && self.under_way == 0 {
+            cx.end();
+        }
     }
 
     /// Calls that wait at a stopped actor must not keep the player from all others.
@@ -222,11 +321,20 @@ impl Desk {
             }
             Err(why) => Outcome::Failed(why.clone()),
         };
+        self.end_call(waiting, outcome, has_run, cx);
+    }
+
+    /// Answers all who wait for a call, and keeps its outcome if it `has_run` through this desk.
+    fn end_call(&mut self, waiting: Waiting, outcome: Outcome, has_run: bool, cx: &mut Context<Self>) {
         self.under_way = self.under_way.saturating_sub(1);
         let askers = match waiting {
             Waiting::Caller(asker) => vec![asker],
             Waiting::Receipt(key) => {
                 self.begun.remove(&key);
+                if let Some(twin) = self.lookers.remove(&key) {
+                    let found = has_run.then(|| Found::Outcome(outcome.clone()));
+                    cx.answer(twin, found.unwrap_or(Found::NotThisCall));
+                }
                 self.end_receipt(key, has_run.then(|| outcome.clone()), cx.now())
             }
         };
@@ -255,6 +363,19 @@ impl Desk {
     }
 }
 
+impl Unmade {
+    fn make(self, cx: &mut Context<Desk>) -> Result<(), Failure> {
+        let Self { key: IdempotencyKey { text, fingerprint }, to, name, letter } = self;
+        let then = (id_of(cx.address(), &text, fingerprint), text);
+        let message = decant_wire::Message { name, body: letter };
+        cx.ask_untyped(&to, message, (ONCE, &then)).map_err(try_again)
+    }
+}
+
+fn try_again(why: impl ToString) -> Failure {
+    Failure::new(Code::Halted, why.to_string())
+}
+
 fn id_of(desk: &Address, key: &str, fingerprint: u128) -> u64 {
     once::id_of(&[desk.as_str().as_bytes(), key.as_bytes(), &fingerprint.to_le_bytes()])
 }
@@ -278,9 +399,7 @@ impl Handle<Sweep> for Desk {
             let receipt = self.receipts.remove(&key).expect("each key has its receipt");
             self.receipt_bytes -= receipt.weight(&key);
         }
-        if self.receipts.is_empty() && self.under_way == 0 {
-            cx.end();
-        }
+        self.end_if_idle(cx);
     }
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use decant_core::api::{
     access::Refused,
-    calls::{Call, IdempotencyKey, Outcome},
+    calls::{Call, IdempotencyKey, Outcome, desk_of},
     client::ClientEvent,
     tuning::calls::MAX_KEY_BYTES,
 };
@@ -13,7 +13,7 @@ use decant_wire::{
     Address, Channel, ClientFrame, Code, Delivery, DoorFrame, Failure, TraceContext, json, typed,
 };
 use percent_encoding::percent_decode_str;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::logins::Refusal;
 
@@ -81,7 +81,8 @@ impl<'a> Request<'a> {
             let why = Failure::new(Code::Denied, format!("the token doesn't cover {}", self.to));
             return Err((Refused::NotCovered, why));
         }
-        let actor = grant.desk(self.key.map_or(connection.0, |key| xxh3_64(key.as_bytes())));
+        let any = connection.0.to_le_bytes();
+        let actor = desk_of(&grant.subject, grant.backend, self.key.map_or(&any, str::as_bytes));
         grant.actors = vec![actor.to_string()];
         let join = ClientFrame::Join { channel: CHANNEL, actor, subscribe: false, repeat: None };
         Ok([opened, ClientEvent::Frame(join)])

@@ -174,6 +174,29 @@ fn a_player_has_few_calls_with_keys_under_way_and_those_that_are_cut_off_may_hav
 }
 
 #[test]
+fn a_call_with_a_key_runs_once_though_only_one_token_of_its_subject_has_backend() -> Result<()> {
+    let cluster = &Stage::start(crate::plan(3))?;
+    let tokens = [false, true].map(|backend| cluster.token("shop", &["*"], backend));
+    let add = |token: usize, counter: usize, key: usize| {
+        let (path, key) = (format!("counter/{counter}/add"), format!("Idempotency-Key: {key}\r\n"));
+        post(cluster, &tokens[token % 2], &path, &key, "null").unwrap()
+    };
+    for key in 1..=40 {
+        let answers = match key <= 10 {
+            true => [key, key + 1].map(|token| add(token, 1, key)),
+            false => thread::scope(|scope| {
+                let calls = [0, 1].map(|token| scope.spawn(move || add(token, 1, key)));
+                calls.map(|it| it.join().unwrap())
+            }),
+        };
+        assert_eq!(answers, [(200, json!(key)), (200, json!(key))]);
+    }
+    // A player's other call doesn't use up a backend's key.
+    assert_eq!([add(0, 2, 41), add(1, 1, 41)], [(200, json!(1)), (200, json!(41))]);
+    Ok(())
+}
+
+#[test]
 fn a_players_calls_count_against_its_limit_on_new_actors() -> Result<()> {
     let cluster = &Stage::start(crate::plan(3).with(&["limits.player.new_actors_per_hour=2"]))?;
     let eve = &cluster.token("eve", &["*"], false);
