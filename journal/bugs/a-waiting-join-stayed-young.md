@@ -25,3 +25,21 @@ And a join that its door leaves unread, for want of room, ages with nobody to sa
 
 **The cost.** `joining` has a new field, and a socket that moves takes its joins' ages along, so the client protocol and the peer protocol change. If the actor's node and the directory are both gone for two minutes,
 a join is closed as `expired`, where it used to wait. Each change of connection adds up to 15 s to the age of a join that waits, so eight or more of them close it. Messages take the same path as before.
+
+## Joins are kept until their door releases them
+
+**Found by** a reader of the project's own pages, a model; known-13 and known-47.
+
+**How it showed.** A join expired after two minutes without its actor's node and etcd. And a door whose clocks had left out a pause had its join admitted again.
+
+**Fix.** An actor forgets a closed session that has had no message only once its holder is dead, or has said that it no longer repeats the join. So a join that one connection and one node have carried never expires.
+Its client may have gone on elsewhere, though. So each copy says when it was born, by the cluster's clock, and the actor's node drops one that is too old and says so. The door then asks its client `again`,
+and the answer gives the join a new birth, no earlier than the other node's time. A jump of the clock therefore costs a round trip, and closes nothing.
+
+**What was turned down.** To forget nothing while etcd is out needs both nodes to agree on when that was, and has no bound. To keep all unconfirmed sessions for good would grow every actor whose listeners close a page.
+
+**Tests.** `a_join_waits_for_a_node_that_is_long_out_of_reach_in_an_outage`, the suspended door of `a_gateway_that_was_long_out_of_touch_does_not_have_its_join_admitted_again`, and two in `gateway/late_joins.rs`.
+
+**What is left.** A join that was repeated on a second connection, or whose socket has moved, still expires in such an outage. The earlier door may have released it.
+
+**Cost.** Two messages between nodes for each session that is closed without a message or a leave, and eight bytes in a join. Such a session stays while its holder is cut off and not declared dead.

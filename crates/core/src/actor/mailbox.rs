@@ -397,6 +397,7 @@ impl Actor {
                 });
             }
             SessionMail::Received(_) => {}
+            SessionMail::Forget => sessions.with(id, |session, _| session.release(setup, via)),
             SessionMail::Inquire(_) => sessions.with(id, |session, feed| {
                 report.outputs.push(Outgoing::news(via, session.receipt(feed), News::Reattach));
             }),
@@ -604,8 +605,10 @@ impl Actor {
         let as_mail = move |input: &Input| {
             Some(match input.clone() {
                 Input::Join { session, client, key, holder: Holder { node, epoch }, attempt } => {
-                    let actor = self.runtime.address.clone();
-                    (node, Mail::Join { session, epoch, actor, client, key, attempt, copy: 0 })
+                    // Nothing of its session has been forgotten while it waited here.
+                    let (actor, born) =
+                        (self.runtime.address.clone(), Some(self.runtime.letters.time()));
+                    (node, Mail::Join { session, epoch, actor, client, key, attempt, copy: 0, born })
                 }
                 Input::Send { session: id, seq, ask, message, stamp } => {
                     let session = self.runtime.sessions.get(id)?;

@@ -8,7 +8,11 @@
 //!
 //! The gateway's own copies are late if it was stopped, or cut off from the actor, for long. So a join goes on
 //! ageing here, but only for that time. While its copies get through, an actor that runs would answer, and one
-//! that doesn't run forgets nothing.
+//! that doesn't run forgets nothing. The actor's node checks the age too, by its own clock, since this one's may
+//! have left out a pause.
+//!
+//! An actor keeps a session until its holder has released the join. So a *sole* join, which no other connection or
+//! node has carried, never expires. Once it is too old it begins anew, if its client still waits for it here.
 
 use std::time::Duration;
 
@@ -18,13 +22,14 @@ use serde::{Deserialize, Serialize};
 use super::admission::in_doubt;
 use super::channel::{ChannelState, Stage};
 use super::flight::Flight;
-use super::{Connection, Shared, send};
+use super::{Connection, Gateway, Shared, send};
 use crate::api::tuning::gateway::{
     EXPIRY_LEEWAY, JOIN_DELAYS_PER_TIMEOUT, JOIN_REPORTS_PER_TIMEOUT,
 };
 use crate::context::Context;
 use crate::ids::ConnectionId;
-use crate::time::Instant;
+use crate::mail::{Mail, News, Receipt, SessionMail};
+use crate::time::{Instant, WallTime};
 
 /// For how long an actor may have been forgetting an earlier copy of a join.
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,25 +39,71 @@ pub(super) struct Age {
     pub(super) counted_at: Instant,
     /// The time that didn't count, since its client was last told.
     untold_wait: Duration,
+    /// The cluster's time at which it would have begun, had all of it counted.
+    born: WallTime,
+    /// Whether its client was asked for it again, because the actor's node has found a copy too old.
+    is_doubted: bool,
 }
 
 impl Age {
     pub(super) fn new(cx: &Context, repeat: Option<u64>) -> Self {
         let counted = Duration::from_millis(repeat.unwrap_or(0));
-        Self { counted, counted_at: cx.now.instant, untold_wait: Duration::ZERO }
+        Self::as_of(cx, cx.clock.time(), counted)
+    }
+
+    fn as_of(cx: &Context, time: WallTime, counted: Duration) -> Self {
+        let micros = u64::try_from(counted.as_micros()).unwrap_or(u64::MAX);
+        let (born, counted_at) = (WallTime(time.0.saturating_sub(micros)), cx.now.instant);
+        Self { counted, counted_at, untold_wait: Duration::ZERO, born, is_doubted: false }
+    }
+
+    /// What a copy says of it.
+    pub(super) fn born(&self, cx: &Context) -> Option<WallTime> {
+        (!self.is_too_great(cx)).then_some(self.born)
     }
 
     /// Counts the time up to now, unless it `has_waited` for an actor that didn't run.
     pub(super) fn count(&mut self, cx: &Context, has_waited: bool) {
         let span = cx.now.instant.since(std::mem::replace(&mut self.counted_at, cx.now.instant));
-        *(if has_waited { &mut self.untold_wait } else { &mut self.counted }) += span;
+        if has_waited {
+            (self.untold_wait, self.born) = (self.untold_wait + span, self.born + span);
+        } else {
+            self.counted += span;
+        }
     }
 
     /// It includes the time since the last tick, since a node that was stopped may send before its next.
     pub(super) fn is_too_great(&self, cx: &Context) -> bool {
-        let age = self.counted + cx.now.instant.since(self.counted_at);
-        // The first is the cheaper to know.
-        age > cx.config.session_timeout && age > cx.longest_session_timeout()
+        cx.outlasts_sessions(self.counted + cx.now.instant.since(self.counted_at))
+    }
+}
+
+impl Gateway {
+    /// Handles news that is only about the copies of a join, and says whether it was such.
+    pub(super) fn handle_news_of_join(
+        &mut self,
+        cx: &mut Context,
+        Receipt { session, binding, .. }: Receipt,
+        news: &News,
+    ) -> bool {
+        if !matches!(news, News::Late(..) | News::MayForget(_)) {
+            return false;
+        }
+        let joining = self.by_session.get(&session.with_channel(Channel(0))).and_then(|id| {
+            let (attempt, _) = self.connections[id].channels.get(&session.channel())?.last_copy()?;
+            Some((*id, attempt))
+        });
+        match (news, joining) {
+            (&News::MayForget(actor), None) => {
+                cx.post(actor, Mail::Session(session, binding, SessionMail::Forget));
+            }
+            (&News::Late(late, at), Some((id, attempt))) if late == attempt => {
+                let connection = self.connections.get_mut(&id).expect("it was just found");
+                connection.doubt_join(cx, id, session.channel(), at);
+            }
+            _ => {}
+        }
+        true
     }
 }
 
@@ -91,6 +142,20 @@ impl Connection {
         true
     }
 
+    /// Makes sure that its client still waits for a join which was too old `at` this time.
+    fn doubt_join(&mut self, cx: &mut Context, id: ConnectionId, channel: Channel, at: WallTime) {
+        let state = self.channels.get_mut(&channel).expect("its caller has found it");
+        let (false, Stage::Joining(join)) = (state.is_put_off(), &mut state.stage) else { return };
+        (join.age.is_doubted, join.age.born) = (true, at.max(cx.clock.time()));
+        if self.plain {
+            state.renew_join(cx, Duration::ZERO);
+            state.attach(cx, self.epoch);
+        } else {
+            self.joins_sent_after = None;
+            self.asks_again(cx, id, channel);
+        }
+    }
+
     /// Lets a join go on that was put off.
     pub(super) fn take_second_copy(
         &mut self,
@@ -104,6 +169,10 @@ impl Connection {
             return;
         }
         let state = self.channels.get_mut(&channel).expect("its caller has found it");
+        if let (false, Stage::Joining(second)) = (state.flight.is_put_off(), &stage) {
+            state.renew_join(cx, second.age.counted);
+            return self.resend(cx, id, channel, &mut shared.watched);
+        }
         let is_good = matches!(state.flight, Flight::PutOff(expires) if cx.now.wall <= expires + EXPIRY_LEEWAY)
             && !self.grant.has_expired(cx.now.wall);
         (state.stage, state.flight) =
@@ -122,17 +191,37 @@ impl Connection {
 }
 
 impl ChannelState {
+    /// Whether its client is to send its join again. It takes no news until then.
+    pub(super) fn is_put_off(&self) -> bool {
+        self.flight.is_put_off() || matches!(&self.stage, Stage::Joining(it) if it.age.is_doubted)
+    }
+
+    pub(super) fn has_sole_join(&self) -> bool {
+        self.has_joined_here && matches!(&self.stage, Stage::Joining(it) if !it.is_repeat)
+    }
+
+    /// Ends the doubt about its join, to which its client gives this `age`.
+    fn renew_join(&mut self, cx: &Context, age: Duration) {
+        let is_sole = self.has_sole_join();
+        let Stage::Joining(join) = &mut self.stage else { return };
+        join.age.count(cx, false);
+        let Age { counted, untold_wait, born, .. } = join.age;
+        let counted = if is_sole { Duration::ZERO } else { counted.max(age) };
+        join.age = Age { untold_wait, ..Age::as_of(cx, born, counted) };
+    }
+
     /// Counts a tick for a join that has no answer. Returns its close if it is too old, and otherwise now and
     /// then a `Joining`. Without that, a change of connection would close a channel that waits for its actor.
     pub(super) fn age_its_join(&mut self, cx: &Context) -> Option<DoorFrame> {
-        let (Stage::Joining(join), false) = (&mut self.stage, self.flight.is_put_off()) else {
+        let is_sole = self.has_sole_join();
+        let (false, Stage::Joining(join)) = (self.is_put_off(), &mut self.stage) else {
             return None;
         };
         let (age, channel) = (&mut join.age, self.session.channel());
         let gap = cx.config.session_timeout / JOIN_REPORTS_PER_TIMEOUT;
         let was_stopped = cx.now.instant.since(age.counted_at) > gap;
         age.count(cx, self.flight.is_opened() && !was_stopped && cx.is_in_touch_with(self.actor));
-        if age.is_too_great(cx) {
+        if !is_sole && age.is_too_great(cx) {
             return Some(too_late(
                 channel,
                 "the actor was out of reach for too long, so join again",
@@ -164,6 +253,7 @@ mod tests {
 
     const ID: ConnectionId = ConnectionId(1);
     const OWNER: NodeId = NodeId(2);
+    const OWNERS_TIME: WallTime = WallTime(1 << 40);
 
     /// A gateway with one connection, which was welcomed at second 0.
     struct Door(Gateway, Context);
@@ -188,6 +278,25 @@ mod tests {
                 _ => None,
             });
             frames.collect()
+        }
+
+        /// What the copies say of their age that it sends now, for a new route.
+        fn copies(&mut self) -> Vec<Option<WallTime>> {
+            self.0.reroute(&mut self.1, Range::ALL);
+            let copies = std::iter::from_fn(|| self.1.poll_action()).filter_map(|action| {
+                let Action::Send { message, .. } = action else { return None };
+                let crate::peer::Traffic::ToActor(envelope) = message.0 else { return None };
+                if let Mail::Join { born, .. } = envelope.mail { Some(born) } else { None }
+            });
+            copies.collect()
+        }
+
+        fn hears_late(&mut self) -> Vec<DoorFrame> {
+            let state = &self.0.connections[&ID].channels[&Channel(1)];
+            let receipt = Receipt::of_refusal(state.session, decant_wire::Binding(0), 0);
+            let late = News::Late(state.last_copy().unwrap().0, OWNERS_TIME);
+            self.0.handle_news_of_join(&mut self.1, receipt, &late);
+            self.sent()
         }
 
         /// Ticks at each of these seconds, and returns the first at which it closes a channel.
@@ -292,10 +401,32 @@ mod tests {
     #[test]
     fn a_gateway_that_was_stopped_sends_no_copy_before_its_next_tick() {
         let mut door = Door::new(Some("phone"));
-        door.join(0, 1, None);
+        door.join(0, 1, Some(0));
         door.1.begin_pass(at(121));
         door.0.reroute(&mut door.1, Range::ALL);
         assert!(door.1.poll_action().is_none());
         assert_eq!(door.closes_at(121..122), Some(121));
+    }
+
+    #[test]
+    fn a_sole_join_that_is_too_old_begins_anew_only_once_its_client_has_sent_it_again() {
+        let mut door = Door::new(Some("phone"));
+        door.join(0, 1, None);
+        door.1.begin_pass(at(121));
+        assert_eq!(door.copies(), [None]);
+        assert_eq!(door.closes_at(121..300), None);
+        assert_eq!(door.hears_late(), [DoorFrame::Again { channel: Channel(1) }]);
+        assert_eq!(door.copies(), []);
+        assert_eq!(door.join(300, 1, None), "taken");
+        assert_eq!(door.copies(), [Some(OWNERS_TIME)]);
+    }
+
+    #[test]
+    fn a_repeat_expires_after_a_pause_that_the_gateways_clock_has_left_out() {
+        let mut door = Door::new(Some("phone"));
+        door.join(0, 1, Some(0));
+        door.hears_late();
+        door.join(0, 1, Some(300_000));
+        assert_eq!((door.copies(), door.closes_at(1..2)), (vec![], Some(1)));
     }
 }

@@ -1,6 +1,6 @@
 //! Gives an actor work, as mail or as an alarm, and wakes or creates it if it has no slot.
 
-use decant_wire::Address;
+use decant_wire::{Address, Binding};
 
 use super::Host;
 use super::actors::{Slot, State};
@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::encoding::Rope;
 use crate::ids::{ActorId, Range};
 use crate::log::{Log, Payload, Piece};
-use crate::mail::{Envelope, Expiry, Mail, Outgoing, SessionMail};
+use crate::mail::{Envelope, Expiry, Mail, News, Outgoing, Receipt, SessionMail};
 use crate::time::Instant;
 
 impl Host {
@@ -33,11 +33,20 @@ impl Host {
                 cx.clock.time().since(*it) > oldest_first_letter(cx.config.session_timeout)
             });
         }
+        if let Mail::Join { born, .. } = &mut envelope.mail {
+            born.take_if(|it| cx.outlasts_sessions(cx.clock.time().since(*it)));
+        }
         if let Mail::EffectDone { effect, .. } = envelope.mail {
             self.effects.note_result(cx, (id, effect));
         }
         if !shard.takes_turns() {
             return shard.queue(cx, envelope);
+        }
+        if let Mail::Join { session, attempt, born: None, .. } = envelope.mail {
+            let receipt = Receipt::of_refusal(session, Binding(0), 0);
+            let late = News::Late(attempt, cx.clock.time());
+            refuse(cx, log, vec![Outgoing::news(envelope.via, receipt, late)]);
+            return None;
         }
         if self.actors.get(id).map_or_else(|| !self.storage.is_stored(id), |it| it.is_tombstone) {
             self.new_actors.count_call(cx, &*self.setup.game, &mut envelope.mail);

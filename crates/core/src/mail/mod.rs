@@ -47,6 +47,8 @@ pub(crate) enum Mail {
         attempt: Attempt,
         /// Its gateway's count of the copies of this attempt, or 0 if that may not tell it apart.
         copy: u32,
+        /// The cluster's time from which its age counts, unless a node has found it too old to be admitted.
+        born: Option<WallTime>,
     },
     Session(SessionId, Binding, SessionMail),
     Letter {
@@ -143,6 +145,8 @@ pub(crate) enum SessionMail {
     Watching(Epoch, Watching),
     /// The client leaves if no answer or failure follows this delivery, which it has.
     Finish(u64),
+    /// Answers [`News::MayForget`]: this node will send no more copies of the session's join.
+    Forget,
 }
 
 impl SessionMail {
@@ -351,6 +355,10 @@ pub(crate) enum News {
     View(ViewNews),
     /// The actor has ignored an attach, whose expired token would give the session these claims.
     OtherClaims(ClaimsMark),
+    /// A copy of this join was too old at this time of its receiver's, and was dropped.
+    Late(Attempt, WallTime),
+    /// This actor asks whether it may forget a closed session.
+    MayForget(ActorId),
 }
 
 impl News {

@@ -24,7 +24,7 @@ fn joins(world: &World) -> usize {
 /// Nobody is declared dead without the directory. A bystander keeps the actor awake, and so forgetting.
 #[test]
 fn a_gateway_that_was_long_out_of_touch_does_not_have_its_join_admitted_again() {
-    for is_paused in [false, true] {
+    for (is_paused, is_suspended) in [(false, false), (true, false), (false, true)] {
         tell_with(short_timeout, |world| {
             world.place(SAVED, 1)?;
             world.sit_at(1, SAVED)?;
@@ -39,12 +39,36 @@ fn a_gateway_that_was_long_out_of_touch_does_not_have_its_join_admitted_again() 
             nodes[1..].iter().for_each(|node| world.break_link(nodes[0], *node));
             if is_paused {
                 world.machines[0].paused_until = until;
+            } else if is_suspended {
+                world.suspend(0, until - world.now())?;
             }
             world.run_for(until + 6 * SECOND - world.now())?;
             let (count, code) = (joins(world) - before, world.closing_code(seat));
             ensure!(count == 1, OnceInOrder, "the join was admitted {count} times");
             ensure!(code == Some(Code::Expired), Progress, "its channel's end is {code:?}");
             Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_join_waits_for_a_node_that_is_long_out_of_reach_in_an_outage() {
+    for is_plain in [false, true] {
+        tell_with(short_timeout, |world| {
+            let first = if is_plain { world.sit_at(0, KEEPER) } else { world.sit(KEEPER) };
+            let player = first?.player;
+            let owner = (world.gateway_of(player).expect("it is connected") + 1) % 5;
+            world.place(SAVED, owner)?;
+            (0..5).for_each(|host| world.cut_directory(host, Micros::MAX));
+            world.run_for(SECOND)?;
+            let before = joins(world);
+            world.machines[owner].paused_until = world.now() + 3 * TIMEOUT;
+            let seat = world.try_to_sit(player, SAVED)?;
+            world.run_for(3 * TIMEOUT + 6 * SECOND)?;
+            let (count, code) = (joins(world) - before, world.closing_code(seat));
+            ensure!(code.is_none(), Undisturbed, "the join was closed as {code:?}");
+            ensure!(count == 1, OnceInOrder, "the join was admitted {count} times");
+            world.ask(seat, Deed::Nothing)
         });
     }
 }
