@@ -351,9 +351,9 @@ impl Actor {
         match mail {
             SessionMail::Attach { epoch, delivered, wanted, window, bearer, expiry, view, .. } => {
                 let by = Holder { node: via, epoch };
-                sessions.with(id, |session, _| {
+                sessions.with(id, |session, feed| {
                     if epoch >= session.holder.epoch {
-                        (session.contact, session.doubted_bytes) = (Contact::Attached, 0);
+                        session.meet_holder(feed, setup);
                         session.rights.has_expired_token = !matches!(expiry, Expiry::Valid);
                     }
                 });

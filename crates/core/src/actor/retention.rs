@@ -2,11 +2,13 @@
 //!
 //! A client causes its *answers*, so those are bounded by making its asks wait, and close no reader. Others
 //! cause its *pushes*, so nobody waits for those: beyond `retention_bytes` the sessions that are furthest
-//! behind are closed as too slow. A broadcast counts once, however many sessions lack it.
+//! behind are closed as too slow. A broadcast counts once, however many sessions lack it. A session's
+//! [`Arrears`] don't count against it.
 //!
 //! The actor reports both to its node, which bounds the sums for each player and for all. It does that
 //! with [`Hold`]s, and with orders to [`Shed`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -22,9 +24,10 @@ use super::views::HistoryPool;
 use super::{Actor, Report, Setup};
 use crate::api::access::SubjectId;
 use crate::api::config::Config;
-use crate::api::tuning::actors::{BYTES_BETWEEN_LOOKS, DEFERRED_ASK_BYTES};
-
-use crate::ids::SessionId;
+use crate::api::tuning::actors::{BYTES_BETWEEN_LOOKS, DEFERRED_ASK_BYTES, PARTS_TO_ASK_A_HOLDER};
+use crate::api::tuning::credit::RETENTIONS_FOR_LATE_NODES;
+use crate::api::tuning::limits::MAX_RUNTIME_BYTES;
+use crate::ids::{NodeId, NodeSet, SessionId};
 use crate::mail::News;
 
 /// A reason for which a node has messages wait.
@@ -59,6 +62,8 @@ pub(crate) struct Limits {
     /// What is retained for one session of a player alone before its messages wait. So those never close it.
     own_bytes: usize,
     pub(crate) holds: FxHashSet<Hold>,
+    /// The nodes whose clients may fall behind through no fault of their own.
+    pub(crate) late_holders: NodeSet,
     /// How many bytes of answers they have ever come to retain. Hundreds of visits can be out at once, and
     /// none knows of the holds that the others' answers will cause. So they stop when this is a quota ahead
     /// of what the node has counted.
@@ -84,6 +89,31 @@ impl Limits {
 pub(crate) struct Weights {
     pub(crate) answers: usize,
     pub(crate) pushes: usize,
+    /// The part of the pushes that closes nobody, while the node's pool has room.
+    pub(crate) arrears: usize,
+}
+
+/// What a session has fallen behind while its holder was late, and has not caught up on since.
+#[derive(Debug, Default)]
+pub(super) struct Arrears {
+    bytes: usize,
+    /// All that was unread at the last look.
+    unread: usize,
+}
+
+impl Arrears {
+    fn count(&mut self, unread: usize, is_holder_late: bool) -> usize {
+        let growth = unread.saturating_sub(std::mem::replace(&mut self.unread, unread));
+        self.bytes = unread.min(self.bytes + if is_holder_late { growth } else { 0 });
+        self.bytes
+    }
+
+    /// They aren't stored. But an earlier owner has left so many `bytes` unread only if they were arrears.
+    pub(super) fn inherit(&mut self, bytes: usize, setup: &Setup) {
+        if bytes > setup.retention.push_bytes {
+            *self = Self { bytes, unread: bytes };
+        }
+    }
 }
 
 #[derive(Debug, Default, Clone)]
@@ -91,6 +121,8 @@ pub(crate) struct Retained {
     pub(crate) all: Weights,
     /// In ascending order. This leaves out what may have been confirmed before a move.
     pub(crate) players: Vec<(SubjectId, Weights)>,
+    /// The nodes whose clients are so far behind that it matters whether they are late themselves.
+    pub(crate) holders_behind: BTreeSet<NodeId>,
 }
 
 /// When the sessions are to be measured again, which takes a look at each of them.
@@ -115,15 +147,25 @@ struct Share {
     in_feed: usize,
     /// How much of all that may have been confirmed before a move.
     doubted: usize,
+    arrears: usize,
+    /// Its node, unless its client is away.
+    holder: Option<NodeId>,
     is_stalled: bool,
 }
 
 impl Share {
     fn without_doubts(&self) -> Self {
-        let own = self.own.saturating_sub(self.doubted.saturating_sub(self.in_feed));
-        let [answers, in_feed] =
-            [self.answers, self.in_feed].map(|it| it.saturating_sub(self.doubted));
-        Self { answers, own, in_feed, ..*self }
+        Self { answers: self.answers.saturating_sub(self.doubted), ..self.less(self.doubted) }
+    }
+
+    /// What its client answers for.
+    fn without_arrears(&self) -> Self {
+        self.without_doubts().less(self.arrears)
+    }
+
+    fn less(&self, pushes: usize) -> Self {
+        let own = self.own.saturating_sub(pushes.saturating_sub(self.in_feed));
+        Self { own, in_feed: self.in_feed.saturating_sub(pushes), ..*self }
     }
 }
 
@@ -146,7 +188,7 @@ impl Sum {
     }
 
     fn bytes(self) -> Weights {
-        Weights { answers: self.answers, pushes: self.own + self.feed }
+        Weights { answers: self.answers, pushes: self.own + self.feed, arrears: 0 }
     }
 }
 
@@ -241,10 +283,13 @@ impl Sessions {
             let answers = answered + it.deferred as usize * DEFERRED_ASK_BYTES;
             let own = it.unread.own_bytes() - answered;
             let in_feed = self.feed.bytes_from(it.unread.needs(&self.feed));
+            let holder = Some(it.holder.node).filter(|_| it.away.is_none());
+            let is_late = holder.is_some_and(|it| setup.retention.late_holders.contains(&it));
+            let arrears = it.arrears.count(own + in_feed, is_late);
             (answers.max(own + in_feed) > allowance).then(|| {
                 let (player, doubted, is_stalled) =
                     (it.player(), it.doubted_bytes, it.is_stalled());
-                Share { session, player, answers, own, in_feed, doubted, is_stalled }
+                Share { session, player, answers, own, in_feed, doubted, arrears, holder, is_stalled }
             })
         });
         shares.collect()
@@ -298,14 +343,18 @@ fn take_too_slow(
     if let Some(Shed::AllOf(player)) = order {
         let reason = || "its node retains no more of this subject's unread deliveries".into();
         close(shares, &reason, &mut |it| {
-            let it = it.without_doubts();
+            let it = it.without_arrears();
             it.player == Some(player) && it.own + it.in_feed > allowance
         });
     }
-    let ordered = Shed::bound(order);
-    // The node's memory is taken even by what may have been confirmed.
-    for (limit, counts_doubted) in [(setup.retention.push_bytes, false), (ordered, true)] {
-        let counted = |it: &Share| if counts_doubted { *it } else { it.without_doubts() };
+    let most = setup.retention.push_bytes;
+    let limits: [(usize, Count); 3] = [
+        (most, Share::without_arrears),
+        ((most + most * RETENTIONS_FOR_LATE_NODES).min(MAX_RUNTIME_BYTES), Share::without_doubts),
+        // The node's memory is taken even by what may have been confirmed.
+        (Shed::bound(order), Share::clone),
+    ];
+    for (limit, counted) in limits {
         let add = |sum: Sum, it: &Share| sum.with(&counted(it), allowance);
         if shares.iter().fold(Sum::default(), add).bytes().pushes <= limit {
             continue;
@@ -326,6 +375,7 @@ fn take_too_slow(
     closed
 }
 
+type Count = fn(&Share) -> Share;
 type Pick<'a> = &'a mut dyn FnMut(&Share) -> bool;
 
 fn add_up(setup: &Setup, mut shares: Vec<Share>) -> Retained {
@@ -333,9 +383,13 @@ fn add_up(setup: &Setup, mut shares: Vec<Share>) -> Retained {
     let all = shares.iter().fold(Sum::default(), |sum, it| sum.with(it, allowance)).bytes();
     shares.sort_unstable_by_key(|it| it.player);
     let players = shares.chunk_by(|a, b| a.player == b.player).filter_map(|own| {
-        let add = |sum: Sum, it: &Share| sum.with(&it.without_doubts(), allowance);
-        let bytes = own.iter().fold(Sum::default(), add).bytes();
+        let [bytes, owed] = [Share::without_doubts, Share::without_arrears].map(|count: Count| {
+            own.iter().fold(Sum::default(), |sum, it| sum.with(&count(it), allowance)).bytes()
+        });
+        let bytes = Weights { arrears: bytes.pushes - owed.pushes, ..bytes };
         Some((own[0].player?, bytes)).filter(|_| bytes != Weights::default())
     });
-    Retained { all, players: players.collect() }
+    let least = setup.retention.push_bytes / PARTS_TO_ASK_A_HOLDER;
+    let holders_behind = shares.iter().filter(|_| all.pushes > least).filter_map(|it| it.holder);
+    Retained { all, players: players.collect(), holders_behind: holders_behind.collect() }
 }

@@ -164,6 +164,7 @@ impl Node {
             members: Default::default(),
             crashed: Default::default(),
             callers: Default::default(),
+            mail_lag_ms: 0,
             trust: Default::default(),
             closures: Default::default(),
             dead: Default::default(),

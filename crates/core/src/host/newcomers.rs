@@ -191,7 +191,8 @@ impl Doubt {
                 if resend::is_due(*ticks) {
                     announce(cx, *round, &self.subject, nodes);
                 }
-                return nodes.is_empty() || cx.is_past(latest);
+                // Only the actors that miss a client wait for as long as an answer is said to be coming.
+                return nodes.is_empty() || (cx.is_past(latest) && !asks_all);
             }
         }
         false

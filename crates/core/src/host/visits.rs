@@ -186,6 +186,9 @@ impl Host {
         }
         cx.meter.mail += u64::from(report.turns);
         self.rates.charge(cx, &report);
+        for holder in report.retained.iter().flat_map(|it| &it.holders_behind) {
+            self.echoes.want(cx, *holder);
+        }
         let holds = self.actors.count_retained(&cx.config, &self.shards, (id, &mut report));
         if holds.iter().any(|it| !self.setup.retention.holds.contains(it)) {
             cx.notice(Notice::Refused(Refused::KeptBytes));

@@ -93,6 +93,10 @@ impl Node {
             Traffic::Announcement(Announcement::Heard(round)) => {
                 host.take_answer_to_announcement(cx, from, round, true)
             }
+            Traffic::Announcement(Announcement::Echo(round)) => {
+                cx.send(from, Traffic::Announcement(Announcement::Echoed(round)))
+            }
+            Traffic::Announcement(Announcement::Echoed(round)) => host.hear_echo(cx, from, round),
             Traffic::Announcement(Announcement::Waiting(shards)) => {
                 for (actor, used) in shards {
                     let Some(route) = cx.routes.get(actor) else { continue };

@@ -180,8 +180,7 @@ fn nor_is_it_if_its_actor_moves_meanwhile() {
 
 /// Its actor knows only that the client's last node has died.
 #[test]
-#[should_panic(expected = "its channel was closed: Some(Expired)")]
-fn known_issue_a_session_outlasts_a_resume_that_is_late_for_over_the_session_timeout() {
+fn a_session_outlasts_a_resume_that_is_late_for_over_the_session_timeout() {
     tell_with(
         |plan| plan.config.session_timeout = Duration::from_secs(12),
         |world| {
@@ -197,6 +196,20 @@ fn known_issue_a_session_outlasts_a_resume_that_is_late_for_over_the_session_tim
                 ensure!(code.is_none(), Undisturbed, "its channel was closed: {code:?}");
             }
             Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_client_is_not_away_whose_handover_is_late_for_over_the_session_timeout() {
+    tell_with(
+        |plan| plan.config.session_timeout = Duration::from_secs(12),
+        |world| {
+            let (seat, gateway, _) = world.sit_apart()?;
+            let holder = world.drain_until_redialled(gateway)?;
+            world.put_off_mail(holder, 25 * SECOND);
+            world.restart_soon(gateway)?;
+            world.expect_no_absence(seat, 35 * SECOND)
         },
     );
 }

@@ -169,6 +169,29 @@ fn a_client_that_does_not_read_is_closed_though_its_node_was_slow() {
     });
 }
 
+/// Over twice its actor's limit piles up.
+#[test]
+fn a_reader_is_not_closed_for_what_piles_up_while_its_node_stands_still() {
+    for moves in [false, true] {
+        tell_with(small_backlogs, |world| {
+            let (speaker, listener) = speaker_and_listener(world)?;
+            let gateway = world.gateway_of(listener.player).expect("it is connected");
+            world.put_off_mail(gateway, 6 * SECOND);
+            for _ in 0..28 {
+                broadcast(world, speaker, 25)?;
+                world.run_for(SECOND / 10)?;
+            }
+            if moves {
+                world.place(ROOM, 3)?;
+            }
+            world.run_for(10 * SECOND)?;
+            let (code, heard) = (world.closing_code(listener), world.log_of(listener).heard.len());
+            ensure!(code.is_none() && heard >= 700, Undisturbed, "it got {heard}, and {code:?}");
+            Ok(())
+        });
+    }
+}
+
 fn slow_resends(plan: &mut Plan) {
     small_backlogs(plan);
     little_credit(plan);

@@ -41,7 +41,7 @@ variable! {
     /// An actor halts before it takes a result or an answer while it has this much parked that has
     /// nowhere to go back to. Nothing else bounds those that were under way, and an image has 4 GiB.
     stranded_bytes: usize = 512 << 20;
-    /// While others wait for a pool, a client that holds some and is this far behind the least rate is closed.
+    /// While others wait for a pool, a client that holds some and is this far behind the least rate loses it. For output that is a close.
     longest_stall: Duration = secs(5);
 }
 
@@ -51,6 +51,8 @@ pub(crate) const LEAST_RATE: u64 = 32 << 10;
 pub(crate) const CHECK_READING_EVERY: Duration = ms(500);
 /// A connection that sends without credit isn't read while it has more than this unacknowledged.
 pub(crate) const MOST_UNGRANTED_BYTES: usize = 2560 << 10;
+/// A resuming client that was left unread for this long is closed, if an actor waits for its confirmations.
+pub(crate) const LONGEST_DEADLOCK: Duration = secs(15);
 /// The frames that have overtaken a pause wait in chunks of at least this size.
 pub(crate) const OVERFLOW_CHUNK_BYTES: usize = 2 << 10;
 /// Nor while its player's other connections have over one part in this many of the pool of input.
@@ -100,6 +102,8 @@ pub(crate) const MEMORY_FOR_FULL_POOLS: u64 = 1 << 30;
 /// One part in this many of a node's memory is the pool for the pushes that its actors retain, and another for
 /// their answers. Those take over twice their weight, since they are in an image too.
 pub(crate) const MEMORY_PARTS_FOR_RETENTION: u64 = 8;
+/// An actor retains up to this many times `retention_bytes` more, of what has piled up while clients' nodes were late.
+pub(crate) const RETENTIONS_FOR_LATE_NODES: usize = 2;
 /// One node's actors take as many of a player's messages, bytes and sessions as this many gateways allow.
 pub(crate) const GATEWAYS_PER_PLAYER: u64 = 2;
 /// A join or a resume counts as this many messages, since it may wake an actor and cause a resend.

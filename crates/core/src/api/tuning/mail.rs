@@ -17,6 +17,8 @@ pub(crate) const LONGEST_RESEND: Duration = TICK.saturating_mul(MOST_TICKS_TO_RE
 pub(crate) const RESENDS_PER_TICK: u32 = 16;
 /// A node whose mail has waited for this long says so, and again as often.
 pub(crate) const TICKS_BETWEEN_CALLS: u32 = 3;
+/// The mail between two nodes is late once it takes longer than this both ways.
+pub(crate) const LATE_ECHO: Duration = super::ms(150);
 /// How many of the shards that it waits for it names to its watchers each time.
 pub(crate) const SHARDS_PER_CALL: usize = 256;
 /// Lookups only stand in for a view that is behind, so they may be slow but must be few.

@@ -73,7 +73,7 @@ impl Ledger {
         players: impl Iterator<Item = &'a SubjectId> + 'a,
     ) -> impl Iterator<Item = Hold> + 'a {
         let own = players.flat_map(|player| {
-            let Weights { answers, pushes } = self.players[player];
+            let Weights { answers, pushes, .. } = self.players[player];
             let asks = (answers > self.quota(config)).then_some(Hold::AsksOf(*player));
             [asks, (answers + pushes > config.quota_bytes()).then_some(Hold::ChannelsOf(*player))]
         });
@@ -84,12 +84,13 @@ impl Ledger {
     /// An actor that has to close sessions, after the report of `grown`. It counts as having done so.
     fn next_to_shed(&mut self, config: &Config, grown: ActorId) -> Option<(ActorId, Shed)> {
         let most = config.most_pushes_bytes() + config.quota_bytes();
+        let owed = |it: Weights| it.pushes - it.arrears;
         let mut own = self.actors.get(&grown).into_iter().flat_map(|it| &it.players);
-        let (id, order, bytes) = match own.find(|it| self.players[&it.0].pushes > most) {
+        let (id, order, bytes) = match own.find(|it| owed(self.players[&it.0]) > most) {
             Some(&(player, _)) => {
                 let (id, bytes) = self.largest(|it| {
                     let found = it.players.binary_search_by_key(&player, |it| it.0);
-                    found.map_or(0, |at| it.players[at].1.pushes)
+                    found.map_or(0, |at| owed(it.players[at].1))
                 })?;
                 (id, Shed::AllOf(player), bytes)
             }
@@ -104,7 +105,7 @@ impl Ledger {
         left.all.pushes -= bytes.min(left.all.pushes);
         left.players.retain_mut(|(player, own)| {
             if order == Shed::AllOf(*player) || matches!(order, Shed::DownTo(_)) {
-                own.pushes = 0;
+                (own.pushes, own.arrears) = (0, 0);
             }
             *own != Weights::default()
         });
@@ -119,7 +120,8 @@ impl Ledger {
 
 fn replace(sum: Weights, old: Weights, new: Weights) -> Weights {
     let (answers, pushes) = (sum.answers + new.answers, sum.pushes + new.pushes);
-    Weights { answers: answers - old.answers, pushes: pushes - old.pushes }
+    let arrears = sum.arrears + new.arrears - old.arrears;
+    Weights { answers: answers - old.answers, pushes: pushes - old.pushes, arrears }
 }
 
 impl Actors {
