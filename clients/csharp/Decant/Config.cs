@@ -46,7 +46,7 @@ namespace Decant
         /// <summary>Silence before a ping otherwise. A client that only listens notices a dead door this late.</summary>
         public TimeSpan Idle { get; set; } = TimeSpan.FromSeconds(2);
 
-        /// <summary>Silence after a ping before another connection is dialled beside it. It can grow.</summary>
+        /// <summary>Silence after a ping before another connection is dialled beside it. It can double.</summary>
         public TimeSpan Patience { get; set; } = TimeSpan.FromMilliseconds(1500);
 
         /// <summary>How long a door has to open a new connection, and then to welcome it. It grows likewise.</summary>

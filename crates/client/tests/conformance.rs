@@ -227,17 +227,14 @@ fn wait_after_a_stall(then: &str) -> Duration {
     player.now - death
 }
 
-/// A node that is starved looks the same until a dial, and its clients' dials must back off.
 #[test]
-#[should_panic(expected = "the ask waits over 5 s")]
-fn known_issue_a_client_that_asks_leaves_in_time_a_node_that_dies_just_after_a_stall() {
+fn a_client_that_asks_leaves_in_time_a_node_that_dies_just_after_a_stall() {
     let wait = wait_after_a_stall("> ask\n< ask");
     assert!(wait < Duration::from_secs(5), "the ask waits over 5 s: {wait:?}");
 }
 
 #[test]
-#[should_panic(expected = "the listener waits over 6 s")]
-fn known_issue_a_client_that_listens_leaves_in_time_a_node_that_dies_just_after_a_stall() {
+fn a_client_that_listens_leaves_in_time_a_node_that_dies_just_after_a_stall() {
     let wait = wait_after_a_stall("");
     assert!(wait < Duration::from_secs(6), "the listener waits over 6 s: {wait:?}");
 }

@@ -138,8 +138,8 @@ namespace Decant.Protocol
             {
                 Link = link, Welcome = welcome, Since = now, ProbeAt = now,
                 SwitchAt = Math.Max(heartbeat.SilentSince.Value + LongestSilenceMs, earliest),
-                // A path that held the dial up may hold up the silent connection as long.
-                TimeToSpeakMs = (PatienceMs(now) + tookMs) * 2,
+                // The silent connection gets three times the patience in all. A path that held the dial up may hold it up too.
+                TimeToSpeakMs = PatienceMs(now) * 3 - WaitBeforeDialMs(now) + tookMs * 2,
             };
             TendSpare(now);
         }

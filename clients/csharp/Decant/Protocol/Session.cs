@@ -160,7 +160,7 @@ namespace Decant.Protocol
             if (current != null)
             {
                 if (ackAt <= now) channels.AcknowledgeAll().ForEach(Write);
-                var verdict = heartbeat.Check(now, PatienceMs(now));
+                var verdict = heartbeat.Check(now, WaitBeforeDialMs(now));
                 if (verdict == Verdict.Ping) Write(new ClientFrame.Ping());
                 if (verdict == Verdict.Silent) dialer.Start(now);
             }
@@ -201,9 +201,15 @@ namespace Decant.Protocol
         void ReportRefusedToken(Code code, string reason) =>
             Events.Enqueue(new SessionEvent.Noticed { Notice = new DoorFrame.RenewFailed { Code = code, Reason = reason } });
 
-        /// <summary>How long the door has to answer a ping.</summary>
+        /// <summary>How long the door may take to answer a ping, by what it has lately taken.</summary>
         double PatienceMs(double now) =>
             Math.Max(timing.Patience.TotalMilliseconds * (1 << silences), heartbeat.SlownessMs(now) * 2);
+
+        /// <summary>
+        /// How long a ping stays unanswered before the cluster is asked. Only that tells a slow node from one that has
+        /// died since, so slow answers at most double it.
+        /// </summary>
+        double WaitBeforeDialMs(double now) => Math.Min(PatienceMs(now), timing.Patience.TotalMilliseconds * 2);
 
         void Dial(double now)
         {

@@ -8,7 +8,7 @@ export interface Timing {
   busyMs: number;
   /** Silence before a ping otherwise. A client that only listens notices a dead door this late. */
   idleMs: number;
-  /** Silence after a ping before another connection is dialled beside it. It can grow. */
+  /** Silence after a ping before another connection is dialled beside it. It can double. */
   patienceMs: number;
   /** How long a door has to open a new connection, and then to welcome it. It grows likewise. */
   dialMs: number;

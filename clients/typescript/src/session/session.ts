@@ -229,7 +229,7 @@ export class Session {
   handleTimeout(now: number): void {
     if (this.#current) {
       if (this.#ackAt <= now) this.#write(this.#channels.acknowledgeAll());
-      const verdict = this.#heartbeat.check(now, this.#patienceMs(now));
+      const verdict = this.#heartbeat.check(now, this.#waitBeforeDialMs(now));
       if (verdict === "ping") this.#write([{ type: "ping" }]);
       if (verdict === "silent") this.#dialer.start(now);
     }
@@ -417,8 +417,8 @@ export class Session {
     if (!this.#current || silentSince === undefined) {
       return this.#switch(now, link, frame, this.#cause());
     }
-    // A path that held the dial up may hold up the silent connection as long.
-    const timeToSpeakMs = (this.#patienceMs(now) + tookMs) * 2;
+    // The silent connection gets three times the patience in all. A path that held the dial up may hold it up too.
+    const timeToSpeakMs = this.#patienceMs(now) * 3 - this.#waitBeforeDialMs(now) + tookMs * 2;
     const earliest = now + this.options.timing.patienceMs * 2;
     const switchAt = Math.max(silentSince + LONGEST_SILENCE_MS, earliest);
     this.#spare = new Spare(link, frame, now, timeToSpeakMs, switchAt);
@@ -613,10 +613,18 @@ export class Session {
     return !this.#current || now >= (this.#heartbeat.silentSince ?? now) + LONGEST_SILENCE_MS;
   }
 
-  /** How long the door has to answer a ping. */
+  /** How long the door may take to answer a ping, by what it has lately taken. */
   #patienceMs(now: number): number {
     const usual = this.options.timing.patienceMs * 2 ** this.#silences;
     return Math.max(usual, this.#heartbeat.slownessMs(now) * 2);
+  }
+
+  /**
+   * How long a ping stays unanswered before the cluster is asked. Only that tells a slow node from
+   * one that has died since, so slow answers at most double it.
+   */
+  #waitBeforeDialMs(now: number): number {
+    return Math.min(this.#patienceMs(now), this.options.timing.patienceMs * 2);
   }
 
   #dial(now: number): void {

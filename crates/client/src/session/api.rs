@@ -26,7 +26,7 @@ pub struct Timing {
     pub busy: Duration,
     /// Silence before a ping otherwise. A client that only listens notices a dead door this late.
     pub idle: Duration,
-    /// Silence after a ping before another connection is dialled beside it. It grows while the door is slow.
+    /// Silence after a ping before another connection is dialled beside it. It can double while the door is slow.
     pub patience: Duration,
     /// How long a door has to open a new connection, and then to welcome it. It grows while dials run
     /// out of time. A handover starts with twice this, and a resume with as little as a third.

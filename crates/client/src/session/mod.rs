@@ -252,8 +252,8 @@ impl Session {
             if self.ack_at.take_if(|at| *at <= now).is_some() {
                 self.channels.acknowledge_all(|frame| self.frames.push_back((link, frame)));
             }
-            let patience = self.patience(now);
-            match self.reading.then(|| self.heartbeat.check(now, &self.timing, patience)) {
+            let wait = self.wait_before_dial(now);
+            match self.reading.then(|| self.heartbeat.check(now, &self.timing, wait)) {
                 Some(Verdict::Ping) => self.frames.push_back((link, ClientFrame::Ping)),
                 Some(Verdict::Silent) => self.dialer.start(now),
                 Some(Verdict::Wait) | None => {}
@@ -308,9 +308,15 @@ impl Session {
         }
     }
 
-    /// How long the door has to answer a ping.
+    /// How long the door may take to answer a ping, by what it has lately taken.
     fn patience(&self, now: Instant) -> Duration {
         (self.timing.patience * (1 << self.silences)).max(self.heartbeat.slowness(now) * 2)
+    }
+
+    /// How long a ping stays unanswered before the cluster is asked. Only that tells a slow node from one that has
+    /// died since, so slow answers at most double it.
+    fn wait_before_dial(&self, now: Instant) -> Duration {
+        self.patience(now).min(self.timing.patience * 2)
     }
 
     /// The connection in use has spoken, so a dial that only its silence caused is dropped.

@@ -159,8 +159,8 @@ impl Session {
         self.spare = Some(Spare {
             welcomed,
             since: now,
-            // A path that held the dial up may hold up the silent connection as long.
-            time_to_speak: (self.patience(now) + took) * 2,
+            // The silent connection gets three times the patience in all. A path that held the dial up may hold it up too.
+            time_to_speak: self.patience(now) * 3 - self.wait_before_dial(now) + took * 2,
             probe_at: Some(now),
             switch_at: (silent_since + LONGEST_SILENCE).max(now + self.timing.patience * 2),
         });

@@ -139,6 +139,26 @@ fn clients_that_only_listen_are_back_within_6_s_of_their_nodes_death() -> Result
     cluster.kill("n1")
 }
 
+#[test]
+fn clients_that_only_listen_are_back_within_6_s_of_a_death_just_after_a_stall() -> Result<()> {
+    let (cluster, balancer) = Balancer::start(plan())?;
+    let nodes = cluster.door_addresses();
+    balancer.deal_to(&nodes[..1]);
+    let mut talk = Talk(libraries(&cluster, &balancer.url)?);
+    balancer.deal_to(&nodes[1..]);
+    balancer.hold(|_| true);
+    thread::sleep(Duration::from_secs(8));
+    balancer.hold(|_| false);
+    thread::sleep(Duration::from_secs(1));
+    let node = talk.0[0].node()?;
+    each_resumed(&talk.order(Order::Report)?, 0)?;
+    cluster.pause(&node)?;
+    let began = Instant::now();
+    retry(Duration::from_secs(6), || each_resumed(&talk.order(Order::Report)?, 1))?;
+    println!("all were back after {:?}", began.elapsed());
+    cluster.kill(&node)
+}
+
 /// Keeps the threads of this name from running meanwhile, as a scheduler that is short of cores does.
 fn stall(cluster: &Cluster, name: &str, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
     let mut threads = Vec::new();
