@@ -14,7 +14,7 @@ use super::group::Group;
 use super::interruption::{VOID, went_back};
 use super::rights::{outdated_claims, revoked, shut_out, withdrawn};
 use super::run::Run;
-use super::session::{Attachment, Contact, Holder};
+use super::session::{Attachment, Holder};
 use super::sessions::expired;
 use super::turn::{Entry, Input};
 use super::waiting_line::WaitingLine;
@@ -608,7 +608,10 @@ impl Actor {
                     // Nothing of its session has been forgotten while it waited here.
                     let (actor, born) =
                         (self.runtime.address.clone(), Some(self.runtime.letters.time()));
-                    (node, Mail::Join { session, epoch, actor, client, key, attempt, copy: 0, born })
+                    (
+                        node,
+                        Mail::Join { session, epoch, actor, client, key, attempt, copy: 0, born },
+                    )
                 }
                 Input::Send { session: id, seq, ask, message, stamp } => {
                     let session = self.runtime.sessions.get(id)?;

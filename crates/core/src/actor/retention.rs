@@ -289,7 +289,17 @@ impl Sessions {
             (answers.max(own + in_feed) > allowance).then(|| {
                 let (player, doubted, is_stalled) =
                     (it.player(), it.doubted_bytes, it.is_stalled());
-                Share { session, player, answers, own, in_feed, doubted, arrears, holder, is_stalled }
+                Share {
+                    session,
+                    player,
+                    answers,
+                    own,
+                    in_feed,
+                    doubted,
+                    arrears,
+                    holder,
+                    is_stalled,
+                }
             })
         });
         shares.collect()

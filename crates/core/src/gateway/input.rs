@@ -4,6 +4,9 @@
 //! what it wants, and gets *credit* from the pool of input. A client that keeps within those is always
 //! read, so its confirmations and pings never wait behind its messages. Any other gets
 //! [TCP's back-pressure](super::overflow).
+//!
+//! Credit that is hardly used while others wait is *taken back*. Its client isn't told, and what it still sends
+//! on that credit counts as sent without.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -41,6 +44,8 @@ pub(super) struct Input {
     on_credit: usize,
     /// The credit that its channels have yet to use.
     granted: usize,
+    /// Whether the pool has no room for that any more.
+    is_taken_back: bool,
     /// Whether some has ever lapsed, so that pieces may come without any.
     has_lapsed: bool,
     pieces: Pieces,
@@ -66,11 +71,15 @@ pub(super) struct Input {
     #[serde(skip)]
     drawn_on_credit: usize,
     #[serde(skip)]
+    drawn_slowly: usize,
+    #[serde(skip)]
     expected: usize,
     #[serde(skip)]
     pub(super) counted: Counted,
     #[serde(skip)]
-    pub(super) is_paused: bool,
+    pub(super) paused_since: Option<Instant>,
+    /// Whether it has had much to confirm since it went beyond its window.
+    pub(super) owes_confirmations: bool,
 }
 
 impl Input {
@@ -88,9 +97,35 @@ impl Input {
 
     /// Takes a message's cost from its channel's credit, and returns whether that covers it.
     pub(super) fn use_credit(&mut self, upload: &mut Upload, seq: u64, cost: usize) -> bool {
-        let is_covered = upload.covers(cost);
+        let is_covered = self.has_room_for(*upload, cost);
         self.granted -= upload.advance(seq, cost);
         is_covered
+    }
+
+    pub(super) fn has_room_for(&self, upload: Upload, cost: usize) -> bool {
+        upload.covers(cost) && !self.is_taken_back
+    }
+
+    /// The credit for which the pool keeps room.
+    fn reserved(&self) -> usize {
+        if self.is_taken_back { 0 } else { self.granted }
+    }
+
+    /// Finds room for the pieces that no credit covers any more.
+    fn draw_for_pieces(&mut self, cx: &mut Context, credit: &mut Credit) -> Result<(), Failure> {
+        let room = self.drawn_slowly + credit.slow_uploads.free(pool_bytes(cx) / 2);
+        let bytes = self.uncovered_pieces();
+        if bytes > room {
+            let reason =
+                "this client sends a large message slowly, and its node has no room for more input";
+            return Err(refusal(cx, Refused::Stalled, Code::Unavailable, reason));
+        }
+        credit.slow_uploads.draw(&mut self.drawn_slowly, bytes);
+        Ok(())
+    }
+
+    fn uncovered_pieces(&self) -> usize {
+        if self.is_taken_back { self.pieces.len().saturating_sub(self.window) } else { 0 }
     }
 
     /// Ends a want or a credit, if all its messages are among those `upto` this one, which needn't come.
@@ -102,18 +137,23 @@ impl Input {
     }
 
     pub(super) fn needs_ticks(&self) -> bool {
-        self.is_paused || self.granted > 0 || self.waits_for_the_pool || !self.to_pay.is_empty()
+        self.paused_since.is_some()
+            || !self.overflow.is_empty()
+            || self.reserved() > 0
+            || self.waits_for_the_pool
+            || !self.to_pay.is_empty()
     }
 
     /// Whether its client is far behind the least rate in using its credit.
     pub(super) fn is_stalled(&self, cx: &Context) -> bool {
-        self.granted > 0 && cx.is_past(self.sent_until + cx.config.tuning.credit.longest_stall)
+        self.reserved() > 0 && cx.is_past(self.sent_until + cx.config.tuning.credit.longest_stall)
     }
 
     /// Returns a frame as it is, unless it is a piece. For the last piece it returns the whole frame.
     pub(super) fn gather(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
+        credit: &mut Credit,
         frame: ClientFrame,
     ) -> Result<Option<ClientFrame>, Failure> {
         if self.granted > 0 {
@@ -131,12 +171,14 @@ impl Input {
             let reason = "these pieces need `credit`; ask for it with `want`";
             return Err(Failure::new(Code::Malformed, reason));
         }
-        if last { self.pieces.finish() } else { Ok(None) }
+        let whole = if last { self.pieces.finish()? } else { None };
+        self.draw_for_pieces(cx, credit).map(|()| whole)
     }
 
     pub(super) fn close(&mut self, credit: &mut Credit) {
         credit.input.draw(&mut self.drawn, 0);
         credit.input_on_credit.draw(&mut self.drawn_on_credit, 0);
+        credit.slow_uploads.draw(&mut self.drawn_slowly, 0);
         credit.expected_input.draw(&mut self.expected, 0);
         credit.input_of.count(&mut self.counted, None);
     }
@@ -258,16 +300,20 @@ impl Connection {
             && state.unacked_bytes <= 2 * self.input.window
             && state.unpaid == 0;
         cx.is_past(self.input.in_debt_until)
+            && !self.input.is_taken_back
             && (may_have_more || (share == 0 && state.unacked.is_empty()))
     }
 
     fn draw_input(&mut self, cx: &Context, credit: &mut Credit) {
-        let Input { window, in_window, on_credit, granted, .. } = self.input;
+        self.input.is_taken_back &= self.input.granted > 0;
+        let Input { window, in_window, on_credit, drawn_slowly, .. } = self.input;
+        let (granted, pieces) = (self.input.reserved(), self.input.uncovered_pieces());
         let own = window.max(cx.config.tuning.credit.allowance_bytes);
-        let bytes = in_window.saturating_sub(own) + on_credit + granted;
+        let bytes = in_window.saturating_sub(own) + on_credit + granted + self.input.overflow.len();
         let (share, input) = (self.share(cx, bytes), &mut self.input);
         credit.input_of.count(&mut input.counted, share);
-        credit.input.draw(&mut input.drawn, bytes + input.overflow.len());
+        credit.input.draw(&mut input.drawn, bytes);
+        credit.slow_uploads.draw(&mut input.drawn_slowly, pieces.min(drawn_slowly));
         credit.input_on_credit.draw(&mut input.drawn_on_credit, on_credit + granted);
         let expected = window.min(cx.config.tuning.credit.input_window_bytes.0);
         credit
@@ -312,18 +358,20 @@ impl Connection {
 }
 
 impl Gateway {
-    /// Closes a connection that keeps credit unused while others wait for it. A driver that has yet to read
+    /// Takes back the credit that a connection keeps unused while others wait for it. A driver that has yet to read
     /// it finds it `quiet_for` no time.
     pub(super) fn judge_upload(&mut self, cx: &mut Context, id: ConnectionId, quiet_for: Duration) {
-        if self.connections.get(&id).is_some_and(|it| it.input.is_stalled(cx))
+        if let Some(connection) = self.connections.get_mut(&id)
+            && connection.input.is_stalled(cx)
             && (self.shared.credit.least_refused.is_some()
                 || self.shared.credit.holds_large_messages)
             && !quiet_for.is_zero()
         {
-            let reason =
-                "this client hardly uses its credit, and its node has no room for more input";
-            let why = refusal(cx, Refused::Stalled, Code::Unavailable, reason);
-            self.fail(cx, id, why);
+            connection.input.is_taken_back = true;
+            match connection.input.draw_for_pieces(cx, &mut self.shared.credit) {
+                Ok(()) => connection.spend(cx, id, &mut self.shared),
+                Err(why) => self.fail(cx, id, why),
+            }
         }
     }
 }

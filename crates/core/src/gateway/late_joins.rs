@@ -90,7 +90,8 @@ impl Gateway {
             return false;
         }
         let joining = self.by_session.get(&session.with_channel(Channel(0))).and_then(|id| {
-            let (attempt, _) = self.connections[id].channels.get(&session.channel())?.last_copy()?;
+            let (attempt, _) =
+                self.connections[id].channels.get(&session.channel())?.last_copy()?;
             Some((*id, attempt))
         });
         match (news, joining) {

@@ -3,7 +3,7 @@
 //! A delivery that finds none is dropped, and is fetched again from its actor, which retains it anyway.
 //! What a connection holds beyond its allowance comes from the pool of output. One large delivery could
 //! hold much of that for minutes. So once its client has shown that it reads, it is *set aside* in a
-//! larger pool.
+//! larger pool. So are views whose client hardly reads, since their window bounds them.
 //!
 //! The others can still empty the pool. Connections then wait in one line, and room goes to the first as soon
 //! as it is free. A turn serves the channel that has waited longest there. A separate *reserve* keeps the
@@ -30,6 +30,7 @@ use crate::context::Context;
 use crate::driver::Action;
 use crate::ids::ConnectionId;
 use crate::mail::delivery_weight;
+use crate::mail::views::Version;
 use crate::time::Instant;
 
 fn pool_bytes(cx: &Context) -> usize {
@@ -47,6 +48,10 @@ impl Credit {
 pub(super) struct Output {
     /// The [`Price`] of those that the driver isn't known to have written.
     unwritten: usize,
+    /// The part of that which is views.
+    unwritten_views: usize,
+    /// The views that a plain client counts as having after the driver's next report.
+    pub(super) views_to_confirm: Vec<(Channel, Version)>,
     /// The price of the unwritten ones that are set aside, and the memory that they take.
     set_aside: (usize, usize),
     #[serde(skip)]
@@ -114,7 +119,27 @@ impl Output {
 
     pub(super) fn note_written(&mut self) {
         self.unwritten -= self.asked.take().map_or(0, |it| it.bytes);
+        self.unwritten_views = self.unwritten_views.min(self.unwritten);
         self.set_aside = (0, 0);
+    }
+
+    pub(super) fn note_view(&mut self, price: usize) {
+        self.unwritten_views += price;
+    }
+
+    pub(super) fn is_within_allowance(&self, cx: &Context) -> bool {
+        self.unwritten <= cx.config.tuning.credit.allowance_bytes
+    }
+
+    fn is_all_views(&self, cx: &Context) -> bool {
+        self.unwritten - self.unwritten_views <= cx.config.tuning.credit.allowance_bytes
+    }
+
+    /// Whether its client holds some of a pool, and is far behind the least rate.
+    fn is_stalled(&self, cx: &Context) -> bool {
+        let longest = cx.config.tuning.credit.longest_stall;
+        !self.is_within_allowance(cx)
+            && self.asked.as_ref().is_some_and(|it| cx.is_past(it.read_until + longest))
     }
 
     /// Time in which the node didn't write doesn't count against the client.
@@ -211,12 +236,17 @@ impl Connection {
                 && !cx.is_past(it.read_until + tuning.longest_stall / STALL_PARTS)
         });
         let bytes = output.unwritten.max(held_bytes);
-        let room = credit.downloads.free(pool_bytes(cx) * OUTPUT_POOLS_FOR_DOWNLOADS);
-        if is_steady
+        let size = pool_bytes(cx) * OUTPUT_POOLS_FOR_DOWNLOADS;
+        let is_download = is_steady
             && output.set_aside.0 == 0
             && output.unwritten > tuning.unwritten_bytes.0
-            && bytes <= room
-        {
+            && bytes <= credit.downloads.free(size);
+        // They may never be read, so they leave half of that pool to those who do.
+        let are_slow_views = output.is_stalled(cx)
+            && output.is_all_views(cx)
+            && output.set_aside.0 < output.unwritten
+            && bytes <= output.set_aside.1 + credit.downloads.free(size / 2);
+        if is_download || are_slow_views {
             output.set_aside = (output.unwritten, bytes);
             cx.act(Action::Client(id, ClientAction::SetAside(bytes)));
             self.draw_output(cx, credit);
@@ -352,10 +382,12 @@ impl Gateway {
     pub(super) fn judge_reading(&mut self, cx: &mut Context, id: ConnectionId) {
         let Some(connection) = self.connections.get(&id) else { return };
         let (output, subject) = (&connection.output, connection.subject);
-        let Some(asked) = &output.asked else { return };
-        if output.unwritten > cx.config.tuning.credit.allowance_bytes
-            && cx.is_past(asked.read_until + cx.config.tuning.credit.longest_stall)
-            && (self.shared.credit.free_output(cx) == 0
+        let size = pool_bytes(cx) * OUTPUT_POOLS_FOR_DOWNLOADS;
+        let is_harmless = output.is_all_views(cx)
+            && output.set_aside.0 == output.unwritten
+            && self.shared.credit.downloads.free(size) >= size / 2;
+        if output.is_stalled(cx)
+            && ((self.shared.credit.free_output(cx) == 0 && !is_harmless)
                 || self.holds_up_its_subject(cx, id, subject))
         {
             let reason = "this client hardly reads, and its node has no room for more output";

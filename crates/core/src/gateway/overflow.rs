@@ -5,25 +5,33 @@
 //! A pause takes effect only after a WebSocket message, which may hold thousands of frames. Queued
 //! for their actors, small ones take twenty times their size. So they wait here as they came, as if
 //! they were still in the socket.
+//!
+//! A resuming client's confirmations lie behind its messages, and an actor may wait for those before it takes more.
+//! So one that has much to confirm is *read ahead*, into the same place. If that isn't far enough, it is closed.
 
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
-use decant_wire::{Channel, ClientFrame, Failure, binary};
+use decant_wire::{Channel, ClientFrame, Code, Failure, binary};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use super::admission::refusal;
+use super::channel::ChannelState;
 use super::credit::Credit;
 use super::input::pool_bytes;
 use super::{Connection, Gateway};
+use crate::api::access::Refused;
 use crate::api::client::{ClientAction, Grant, Recalled};
 use crate::api::tuning::credit::{
-    MOST_UNGRANTED_BYTES, OVERFLOW_CHUNK_BYTES, SUBJECTS_TO_FILL_POOL,
+    LONGEST_DEADLOCK, MOST_UNGRANTED_BYTES, OVERFLOW_CHUNK_BYTES, SUBJECTS_TO_FILL_POOL,
 };
+use crate::api::tuning::liveness::TICK;
 use crate::context::Context;
 use crate::driver::Action;
 use crate::encoding::{encode_into, take};
 use crate::ids::ConnectionId;
 use crate::mail::Dispatch;
+use crate::time::Instant;
 
 /// One thing that has waited.
 pub(super) enum Waited {
@@ -117,6 +125,31 @@ impl Credit {
     }
 }
 
+impl ChannelState {
+    /// Whether its actor may hold messages back until its client confirms more.
+    pub(super) fn has_much_to_confirm(&self, cx: &Context) -> bool {
+        self.received < self.delivered
+            && self.unreported_bytes > cx.config.tuning.credit.session_allowance_bytes
+    }
+
+    /// Fails if its actor answers, but has long `taken` no message, while its confirmations are left unread.
+    pub(super) fn check_for_deadlock(
+        &self,
+        cx: &mut Context,
+        paused_since: Instant,
+        taken: u64,
+    ) -> Result<(), Failure> {
+        let stuck_for = cx.now.instant.since(paused_since).min(TICK * self.silent_ticks);
+        let is_held_back = self.in_flight() > 0 && taken <= self.last_settled();
+        if is_held_back && stuck_for >= LONGEST_DEADLOCK && self.has_much_to_confirm(cx) {
+            let reason = "this client's messages wait for confirmations that lie behind them; \
+                          resume, and keep to the window";
+            return Err(refusal(cx, Refused::Stalled, Code::Limited, reason));
+        }
+        Ok(())
+    }
+}
+
 impl Connection {
     /// Keeps a frame for later if it has overtaken a pause and finds no room, or follows one that did.
     pub(super) fn overflows(&mut self, cx: &Context, credit: &Credit, frame: &ClientFrame) -> bool {
@@ -128,11 +161,14 @@ impl Connection {
             ClientFrame::Send { channel, seq, message, .. } => {
                 // One that has run, or whose channel has closed, takes no room. Its credit may have lapsed.
                 let needs_room = self.channels.get(channel).is_some_and(|it| {
-                    seq.is_none_or(|seq| seq > it.ack) && !it.upload.covers(message.cost())
+                    seq.is_none_or(|seq| seq > it.ack)
+                        && !self.input.has_room_for(it.upload, message.cost())
                 });
                 needs_room
                     && self.input.in_window + message.cost() > self.input.window
-                    && (credit.free_input(cx) == 0 || self.is_crowded_out(cx, credit))
+                    && (credit.free_input(cx) == 0
+                        || self.input.owes_confirmations
+                        || self.is_crowded_out(cx, credit))
                     && self.is_out_of_room(cx, credit)
             }
             _ => false,
@@ -150,13 +186,24 @@ impl Connection {
         credit: &mut Credit,
     ) {
         credit.gate_large_messages(cx);
-        let pauses = !self.input.overflow.is_empty()
-            || (!self.is_within_its_window() && self.is_out_of_room(cx, credit));
-        if std::mem::replace(&mut self.input.is_paused, pauses) != pauses {
+        let has_overflow = !self.input.overflow.is_empty();
+        self.input.owes_confirmations &= has_overflow || !self.is_within_its_window();
+        let is_full =
+            has_overflow || (!self.is_within_its_window() && self.is_out_of_room(cx, credit));
+        let pauses = is_full && !self.may_be_read_ahead(cx, credit);
+        if self.input.paused_since.is_some() != pauses {
+            self.input.paused_since = pauses.then_some(cx.now.instant);
             let action =
                 if pauses { ClientAction::PauseReading } else { ClientAction::ResumeReading };
             cx.act(Action::Client(id, action));
         }
+    }
+
+    fn may_be_read_ahead(&self, cx: &Context, credit: &Credit) -> bool {
+        self.input.owes_confirmations
+            && self.input.overflow.len() < pool_bytes(cx) / SUBJECTS_TO_FILL_POOL
+            && credit.has_plenty_of_input(cx)
+            && !self.is_crowded_out(cx, credit)
     }
 
     fn is_within_its_window(&self) -> bool {
@@ -184,6 +231,18 @@ impl Connection {
 }
 
 impl Gateway {
+    /// Takes the confirmation of a frame that has to wait.
+    pub(super) fn confirm_ahead(
+        &mut self,
+        cx: &mut Context,
+        id: ConnectionId,
+        frame: &ClientFrame,
+    ) {
+        if let ClientFrame::Send { channel, received: received @ 1.., .. } = *frame {
+            self.handle_frame(cx, id, ClientFrame::Ack { channel, received });
+        }
+    }
+
     /// Pauses the other connections of a player that has just passed its part of the pool of input.
     /// Otherwise each could still bring one large message.
     pub(super) fn pause_crowded_out(&mut self, cx: &mut Context, id: ConnectionId) {
@@ -192,7 +251,9 @@ impl Gateway {
         };
         for other in self.subjects.connections(it.subject) {
             let connection = self.connections.get_mut(other).expect("it is listed");
-            if !connection.input.is_paused && connection.is_crowded_out(cx, &self.shared.credit) {
+            if connection.input.paused_since.is_none()
+                && connection.is_crowded_out(cx, &self.shared.credit)
+            {
                 connection.spend(cx, *other, &mut self.shared);
             }
         }

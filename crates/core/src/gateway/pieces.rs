@@ -18,9 +18,13 @@ impl Default for Pieces {
 }
 
 impl Pieces {
+    pub(super) fn len(&self) -> usize {
+        if let Self::Gathering(all) = self { all.len() } else { 0 }
+    }
+
     /// Gives the message up if it takes more than `room`, and returns whether it did.
     pub(super) fn skip_if_over(&mut self, room: usize) -> bool {
-        let is_over = matches!(self, Self::Gathering(all) if all.len() > room);
+        let is_over = self.len() > room;
         if is_over {
             *self = Self::Skipping;
         }

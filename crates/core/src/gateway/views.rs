@@ -162,6 +162,16 @@ impl Connection {
         }
     }
 
+    /// A plain client confirms nothing, so it counts as having a view once the driver has written that.
+    pub(super) fn confirm_written_views(&mut self, cx: &mut Context) {
+        for (channel, version) in std::mem::take(&mut self.output.views_to_confirm) {
+            self.handle_seen(cx, channel, version);
+            if let Some(state) = self.channels.get_mut(&channel) {
+                line_up(cx, state, &mut self.output);
+            }
+        }
+    }
+
     pub(super) fn handle_view(
         &mut self,
         cx: &mut Context,
@@ -195,9 +205,12 @@ impl Connection {
                 let mirror = self.mirror(channel).expect("it was just found");
                 if is_paid {
                     let asks = mirror.note_written(version, delivery_weight(&delivery));
-                    // A plain client confirms nothing, so it counts as having all that was written.
+                    self.output.note_view(price);
                     if asks && self.plain {
-                        self.handle_seen(cx, channel, version);
+                        self.output.views_to_confirm.push((channel, version));
+                        if self.output.is_within_allowance(cx) {
+                            self.confirm_written_views(cx);
+                        }
                     }
                     let (version, confirm, body) = (version.0, asks && !self.plain, body.clone());
                     send(

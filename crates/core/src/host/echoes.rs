@@ -42,7 +42,9 @@ impl Echoes {
 
     pub(super) fn hear(&mut self, cx: &Context, from: NodeId, round: Round) {
         let watched = self.nodes.get_mut(&from);
-        let Some(it) = watched.filter(|it| it.awaited.is_some_and(|it| it.0 == round)) else { return };
+        let Some(it) = watched.filter(|it| it.awaited.is_some_and(|it| it.0 == round)) else {
+            return;
+        };
         if it.wait(cx) > it.recent_lag(cx) {
             it.last_lag = (it.wait(cx), cx.after(TIME_FOR_LATE_MAIL));
         }
@@ -72,8 +74,12 @@ impl Echoes {
 
     /// The nodes whose clients' confirmations may be held up. Those of a draining one confirm nothing while they hand over.
     pub(super) fn late_holders(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
-        let is_active = |node| cx.view.member(node).is_some_and(|it| it.standing == Standing::Active);
-        let late = self.nodes.iter().filter(move |(node, it)| !it.wait(cx).is_zero() || !is_active(**node));
+        let is_active =
+            |node| cx.view.member(node).is_some_and(|it| it.standing == Standing::Active);
+        let late = self
+            .nodes
+            .iter()
+            .filter(move |(node, it)| !it.wait(cx).is_zero() || !is_active(**node));
         late.map(|(node, _)| *node)
     }
 }

@@ -325,7 +325,13 @@ impl Desk {
     }
 
     /// Answers all who wait for a call, and keeps its outcome if it `has_run` through this desk.
-    fn end_call(&mut self, waiting: Waiting, outcome: Outcome, has_run: bool, cx: &mut Context<Self>) {
+    fn end_call(
+        &mut self,
+        waiting: Waiting,
+        outcome: Outcome,
+        has_run: bool,
+        cx: &mut Context<Self>,
+    ) {
         self.under_way = self.under_way.saturating_sub(1);
         let askers = match waiting {
             Waiting::Caller(asker) => vec![asker],

@@ -181,7 +181,6 @@ impl History {
         self.actors.get(actor)?.owner.map(|(_, node)| node)
     }
 
-    #[cfg(test)]
     pub(crate) fn any_turn(&self, is_wanted: impl Fn(&Record) -> bool) -> bool {
         self.turns.values().any(is_wanted)
     }

@@ -40,7 +40,7 @@ fn a_gateway_that_was_long_out_of_touch_does_not_have_its_join_admitted_again() 
             if is_paused {
                 world.machines[0].paused_until = until;
             } else if is_suspended {
-                world.suspend(0, until - world.now())?;
+                world.suspend(0, until - world.now());
             }
             world.run_for(until + 6 * SECOND - world.now())?;
             let (count, code) = (joins(world) - before, world.closing_code(seat));

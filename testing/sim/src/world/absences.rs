@@ -8,9 +8,9 @@ use decant_wire::{Address, Code};
 
 use super::{Host, World};
 use crate::agenda::Micros;
-use crate::check::ChannelLog;
+use crate::check::{ChannelLog, History, Input, Record};
 
-/// A copy of such a join may still be admitted, and that session then has no client.
+/// A copy of such a join may still be admitted, and that session then has no client, and so no message.
 fn is_expired_join(channel: &ChannelLog) -> bool {
     channel.closed == Some(Code::Expired) && channel.acknowledged == 0 && channel.heard.is_empty()
 }
@@ -23,13 +23,19 @@ impl World {
     }
 
     /// A plain client doesn't know its session, so any that no library has may be its.
-    pub(super) fn may_seem_away(&self, actor: &Address, session: SessionId) -> bool {
+    pub(super) fn may_seem_away(
+        &self,
+        history: &History,
+        actor: &Address,
+        session: SessionId,
+    ) -> bool {
         let channels = self.players.logs.iter().filter(|it| it.actor == *actor);
         let named =
             Some(session).filter(|_| channels.clone().any(|it| it.session == Some(session)));
-        channels
-            .filter(|it| it.session == named)
-            .any(|it| self.has_an_excuse(it) || is_expired_join(it))
+        let has_sent = |turn: &Record| matches!(turn.input, Input::Client { session: it, .. } if it == session);
+        channels.filter(|it| it.session == named).any(|it| {
+            self.has_an_excuse(it) || (is_expired_join(it) && !history.any_turn(has_sent))
+        })
     }
 
     fn has_an_excuse(&self, &ChannelLog { player, present_at, .. }: &ChannelLog) -> bool {

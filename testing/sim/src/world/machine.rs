@@ -132,17 +132,6 @@ impl World {
         Now { instant: Instant(self.now().saturating_add_signed(uptime)), wall: WallTime(wall) }
     }
 
-    /// Pauses a machine whose clocks both leave that time out.
-    #[cfg(test)]
-    pub(crate) fn suspend(&mut self, host: Host, span: Micros) -> crate::check::Verdict {
-        self.machines[host].paused_until = self.now() + span + 1;
-        self.run_for(span)?;
-        self.machines[host].wall_offset -= span as i64;
-        let process = self.machines[host].process.as_mut().expect("it was only paused");
-        process.uptime -= span as i64;
-        Ok(())
-    }
-
     pub(crate) fn start(&mut self, host: Host) {
         self.start_version(host, self.operator.upgraded);
     }
@@ -350,7 +339,7 @@ impl World {
                 self.note(|| format!("n{host} runs {id:?} {:?}", history.get(id)));
             }
             if let Record { actor, input: Input::Away(session), .. } = history.get(id) {
-                let is_founded = self.may_seem_away(actor, *session);
+                let is_founded = self.may_seem_away(&history, actor, *session);
                 ensure!(is_founded, Undisturbed, "{actor} took {session} for away");
             }
         }

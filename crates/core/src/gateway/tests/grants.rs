@@ -125,7 +125,7 @@ fn pieces_need_credit_but_outlast_one_that_lapses() {
 }
 
 #[test]
-fn unused_credit_costs_a_connection_only_if_others_wait_and_its_node_has_read_all() {
+fn unused_credit_is_taken_back_only_if_others_wait_and_its_node_has_read_all() {
     for (channels, quiet_ms, stays) in [(1, 1, true), (5, 0, true), (5, 1, false)] {
         let mut it = Cramped::with(Config::default(), false, false);
         for number in 1..=channels {
@@ -136,7 +136,39 @@ fn unused_credit_costs_a_connection_only_if_others_wait_and_its_node_has_read_al
         it.cx.begin_pass(Now { instant, ..it.cx.now });
         let check = Check { quiet_for: Duration::from_millis(quiet_ms), ..Check::default() };
         it.handle(ClientEvent::Checked(check));
-        assert_eq!(it.gateway.has(Cramped::ID), stays);
+        assert_eq!(it.gateway.shared.credit.input.is_drawn_on(), stays);
+        assert!(it.gateway.has(Cramped::ID));
+    }
+}
+
+/// Twenty players stall after the first piece of a message.
+#[test]
+fn a_message_is_taken_though_its_credit_was_taken_back_while_slow_uploads_have_room() {
+    let body = decant_wire::typed::encode(&"x".repeat(1_000_000)).unwrap();
+    let (message, mut frame) = (Message { name: "m".into(), body }, Vec::new());
+    let send =
+        ClientFrame::Send { channel: Channel(1), seq: Some(1), received: 0, ask: false, message };
+    binary::encode_client(&send, &mut frame);
+    let piece = |last, bytes: &[u8]| ClientFrame::Piece { last, bytes: bytes.to_vec().into() };
+    for (first, expected) in [(100_000, 20), (990_000, 8)] {
+        let mut it = Cramped::with(Config::default(), false, false);
+        for player in 2..22 {
+            it.add_player(player);
+            it.send_as(player, ClientFrame::Want { channel: Channel(1), upto: 1, bytes: 1 << 20 });
+            it.send_as(player, piece(false, &frame[..first]));
+        }
+        let instant = it.cx.after(Duration::from_secs(6));
+        it.cx.begin_pass(Now { instant, ..it.cx.now });
+        for player in 2..22 {
+            it.gateway.shared.credit.least_refused = Some(1);
+            let check = Check { quiet_for: Duration::from_secs(1), ..Check::default() };
+            it.gateway.handle(&mut it.cx, ConnectionId(player), ClientEvent::Checked(check));
+        }
+        assert!(!it.gateway.shared.credit.input.is_drawn_on());
+        (2..22).for_each(|player| it.send_as(player, piece(true, &frame[first..])));
+        let taken = it.gateway.connections.values().flat_map(|it| it.channels.values());
+        assert_eq!(taken.filter(|it| it.unacked.len() == 1).count(), expected);
+        assert!(!it.gateway.shared.credit.slow_uploads.is_drawn_on());
     }
 }
 
@@ -325,9 +357,66 @@ fn a_full_channel_goes_on_when_a_shorter_wait_widens_it() {
 }
 
 #[test]
-#[should_panic(expected = "should stay: false")]
-fn known_issue_a_client_beyond_its_window_is_told_if_its_actor_waits_for_its_unread_confirmations()
-{
+fn a_client_beyond_its_window_is_read_ahead_for_its_confirmations() {
+    let mut it = Cramped::with(Config::default(), false, false);
+    it.add_player(2);
+    let ask = |received| {
+        let message = Message { name: "m".into(), body: Bytes::new() };
+        ClientFrame::Send { channel: Channel(1), seq: None, received, ask: true, message }
+    };
+    let is_paused =
+        |it: &Cramped| it.gateway.connections[&ConnectionId(2)].input.paused_since.is_some();
+    while !is_paused(&it) {
+        it.send_as(2, ask(0));
+    }
+    let session = it.gateway.connections[&ConnectionId(2)].session.with_channel(Channel(1));
+    let receipt = Receipt { session, binding: Binding(1), seq: 1, ack: 1, last_failure: 0 };
+    let news = News::Deliver(Delivery::Answer { to: 1, body: vec![0; 300_000].into() });
+    it.gateway.handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news });
+    let ahead = (0..1_000_000).take_while(|_| {
+        it.send_as(2, ask(1));
+        !is_paused(&it)
+    });
+    assert!((100_000..400_000).contains(&ahead.count()));
+    assert_eq!(it.gateway.connections[&ConnectionId(2)].channels[&Channel(1)].reported, 1);
+}
+
+#[test]
+fn plain_spectators_that_hardly_read_are_written_few_views_and_are_not_closed() {
+    let (mut it, channel) = (Cramped::with(Config::default(), false, false), Channel(1));
+    let spectators = (2..302).map(ConnectionId);
+    for id in spectators.clone() {
+        let connection =
+            Connection::new(&mut it.cx, Grant::unrestricted(format!("{id:?}")), None, 0);
+        let session = connection.session.with_channel(channel);
+        it.gateway.open(&mut it.cx, id, connection, false);
+        let actor = "room/1".parse().unwrap();
+        let join = ClientFrame::Join { channel, actor, subscribe: false, repeat: None };
+        for frame in [join, ClientFrame::Watch { channel, version: 0 }] {
+            it.gateway.handle(&mut it.cx, id, ClientEvent::Frame(frame));
+        }
+        let changes = (0..20).map(|base| {
+            let (base, version, body) = (Version(base), Version(base + 1), vec![0; 40_000].into());
+            News::View(ViewNews::Change { base, version, is_whole: true, body })
+        });
+        for news in [News::Ack].into_iter().chain(changes) {
+            let receipt = Receipt { session, binding: Binding(1), seq: 0, ack: 0, last_failure: 0 };
+            it.gateway.handle_dispatch(&mut it.cx, Dispatch { to: vec![receipt], news });
+        }
+        let views = it.frames().into_iter().filter(|it| matches!(it, DoorFrame::View { .. }));
+        assert!(views.count() <= 2);
+    }
+    let instant = it.cx.after(Duration::from_secs(6));
+    it.cx.begin_pass(Now { instant, ..it.cx.now });
+    for id in spectators {
+        let check = Check { outflow: crate::api::client::Outflow::Stuck, ..Check::default() };
+        it.gateway.handle(&mut it.cx, id, ClientEvent::Checked(check));
+        assert!(it.gateway.has(id));
+    }
+}
+
+#[test]
+fn a_client_beyond_its_window_is_told_if_its_actor_waits_for_its_unread_confirmations() {
     for (is_actor_only_slow, stays) in [(true, true), (false, false)] {
         let mut config = Config::default();
         (config.tuning.credit.input_window_bytes, config.tuning.credit.input_pool_bytes) =
