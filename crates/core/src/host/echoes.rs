@@ -66,10 +66,9 @@ impl Echoes {
         }
     }
 
-    /// How long a living node's mail for this one may have been waiting.
-    pub(super) fn longest_lag(&self, cx: &Context) -> Duration {
-        let living = self.nodes.iter().filter(|(node, _)| !cx.view.is_dead(**node));
-        living.map(|(_, it)| it.wait(cx).max(it.recent_lag(cx))).max().unwrap_or_default()
+    /// How long a node's mail for this one may have been waiting.
+    pub(super) fn lag_of(&self, cx: &Context, node: NodeId) -> Duration {
+        self.nodes.get(&node).map_or(Duration::ZERO, |it| it.wait(cx).max(it.recent_lag(cx)))
     }
 
     /// The nodes whose clients' confirmations may be held up. Those of a draining one confirm nothing while they hand over.
