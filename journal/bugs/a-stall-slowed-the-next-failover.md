@@ -20,7 +20,7 @@ To keep the spare open after a stall, and probe on it at the next silence, would
 
 ## A cap on the wait, which lost
 
-A starved node now [says `behind`](../starvation.md) itself, so we guessed that the libraries need no longer put off their dials. [The patch](../attempts/dial-within-3-s.patch) has all three dial 3 s after the ping at the latest.
+A starved node now [says `behind`](../starvation.md) itself, so we guessed that the libraries need no longer put off their dials. The patch has all three dial 3 s after the ping at the latest.
 What they have learned still sets a dial's time limit, and a live node is left no sooner than before.
 
 It mends the bug. After a stall of 8 s, listeners of all three libraries were back 3.9 s after their node's death. With the old TypeScript library that test failed its 6 s.
@@ -49,3 +49,12 @@ The other runs say less:
 - On a busy machine, three runs of `starved-balancer.toml` at 0.55 cores passed. They made 29,044 dials as it is, 34,639 with a cap of 3 s, and 64,798 with 1.5 s, which is no learned wait at all.
 
 A spare that stays open after a stall is still untried. It is the one way that we know to ask early without a handshake.
+
+## The cap was taken after all
+
+**Found by** a reader of the project's own pages, a model; known-42. A promise outranks speed, so all three libraries now have that patch, unchanged. Its two expected failures are strict tests.
+The case `dials back off from one silence to the next` demanded the bug. Four cases replace it, which demand that a live node is left no sooner than before, and that a dial's time limit still grows.
+
+**Cost.** As measured above: in an overload, half as many dials again and a tenth fewer answers.
+
+**What is left.** A node that has said `behind` and then dies without a reset is left up to 16 s late.

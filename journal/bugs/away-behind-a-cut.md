@@ -28,3 +28,20 @@ Those figures follow from the constants, and were not timed.
 - A live holder that had not attached within `sweeps_to_attach` of a move was given up unasked. An idle holder behind late mail doesn't call, since none of its mail waits. It now raises the same doubt, which mended 28 of those seeds.
 - A member answered the announcement while its attach was on an old route. The announcement now names the actors' routes, which mended the other 7.
 - Asking all members had replaced asking the callers. A node without the directory doesn't list those that have joined since, so it now asks both.
+
+## A resume that is later than `session_timeout`
+
+**Found by** a reader of the project's own pages, a model; known-10. A connected client was taken for away, and then expired, while its new node's mail waited.
+
+**Fix.** A node that says that its mail waits is sent an *echo*, which goes both ways as mail (`host/echoes.rs`). A session expires only once it has been away for `session_timeout` and the longest such lag.
+And a member that is asked for a missing client is waited for as long as it says that its answer is coming.
+
+**What was turned down.** To send attaches ahead of the mail would let them overtake their channel's messages. To expire nobody while any node calls would never end beside a halted actor, whose senders call for ever.
+
+**What failed.** At first every unanswered echo counted, also those to holders that had died before this node began. Their sessions then expired late, which one seed of `seeds.rs` showed. Only callers count now.
+
+**Tests.** `a_session_outlasts_a_resume_that_is_late_for_over_the_session_timeout` was an expected failure, and `a_client_is_not_away_whose_handover_is_late_for_over_the_session_timeout` is new.
+
+**What is left.** A node from which nothing at all gets through, and which isn't declared dead, can't be told from one that lacks the client. Nor can one whose link drops the same attach for minutes while echoes pass.
+
+**Cost.** Two small messages for each call, at most. Sessions expire later by the lag, and a client that is lost in a drain is reported only once late mail has come.

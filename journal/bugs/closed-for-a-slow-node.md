@@ -28,3 +28,17 @@ its own doing. The rewritten story asserts all that the old one did.
 
 **A later reading** found that [what has been written isn't always the client's fault](closed-for-unread-confirmations.md). The commit of the two more ways had also slowed all disks in
 `a_source_under_pressure_waits_longer_for_its_target`, without a word. That story has been rewritten since, and was seen to fail without its rule.
+
+## One rule in place of all these
+
+**Found by** a reader of the project's own pages, a model; known-39. All the rules above had been removed, since a client could earn their excuses by how it read. So a reader was closed again for a pause of its node.
+
+**Fix.** The question is now asked of the node, and no client has a say in it. Once an actor retains a sixteenth of its limit, its node sends the holders an *echo* through the mail (`host/echoes.rs`).
+A holder is *late* while that takes over 150 ms, and while it drains or is dead. What a session falls behind meanwhile are its *arrears*, which don't count against its limit until it has caught up.
+No actor waits, and a player's own messages are still held by all that is kept for it.
+
+**Test.** `a_reader_is_not_closed_for_what_piles_up_while_its_node_stands_still`. The stories of clients that don't read are unchanged.
+
+**What is left.** An actor keeps three times its limit at most, and a node an eighth of its memory. Beyond those the furthest behind is closed, whoever was slow. A node whose mail is quick while only its clients' threads are starved isn't late.
+
+**Cost.** An actor can retain 192 MiB where it retained 64, also for a client that doesn't read, if its node happens to be late. Two small messages in a tick between such nodes.
