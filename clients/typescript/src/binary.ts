@@ -25,8 +25,8 @@ function fieldsOf(frame: ClientFrame): Field[] {
   switch (frame.type) {
     case "hello": {
       const fields = [frame.token, frame.session ?? "", frame.epoch];
-      return frame.window
-        ? [0x0d, frame.version ?? VERSION, ...fields, frame.window]
+      return frame.window || frame.clock
+        ? [frame.clock ? 0x15 : 0x0d, frame.version ?? VERSION, ...fields, frame.window ?? 0]
         : [0x01, ...fields];
     }
     case "join": {
@@ -181,6 +181,8 @@ function readFrame(input: Reader): DoorFrame {
       return { type: "credit", channel: input.channel(), upto: input.number() };
     case 0x9a:
       return { type: "busy", millis: input.number() };
+    case 0x9d:
+      return { type: "clock", millis: input.number() };
     case 0x95:
       return { type: "rewound", ...numbers(), ran: input.number() };
     case 0x96:

@@ -50,6 +50,7 @@ export type ClientFrame =
       epoch: number;
       version?: number;
       window?: number;
+      clock?: boolean;
     }
   | { type: "join"; channel: number; actor: string; subscribe: boolean; repeat?: number }
   | {
@@ -94,6 +95,7 @@ export type DoorFrame =
   | { type: "joining"; channel: number; waited: number }
   | { type: "credit"; channel: number; upto: number }
   | { type: "busy"; millis: number }
+  | { type: "clock"; millis: number }
   | { type: "skip"; channel: number; seq: number }
   | Delivery
   | ViewFrame

@@ -82,6 +82,7 @@ impl Player {
         let frames =
             std::iter::once(open).chain(self.watch_frame()).chain(again).map(ClientEvent::Frame);
         let opened = ClientEvent::Opened {
+            clock: false,
             grant,
             has_pass: false,
             session,

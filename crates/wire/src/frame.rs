@@ -44,7 +44,8 @@ pub enum ClientFrame {
     /// session is *plain*: the door numbers and acknowledges for it, and it ends with the connection.
     /// `window` is how many bytes each channel may have delivered and unconfirmed, and 0 leaves that to
     /// the door. A client that gives one in binary gets its large deliveries in pieces.
-    Hello { token: String, session: Option<String>, epoch: u32, window: u32 },
+    /// With `clock`, a `Clock` comes before the `Welcome`.
+    Hello { token: String, session: Option<String>, epoch: u32, window: u32, clock: bool },
     /// Opens a channel; with `subscribe` it also gets the actor's broadcasts. A client that means
     /// to resume sends nothing else on the channel until it has seen `Joined`, and repeats this
     /// frame on a new connection if it hasn't. It then sets `repeat` to the milliseconds since it sent
@@ -150,6 +151,8 @@ pub enum DoorFrame {
     Credit { channel: Channel, upto: u64 },
     /// The node is too far behind to take a new login, and may be tried again after this time. `Error` follows.
     Busy { millis: u32 },
+    /// The cluster's time since 1970, by which a client can tell how long it has been asleep.
+    Clock { millis: u64 },
     /// The channel's view if it is `whole`, and otherwise a patch to the last one. It is no delivery.
     View { channel: Channel, version: u64, whole: bool, confirm: bool, body: Bytes },
     /// The actor can't make this client's view, so the mirror stays as it is until the next `View`.

@@ -30,7 +30,7 @@ fn watch_in_binary(cluster: &Cluster, actor: Address) -> Result<RawClient> {
     let (mut client, mut message) = (RawClient::stranger(cluster, "n1"), Vec::new());
     let (channel, token) = (Channel(1), cluster.token("p0", &["*"], false));
     let frames = [
-        ClientFrame::Hello { token, session: None, epoch: 0, window: 0 },
+        ClientFrame::Hello { token, session: None, epoch: 0, window: 0, clock: false },
         ClientFrame::Join { channel, actor, subscribe: false, repeat: None },
         ClientFrame::Watch { channel, version: 0 },
     ];

@@ -94,7 +94,7 @@ impl RawClient {
         session: Option<String>,
         epoch: u32,
     ) -> Result<(), Failure> {
-        self.send(&ClientFrame::Hello { token, session, epoch, window: 0 });
+        self.send(&ClientFrame::Hello { token, session, epoch, window: 0, clock: false });
         self.wait_for(|frame| match frame {
             DoorFrame::Welcome { .. } => Some(()),
             other => panic!("{other:?} came instead of a welcome"),

@@ -57,6 +57,10 @@ namespace Decant.Protocol
         double ackAt = Never;
         /// <summary>The time that the clock has left out. It counts only for the age of a join.</summary>
         double slept;
+        /// <summary>How far the cluster's clock was ahead of ours with that time, at the last welcome.</summary>
+        double leadMs = double.PositiveInfinity;
+        /// <summary>The same at the door that is being dialled. One that refuses may not know the time.</summary>
+        double? offeredLeadMs;
 
         /// <summary>No other session of the token's subject may have this name.</summary>
         public Session(double now, string name, Config config, Random random)
@@ -129,7 +133,7 @@ namespace Decant.Protocol
             dialer.ExpectAnswer(now);
             var token = tokens.ForHello(MustHandOver && !IsLost(now));
             // A door that refuses new logins must not take a second try for a resume.
-            var hello = new ClientFrame.Hello { Token = token, Session = name, Epoch = wasConnected ? link : 1, Window = ReceiveWindow };
+            var hello = new ClientFrame.Hello { Token = token, Session = name, Epoch = wasConnected ? link : 1, Window = ReceiveWindow, Clock = true };
             frames.Add(new Addressed { Link = link, Frame = hello });
         }
 

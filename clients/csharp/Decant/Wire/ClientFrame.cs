@@ -14,11 +14,12 @@ namespace Decant.Wire
         {
             public string Token, Session = "";
             public long Version = 2, Epoch, Window;
+            public bool Clock;
 
             public override void WriteTo(FrameWriter output)
             {
-                if (Window == 0) output.Byte(0x01).Text(Token).Text(Session).Number(Epoch);
-                else output.Byte(0x0d).Number(Version).Text(Token).Text(Session).Number(Epoch).Number(Window);
+                if (Window == 0 && !Clock) output.Byte(0x01).Text(Token).Text(Session).Number(Epoch);
+                else output.Byte(Clock ? 0x15 : 0x0d).Number(Version).Text(Token).Text(Session).Number(Epoch).Number(Window);
             }
         }
 

@@ -144,6 +144,11 @@ namespace Decant.Wire
             public long Millis;
         }
 
+        public sealed class Clock : DoorFrame
+        {
+            public long Millis;
+        }
+
         public sealed class Error : DoorFrame
         {
             public Code Code;

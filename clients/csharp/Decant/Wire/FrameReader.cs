@@ -79,6 +79,8 @@ namespace Decant.Wire
                     return new DoorFrame.Credit { Channel = Small(), Upto = Number() };
                 case 0x9a:
                     return new DoorFrame.Busy { Millis = Small() };
+                case 0x9d:
+                    return new DoorFrame.Clock { Millis = Number() };
                 case 0x95:
                     return new DoorFrame.Rewound { Channel = Small(), Seq = Number(), Ack = Number(), Ran = Number() };
                 case 0x96:

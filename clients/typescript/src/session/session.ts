@@ -91,6 +91,10 @@ export class Session {
   #ackAt = Infinity;
   /** The time that `now` has left out. It counts only for the age of a join. */
   #sleptMs = 0;
+  /** How far the cluster's clock was ahead of `now` with that time, at the last welcome. */
+  #leadMs = Infinity;
+  /** The same at the door that is being dialled. One that refuses may not know the time. */
+  #offeredLeadMs: number | undefined;
   /** Frames that don't count against the window. */
   #frames: [link: number, frame: ClientFrame][] = [];
 
@@ -202,7 +206,7 @@ export class Session {
     const token = this.#tokens.forHello(this.#mustHandOver && !this.#isLost(now));
     // A door that refuses new logins must not take a second try for a resume.
     const epoch = this.#wasConnected ? link : 1;
-    const hello = { version: VERSION, token, session, epoch, window: RECEIVE_WINDOW };
+    const hello = { version: VERSION, token, session, epoch, window: RECEIVE_WINDOW, clock: true };
     this.#frames.push([link, { type: "hello", ...hello }]);
   }
 
@@ -305,6 +309,8 @@ export class Session {
         return isFinal(frame) && !(current.hadExpiredToken && this.#awaitsFetch(now, frame))
           ? this.fail(frame)
           : this.#hangUp(now, link);
+      case "clock":
+        return;
       case "welcome":
       case "busy":
         return this.#hangUp(now, link);
@@ -361,11 +367,24 @@ export class Session {
         frame,
       );
     }
+    if (frame.type === "clock") {
+      this.#offeredLeadMs = frame.millis - now - this.#sleptMs;
+      return;
+    }
     if (frame.type === "busy") this.#dialer.avoidDoor(now, frame.millis);
     if (frame.type === "error" && isFinal(frame)) return this.#handleRefusal(now, link, frame);
     if (frame.type === "error" && frame.code === "unavailable") this.#tokens.noteUnavailable();
     if (frame.type !== "welcome") return this.#hangUp(now, link);
+    this.#compareClocks();
     this.#handleWelcome(now, link, frame);
+  }
+
+  /** What the cluster's lead has grown by since the last welcome was slept, whatever the date says. */
+  #compareClocks(): void {
+    if (this.#offeredLeadMs === undefined) return;
+    this.handleSleep(Math.max(0, this.#offeredLeadMs - this.#leadMs));
+    this.#leadMs = Math.min(this.#leadMs, this.#offeredLeadMs);
+    this.#offeredLeadMs = undefined;
   }
 
   #handleCatchingUp(

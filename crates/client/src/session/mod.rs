@@ -85,6 +85,10 @@ pub struct Session {
     ack_at: Option<Instant>,
     /// The time that `now` has left out. It counts only for the age of a join.
     slept: Duration,
+    /// The cluster's time at the last welcome, and `now` with that time. A door that refuses may not know the first.
+    clocks: Option<(Duration, Instant)>,
+    /// The same from the door that is being dialled.
+    offered_clock: Option<(Duration, Instant)>,
     /// Frames that don't count against the window.
     frames: VecDeque<(Link, ClientFrame)>,
     events: VecDeque<Event>,
@@ -116,6 +120,8 @@ impl Session {
             silences: 0,
             ack_at: None,
             slept: Duration::ZERO,
+            clocks: None,
+            offered_clock: None,
             frames: VecDeque::new(),
             events: VecDeque::new(),
         };
@@ -205,7 +211,8 @@ impl Session {
             // A door that refuses new logins must not take a second try for a resume.
             let epoch = if self.was_connected { link.0 } else { 1 };
             let session = Some(self.name.clone());
-            let hello = ClientFrame::Hello { token, session, epoch, window: RECEIVE_WINDOW };
+            let hello =
+                ClientFrame::Hello { token, session, epoch, window: RECEIVE_WINDOW, clock: true };
             self.frames.push_back((link, hello));
         }
     }

@@ -13,7 +13,10 @@ impl Session {
     /// A frame arrived. Those of a link that was hung up are ignored, and will come again.
     pub fn handle_frame(&mut self, now: Instant, link: Link, frame: DoorFrame) {
         let Some(frame) = self.assemble(now, link, frame) else { return self.hang_up(now, link) };
-        if self.dialer.is_dialling(link) {
+        if let (true, &DoorFrame::Clock { millis }) = (self.dialer.is_dialling(link), &frame) {
+            self.offered_clock = Some((Duration::from_millis(millis), now + self.slept));
+            return;
+        } else if self.dialer.is_dialling(link) {
             return self.handle_greeting(now, link, frame);
         }
         if self.overlap.is_some_and(|(old, _)| old == link) {
@@ -34,6 +37,16 @@ impl Session {
             self.handle_at_current(now, link, frame);
             self.end_overlap_if_needless();
         }
+    }
+
+    /// The time by which the cluster's clock has outrun this one since the last welcome was slept, whatever the date says.
+    pub(super) fn compare_clocks(&mut self) {
+        let Some((theirs, ours)) = self.offered_clock.take() else { return };
+        let slept = self.clocks.map_or(Duration::ZERO, |(their_last, our_last)| {
+            theirs.saturating_sub(their_last).saturating_sub(ours - our_last)
+        });
+        self.handle_sleep(slept);
+        self.clocks = Some((theirs, ours + slept));
     }
 
     /// A resume brings small frames first, and then the large one that the last connection was given
@@ -97,7 +110,7 @@ impl Session {
             DoorFrame::Behind { seconds } => {
                 self.heartbeat.hear_behind(now + Duration::from_secs(seconds.into()));
             }
-            DoorFrame::Piece { .. } => {}
+            DoorFrame::Piece { .. } | DoorFrame::Clock { .. } => {}
             // A late answer, from when this connection was the spare.
             DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Flowing => {}
             DoorFrame::Expiring { seconds } => {

@@ -235,8 +235,15 @@ fn a_batch_is_cut_by_its_clients_unacknowledged_messages_and_shrinks_after_a_fai
             ClientFrame::Resume { channel, actor, binding, ack: 0, received: 0 },
             ClientFrame::Send { channel, seq: None, received: 0, ask: false, message },
         ];
-        let opened =
-            ClientEvent::Opened { grant, has_pass, session, epoch: 1, window: 0, speaks_json };
+        let opened = ClientEvent::Opened {
+            grant,
+            has_pass,
+            session,
+            epoch: 1,
+            window: 0,
+            clock: false,
+            speaks_json,
+        };
         for event in [opened].into_iter().chain(frames.map(ClientEvent::Frame)) {
             source.gateway.recall(&mut source.cx).handle(&mut source.cx, id, event);
         }

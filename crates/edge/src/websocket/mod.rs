@@ -43,6 +43,8 @@ pub(crate) enum Step {
     Starved,
     /// Input was used, and completed no message.
     Progress,
+    /// A frame that ends no message.
+    Chatter,
     Message(Kind, Bytes),
     /// The WebSocket has ended, and its last bytes are in the output.
     Ended,
@@ -235,10 +237,10 @@ impl WebSocket {
             return Ok(Step::Starved);
         };
         let (kind, message) = match opcode {
-            Opcode::Pong => return Ok(Step::Progress),
+            Opcode::Pong => return Ok(Step::Chatter),
             Opcode::Ping => {
                 frame::put(&mut self.output, Opcode::Pong, &payload);
-                return Ok(Step::Progress);
+                return Ok(Step::Chatter);
             }
             Opcode::Close => {
                 self.end(close_code(&payload)?, "");
@@ -258,7 +260,7 @@ impl WebSocket {
         };
         if !is_final {
             self.unfinished = Some((kind, message));
-            return Ok(Step::Progress);
+            return Ok(Step::Chatter);
         }
         if kind == Kind::Text && str::from_utf8(&message).is_err() {
             return Err(Violation::BadText);

@@ -32,7 +32,7 @@ fn run<'a>(pieces: impl IntoIterator<Item = &'a [u8]>) -> Transcript {
         while !transcript.ended {
             match socket.step(LIMIT, |_| String::new()) {
                 Step::Starved => break,
-                Step::Progress => {}
+                Step::Progress | Step::Chatter => {}
                 Step::Message(kind, payload) => transcript.messages.push((kind, payload)),
                 Step::Ended | Step::TooLarge => transcript.ended = true,
             }

@@ -66,7 +66,13 @@ impl<'a> Request<'a> {
     }
 
     pub(super) fn hello(&self) -> ClientFrame {
-        ClientFrame::Hello { token: self.token.into(), session: None, epoch: 0, window: 0 }
+        ClientFrame::Hello {
+            token: self.token.into(),
+            session: None,
+            epoch: 0,
+            window: 0,
+            clock: false,
+        }
     }
 
     /// Takes the login that the token has earned. If that covers the actor, the connection joins its

@@ -129,6 +129,7 @@ impl World {
     fn log_in(&mut self) {
         let grant = Grant::unrestricted("player".into());
         self.client(ClientEvent::Opened {
+            clock: false,
             grant,
             has_pass: false,
             session: None,

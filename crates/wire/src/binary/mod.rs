@@ -43,6 +43,7 @@ const WATCH: u8 = 0x11;
 const SEEN: u8 = 0x12;
 const RECALL: u8 = 0x13;
 const FINISH: u8 = 0x14;
+const HELLO_WITH_CLOCK: u8 = 0x15;
 
 const WELCOME: u8 = 0x81;
 const JOINED: u8 = 0x82;
@@ -72,6 +73,7 @@ const JOINING: u8 = 0x99;
 const BUSY: u8 = 0x9a;
 const VIEW: u8 = 0x9b;
 const STALE: u8 = 0x9c;
+const CLOCK: u8 = 0x9d;
 
 /// What a piece's tag, flag and length take.
 const PIECE_HEAD_BYTES: usize = 4;
@@ -102,11 +104,12 @@ pub fn queue_client(frame: &ClientFrame, messages: &mut Vec<Vec<u8>>) {
 pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
     let out = Writer(out);
     match frame {
-        ClientFrame::Hello { token, session, epoch, window: 0 } => {
+        ClientFrame::Hello { token, session, epoch, window: 0, clock: false } => {
             out.byte(HELLO).text(token).text(session.as_deref().unwrap_or("")).number(*epoch)
         }
-        ClientFrame::Hello { token, session, epoch, window } => {
-            let out = out.byte(HELLO_WITH_WINDOW).number(VERSION).text(token);
+        ClientFrame::Hello { token, session, epoch, window, clock } => {
+            let tag = if *clock { HELLO_WITH_CLOCK } else { HELLO_WITH_WINDOW };
+            let out = out.byte(tag).number(VERSION).text(token);
             out.text(session.as_deref().unwrap_or("")).number(*epoch).number(*window)
         }
         ClientFrame::Join { channel, actor, subscribe, repeat } => {
@@ -154,7 +157,7 @@ pub fn encode_client(frame: &ClientFrame, out: &mut Vec<u8>) {
 pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
     let mut input = Reader(input);
     Ok(match input.byte("tag")? {
-        tag @ (HELLO | HELLO_WITH_WINDOW) => {
+        tag @ (HELLO | HELLO_WITH_WINDOW | HELLO_WITH_CLOCK) => {
             let version = if tag == HELLO { VERSION } else { input.small_number("version")? };
             if version != VERSION {
                 return Err(DecodeError::Version(version));
@@ -164,6 +167,7 @@ pub fn decode_client(input: &mut Bytes) -> Result<ClientFrame, DecodeError> {
                 session: Some(input.text("session")?).filter(|name| !name.is_empty()),
                 epoch: input.small_number("epoch")?,
                 window: if tag == HELLO { 0 } else { input.small_number("window")? },
+                clock: tag == HELLO_WITH_CLOCK,
             }
         }
         HELLO_OF_VERSION_1 => return Err(DecodeError::Version(1)),
@@ -262,6 +266,7 @@ pub fn encode_door(frame: &DoorFrame, out: &mut Vec<u8>) {
             out.byte(JOINING).number(channel.0).number(*waited)
         }
         DoorFrame::Credit { channel, upto } => out.byte(CREDIT).number(channel.0).number(*upto),
+        DoorFrame::Clock { millis } => out.byte(CLOCK).number(*millis),
         DoorFrame::Busy { millis } => out.byte(BUSY).number(*millis),
         DoorFrame::View { channel, version, whole, confirm, body } => {
             let out = out.byte(VIEW).number(channel.0).number(*version);
@@ -320,6 +325,7 @@ pub fn decode_door(input: &mut Bytes) -> Result<DoorFrame, DecodeError> {
             DoorFrame::Joining { channel: input.channel()?, waited: input.number("waited")? }
         }
         CREDIT => DoorFrame::Credit { channel: input.channel()?, upto: input.number("upto")? },
+        CLOCK => DoorFrame::Clock { millis: input.number("millis")? },
         BUSY => DoorFrame::Busy { millis: input.small_number("millis")? },
         VIEW => DoorFrame::View {
             channel: input.channel()?,

@@ -107,6 +107,8 @@ pub(super) enum Object {
         version: Option<u32>,
         #[serde(skip_serializing_if = "Option::is_none")]
         window: Option<u32>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        clock: bool,
     },
     Join {
         #[serde(default)]
@@ -228,11 +230,12 @@ impl TryFrom<Object> for ClientFrame {
             Object::Hello { version: Some(version), .. } if version != VERSION => {
                 return Err(DecodeError::Version(version));
             }
-            Object::Hello { token, session, epoch, window, .. } => Self::Hello {
+            Object::Hello { token, session, epoch, window, clock, .. } => Self::Hello {
                 token,
                 session: session.filter(|name| !name.is_empty()),
                 epoch,
                 window: window.unwrap_or(0),
+                clock,
             },
             Object::Join { channel, actor, subscribe, repeat } => {
                 Self::Join { channel: Channel(channel), actor, subscribe, repeat }
@@ -270,9 +273,9 @@ impl TryFrom<Object> for ClientFrame {
 impl From<ClientFrame> for Object {
     fn from(frame: ClientFrame) -> Self {
         match frame {
-            ClientFrame::Hello { token, session, epoch, window } => {
+            ClientFrame::Hello { token, session, epoch, window, clock } => {
                 let (version, window) = (window > 0).then_some((VERSION, window)).unzip();
-                Self::Hello { token, session, epoch, version, window }
+                Self::Hello { token, session, epoch, version, window, clock }
             }
             ClientFrame::Join { channel, actor, subscribe, repeat } => {
                 Self::Join { channel: channel.0, actor, subscribe, repeat }

@@ -111,6 +111,9 @@ pub(super) enum Object {
     Busy {
         millis: u32,
     },
+    Clock {
+        millis: u64,
+    },
     View {
         channel: Channel,
         version: u64,
@@ -165,6 +168,7 @@ impl From<DoorFrame> for Object {
             DoorFrame::Joining { channel, waited } => Self::Joining { channel, waited },
             DoorFrame::Resumed { channel } => Self::Resumed { channel },
             DoorFrame::Credit { channel, upto } => Self::Credit { channel, upto },
+            DoorFrame::Clock { millis } => Self::Clock { millis },
             DoorFrame::Busy { millis } => Self::Busy { millis },
             DoorFrame::View { channel, version, whole, confirm, body } => {
                 Self::View { channel, version, whole, confirm, body: unpack_view(&body) }
@@ -223,6 +227,7 @@ impl TryFrom<Object> for DoorFrame {
             Object::Joining { channel, waited } => Self::Joining { channel, waited },
             Object::Resumed { channel } => Self::Resumed { channel },
             Object::Credit { channel, upto } => Self::Credit { channel, upto },
+            Object::Clock { millis } => Self::Clock { millis },
             Object::Busy { millis } => Self::Busy { millis },
             Object::View { channel, version, whole, confirm, body } => {
                 Self::View { channel, version, whole, confirm, body: pack(&body)? }

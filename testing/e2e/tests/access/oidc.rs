@@ -136,7 +136,13 @@ fn a_new_key_works_at_once_and_a_withdrawn_one_stops() -> Result<()> {
         repeat: None,
     };
     binary::encode_client(
-        &ClientFrame::Hello { token: token(&new), session: None, epoch: 0, window: 0 },
+        &ClientFrame::Hello {
+            token: token(&new),
+            session: None,
+            epoch: 0,
+            window: 0,
+            clock: false,
+        },
         &mut message,
     );
     binary::encode_client(&join, &mut message);
@@ -148,7 +154,13 @@ fn a_new_key_works_at_once_and_a_withdrawn_one_stops() -> Result<()> {
     ensure!(early.frame() == Some(DoorFrame::Renewed));
     let mut stale: Vec<_> = (0..20).map(|_| RawClient::stranger(&cluster, "n1")).collect();
     for client in &mut stale {
-        client.send(&ClientFrame::Hello { token: token(&old), session: None, epoch: 0, window: 0 });
+        client.send(&ClientFrame::Hello {
+            token: token(&old),
+            session: None,
+            epoch: 0,
+            window: 0,
+            clock: false,
+        });
     }
     stale.iter_mut().try_for_each(|it| is_refused(it.wait_for(Some), Code::Denied, "`kid`"))?;
     ensure!(eager.ask("add")? == 2, "an open connection outlives its key");

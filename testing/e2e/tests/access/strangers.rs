@@ -108,8 +108,13 @@ fn five_thousand_plain_clients_of_one_address_log_in_at_once_and_at_the_first_tr
     let (runtime, mut logins) = (tokio::runtime::Runtime::new()?, JoinSet::new());
     for number in 0..5000 {
         let token = player_token(&cluster, &number.to_string());
-        let hello =
-            json::encode_client(&ClientFrame::Hello { token, session: None, epoch: 0, window: 0 });
+        let hello = json::encode_client(&ClientFrame::Hello {
+            token,
+            session: None,
+            epoch: 0,
+            window: 0,
+            clock: false,
+        });
         let (tls, url) = (tls.clone(), url.clone());
         let login = async move {
             let stream = tls.connect(node.ip().into(), tokio::net::TcpStream::connect(node).await?);

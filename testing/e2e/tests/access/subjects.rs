@@ -103,6 +103,18 @@ fn a_subject_that_sends_too_fast_is_slowed_on_all_its_connections_and_loses_noth
 }
 
 #[test]
+fn the_pings_of_websocket_count_against_a_subjects_rate() -> Result<()> {
+    let cluster = start(1, &["limits.player.bytes_per_second=100000"])?;
+    let mut client = log_in(&cluster, "n1", &player_token(&cluster, "eve"))?;
+    client.join("counter/1")?;
+    (0..5000)
+        .try_for_each(|_| client.socket.send(tungstenite::Message::Ping(Default::default())))?;
+    client.post(None, "add", ());
+    ensure!(client.answer()? == 1);
+    is_counted(&cluster, "bytes")
+}
+
+#[test]
 fn a_subject_creates_only_so_many_actors_on_a_node_through_whichever_gateway() -> Result<()> {
     let cluster = start(3, &["limits.player.new_actors_per_hour=4", "protocol.rebalance=false"])?;
     let actors: Vec<_> = (0..200).map(|key| format!("counter/{key}").parse().unwrap()).collect();

@@ -97,7 +97,8 @@ fn a_socket_that_moves_between_two_pieces_gets_the_rest_and_later_ones() -> Resu
     }
     let mut client = RawClient::stranger_at(&cluster, &cluster.doors()[0]);
     let (token, mut hello) = (cluster.token("ann", &["*"], false), Vec::new());
-    let frame = ClientFrame::Hello { token, session: None, epoch: 0, window: 4 << 20 };
+    let frame =
+        ClientFrame::Hello { token, session: None, epoch: 0, window: 4 << 20, clock: false };
     binary::encode_client(&frame, &mut hello);
     client.socket.send(hello.into())?;
     let node = client.wait_for(|frame| match frame {

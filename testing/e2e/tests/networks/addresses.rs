@@ -344,7 +344,7 @@ fn clients_are_told_the_public_names_of_doors() -> Result<()> {
     let Some(cluster) = start(plan)? else { return Ok(()) };
     let mut player = decant_harness::raw::RawClient::stranger_at(&cluster, &cluster.doors()[0]);
     let token = cluster.token("player", &[], false);
-    player.send(&ClientFrame::Hello { token, session: None, epoch: 0, window: 0 });
+    player.send(&ClientFrame::Hello { token, session: None, epoch: 0, window: 0, clock: false });
     let told = player.wait_for(|frame| match frame {
         DoorFrame::Welcome { doors, .. } => Some(doors),
         _ => None,

@@ -20,7 +20,14 @@ impl Plain {
     pub(super) fn new(token: String, url: &str) -> Self {
         Self {
             connected: false,
-            frames: [ClientFrame::Hello { token, session: None, epoch: 0, window: 0 }].into(),
+            frames: [ClientFrame::Hello {
+                token,
+                session: None,
+                epoch: 0,
+                window: 0,
+                clock: false,
+            }]
+            .into(),
             events: [Event::Dial { link: LINK, url: url.into() }].into(),
             channels: 0,
         }
@@ -68,6 +75,7 @@ impl Plain {
             | DoorFrame::Alive => panic!("a plain client was sent {frame:?}"),
             DoorFrame::Welcome { .. }
             | DoorFrame::Busy { .. }
+            | DoorFrame::Clock { .. }
             | DoorFrame::Moved { .. }
             | DoorFrame::Pong => {}
             DoorFrame::Skip { .. } => {}

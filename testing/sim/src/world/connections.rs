@@ -261,11 +261,12 @@ impl World {
             let event = match frame {
                 None => return self.lose_socket(id),
                 Some(_) if paused => continue,
-                Some(ClientFrame::Hello { token, session, epoch, window }) => {
+                Some(ClientFrame::Hello { token, session, epoch, window, clock }) => {
                     (self.flows[flow].greeted, self.flows[flow].resumes) =
                         (true, session.is_some());
                     let grant = Grant::unrestricted(token);
                     ClientEvent::Opened {
+                        clock,
                         grant,
                         has_pass: false,
                         session,

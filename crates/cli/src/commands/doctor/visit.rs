@@ -135,7 +135,7 @@ impl Visitor {
         socket: &mut WebSocketStream<impl AsyncRead + AsyncWrite + Unpin>,
     ) -> Result<(), Why> {
         let token = self.token.clone().unwrap_or_default();
-        let hello = ClientFrame::Hello { token, session: None, epoch: 0, window: 0 };
+        let hello = ClientFrame::Hello { token, session: None, epoch: 0, window: 0, clock: false };
         socket.send(json::encode_client(&hello).into()).await?;
         match json::decode_door(next(socket).await?.to_text()?)? {
             DoorFrame::Welcome { .. } => Ok(()),

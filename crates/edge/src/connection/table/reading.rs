@@ -20,6 +20,8 @@ use crate::{
 const PLAYER_TIME: Duration = Duration::from_millis(5);
 /// Waking another thread is worth it for this many turns of newcomers.
 const NEWCOMERS_PER_THREAD: usize = 4;
+/// An event for each pong would cost more than the pong.
+const CHATTER_PER_EVENT: u16 = 64;
 
 /// What the table must know of a connection's turn.
 struct Turn {
@@ -40,6 +42,9 @@ impl Connection {
         let outcome = self.take_turn(reader, buffer, |kind: Kind, payload: Bytes| {
             events.push_back(EdgeEvent::Message { connection: id, tag, kind, payload });
         });
+        if self.chatter >= CHATTER_PER_EVENT {
+            events.push_back(EdgeEvent::Chatter(id, mem::take(&mut self.chatter).into()));
+        }
         self.backlog.note_turn(matches!(outcome, Ok(true)));
         if matches!(self.permit, Permit::None | Permit::Awaited) {
             self.stream.compact();
