@@ -253,6 +253,11 @@ impl Client {
         self.order_node(node, "uncordon", &()).await
     }
 
+    /// Sets the cluster's clock forward to the time of that node's machine.
+    pub async fn set_clock(&self, node: &str) -> Answer<()> {
+        self.order_node(node, "set-clock", &()).await
+    }
+
     /// The actors that are kept from running.
     pub async fn quarantined(&self) -> Answer<Vec<Quarantined>> {
         self.get("/v1/quarantine").await

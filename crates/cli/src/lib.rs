@@ -82,6 +82,8 @@ enum Command {
     Import(import::Import),
     /// Let a dead node's actors go on without their last turns, when its log is lost for good
     Salvage(salvage::Salvage),
+    /// Let the cluster's clock follow machines' clocks that have jumped ahead. This can't be undone
+    SetClock(commands::clock::SetClock),
     /// Make the keys and certificates of a new cluster
     Credentials(credentials::Generate),
     /// Make a token with which a client can connect
@@ -132,6 +134,7 @@ async fn run(command: Command, access: &Access, output: Output) -> Result<(), Fa
         Command::Backup(it) => it.run(&access.connect().await?, output).await,
         Command::Export(it) => it.run(access).await,
         Command::Import(it) => it.run(&access.connect().await?, output).await,
+        Command::SetClock(it) => it.run(&access.connect().await?, output).await,
         Command::Salvage(it) => it.run(&access.connect_for_a_view().await?, output).await,
         Command::Credentials(it) => it.run(output),
         Command::Token(it) => it.run(access, output),

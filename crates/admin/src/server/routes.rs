@@ -92,6 +92,7 @@ pub(super) fn router(node: Arc<Node>, token: AdminToken) -> Router {
         .route("/v1/nodes/{name}/connections", post(connections))
         .route("/v1/nodes/{name}/drain", post(drain))
         .route("/v1/nodes/{name}/uncordon", post(uncordon))
+        .route("/v1/nodes/{name}/set-clock", post(set_clock))
         .route("/v1/nodes/{name}/park", post(park))
         .route("/v1/nodes/{name}/unpark", post(unpark))
         .route("/v1/backup/close", post(close_backup))
@@ -313,6 +314,15 @@ async fn uncordon(
     _: Body<Option<PlainRequest>>,
 ) -> Answer<Json<()>> {
     order(here, name, under(given, Command::Uncordon)).await
+}
+
+async fn set_clock(
+    here: Here,
+    name: Path<String>,
+    Given(given): Given,
+    _: Body<Option<PlainRequest>>,
+) -> Answer<Json<()>> {
+    order(here, name, under(given, Command::SetClock)).await
 }
 
 async fn unpark(here: Here, name: Path<String>, _: Body<Option<PlainRequest>>) -> Answer<Json<()>> {

@@ -5,6 +5,7 @@ pub(crate) mod actors;
 pub(crate) mod backup;
 pub(crate) mod bans;
 pub(crate) mod call;
+pub(crate) mod clock;
 pub(crate) mod connections;
 pub(crate) mod credentials;
 pub(crate) mod directory;

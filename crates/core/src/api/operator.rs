@@ -61,6 +61,8 @@ pub enum Command {
     KeepCordon,
     /// Cancels or ends a drain, so that the node takes its share again.
     Uncordon,
+    /// Sets the cluster's clock forward to this node's wall time.
+    SetClock,
     /// Moves one actor of this node to the node named `to`, and replies with its new [`Location`].
     /// `hold_ms` keeps it fenced for that much longer.
     Move { actor: Address, to: String, hold_ms: u64 },

@@ -8,13 +8,16 @@
 //! - The *cluster's time* is the wall time, unless some node or actor has seen a later one. It then runs
 //!   on from that, a little slowly, until the wall time has caught up. So it never goes back.
 //!
-//! A step ahead thus reaches every node for good. So a large one takes most clocks of a *panel*, which is
-//! the whole cluster unless that is large. A member of the panel whose neighbours alone call for the step
-//! asks the other members. Any other node asks one of them, and goes on from that one's time. All nodes
-//! use one panel, since among a thousand samples of their own one would be wrong. The clocks must also be most of
-//! the [`Electorate`], which has the machines that are down too.
+//! A step ahead thus reaches every node for good, and fires timers early. So once most clocks have agreed with the
+//! time, it is *settled*: it takes a large step only at an operator's word, and goes on by the monotonic clocks
+//! until then. One clock alone settles nothing.
+//!
+//! Until then, as after a stop of all nodes, the time goes by most clocks of a *panel*, which is the whole cluster unless
+//! that is large. A member of the panel whose neighbours call for a step asks the other members. Any other node asks
+//! one of them, and goes on from that one's time. All nodes use one panel, since among a thousand samples of their
+//! own one would be wrong. The clocks must also be most of the [`Electorate`], which has the machines that are down too.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +39,7 @@ pub(crate) struct Times {
     pub(crate) wall: WallTime,
     /// The cluster's time, if the node knows it.
     pub(crate) cluster: Option<WallTime>,
+    pub(crate) is_settled: bool,
     /// How many machines have a say in a large step.
     pub(crate) electorate: usize,
 }
@@ -65,16 +69,27 @@ pub(crate) struct Clock {
     median_of_panel: Option<Median>,
     /// The other members of a large cluster's panel, if this node was on it at its last poll.
     panel: Vec<NodeId>,
-    /// Whether its neighbours call for a large step that most members have yet to confirm.
-    doubts_a_step: bool,
+    large_step: Option<CalledFor>,
+    /// The most that the cluster's time is ahead of the monotonic clock, if it had settled before this node knew it.
+    most_lead_of_time: Option<i128>,
+    /// How many microseconds the monotonic clock has gained on the wall time, which the cluster's has yet to leave out.
+    gain: u64,
     /// When it may next ask the panel.
     next_poll: Instant,
     /// How many microseconds the wall time is ahead of the monotonic clock.
     wall_lead: i128,
     /// The cluster's time, once it is known.
     time: Option<WallTime>,
+    is_settled: bool,
     /// The latest time that a peer or an actor has shown in this pass.
     witnessed: Option<WallTime>,
+}
+
+/// Whose clocks are far ahead of the cluster's time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum CalledFor {
+    ByNeighbours,
+    ByThePanel,
 }
 
 /// The leads between which this node's own clock agrees with most others.
@@ -99,10 +114,13 @@ impl Clock {
             median: None,
             median_of_panel: None,
             panel: Vec::new(),
-            doubts_a_step: false,
+            large_step: None,
+            most_lead_of_time: None,
+            gain: 0,
             next_poll: now.instant,
             wall_lead: lead(now.wall, now.instant),
             time: None,
+            is_settled: false,
             witnessed: None,
         }
     }
@@ -133,7 +151,7 @@ impl Clock {
     }
 
     fn awaits_pongs(&self) -> bool {
-        (!self.has_majority() || self.doubts_a_step)
+        (!self.has_majority() || self.large_step.is_some())
             && self.own.instant < self.jumped_at + WAIT_AFTER_A_JUMP
     }
 
@@ -143,13 +161,8 @@ impl Clock {
     }
 
     /// The nodes that must be pinged at once, since it doubts a step.
-    pub(crate) fn poll(
-        &mut self,
-        view: &View,
-        me: NodeId,
-        random: &mut fastrand::Rng,
-    ) -> Vec<NodeId> {
-        if !self.doubts_a_step || self.own.instant < self.next_poll {
+    pub(crate) fn poll(&mut self, view: &View, me: NodeId) -> Vec<NodeId> {
+        if self.large_step.is_none() || self.own.instant < self.next_poll {
             return Vec::new();
         }
         self.next_poll = self.own.instant + PING_INTERVAL;
@@ -159,7 +172,7 @@ impl Clock {
         self.find_median();
         match is_on_it || self.is_small() {
             true => panel,
-            false => Vec::from_iter(random.choice(panel)),
+            false => vec![panel[me.0 as usize % panel.len()]],
         }
     }
 
@@ -180,7 +193,8 @@ impl Clock {
     }
 
     pub(crate) fn for_a_peer(&self) -> Times {
-        Times { wall: self.own.wall, cluster: self.time, electorate: self.voters() }
+        let Self { time: cluster, is_settled, .. } = *self;
+        Times { wall: self.own.wall, cluster, is_settled, electorate: self.voters() }
     }
 
     /// What an operator should know of the clocks.
@@ -196,10 +210,14 @@ impl Clock {
         let ahead = seconds(lead(self.time(), self.own.instant) - self.wall_lead).map(|by| {
             format!("the cluster's clock is {by} s ahead of the machines', so timers run slow until those catch up")
         });
+        let behind = seconds(self.wall_lead - lead(self.time(), self.own.instant));
+        let behind = behind.filter(|_| self.large_step == Some(CalledFor::ByThePanel)).map(|by| {
+            format!("most machines' clocks have jumped, and the cluster's is {by} s behind them; if theirs are right, run `decant set-clock` for this node")
+        });
         let is_short = self.time.is_none() && self.living() <= self.voters() / 2;
         let unknown = is_short
             .then(|| "it runs no turn yet, since too few nodes are up to tell the time".to_owned());
-        [overruled, ahead, unknown].into_iter().flatten()
+        [overruled, ahead, behind, unknown].into_iter().flatten()
     }
 
     /// Takes in this machine's clocks, and returns them with the wall time corrected.
@@ -221,25 +239,74 @@ impl Clock {
             self.find_median();
         }
         let expected = self.time.map(|time| time + passed).max(self.witnessed);
-        self.time = self.time.map(|time| time + (passed - passed / SLEW));
-        self.doubts_a_step = false;
+        self.run_on(passed);
+        self.large_step = None;
         if let Some(median) = self.median {
             let overruled_by = |least: i128, upper: Option<Reading>| match upper {
                 Some(upper) if own > upper.most + tolerance => upper.least,
                 _ if own + tolerance < least => least,
                 _ => own,
             };
-            self.wall_lead = overruled_by(median.least, median.most);
+            self.correct_wall_time(overruled_by(median.least, median.most));
             // A step ahead can't be taken back, so a tie goes to the earlier clocks.
             let time_by = |it: Median| at(instant, overruled_by(it.least, it.half));
-            let (proposed, confirmed) = (time_by(median), self.median_of_panel.map(time_by));
-            self.doubts_a_step =
-                expected.max(confirmed).is_none_or(|it| proposed > it + LARGE_STEP);
-            self.time = self.time.max(if self.doubts_a_step { confirmed } else { Some(proposed) });
+            self.follow(expected, time_by(median), self.median_of_panel.map(time_by));
         } else if !self.awaits_pongs() {
             self.wall_lead = own;
         }
         Now { wall: at(now.instant, self.wall_lead), ..now }
+    }
+
+    /// Lets time pass by the monotonic clock: slowly, so that the wall time can catch up, unless that is far ahead.
+    fn run_on(&mut self, passed: Duration) {
+        let left_out = Duration::from_micros(self.gain).min(passed / 2);
+        self.gain -= left_out.as_micros() as u64;
+        let slew = match self.large_step {
+            Some(CalledFor::ByThePanel) => Duration::ZERO,
+            _ => passed / SLEW,
+        };
+        self.time = self.time.map(|time| time + (passed - left_out - slew));
+    }
+
+    /// NTP speeds up the monotonic clock of a machine that it corrects, which must not drive the cluster's on.
+    fn correct_wall_time(&mut self, wall_lead: i128) {
+        let gained = self.wall_lead - wall_lead;
+        if gained.unsigned_abs() < CLOCK_TOLERANCE.as_micros() {
+            self.gain = self.gain.saturating_add_signed(gained as i64);
+        }
+        self.wall_lead = wall_lead;
+    }
+
+    /// Goes on to the time of its neighbours' clocks, or else the panel's, unless that is a large step.
+    fn follow(
+        &mut self,
+        mut expected: Option<WallTime>,
+        of_neighbours: WallTime,
+        of_panel: Option<WallTime>,
+    ) {
+        let latest = self.most_lead_of_time.map(|lead| at(self.own.instant, lead));
+        let is_passed = |it| of_panel.unwrap_or(of_neighbours) > it + LARGE_STEP;
+        if self.time.is_none() && latest.is_some_and(is_passed) {
+            self.time = expected;
+        } else if self.time.is_none() || !self.is_settled {
+            (self.time, expected) = (self.time.max(of_panel), expected.max(of_panel));
+        }
+        let is_near = |time: &WallTime| expected.is_some_and(|it| *time <= it + LARGE_STEP);
+        self.large_step = match of_panel {
+            _ if is_near(&of_neighbours) => None,
+            Some(of_panel) if !is_near(&of_panel) => Some(CalledFor::ByThePanel),
+            _ => Some(CalledFor::ByNeighbours),
+        };
+        self.time = self.time.max([of_neighbours].into_iter().chain(of_panel).find(is_near));
+        self.is_settled = self.is_settled || (of_panel.is_some() && self.has_reached_most_clocks());
+    }
+
+    fn has_reached_most_clocks(&self) -> bool {
+        let reached = lead(self.time() + LARGE_STEP, self.own.instant);
+        let on_panel =
+            self.readings.iter().filter(|it| self.is_small() || self.panel.contains(it.0));
+        let leads = on_panel.map(|(_, it)| it.most).chain([lead(self.own.wall, self.own.instant)]);
+        leads.filter(|it| *it <= reached).count() > self.voters().clamp(2, CLOCK_PANEL) / 2
     }
 
     /// Notes that the cluster's time has reached `time`. That counts from the next pass.
@@ -261,7 +328,7 @@ impl Clock {
     pub(crate) fn hear(
         &mut self,
         peer: NodeId,
-        Times { wall, cluster, electorate }: Times,
+        Times { wall, cluster, is_settled, electorate }: Times,
         asked: Instant,
     ) {
         cluster.into_iter().for_each(|time| self.witness(time));
@@ -270,6 +337,11 @@ impl Clock {
         }
         if asked < self.jumped_at {
             return;
+        }
+        self.is_settled |= is_settled && cluster.is_some();
+        if let (None, Some(time), true) = (self.time, cluster, is_settled) {
+            let most = lead(time, asked);
+            self.most_lead_of_time = Some(self.most_lead_of_time.map_or(most, |it| it.min(most)));
         }
         let heard = self.own.instant;
         let new = Reading { least: lead(wall, heard), most: lead(wall, asked), heard };
@@ -357,14 +429,17 @@ mod tests {
         Now { instant: Instant(instant), wall: WallTime(wall) }
     }
 
+    fn of_a_new_node(wall: u64) -> Times {
+        Times { wall: WallTime(wall), cluster: None, is_settled: false, electorate: 0 }
+    }
+
     /// The clock of a node whose own said `own` as it pinged its neighbours. Their pongs `took` so long.
     fn after_pongs(own: u64, neighbours: usize, pongs: &[u64], took: u64) -> Clock {
         let mut clock = Clock::new(now(0, own));
         clock.follow_members(neighbours, &[]);
         clock.read(now(took, own + took));
         for (peer, wall) in (0..).zip(pongs) {
-            let times = Times { wall: WallTime(*wall), cluster: None, electorate: 0 };
-            clock.hear(NodeId(peer), times, Instant(0));
+            clock.hear(NodeId(peer), of_a_new_node(*wall), Instant(0));
             clock.begin_pass(clock.own);
         }
         clock
@@ -416,6 +491,28 @@ mod tests {
             assert!(clock.is_set());
             assert_eq!((clock.time().0 - NOON) / SECOND, 15);
         }
+    }
+
+    /// Linux speeds a clock up by a tenth at most.
+    #[test]
+    fn the_time_does_not_gain_with_a_machine_whose_clocks_are_sped_up() {
+        let behind = NOON - 10 * SECOND;
+        let mut clock = after_pongs(behind, 4, &[NOON; 4], 0);
+        for tick in 1..1000 {
+            let (passed, counted) = (tick * SECOND / 10, tick * SECOND * 11 / 100);
+            clock.begin_pass(now(counted, behind + counted));
+            for peer in (0..4).filter(|_| tick % 3 == 0) {
+                clock.hear(NodeId(peer), of_a_new_node(NOON + passed), Instant(counted));
+            }
+            assert!(clock.time().0.abs_diff(NOON + passed) < SECOND / 10, "at tick {tick}");
+        }
+    }
+
+    #[test]
+    fn a_cluster_of_one_node_follows_its_clock_out_of_a_sleep() {
+        let mut clock = after_pongs(NOON, 0, &[], 0);
+        clock.begin_pass(now(0, AHEAD));
+        assert_eq!((clock.is_set(), clock.time().0), (true, AHEAD));
     }
 
     #[test]

@@ -343,7 +343,7 @@ impl Liveness {
     /// a majority of clocks it pings more of those, since its turns may wait.
     pub(crate) fn ping_neighbours(&self, cx: &mut Context) {
         let more = match cx.clock.has_majority() {
-            true => CLOCKS_COMPARED.saturating_sub(self.watches.len()).min(self.watches.len()),
+            true => CLOCKS_COMPARED.saturating_sub(self.watches.len()),
             false => CLOCKS_COMPARED,
         };
         let others = cx.view.ring_after(cx.me.id).map(Member::id);

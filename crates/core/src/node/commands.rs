@@ -114,6 +114,13 @@ impl Node {
                 self.order_drain(ticket, deadline);
                 return Ok(None);
             }
+            Command::SetClock if !(cx.clock.is_set() && cx.clock.has_majority()) => {
+                return Err(Refusal::NotReady);
+            }
+            Command::SetClock => {
+                let wall = cx.now.wall;
+                cx.clock.witness(wall);
+            }
             Command::KeepCordon => {
                 self.keep_cordon(ticket);
                 return Ok(None);

@@ -90,3 +90,26 @@ fn a_timer_fires_after_a_clock_that_was_an_hour_ahead() -> Result<()> {
     await_sleep(&stage, &hero)?;
     await_diary(&stage, &hero, |diary| diary.rings == 1)
 }
+
+#[test]
+fn timers_wait_out_a_jump_of_all_clocks_until_an_operator_sets_the_clock() -> Result<()> {
+    let (cluster, hero) = (Cluster::start(plan(1))?, Hero::at("ann"));
+    let is_ahead = touch(&cluster, "ahead")?;
+    fs::remove_file(&is_ahead)?;
+    let preload =
+        format!("export LD_PRELOAD={} AHEAD_WHILE={}", clock_ahead(600)?, is_ahead.display());
+    for node in cluster.others(&[]) {
+        restart_after(&cluster, &node, &preload)?;
+    }
+    wish(&cluster, &hero, ring(500_000, false))?;
+
+    fs::write(&is_ahead, "")?;
+    eventually(|| {
+        let warnings = cluster.status("n2")?.warnings.concat();
+        check!(warnings.contains("the cluster's is 600 s behind"), "it warns of {warnings:?}")
+    })?;
+    sleep(Duration::from_secs(2));
+    check!(peek(&cluster, &hero)?.rings == 0, "the timer has fired early")?;
+    decant(&cluster, "set-clock n2").exits_with(0)?;
+    await_diary(&cluster, &hero, |diary| diary.rings == 1)
+}

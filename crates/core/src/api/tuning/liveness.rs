@@ -50,7 +50,7 @@ pub(crate) const CLOCKS_COMPARED: usize = WATCHERS + 1;
 pub(crate) const CLOCK_TOLERANCE: Duration = ms(100);
 /// While the cluster's clock is ahead of the wall clocks, it runs slower by one part in this many.
 pub(crate) const SLEW: u32 = 16;
-/// The cluster's clock steps further ahead than this only with most of all members' clocks.
+/// The cluster's clock steps further ahead than this only by order, or with most members' clocks as they start.
 pub(crate) const LARGE_STEP: Duration = ms(1000);
 /// For this long, that includes the members that are down. After a stop of all nodes, turns wait for them.
 pub(crate) const ABSENT_CLOCKS_COUNT_FOR: Duration = ms(10_000);
