@@ -265,12 +265,38 @@ impl Requests {
 
     /// What is wrong with the store, if anything is.
     pub(crate) fn trouble(&self, now: Instant) -> Option<String> {
-        let waited = now.since(self.open.values().next()?.since);
+        // A listing or a deletion takes any number of steps, and fails if one of them is late.
+        let is_one_step = |it: &&Open| {
+            let has_steps =
+                matches!(it.request, ObjectRequest::List { .. } | ObjectRequest::Delete { .. });
+            !(has_steps && self.is_proven)
+        };
+        let waited =
+            self.open.values().find(is_one_step).map_or(Duration::ZERO, |it| now.since(it.since));
         let failure = self.open.values().find_map(|open| open.failure.clone());
         let silence = || match self.is_proven {
             true => format!("no answer for {} s", waited.as_secs()),
             false => UNPROVEN.into(),
         };
         failure.or_else(|| (waited > STORE_AWAY_AFTER).then(silence))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_listing_is_no_trouble_until_it_fails_and_an_upload_that_hangs_is() {
+        let mut requests = Requests { is_proven: true, ..Requests::default() };
+        let (began, later) = (Instant(0), Instant(0) + 10 * STORE_AWAY_AFTER);
+        let (listing, _) = requests.add(ObjectRequest::List { prefix: "".into() }, true, began);
+        assert_eq!(requests.trouble(later), None);
+        let put = ObjectRequest::Put { key: "a".into(), parts: Vec::new() };
+        let (upload, _) = requests.add(put, true, began);
+        assert!(requests.trouble(later).is_some());
+        requests.abandon(upload);
+        requests.handle(listing, Err(ObjectError::Unavailable("late".into())), later);
+        assert_eq!(requests.trouble(later).as_deref(), Some("late"));
     }
 }

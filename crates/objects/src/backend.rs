@@ -23,7 +23,7 @@ pub(crate) struct Backend {
     /// Empty, or ends with a slash.
     prefix: String,
     pub(crate) gets: Patience,
-    heads: Patience,
+    pub(crate) heads: Patience,
     lists: Patience,
     deletes: Patience,
 }
@@ -99,7 +99,7 @@ impl Backend {
             Kind::Bucket(store) => {
                 listing::bucket::list(store, &self.lists, &self.prefix, prefix).await?
             }
-            Kind::Folder(_, root, _) => listing::folder::list(root, prefix).await?,
+            Kind::Folder(_, root, _) => listing::folder::list(root, &self.lists, prefix).await?,
         };
         entries.sort_unstable();
         Ok(entries)

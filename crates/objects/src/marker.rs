@@ -81,7 +81,7 @@ impl Objects {
         self.run(|service| async move {
             let backend = &service.backend;
             if let Some(root) = backend.folder() {
-                folder::require(root).await?;
+                folder::require(root, &backend.heads).await?;
             }
             // The library tells a denial from an outage for a get, and not for a list.
             match backend.open(&format!("{MARKERS}none"), None).await {

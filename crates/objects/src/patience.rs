@@ -5,10 +5,7 @@
 
 use std::{
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 
@@ -22,22 +19,31 @@ use crate::{
     lanes::{LONGEST_STRETCH, PATIENCE},
 };
 
+/// A slow answer counts for this long, in which all requests that were too late are repeated.
+const SLOWNESS_COUNTS_FOR: Duration = PATIENCE.saturating_mul(2);
+
 /// The time for one kind of request.
 #[derive(Clone)]
 pub(crate) struct Patience {
-    stretch: Arc<AtomicU32>,
+    /// How many times the usual time a request gets, and when an answer last needed that.
+    stretch: Arc<Mutex<(u32, Instant)>>,
     running_on: Arc<Semaphore>,
 }
 
 impl Default for Patience {
     fn default() -> Self {
-        Self { stretch: Arc::new(1.into()), running_on: Arc::new(Semaphore::new(1)) }
+        let stretch = Arc::new(Mutex::new((1, Instant::now())));
+        Self { stretch, running_on: Arc::new(Semaphore::new(1)) }
     }
 }
 
 impl Patience {
     pub(crate) fn time(&self) -> Duration {
-        PATIENCE * self.stretch.load(Relaxed)
+        PATIENCE * self.stretch().0
+    }
+
+    fn stretch(&self) -> MutexGuard<'_, (u32, Instant)> {
+        self.stretch.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(crate) async fn limit<T: Send + 'static>(
@@ -71,11 +77,15 @@ impl Patience {
         result
     }
 
-    /// Allows twice that time from now on, and at least half of what it did.
+    /// Allows twice that time from now on. Only some objects may be slow, so quick answers don't halve that at once.
     fn note_answer(&self, took: Duration) {
-        let needed = (2 * took).div_duration_f64(PATIENCE) as u32;
-        let stretch = needed.max(self.stretch.load(Relaxed) / 2);
-        self.stretch.store(stretch.clamp(1, LONGEST_STRETCH), Relaxed);
+        let needed = ((2 * took).div_duration_f64(PATIENCE) as u32).clamp(1, LONGEST_STRETCH);
+        let (stretch, needed_at) = &mut *self.stretch();
+        if needed >= *stretch {
+            (*stretch, *needed_at) = (needed, Instant::now());
+        } else if needed_at.elapsed() > SLOWNESS_COUNTS_FOR {
+            *stretch = needed.max(*stretch / 2);
+        }
     }
 }
 
@@ -87,6 +97,9 @@ mod tests {
     async fn a_slow_store_gets_more_time_and_a_silent_one_does_not() {
         let (patience, mut outcomes) = (Patience::default(), Vec::new());
         for seconds in [5, 5, 5, 5, 0, 3600, 3600, 3600] {
+            if seconds == 0 {
+                tokio::time::sleep(SLOWNESS_COUNTS_FOR + PATIENCE).await;
+            }
             let began = Instant::now();
             let call = async move {
                 tokio::time::sleep(Duration::from_secs(seconds)).await;
@@ -96,5 +109,21 @@ mod tests {
         }
         let late = (false, 3);
         assert_eq!(outcomes, [late, late, (true, 5), (true, 5), (true, 0), late, late, late]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_object_is_read_beside_quick_ones() {
+        let patience = Patience::default();
+        let taking = |ms| async move {
+            tokio::time::sleep(Duration::from_millis(ms)).await;
+            Ok(())
+        };
+        let beside = patience.clone();
+        tokio::spawn(async move { while beside.limit(taking(10)).await.is_ok() {} });
+        let mut outcomes = Vec::new();
+        for _ in 0..5 {
+            outcomes.push(patience.limit(taking(5000)).await.is_ok());
+        }
+        assert_eq!(outcomes, [false, false, true, true, true]);
     }
 }

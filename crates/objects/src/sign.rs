@@ -1,6 +1,7 @@
 //! A node's sign of life, for when it can't reach the directory. It is the one object that changes.
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use crate::{Error, Objects, backend::Backend, lanes::promptly, requests::Service};
 
@@ -11,7 +12,11 @@ impl Objects {
         self.run(move |service| async move {
             let (backend, key) = place(&service, &name).await?;
             match sign {
-                Some(sign) => promptly(backend.put(&key, vec![sign.into()])).await,
+                Some(sign) => {
+                    let own = service.clone();
+                    let put = async move { own.backend.put(&key, vec![sign.into()]).await };
+                    service.lanes.upload(Instant::now(), 0, put).await
+                }
                 None => backend.delete(&[key]).await,
             }
         })

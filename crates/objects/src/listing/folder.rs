@@ -10,30 +10,36 @@ use super::Entry;
 use crate::{
     Error,
     folder::{blocking, is_draft},
-    lanes::promptly,
+    patience::Patience,
 };
 
 /// So many names share a deadline, so that a slow folder can be told from one that hangs.
 const NAMES_IN_A_STEP: usize = 32;
 
 /// The files under `root` whose keys start with `prefix`. A size that can't be read is given as 0.
-pub(crate) async fn list(root: &Path, prefix: &str) -> Result<Vec<Entry>, Error> {
+pub(crate) async fn list(
+    root: &Path,
+    patience: &Patience,
+    prefix: &str,
+) -> Result<Vec<Entry>, Error> {
     let top = &prefix[..prefix.rfind('/').map_or(0, |slash| slash + 1)];
     let (root, prefix) = (root.into(), prefix.into());
-    in_steps(Walk { root, prefix, unopened: vec![top.into()], open: None }).await
+    in_steps(patience, Walk { root, prefix, unopened: vec![top.into()], open: None }).await
 }
 
 async fn in_steps(
+    patience: &Patience,
     mut names: impl Iterator<Item = io::Result<Option<Entry>>> + Send + 'static,
 ) -> Result<Vec<Entry>, Error> {
     let mut found = Vec::new();
     loop {
         let step: Vec<_>;
-        (step, names) = promptly(blocking(move || {
-            let step = names.by_ref().take(NAMES_IN_A_STEP).collect::<io::Result<_>>()?;
-            Ok((step, names))
-        }))
-        .await?;
+        (step, names) = patience
+            .limit(blocking(move || {
+                let step = names.by_ref().take(NAMES_IN_A_STEP).collect::<io::Result<_>>()?;
+                Ok((step, names))
+            }))
+            .await?;
         if step.is_empty() {
             return Ok(found);
         }
@@ -102,7 +108,22 @@ mod tests {
             std::thread::sleep(Duration::from_millis(1));
             Ok(Some((String::new(), number)))
         });
-        assert_eq!(in_steps(names).await.map(|it| it.len()), Ok(4000));
+        assert_eq!(in_steps(&Patience::default(), names).await.map(|it| it.len()), Ok(4000));
+    }
+
+    #[tokio::test]
+    async fn a_folder_whose_every_step_is_slow_is_listed_at_a_later_try() {
+        let patience = Patience::default();
+        let names = (0..1).map(|number| {
+            std::thread::sleep(Duration::from_millis(3500));
+            Ok(Some((String::new(), number)))
+        });
+        for _ in 0..4 {
+            if in_steps(&patience, names.clone()).await.is_ok() {
+                return;
+            }
+        }
+        panic!("no try was given more time");
     }
 
     /// A link to itself stands for a file whose `stat` fails.
