@@ -76,8 +76,17 @@ impl World {
     pub(crate) fn hear_from_every_actor(&mut self) -> Verdict {
         // By now no actor has an excuse for being halted.
         self.objects.was_damaged = false;
-        self.ask_all((0..self.plan.actors).map(address).chain([registrar()]))?;
-        self.wait_until("the actors don't answer", Self::players_left)
+        let ask_all = |world: &mut Self| {
+            world.ask_all((0..world.plan.actors).map(address).chain([registrar()]))?;
+            world.wait_until("the actors don't answer", Self::players_left)
+        };
+        ask_all(self)?;
+        // Only the turns up to an answer count, and a letter that met a recovery may still await its first repeat.
+        if check_actors(&self.history(), true, self.frees_sessions()).is_err() {
+            self.run_for(SECOND)?;
+            ask_all(self)?;
+        }
+        Ok(())
     }
 
     /// A drain needs no object store. If that is all that failed, it stays away until one has ended.
