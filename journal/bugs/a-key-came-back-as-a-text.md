@@ -13,3 +13,5 @@
 **What it costs.** The key is `$none` in answers and pushes too. A key that is a `bool`, a tuple or a struct still can't be sent in JSON, and fails.
 
 **What is left.** A key of `Bytes` comes back as the bytes of its text `[1,2]`, as `known_issue_a_key_of_bytes_comes_back_from_json_as_its_text` shows. To parse that would change what a text means for other clients, and in a `migrate`.
+
+**That was mended later.** Only a client's or an operator's *key* is parsed, and only if it is the text of a list of bytes, so no `migrate` changes. The test is now `a_key_of_bytes_comes_back_from_json_as_it_went`.

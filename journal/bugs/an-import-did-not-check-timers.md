@@ -12,4 +12,4 @@
 
 **The fix refused sound backups,** as found by a tester of the fix, a model; mended-store-2. After a rollback an actor may have a timer that the build lacks. A restore now keeps it: `an_actor_is_restored_with_a_timer_that_the_build_does_not_know`.
 
-**What is left.** A missing field that is an `Option` still becomes `None`.
+**A missing `Option` became `None`,** since serde allows that. An import now refuses a state that lacks any field which saving it would write: `an_imported_state_may_lack_only_added_fields`. That reads each state twice more.

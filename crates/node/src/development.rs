@@ -3,6 +3,7 @@
 use std::{
     env, fs,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use decant_core::api::config::Identity;
@@ -19,9 +20,12 @@ use crate::{
 /// Hands the folder on when the process restarts itself, so that tokens and actors survive that.
 const FOLDER_VARIABLE: &str = "DECANT_DEVELOPMENT_FOLDER";
 
+static IS_DEVELOPMENT: AtomicBool = AtomicBool::new(false);
+
 /// With no folder to keep, the run begins empty and leaves nothing behind.
 pub(crate) fn run(port: u16, kept: Option<PathBuf>, app: App) -> Result<(), Error> {
     process::keep_files_private();
+    IS_DEVELOPMENT.store(true, Relaxed);
     let is_kept = kept.is_some();
     let folder = match kept.or_else(|| env::var_os(FOLDER_VARIABLE).map(PathBuf::from)) {
         Some(folder) => folder,
@@ -41,6 +45,11 @@ pub(crate) fn run(port: u16, kept: Option<PathBuf>, app: App) -> Result<(), Erro
         node.run()
     });
     if is_kept { result } else { result.and(fs::remove_dir_all(folder).map_err(Error::from)) }
+}
+
+/// Whether this process runs with `--dev`, where kept states follow edits that no cluster admits.
+pub fn is_development() -> bool {
+    IS_DEVELOPMENT.load(Relaxed)
 }
 
 /// New ones are written under another name first, so that no Ctrl-C leaves half a set.
@@ -63,6 +72,7 @@ fn settings(port: u16) -> String {
         name = "dev"
         data_dir = "node"
         tls = false
+        allow_rollback = true
         credentials.dir = "credentials"
         peers.listen = "127.0.0.1:0"
         clients.listen = "127.0.0.1:{port}"

@@ -70,6 +70,7 @@ use clap::{ArgGroup, Parser};
 use config::Mode;
 pub use config::{Config, ConfigError, ForwarderConfig};
 use decant_schema::clients::Interface;
+pub use development::is_development;
 pub use effects::EffectRunner;
 pub use error::Error;
 pub use forwarder::forward;

@@ -276,8 +276,7 @@ fn a_large_float_may_come_as_its_shortest_digits_and_an_answer_is_never_rounded(
 }
 
 #[test]
-#[should_panic(expected = "the keys have changed")]
-fn known_issue_a_key_of_bytes_comes_back_from_json_as_its_text() {
+fn a_key_of_bytes_comes_back_from_json_as_it_went() {
     let keys = [&b""[..], b"\x01\xff", b"[1]"].map(Bytes::from_static);
     let map = std::collections::BTreeMap::from_iter(keys.into_iter().zip(0_u8..));
     let shown = json::encode_body(&typed::encode(&map).unwrap());

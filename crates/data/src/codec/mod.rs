@@ -1,6 +1,7 @@
 //! Values as MessagePack with named fields.
 
 mod budget;
+mod edited;
 mod numerals;
 mod reader;
 mod writer;
@@ -10,6 +11,7 @@ use std::collections::HashSet;
 use serde::{Serialize, de::DeserializeOwned};
 
 use self::budget::Budget;
+pub use self::edited::load_edited;
 pub use self::numerals::restore_numbers;
 pub(crate) use self::reader::{Reader, Source};
 pub(crate) use self::writer::Writer;
@@ -119,6 +121,23 @@ pub fn convert<T: Data>(bytes: &[u8]) -> Result<T> {
 /// The same for what an operator has written, which may have a client's spellings.
 pub fn import<T: Data>(bytes: &[u8]) -> Result<T> {
     convert_from(Source::Operator, bytes)
+}
+
+/// The same for a state, which may lack only fields that were added. Serde would take any that is an `Option` for `None`.
+pub fn import_whole<T: Data>(bytes: &[u8]) -> Result<T> {
+    let absent_from = |bytes| {
+        let mut reader = Reader::new(bytes, 0, Source::Operator);
+        reader.absent = Some(Default::default());
+        T::deserialize(&mut reader).map(|_| reader.absent.unwrap_or_default())
+    };
+    let (value, mut saved) = (import(bytes)?, Vec::new());
+    save(&mut saved, &value, usize::MAX)?;
+    match absent_from(bytes)?.difference(&absent_from(&saved)?).next() {
+        Some((name, owner, _)) => {
+            Err(Error::new(format!("missing field `{name}` of `{}`", type_in(owner))))
+        }
+        None => Ok(value),
+    }
 }
 
 fn convert_from<'a, T: Data>(source: Source<'a>, bytes: &'a [u8]) -> Result<T> {

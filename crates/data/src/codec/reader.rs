@@ -1,6 +1,6 @@
 //! Reads what the `writer` writes, and any other MessagePack.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet};
 
 use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
 use serde::de::value::SeqDeserializer;
@@ -60,6 +60,8 @@ pub(crate) struct Reader<'de> {
     pub(super) entries: u64,
     /// The saved texts that a type has parsed, as a `Uuid` does, and may write in another way.
     pub(crate) parsed: Vec<&'de [u8]>,
+    /// The fields that some value lacked, each with its type's name and fields, if those are wanted.
+    pub(super) absent: Option<BTreeSet<(&'static str, &'static str, Names)>>,
 }
 
 impl<'de> Reader<'de> {
@@ -76,6 +78,7 @@ impl<'de> Reader<'de> {
             owner: "",
             entries: 0,
             parsed: Vec::new(),
+            absent: None,
             source,
             has_skipped: false,
             budget: Budget::UNLIMITED,
@@ -112,12 +115,18 @@ impl<'de> Reader<'de> {
 
     /// Reads the named fields of a struct or a variant. In another release it may have had no braces.
     #[inline]
-    fn fields<V: Visitor<'de>>(&mut self, to: V) -> Result<V::Value> {
-        match self.take()? {
-            Item::List(0) => self.visit(Item::Map(0), to),
-            Item::List(_) if !self.is_lenient() => Err(Error::invalid_type(Unexpected::Seq, &to)),
-            other => self.visit(other, to),
+    fn fields<V: Visitor<'de>>(&mut self, names: Names, to: V) -> Result<V::Value> {
+        let item = match self.take()? {
+            Item::List(0) => Item::Map(0),
+            Item::List(_) if !self.is_lenient() => {
+                return Err(Error::invalid_type(Unexpected::Seq, &to));
+            }
+            other => other,
+        };
+        if let (Item::Map(count), Some(absent)) = (item, &mut self.absent) {
+            absent.extend(lacking(names, count, self.rest).map(|it| (it, self.owner, names)));
         }
+        self.visit(item, to)
     }
 
     /// Reads a struct, a variant or an array that has nothing in it. In another release it may have fields.
@@ -308,6 +317,18 @@ impl<'de> Reader<'de> {
     }
 }
 
+/// The names that are no keys of the next `count` entries.
+#[cold]
+fn lacking(names: Names, count: u32, mut rest: &[u8]) -> impl Iterator<Item = &'static str> {
+    let mut left = names.to_vec();
+    for _ in 0..count {
+        let Some(Item::Text(key)) = item::take(&mut rest) else { break };
+        left.retain(|it| it.as_bytes() != key);
+        item::take_value(&mut rest);
+    }
+    left.into_iter()
+}
+
 /// JavaScript writes a float of over 53 bits as the shortest digits that round to it, and zeros after those.
 fn as_large_float(number: i128) -> Option<Item<'static>> {
     let is_large = number.unsigned_abs() >> f64::MANTISSA_DIGITS > 0;
@@ -320,6 +341,11 @@ fn parse_integer(digits: &[u8]) -> Option<Item<'static>> {
     let digits = str::from_utf8(digits).ok()?;
     let number = digits.parse::<i128>().ok().filter(|it| it.to_string() == digits)?;
     number.try_into().map(Item::Unsigned).or(number.try_into().map(Item::Signed)).ok()
+}
+
+fn parse_bytes(text: &[u8]) -> Option<Vec<u8>> {
+    let numbers = str::from_utf8(text).ok()?.strip_prefix('[')?.strip_suffix(']')?;
+    numbers.split_terminator(',').map(|it| it.parse().ok()).collect()
 }
 
 /// This is apart so that its frame isn't on the stack at each level.
@@ -390,8 +416,25 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     type Error = Error;
 
     as_they_come! {
-        deserialize_bool deserialize_char deserialize_string
-        deserialize_bytes deserialize_byte_buf deserialize_unit
+        deserialize_bool deserialize_char deserialize_string deserialize_unit
+    }
+
+    /// JSON has no other keys than texts, so a client's key may be the text of a list of bytes.
+    fn deserialize_bytes<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        let item = self.take()?;
+        if let Item::Text(text) = item
+            && self.is_lenient()
+            && self.last.len() == self.key.len()
+            && let Some(bytes) = parse_bytes(text)
+        {
+            self.budget.fill::<V::Value>()?;
+            return to.visit_byte_buf(bytes);
+        }
+        self.visit(item, to)
+    }
+
+    fn deserialize_byte_buf<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
+        self.deserialize_bytes(to)
     }
 
     /// A `String` asks by another method.
@@ -519,10 +562,10 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     fn deserialize_struct<V: Visitor<'de>>(
         self,
         name: &'static str,
-        _: Names,
+        fields: Names,
         to: V,
     ) -> Result<V::Value> {
-        self.owned_by(name, |reader| reader.fields(to))
+        self.owned_by(name, |reader| reader.fields(fields, to))
     }
 
     fn deserialize_enum<V: Visitor<'de>>(
@@ -621,7 +664,7 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
         self.contents()?.tuple(length, to)
     }
 
-    fn struct_variant<V: Visitor<'de>>(self, _: Names, to: V) -> Result<V::Value> {
-        self.contents()?.fields(to)
+    fn struct_variant<V: Visitor<'de>>(self, fields: Names, to: V) -> Result<V::Value> {
+        self.contents()?.fields(fields, to)
     }
 }
