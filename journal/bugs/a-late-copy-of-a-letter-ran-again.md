@@ -16,3 +16,8 @@ The question carries the receiver's time, and the new copy is dated no earlier. 
 **The test.** `a_copy_of_a_letter_that_comes_after_its_stream_is_forgotten_does_not_run` in `scenes/inputs.rs`.
 
 **The cost.** Nine bytes more for each letter between nodes.
+
+**The rest was mended later.** Only pongs carried the cluster's time, so a node that got letters and no such pong could stay behind. Now a node also goes on from the date of each letter, as in Lamport's clocks.
+The goodbye is dated no earlier than any copy, so each copy is old by the time that its stream is forgotten.
+A handshake before each new stream would need no clock, but would add a commit and a round trip to most first letters. Refusing letters from the future would have stopped them while clocks differ.
+The test is `a_copy_of_a_letter_grows_old_though_no_pong_brings_its_writers_time`. It is a unit test, since we found no fault in the simulator that lets letters pass and keeps the time back for minutes.

@@ -17,3 +17,8 @@ the name would end the refund of a letter that a rollback has made unknown, in g
 **The tests.** `kit/namesakes.rs`. One older test made a bad letter from a namesake. It now sends a type that isn't listed.
 
 **The cost.** One lookup in a small map for each letter and effect.
+
+**The rest was mended later.** A type has no identity that lasts from one release to the next, so a type's mark wouldn't have done either. One bit does: whether the build that sent the letter had another type of
+that name. Such a letter runs the handler only if its receiver still lists the handler's type, and is parked otherwise. Games without namesakes keep their refunds after a rollback.
+The bit is a new sort of output, in format 13, and travels as the complement of the sender's life, so no stored letter changes its layout. One that an earlier version has sent lacks it.
+The test is `nor_if_it_comes_back_only_after_that_release`.

@@ -38,3 +38,12 @@ pass now that the standing goes by the checkpoint's age, and not by sickness.
 **Second reading of the parking.** It was read against a receiver that sleeps, crashes, ends or is salvaged too, a second salvage, and other failures with the same code. One way round it was found: a
 salvage that hands a shard back to its live source marked no letters, so one ran twice if the move had stayed unsettled for minutes. `nor_does_a_salvage_that_hands_the_sender_back_to_its_source` failed
 before that was mended. No story had the operator's retry, and `a_salvaged_letter_that_had_not_run_runs_once…` now has. `decant parked retry --all` runs such letters too, so look at the list first.
+
+**The order and the clocks were mended later,** as listed by a model that read this entry; known-6. A letter that may have run now waits in line, as one does that this build can't read. So its sender's later letters
+can't overtake it, and of several such letters a retried one waits for those before it. It has no timeout, since going back would say that it never ran. Those behind it keep theirs.
+And a receiver's node [goes on from each letter's date](a-late-copy-of-a-letter-ran-again.md), so it can't forget a stream at a time that lies before its sender's.
+
+The tests are the story `later_letters_do_not_overtake_a_salvaged_one_that_waits_for_an_operator`, and `letters_that_may_have_run_are_retried_in_order_and_each_by_an_order_for_itself`.
+It costs availability: until the operator decides, that sender's letters to that one actor wait, and go back after an hour. One that an earlier version has parked stays out of line.
+
+**The lost turns can't be mended.** A salvage is only for a log whose replicas are gone, so no copy of them exists.

@@ -11,3 +11,6 @@
 **Test.** `the_list_says_that_a_parked_letter_is_an_earlier_lifes`, a story.
 
 **Not chosen.** Demanding `--id` for such a retry would change what a logged order means.
+
+**It was chosen later.** An order that was logged and not yet carried out then only leaves such a letter parked, which is the safe side. A retry of all now passes over them.
+The test is `a_letter_of_an_earlier_life_is_retried_only_by_its_id`. An operator who wants many of them run needs a command for each.

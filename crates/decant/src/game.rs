@@ -58,7 +58,7 @@ impl Game {
             A::VERSION
         );
         let inbox = Inbox::<A>::of_kind(Kinds::default());
-        inbox.types().for_each(|(name, id)| self.listed.add(Taker::Kind(kind), name, id));
+        inbox.list_types(&mut self.listed);
         let taken = self.kinds.0.insert(kind, Arc::new(inbox));
         assert!(taken.is_none(), "two kinds of actor are named {kind:?}");
         self

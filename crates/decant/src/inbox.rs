@@ -182,6 +182,12 @@ impl<A: Actor> Inbox<A> {
         self.handlers.iter().map(|handler| (handler.name, handler.id))
     }
 
+    /// Adds each message that it takes, or takes back.
+    pub(crate) fn list_types(&self, listed: &mut Listed) {
+        self.types().for_each(|(name, id)| listed.add(Taker::Kind(A::KIND), name, id));
+        self.returns.iter().for_each(|&(name, id, _)| listed.add(Taker::Sender(A::KIND), name, id));
+    }
+
     pub(crate) fn takes_answer<M: Message>(&self) -> bool {
         self.answers.iter().any(|(_, id, _)| *id == TypeId::of::<M>())
     }
@@ -231,14 +237,21 @@ impl<A: Actor> Inbox<A> {
         })
     }
 
-    /// The handler for the message of this name that was sent to `taker`.
+    /// The handler for the message of this name that was sent to `taker`. If that no longer lists it, the
+    /// name must have been unique in the build that sent it.
     pub(crate) fn undelivered_handler(
         &self,
         taker: Taker,
         name: &str,
+        had_namesake: bool,
     ) -> Result<RunUndelivered<A>, Failure> {
+        let sent = self.listed.get(taker, name);
         let (code, advice) = match self.returns.iter().find(|(told, ..)| *told == name) {
-            Some(&(_, id, run)) if !self.listed.has_another(taker, name, id) => return Ok(run),
+            Some(&(_, id, run)) if sent.map_or(!had_namesake, |it| it == id) => return Ok(run),
+            Some(_) if sent.is_none() => (
+                Code::Denied,
+                "several types had that name, and its receiver lists none; discard it, or retry it once that does",
+            ),
             Some(_) => (
                 Code::Denied,
                 "its `inbox.undelivered` is for another type; discard it, or retry it once that is for this one",

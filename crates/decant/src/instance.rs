@@ -73,7 +73,7 @@ impl<A: Actor> Kind for Inbox<A> {
     }
 
     fn takes_back(&self, name: &str) -> bool {
-        self.undelivered_handler(Taker::Effect, name).is_ok()
+        self.undelivered_handler(Taker::Effect, name, false).is_ok()
     }
 
     fn check(&self, message: (&str, &[u8]), from: Sender) -> Result<(), Failure> {
@@ -178,7 +178,7 @@ impl<A: Actor> Instance for Typed<A> {
             {
                 let Returned { name, work, why } = typed::read(&message.body)
                     .map_err(|why| Role::Undelivered.malformed(&message.name, &why.to_string()))?;
-                let run = inbox.undelivered_handler(Taker::Effect, &name)?;
+                let run = inbox.undelivered_handler(Taker::Effect, &name, false)?;
                 run(&mut state.actor.live, &work, address, &why, cx)?;
             }
             Call::Message { from, message, ask } => {
@@ -208,8 +208,9 @@ impl<A: Actor> Instance for Typed<A> {
             Call::Answer { then, answer, .. } => {
                 inbox.answer_handler(&then.name)?(&mut state.actor.live, answer, &then.body, cx)?;
             }
-            Call::Undelivered { to, message, why } => {
-                let run = inbox.undelivered_handler(Taker::Kind(to.kind()), &message.name)?;
+            Call::Undelivered { to, message, why, had_namesake } => {
+                let taker = Taker::Kind(to.kind());
+                let run = inbox.undelivered_handler(taker, &message.name, had_namesake)?;
                 run(&mut state.actor.live, &message.body, to, why, cx)?;
             }
         }

@@ -30,7 +30,7 @@ impl RuntimeState {
             }
             Input::Letter(it) if self.letters.may_have_run(it, now, setup.session_timeout) => {
                 let reason = "it may have run already, since a salvage took its sender far back. \
-                              Discard it if it has, and retry it if not";
+                              Discard it if it has, and retry it if not; that sender's later letters wait";
                 return Some(Failure::new(Code::Expired, reason));
             }
             Input::Letter(Letter { content: Content::DoubtfulAnswer { life, .. }, .. })

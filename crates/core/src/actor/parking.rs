@@ -5,8 +5,8 @@
 //! tried again whenever the actor is loaded, since that may be by another build of the game. Only a
 //! letter that may have run already is not, nor one that has come back to an earlier life of the actor.
 //!
-//! A letter that this build can't run waits *in line*: later letters from its sender are parked
-//! behind it, so that they keep their order. A line is bounded in size and in time. All other parked
+//! A letter that this build can't run, or that may have run, waits *in line*: later letters from its sender are parked
+//! behind it, so that they keep their order. Their wait is bounded in size and in time. All other parked
 //! inputs hold up nothing, and stay for as long as it takes. So they are bounded at their source, by
 //! [tabs](super::tabs).
 //!
@@ -188,7 +188,7 @@ impl Unrun {
     fn stays_in_line(&self, why: &Failure) -> bool {
         match self {
             Self::Letter { from, content: Content::Answer { .. } } => *why == waits_in_line(from),
-            _ => may_run_later(why),
+            _ => may_run_later(why) || may_have_run(why),
         }
     }
 
@@ -231,9 +231,10 @@ impl Parking {
         self.lines.contains_key(sender)
     }
 
-    /// The end of the oldest letter's wait in line, and when that is due.
+    /// The end of the oldest letter's wait in line, and when that is due. One that may have run waits for an operator.
     pub(super) fn next_end(&self, timeout: Duration) -> Option<(WallTime, Input)> {
-        let id = *self.in_line.first().filter(|id| !self.postponed.contains(id))?;
+        let oldest = self.in_line.iter().find(|id| !self.inputs[id].may_have_run());
+        let id = *oldest.filter(|id| !self.postponed.contains(id))?;
         Some(match self.order.filter(|(last, _)| id <= *last) {
             Some((_, ParkedAction::Return)) => (WallTime(0), Input::GiveUp(id)),
             _ => (self.inputs[&id].since + timeout, Input::GiveUp(id)),
@@ -396,6 +397,7 @@ impl Parking {
         let line = self.lines.get_mut(sender).expect("a letter in line has a line");
         line.remove(&id);
         match line.first() {
+            Some(next) if self.inputs[next].may_have_run() && !self.inputs[next].is_ordered => {}
             Some(&next) => self.to_try.iter_mut().for_each(|to_try| _ = to_try.insert(next)),
             None => _ = self.lines.remove(sender),
         }
@@ -472,8 +474,10 @@ impl Parking {
     }
 
     /// Has all inputs tried again, or `only` one. A letter that is held up still waits for those before it.
+    /// One of an earlier life goes to this one only if it is named.
     pub(super) fn order_retry(&mut self, only: Option<ParkedId>, life: Life) {
-        let meant = self.inputs.iter_mut().filter(|(id, _)| only.is_none_or(|it| it == **id));
+        let is_meant = |id, it: &Parked| only.map_or(!it.is_orphan_in(life), |only| only == id);
+        let meant = self.inputs.iter_mut().filter(|(id, it)| is_meant(**id, it));
         meant.for_each(|(_, parked)| parked.is_ordered |= parked.needs_order(life));
         let Some(id) = only else { return self.try_all_again() };
         if self.not_held_up().any(|it| it == id) {
@@ -572,12 +576,30 @@ mod tests {
     }
 
     #[test]
-    fn a_letter_that_may_have_run_holds_up_none_and_is_tried_only_by_order() {
+    fn letters_that_may_have_run_are_retried_in_order_and_each_by_an_order_for_itself() {
+        let (parking, life) = (&mut Parking::default(), Life::default());
+        for _ in 0..3 {
+            let (from, content) = ("hero/ann".parse().unwrap(), Content::Tell(message(), life));
+            let (letter, why) = (Unrun::Letter { from, content }, Failure::new(Code::Expired, ""));
+            parking.add(letter, Instigator::default(), why, WallTime(0));
+        }
+        park_letter(parking, "hero/ann");
+        assert!(matches!(parking.next_end(Duration::ZERO), Some((_, Input::GiveUp(ParkedId(4))))));
+        let mut run_after = |id| {
+            parking.order_retry(Some(ParkedId(id)), life);
+            let next = || parking.next_to_try(life).inspect(|id| _ = parking.finish(*id));
+            Vec::from_iter(std::iter::from_fn(next).map(|id| id.0))
+        };
+        assert_eq!([2, 1, 3].map(&mut run_after), [vec![], vec![1, 2], vec![3, 4]]);
+    }
+
+    #[test]
+    fn a_letter_that_may_have_run_keeps_its_place_and_is_tried_only_by_order() {
         let (parking, from) = (&mut Parking::default(), "hero/ann".parse().unwrap());
         let letter = Unrun::Letter { from, content: Content::Tell(message(), Life::default()) };
         parking.add(letter, Instigator::default(), Failure::new(Code::Expired, ""), WallTime(0));
         parking.try_all_again();
-        assert_eq!((parking.next_to_try(Life::default()), parking.lines.len()), (None, 0));
+        assert_eq!((parking.next_to_try(Life::default()), parking.lines.len()), (None, 1));
         parking.order_retry(None, Life::default());
         parking.try_all_again();
         assert_eq!(parking.next_to_try(Life::default()), Some(ParkedId(1)));
@@ -623,6 +645,19 @@ mod tests {
         assert_eq!((parking.next_to_try(life), parking.backlogged(1).count()), (None, 1));
         parking.remove_all(|_| true);
         assert!(!parking.has_waits_for_room() && parking.stranded_from.is_empty());
+    }
+
+    #[test]
+    fn a_letter_of_an_earlier_life_is_retried_only_by_its_id() {
+        let (parking, why) = (&mut Parking::default(), Failure::new(Code::Unknown, ""));
+        let (life, later) = (Life::begun_by(1), Life::begun_by(2));
+        let content = Content::Undelivered { message: message(), why: why.clone(), life };
+        let letter = Unrun::Letter { from: "bank/1".parse().unwrap(), content };
+        parking.add(letter, Instigator::default(), why, WallTime(0));
+        for only in [None, Some(ParkedId(1))] {
+            parking.order_retry(only, later);
+            assert_eq!(parking.next_to_try(later), only);
+        }
     }
 
     #[test]

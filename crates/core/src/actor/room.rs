@@ -27,6 +27,7 @@ impl Room {
         // What goes to clients has limits of its own, once the turn is logged.
         let kept = turn.outputs.iter().map(|output| match output {
             Output::Tell { .. }
+            | Output::TellWithNamesake { .. }
             | Output::Ask { .. }
             | Output::Answer { .. }
             | Output::SetTimer { .. }

@@ -362,6 +362,9 @@ impl RuntimeState {
     fn perform(&mut self, output: Output, sink: &mut Sink) {
         match output {
             Output::Tell { to, message } => self.write(to, Content::Tell(message, self.life), sink),
+            Output::TellWithNamesake { to, message } => {
+                self.write(to, Content::Tell(message, self.life.with_namesake()), sink);
+            }
             Output::Ask { to, message, then } => {
                 self.write(to, Content::Ask { message, then, life: self.life }, sink);
             }

@@ -159,7 +159,11 @@ impl RuntimeState {
                 kept_weight(message)
             }
             // A letter stays only if it comes back, so it counts only once many have.
-            Output::Tell { message, .. } | Output::Ask { message, .. } if stranded >= room => {
+            Output::Tell { message, .. }
+            | Output::TellWithNamesake { message, .. }
+            | Output::Ask { message, .. }
+                if stranded >= room =>
+            {
                 kept_weight(message)
             }
             _ => 0,

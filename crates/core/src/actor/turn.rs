@@ -335,8 +335,9 @@ impl RuntimeState {
             Content::Answer { then, answer, .. } | Content::DoubtfulAnswer { then, answer, .. } => {
                 Call::Answer { from, then, answer: answer.as_ref() }
             }
-            Content::Undelivered { message, why, .. } => {
-                Call::Undelivered { to: from, message, why }
+            Content::Undelivered { message, why, life } => {
+                let had_namesake = *life == self.life.with_namesake();
+                Call::Undelivered { to: from, message, why, had_namesake }
             }
             Content::Goodbye => return None,
         })

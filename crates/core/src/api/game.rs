@@ -213,7 +213,8 @@ pub enum Call<'a> {
     /// The answer to an [`Output::Ask`], with the `then` given there.
     Answer { from: &'a Address, then: &'a Message, answer: Result<&'a Bytes, &'a Failure> },
     /// An [`Output::Tell`] has come back, since it didn't run at its receiver.
-    Undelivered { to: &'a Address, message: &'a Message, why: &'a Failure },
+    /// If it was an [`Output::TellWithNamesake`], its name alone doesn't say what it is.
+    Undelivered { to: &'a Address, message: &'a Message, why: &'a Failure, had_namesake: bool },
 }
 
 /// The [names](Call::name) of the calls that have no message.
@@ -313,6 +314,8 @@ pub enum Output {
     Reply,
     /// The runtime's own, in a turn that ends the actor: this client, which has yet to join it, may have its broadcasts.
     Admitted(SessionId),
+    /// A tell from a build in which another type has the same name.
+    TellWithNamesake { to: Address, message: Message },
 }
 
 /// Whether a timer fires again, and what becomes of the firings that it is too late for.
@@ -346,6 +349,7 @@ impl Output {
     pub(crate) fn body_bytes(&self) -> usize {
         match self {
             Self::Tell { message, .. }
+            | Self::TellWithNamesake { message, .. }
             | Self::Push { message, .. }
             | Self::Broadcast(message)
             | Self::Newest { message, .. }
@@ -364,11 +368,9 @@ impl Output {
 
     /// Whether a later turn or an effect may follow from it.
     pub(crate) fn starts_work(&self) -> bool {
-        use Output::{Answer, Ask, Effect, End, SetTimer, Tell};
-        matches!(
-            self,
-            Tell { .. } | Ask { .. } | Answer { .. } | SetTimer { .. } | Effect { .. } | End
-        )
+        use Output::{Answer, Ask, Effect, End, SetTimer, Tell, TellWithNamesake};
+        matches!(self, Tell { .. } | TellWithNamesake { .. } | Ask { .. } | Answer { .. })
+            || matches!(self, SetTimer { .. } | Effect { .. } | End)
     }
 }
 

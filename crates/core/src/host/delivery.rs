@@ -25,10 +25,9 @@ impl Host {
         log: &mut Log,
         mut envelope: Envelope,
     ) -> Option<Envelope> {
-        let id = envelope.to;
-        let Some(shard) = self.shards.of(id) else { return Some(envelope) };
-        envelope.mail.begin_wait(cx.clock.time());
         if let Mail::Letter { made_at, .. } = &mut envelope.mail {
+            // Its receiver will compare this date with its own time, which so is never behind the writer's.
+            made_at.iter().for_each(|it| cx.clock.witness(*it));
             made_at.take_if(|it| {
                 cx.clock.time().since(*it) > oldest_first_letter(cx.config.session_timeout)
             });
@@ -36,6 +35,9 @@ impl Host {
         if let Mail::Join { born, .. } = &mut envelope.mail {
             born.take_if(|it| cx.outlasts_sessions(cx.clock.time().since(*it)));
         }
+        let id = envelope.to;
+        let Some(shard) = self.shards.of(id) else { return Some(envelope) };
+        envelope.mail.begin_wait(cx.clock.time());
         if let Mail::EffectDone { effect, .. } = envelope.mail {
             self.effects.note_result(cx, (id, effect));
         }
@@ -250,6 +252,40 @@ mod tests {
     use crate::mail::{Content, Letter};
     use crate::time::{Now, WallTime};
 
+    fn gift(to: Address, made_at: WallTime) -> Mail {
+        let message = Message { name: "gift".into(), body: Default::default() };
+        let letter = Letter {
+            from: "hero/ann".parse().unwrap(),
+            stream: StreamId(1),
+            seq: 1,
+            acked: 0,
+            content: Content::Tell(message, Life::default()),
+            instigator: Default::default(),
+            salvaged_from: None,
+            may_not_create: false,
+        };
+        Mail::Letter { to, letter, is_probe: false, made_at: Some(made_at) }
+    }
+
+    #[test]
+    fn a_copy_of_a_letter_grows_old_though_no_pong_brings_its_writers_time() {
+        let mut now = Now { instant: Instant(1), wall: WallTime(1) };
+        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        let (mut host, log) = (Host::new(cx, Arc::new(NoGame)), &mut Log::default());
+        cx.clock.set(now.wall);
+        let timeout = cx.config.session_timeout;
+        let mail = gift("hero/bob".parse().unwrap(), now.wall + timeout * 5);
+        let copy = Envelope { to: ActorId(1), via: NodeId(2), generation: Generation(1), mail };
+        let may_open_a_stream = [(); 2].map(|()| {
+            let mail = host.receive(cx, log, copy.clone()).unwrap().mail;
+            cx.clock.begin_pass(now);
+            now = Now { instant: now.instant + timeout, wall: now.wall + timeout };
+            cx.clock.begin_pass(now);
+            matches!(mail, Mail::Letter { made_at: Some(_), .. })
+        });
+        assert_eq!(may_open_a_stream, [true, false]);
+    }
+
     #[test]
     fn a_log_that_cannot_commit_takes_no_new_actors_once_it_is_full() {
         let now = Now { instant: Instant(1), wall: WallTime(0) };
@@ -257,22 +293,8 @@ mod tests {
         let (mut host, log) = (Host::new(cx, Arc::new(NoGame)), &mut Log::default());
         let name = "x".repeat(100);
         let is_made = |number: &usize| {
-            let message = Message { name: "gift".into(), body: Default::default() };
-            let letter = Letter {
-                from: "hero/ann".parse().unwrap(),
-                stream: StreamId(1),
-                seq: 1,
-                acked: 0,
-                content: Content::Tell(message, Life::default()),
-                instigator: Default::default(),
-                salvaged_from: None,
-                may_not_create: false,
-            };
             let to = format!("hero/{name}{number}").parse().unwrap();
-            let (id, mail) = (
-                host.setup.key.id_of(&to),
-                Mail::Letter { to, letter, is_probe: false, made_at: Some(cx.clock.time()) },
-            );
+            let (id, mail) = (host.setup.key.id_of(&to), gift(to, cx.clock.time()));
             host.bring_in(
                 cx,
                 log,

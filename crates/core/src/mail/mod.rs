@@ -453,7 +453,8 @@ impl Content {
 
     /// Whether it has come back to a sender that has ended since, and now has this life.
     pub(crate) fn is_orphan_in(&self, present: Life) -> bool {
-        matches!(self, Self::Undelivered { life, .. } if *life != present)
+        let own = [present, present.with_namesake()];
+        matches!(self, Self::Undelivered { life, .. } if !own.contains(life))
     }
 
     /// Whether it must not overtake a parked letter of its sender.

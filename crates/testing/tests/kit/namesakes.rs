@@ -141,3 +141,13 @@ fn nor_does_it_reach_the_other_once_its_receiver_has_dropped_the_name() {
     world.move_to(Game::new(2).actor::<Hero>().actor::<Bank>()).unwrap();
     assert_eq!((world.state(hero).unwrap().coins, world.parked(hero).len()), (0, 1));
 }
+
+#[test]
+fn nor_if_it_comes_back_only_after_that_release() {
+    let (mut world, hero) = (start(), &Hero::at("ann"));
+    world.move_to(Game::new(2).actor::<Hero>().actor::<Bank>()).unwrap();
+    world.ask_as_actor(hero, Do::Boast).unwrap();
+    world.crash();
+    world.advance(Duration::from_secs(3700));
+    assert_eq!((world.state(hero).unwrap().coins, world.parked(hero).len()), (0, 1));
+}

@@ -555,9 +555,18 @@ fn nor_does_a_salvage_that_hands_the_sender_back_to_its_source() {
     });
 }
 
-/// Its receiver has yet to be made, and so can't tell it from one that has run and was forgotten.
 #[test]
 fn a_salvaged_letter_that_had_not_run_runs_once_when_an_operator_retries_it() {
+    retry_a_salvaged_letter(0);
+}
+
+#[test]
+fn later_letters_do_not_overtake_a_salvaged_one_that_waits_for_an_operator() {
+    retry_a_salvaged_letter(2);
+}
+
+/// Its receiver has yet to be made, and so can't tell it from one that has run and was forgotten.
+fn retry_a_salvaged_letter(later_letters: usize) {
     tell_with(forget_soon, |world| {
         let Writer { seat, replicas: [one, other], .. } = world.writer()?;
         world.place(RECEIVER, one)?;
@@ -571,10 +580,16 @@ fn a_salvaged_letter_that_had_not_run_runs_once_when_an_operator_retries_it() {
         dead.into_iter().for_each(|dead| world.order_salvage(dead));
         world.run_for(10 * SECOND)?;
         assert_eq!((world.letters_run(), world.parked_at(RECEIVER)?), (0, 1));
+        for _ in 0..later_letters {
+            let seat = world.sit(SAVED)?;
+            world.ask(seat, Deed::Tell(RECEIVER, Deed::Nothing.into()))?;
+            world.run_for(SECOND)?;
+            ensure!(world.letters_run() == 0, OnceInOrder, "a later letter has overtaken it");
+        }
 
         world.treat_parked(ActorName::Address(address(RECEIVER)), ParkedAction::Retry)?;
         world.run_for(SECOND)?;
-        assert_eq!((world.letters_run(), world.parked_at(RECEIVER)?), (1, 0));
+        assert_eq!((world.letters_run(), world.parked_at(RECEIVER)?), (1 + later_letters, 0));
         Ok(())
     });
 }
