@@ -11,3 +11,7 @@
 **What stays.** If a release lets a message create that the old build knows already, the old nodes still send it back. Nothing tells them of the change.
 
 **The test.** `a_new_letter_that_creates_its_receiver_waits_for_its_release` in `kit/releases.rs`.
+
+**That was mended later.** Each node's record now says which messages create its kinds. An old node parks a letter to a missing actor if an active node of a higher version would let it create that.
+Parking every such letter during a roll would have been simpler, but would hold up the refunds for mistyped ids for as long as a canary runs. A client's message and a call still fail, and can be repeated.
+The test is `so_does_an_old_letter_once_a_node_of_that_release_is_up`. It costs a few names in each node's record.

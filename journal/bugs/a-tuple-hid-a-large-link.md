@@ -13,3 +13,6 @@ A snapshot is no longer held to that limit. Otherwise a stored chain that loads 
 **The tests.** `data/tests/chains.rs` loads the longest chain that can be saved, with the bulk in a tuple, a key or a box.
 
 **What it costs.** A turn that makes or changes such a chain beyond the limit now fails. One that was stored too long for the stack still can't be loaded.
+
+**Such a chain no longer ends its node.** The reader sees how much stack it has used, and fails while there is room for four more links. The actor then halts, and says why.
+The limit of a save would have been simpler, but it is several times lower, and would halt actors that load well. `a_chain_that_was_stored_too_long_for_the_stack_fails_to_load` lengthens one until that happens.

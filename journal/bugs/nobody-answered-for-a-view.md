@@ -17,3 +17,9 @@ The quarantine at that one actor holds for all, since the state stays.
 **The tests.** `scenes/showings.rs`.
 
 **The cost.** An honest player can be barred from views, if its turn is the one that brings another's bad input into sight. Handlers have the same limit.
+
+**Moves and sleeps were mended later.** An actor of a kind with views logs who has caused all its turns, which changes twice in a life at most, and keeps that in its snapshots (format 13).
+So one account can no longer close a kind's views by waiting. The known issue is now the strict `a_player_answers_for_the_first_showing_after_its_actors_sleep`.
+It costs the player's name in the image of each such actor. One that an earlier version has created has no author.
+
+Two accounts still can, and so can one beside a backend's turn or a clock that has run for over eight steps. Barring all who share a showing would let an attacker bar its opponents.

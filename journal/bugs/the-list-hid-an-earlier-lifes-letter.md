@@ -12,5 +12,6 @@
 
 **Not chosen.** Demanding `--id` for such a retry would change what a logged order means.
 
-**It was chosen later.** An order that was logged and not yet carried out then only leaves such a letter parked, which is the safe side. A retry of all now passes over them.
-The test is `a_letter_of_an_earlier_life_is_retried_only_by_its_id`. An operator who wants many of them run needs a command for each.
+**The rest was mended later.** A retry now passes over such letters, unless it has `--earlier-lives`. It is logged as a new entry, so old orders keep their meaning.
+Demanding an id was built first. But the command's `retry` has no `--id`, and four stories showed that giving many such letters to a later life is a real use.
+The test is `a_plain_retry_gives_no_letter_to_a_later_life`.

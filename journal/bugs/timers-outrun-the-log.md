@@ -1,6 +1,6 @@
 # What a player's timers broadcast is held to no rate
 
-This is a known issue.
+This is mended in part, as the end says.
 
 **How it showed.** In [an attack on memory](../attack-on-memory.md), a tester had a thousand accounts' timers broadcast 100 KB a second each. Since [checkpoints were mended](checkpoints-restarted-large-turns.md) the drain ends.
 But a node grew by 630 to 800 MB, and shards stayed fenced for up to 13 s.
@@ -23,3 +23,14 @@ or the pauses, or that such a drain ends.
 **An attempt.** The first of those was then built. What a player's timers push and broadcast counted against its rate of bytes at their node, and its timers were parked while it was in debt.
 The story still failed, with 1.1 MB logged in place of 1.8, since a debt shows only after a visit and the node allows what two gateways do. And in a second story a player with forty loud timers stopped
 the clock that it had wound, for the other member of its room, for over five seconds. That needs no bug in the game, so it is worse than what it mends. It was taken out.
+
+**A second attempt mended what one account can do alone;** known-31. Timers now wait only at an actor whose timers and open sessions are all one player's (`actor/solo.rs`), so no other player's clock can stop.
+What they deliver there counts against `delivered_bytes_per_second` for the whole node, since the player can't take more anyway. All of the actor's timers wait together, which keeps their order and parks nothing.
+A visit ends after 64 KB of such deliveries, which is what the first attempt lacked. What a timer delivers at an actor without clients is no longer logged at all.
+
+The known issue is now the strict `what_a_players_timers_broadcast_is_logged_no_faster_than_its_rates_allow`. After its check it now waits for the 36 s that the remaining firings need at that rate.
+`a_players_loud_timers_hold_up_none_once_another_player_has_joined` guards the other side.
+
+**What it costs.** A game for one player whose timers make over 4 MiB a second runs slow, even if they use `broadcast_newest`.
+
+**What is left.** A second account in the room, or a timer that is nobody's, lifts the limit there. A thousand accounts that each stay under their rate are as before.

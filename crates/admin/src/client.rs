@@ -216,8 +216,12 @@ impl Client {
 
     /// Retries, returns or discards an actor's parked inputs.
     pub async fn treat_parked(&self, actor: &ActorName, order: ParkedOrder) -> Answer<()> {
-        let request =
-            ParkedRequest { actor: actor.clone(), action: order.action, only: order.only };
+        let request = ParkedRequest {
+            actor: actor.clone(),
+            action: order.action,
+            only: order.only,
+            earlier_lives: order.earlier_lives,
+        };
         self.allowing(ACTOR_TIME).order("/v1/actors/parked", &request).await
     }
 

@@ -246,6 +246,8 @@ pub(crate) struct DrainRequest {
 pub(crate) struct ParkedRequest {
     pub(crate) actor: ActorName,
     pub(crate) action: ParkedAction,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) earlier_lives: bool,
     pub(crate) only: Option<ParkedId>,
 }
 

@@ -43,6 +43,8 @@ pub(crate) enum JobResult {
     /// Its visit goes on.
     Interim(Interim),
     Snapshot(Box<Written>),
+    /// The entries that stand in for the save which this visit holds up.
+    Fallback(JobId, Vec<Bytes>),
     Fetch(Errand, Fetched),
     Inspection(Ticket, Box<Result<Inspection, DataError>>),
     /// Whether an import's dump can be read.

@@ -33,6 +33,22 @@ fn a_link_may_be_a_tuple() {
 }
 
 #[test]
+fn a_chain_that_was_stored_too_long_for_the_stack_fails_to_load() {
+    #[data]
+    #[derive(Default)]
+    struct History(Option<Box<(Option<[Board; 2]>, History)>>);
+    let test = || {
+        let load = |links| {
+            let bytes = [[0x92, 0xc0].repeat(links), vec![0xc0]].concat();
+            Shadowed::<History>::load(&bytes).err()
+        };
+        let why = (0..2000).step_by(5).find_map(load).expect("no stack holds so many");
+        assert!(why.to_string().contains("too much stack"), "{why}");
+    };
+    thread::Builder::new().stack_size(codec::STACK_BYTES).spawn(test).unwrap().join().unwrap();
+}
+
+#[test]
 fn a_link_may_have_a_large_key() {
     #[data]
     #[derive(Default)]

@@ -12,7 +12,7 @@ use crate::effect::{Effects, Runner};
 use crate::instance::Kind;
 use crate::namesakes::{Listed, Taker};
 use crate::state::version_of;
-use crate::{Actor, Address, Code, Failure, Inbox, Job, Jobs, Message, NodeError, Sender};
+use crate::{Actor, Address, Code, Create, Failure, Inbox, Job, Jobs, Message, NodeError, Sender};
 
 /// Everything that a node runs. Build it in `main`, or hand it to a `World` of `decant-testing`.
 #[derive(Clone)]
@@ -221,6 +221,16 @@ impl protocol::Game for Kinds {
 
     fn creates(&self, address: &Address, call: protocol::Call<'_>) -> bool {
         self.0.get(address.kind()).is_none_or(|kind| kind.is_created_by(call))
+    }
+
+    fn created_only_by(&self) -> BTreeMap<String, Vec<String>> {
+        let each = self.0.iter().filter_map(|(name, kind)| match kind.creation() {
+            Create::OnlyBy(all) => {
+                Some((name.to_string(), all.iter().map(|&it| it.into()).collect()))
+            }
+            Create::ByAnything => None,
+        });
+        each.collect()
     }
 
     fn import_timer(

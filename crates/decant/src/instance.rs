@@ -29,6 +29,7 @@ pub(crate) trait Kind: Send + Sync {
     fn is_real_time(&self) -> bool;
     fn watches_presence(&self) -> bool;
     fn view_kind(&self) -> Option<ViewKind>;
+    fn creation(&self) -> Create;
     fn is_created_by(&self, call: Call<'_>) -> bool;
     fn takes_back(&self, name: &str) -> bool;
     fn check(&self, message: (&str, &[u8]), from: Sender) -> Result<(), Failure>;
@@ -57,6 +58,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn view_kind(&self) -> Option<ViewKind> {
         self.view.as_ref().map(|it| it.kind)
+    }
+
+    fn creation(&self) -> Create {
+        A::CREATE
     }
 
     fn is_created_by(&self, call: Call<'_>) -> bool {

@@ -51,6 +51,10 @@ impl CheckedGame {
 
 #[deny(clippy::missing_trait_methods, reason = "a default would hide what the game says")]
 impl Game for CheckedGame {
+    fn created_only_by(&self) -> std::collections::BTreeMap<String, Vec<String>> {
+        self.game.created_only_by()
+    }
+
     fn create(&self, address: &Address) -> Result<Box<dyn Instance>, Failure> {
         self.instance(address, None, || self.game.create(address))
     }

@@ -376,6 +376,7 @@ fn identity(id: NodeId, app: &App) -> Identity {
         game_version: app.version,
         build: app.build(0),
         kinds: app.schema.kinds(),
+        created_only_by: app.game.created_only_by(),
         cores: config().workers,
         canary_millionths: None,
         takes_doors: false,

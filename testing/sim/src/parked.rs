@@ -47,7 +47,7 @@ impl World {
         if let (ActorName::Address(actor), ParkedAction::Retry) = (&actor, action) {
             self.history().retried.insert(actor.clone());
         }
-        let remedy = Remedy::Parked(ParkedOrder { action, only: None });
+        let remedy = Remedy::Parked(ParkedOrder { action, only: None, earlier_lives: true });
         self.ask_owner(Command::Treat(actor, remedy)).map(drop)
     }
 

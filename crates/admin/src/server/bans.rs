@@ -53,6 +53,9 @@ impl Node {
     }
 
     pub(super) async fn lift_ban(&self, subject: &str, order: Option<Order>) -> Answer<BanOutcome> {
+        if subject.len() > MOST_BYTES && self.ban_of(subject)?.is_none() {
+            return Err(ClientError::BadRequest(format!("keep the subject to {MOST_BYTES} bytes")));
+        }
         self.store_ban(subject, None, order).await
     }
 

@@ -10,7 +10,7 @@ use serde_json::Value;
 pub(super) async fn without_states(response: Response) -> Response {
     let (mut head, body) = response.into_parts();
     let mut bytes = to_bytes(body, usize::MAX).await.expect("every answer is in memory");
-    if str::from_utf8(&bytes).is_ok_and(|text| without_the_games_words(text).is_some())
+    if str::from_utf8(&bytes).is_ok_and(|text| text.contains('⟦'))
         && let Ok(mut value) = serde_json::from_slice(&bytes)
     {
         shorten(&mut value);

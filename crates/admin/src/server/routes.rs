@@ -426,9 +426,14 @@ async fn treat_parked(
     given: Given,
     Body(body): Body<ParkedRequest>,
 ) -> Answer<Json<()>> {
-    let ParkedRequest { actor, action, only } = body;
-    treat(here, given, Body(ActorRequest { actor }), Remedy::Parked(ParkedOrder { action, only }))
-        .await
+    let ParkedRequest { actor, action, only, earlier_lives } = body;
+    treat(
+        here,
+        given,
+        Body(ActorRequest { actor }),
+        Remedy::Parked(ParkedOrder { action, only, earlier_lives }),
+    )
+    .await
 }
 
 async fn shapes(State(node): Here) -> Answer<Json<Vec<serde_json::Value>>> {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::{Mutex, PoisonError},
     time::Duration,
 };
@@ -47,6 +48,8 @@ impl Node {
         let owner = owner.ok_or(ClientError::from(Refusal::NotReady))?;
         let mut members = self.cluster().await?.members;
         members.retain(|it| it.standing != Standing::Dead);
+        let ids = Vec::from_iter(members.iter().map(|it| it.identity.id));
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(ids) as u32;
         let has_stayed = request.after.is_some_and(|it| it.generation >= owner.generation);
         if !self.followed.renew_if_due(&request.actor, &members) && has_stayed {
             members.retain(|it| it.identity.name == owner.node);
@@ -62,7 +65,8 @@ impl Node {
             }
         }
         missing.sort();
-        Ok(Tail::join((owner.node, owner.generation), request.after, turns, missing))
+        Ok(Tail::join((owner.node, owner.generation), request.after, turns, missing)
+            .among(hash, request.after))
     }
 
     /// An `Err` has the member's name.

@@ -57,6 +57,9 @@ pub struct Cursor {
     pub at: WallTime,
     /// Counts the recorded turns of its generation, from 1.
     pub number: u64,
+    /// In [`Tail::next`], a hash of the cluster's members.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub members: Option<u32>,
 }
 
 /// The next turns of a followed actor.
@@ -68,7 +71,7 @@ pub struct Tail {
     pub turns: Vec<TurnLine>,
     /// How many more there were, that came too fast to be kept.
     pub skipped: u64,
-    /// The nodes that didn't answer, and may have run others.
+    /// The nodes that didn't answer, or have left or joined, and may have run others.
     pub missing: Vec<String>,
     /// The `after` of the next request.
     pub next: Cursor,
@@ -162,7 +165,7 @@ impl Tail {
     ) -> Self {
         turns.retain(|it| it.cursor.generation <= generation);
         turns.sort_by_key(|it| it.cursor);
-        let start = Cursor { generation, at: WallTime(0), number: 0 };
+        let start = Cursor { generation, at: WallTime(0), number: 0, members: None };
         let next = turns.last().map(|it| it.cursor).max(after).unwrap_or(start).max(start);
         let Some(mut last) = after else {
             return Self { node, turns: Vec::new(), skipped: 0, missing, next };
@@ -175,6 +178,16 @@ impl Tail {
         }
         Self { node, turns, skipped, missing, next }
     }
+
+    /// A node that has left took its turns along, and one that has joined recorded none until now.
+    pub(crate) fn among(mut self, members: u32, after: Option<Cursor>) -> Self {
+        let moved_since = after.filter(|it| it.generation < self.next.generation);
+        if moved_since.and_then(|it| it.members).is_some_and(|before| before != members) {
+            self.missing.push("a node that has left or joined".into());
+        }
+        self.next.members = Some(members);
+        self
+    }
 }
 
 #[cfg(test)]
@@ -182,7 +195,12 @@ mod tests {
     use super::*;
 
     fn run(node: &Tails, generation: u64, turns: usize) {
-        let cursor = Cursor { generation: Generation(generation), at: WallTime(7), number: 0 };
+        let cursor = Cursor {
+            generation: Generation(generation),
+            at: WallTime(7),
+            number: 0,
+            members: None,
+        };
         let (name, message, from, body, wait_us, failure, trace) = Default::default();
         let turn = TurnLine {
             cursor,
@@ -221,6 +239,18 @@ mod tests {
         assert_eq!([poll(5), poll(5)], [(6, 0), (0, 0)]);
         run(&nodes[0], 5, MOST_TURNS + 9);
         assert_eq!(poll(5), (MOST_TURNS, 9));
+    }
+
+    #[test]
+    fn turns_may_be_missing_if_the_actor_has_moved_while_the_members_changed() {
+        let mut after = None;
+        let warns = [(1, 7), (2, 7), (2, 8), (3, 9), (3, 9)].map(|(generation, members)| {
+            let owner = (String::new(), Generation(generation));
+            let tail = Tail::join(owner, after, Vec::new(), Vec::new()).among(members, after);
+            after = Some(tail.next);
+            !tail.missing.is_empty()
+        });
+        assert_eq!(warns, [false, false, false, true, false]);
     }
 
     #[test]

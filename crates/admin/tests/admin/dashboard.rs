@@ -145,7 +145,12 @@ async fn the_busiest_of_a_thousand_nodes_actors_is_found_and_followed() {
     page.click("#actor-follow").await;
     page.shows("#actor-turns", "Following it on node-1").await;
     let turn = TurnLine {
-        cursor: Cursor { generation: Generation(1), at: WallTime(1 << 50), number: 0 },
+        cursor: Cursor {
+            generation: Generation(1),
+            at: WallTime(1 << 50),
+            number: 0,
+            members: None,
+        },
         node: "node-1".into(),
         message: HOSTILE.into(),
         from: format!("player {HOSTILE}"),

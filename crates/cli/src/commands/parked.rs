@@ -30,7 +30,13 @@ pub(crate) struct Parked {
 #[derive(Subcommand)]
 enum Action {
     /// Give them to their handlers again. A new build and a lifted quarantine do that anyway
-    Retry(Actors),
+    Retry {
+        #[command(flatten)]
+        actors: Actors,
+        /// Also the letters that have come back to an earlier actor at that address, which has ended
+        #[arg(long)]
+        earlier_lives: bool,
+    },
     /// Send parked letters back to their senders now, so that later ones go on
     Return(Inputs),
     /// Drop them for good
@@ -65,13 +71,17 @@ struct Row {
 
 impl Parked {
     pub(crate) async fn run(self, cluster: &Cluster, output: Output) -> Result<(), Failure> {
+        let earlier_lives = matches!(self.action, Some(Action::Retry { earlier_lives: true, .. }));
         let (action, Inputs { actors, id }) = match self.action {
             None => return list(&cluster.entry, self.actor, output).await,
-            Some(Action::Retry(actors)) => (ParkedAction::Retry, Inputs { actors, id: None }),
+            Some(Action::Retry { actors, .. }) => {
+                (ParkedAction::Retry, Inputs { actors, id: None })
+            }
             Some(Action::Return(inputs)) => (ParkedAction::Return, inputs),
             Some(Action::Discard(inputs)) => (ParkedAction::Discard, inputs),
         };
-        let (node, order) = (&cluster.entry, ParkedOrder { action, only: id.map(ParkedId) });
+        let (node, order) =
+            (&cluster.entry, ParkedOrder { action, only: id.map(ParkedId), earlier_lives });
         let (is_for_all, mut treated, mut failed, mut first) = (actors.all, 0, 0, None);
         for_each_page(node, actors.actor, async |actors| {
             let orders = stream::iter(&actors).map(|actor| node.treat_parked(actor, order));

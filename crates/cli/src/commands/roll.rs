@@ -9,7 +9,7 @@ use std::{
 
 use clap::{Args, builder::NonEmptyStringValueParser};
 use decant_admin::Fleet;
-use decant_core::api::actors::SEE_PARKED;
+use decant_core::api::actors::{SEE_PARKED, SEE_TOP};
 use decant_core::api::operator::Health;
 use decant_core::api::{config::Identity, operator::Standing};
 use futures_util::future::join_all;
@@ -182,6 +182,8 @@ impl Roll {
         let mut fleet = cluster.fleet().await?;
         // A release parks letters that only its nodes know, until it has reached their receivers.
         fleet.problems.retain(|it| !it.text.ends_with(SEE_PARKED));
+        // Any player can overload an actor of its own.
+        fleet.problems.retain(|it| !it.text.ends_with(SEE_TOP));
         fleet.problems.retain(|it| !self.despite.iter().any(|words| it.text.contains(words)));
         Ok(fleet)
     }

@@ -1,12 +1,12 @@
 //! Which calls may bring an actor into being, and how an operator ends it.
 
-use decant_wire::Failure;
+use decant_wire::{Address, Code, Failure};
 
 use super::run::Run;
 use super::runtime_state::RuntimeState;
 use super::turn::Input;
 use super::{Actor, Setup};
-use crate::api::game::{Call, no_such_actor};
+use crate::api::game::{Call, Sender, no_such_actor};
 
 impl RuntimeState {
     /// What the game gets in place of `call`, if anything. An `Err` is the result of the turn.
@@ -22,6 +22,17 @@ impl RuntimeState {
             // A client needs a session to send the message that creates the actor.
             Call::Join { session, client } if !self.is_deleted_for_good => {
                 Ok(Some(Call::Admit { session, client }))
+            }
+            // It is parked until the roll comes here. A call or a job has somebody who waits, and can repeat it.
+            Call::Message { from: Sender::Actor(sender), message, .. }
+                if !self.is_deleted_for_good
+                    && !sender.kind().starts_with(Address::RESERVED)
+                    && setup
+                        .newer_nodes
+                        .iter()
+                        .any(|it| it.creates(&self.address, &message.name)) =>
+            {
+                Err(Failure::new(Code::Unknown, "only a newer release lets it create its receiver"))
             }
             Call::Join { .. } | Call::Message { .. } => Err(no_such_actor()),
             _ => Ok(None),

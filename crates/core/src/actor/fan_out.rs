@@ -10,6 +10,7 @@
 use super::sessions::Sessions;
 use super::turn::Input;
 use crate::api::access::{Buckets, Rate, SubjectId};
+use crate::api::calls::DESK;
 use crate::api::game::Output;
 use crate::api::tuning::Tuning;
 use crate::api::tuning::credit::FREE_FAN_OUT;
@@ -38,7 +39,7 @@ impl FanOut {
     }
 }
 
-/// The address of a letter's sender stands in for a subject.
+/// The address of a letter's sender stands in for a subject, unless the letter is a player's call.
 pub(super) fn payer_of(
     input: &Input,
     sessions: &Sessions,
@@ -46,6 +47,9 @@ pub(super) fn payer_of(
 ) -> Option<SubjectId> {
     match input {
         Input::Send { session, .. } => sessions.get(*session)?.player(),
+        Input::Letter(it) if it.from.kind() == DESK && it.instigator.player().is_some() => {
+            it.instigator.player().map(SubjectId::of)
+        }
         Input::Letter(letter) if is_outflow_short => Some(SubjectId::of(letter.from.as_str())),
         _ => None,
     }
@@ -67,4 +71,22 @@ pub(super) fn deliveries_of(outputs: &[Output], sessions: &Sessions) -> usize {
 
 fn rate(tuning: &Tuning) -> Rate {
     Rate::per_second(tuning.credit.fan_out_per_second)
+}
+
+#[test]
+fn a_player_pays_for_its_call_as_for_its_message() {
+    use crate::api::game::Client;
+    use crate::mail::{Content, Instigator, Letter};
+
+    let call = Input::Letter(Letter {
+        from: decant_wire::Address::new(DESK, "1").unwrap(),
+        stream: crate::ids::StreamId(1),
+        seq: 1,
+        acked: 0,
+        content: Content::Goodbye,
+        instigator: Instigator::of(&Client { subject: "eve".into(), ..Client::default() }),
+        salvaged_from: None,
+        may_not_create: false,
+    });
+    assert!(payer_of(&call, &Sessions::default(), false) == Some(SubjectId::of("eve")));
 }

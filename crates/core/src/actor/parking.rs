@@ -474,15 +474,20 @@ impl Parking {
     }
 
     /// Has all inputs tried again, or `only` one. A letter that is held up still waits for those before it.
-    /// One of an earlier life goes to this one only if it is named.
     pub(super) fn order_retry(&mut self, only: Option<ParkedId>, life: Life) {
-        let is_meant = |id, it: &Parked| only.map_or(!it.is_orphan_in(life), |only| only == id);
-        let meant = self.inputs.iter_mut().filter(|(id, it)| is_meant(**id, it));
+        let meant = self.inputs.iter_mut().filter(|(id, _)| only.is_none_or(|it| it == **id));
         meant.for_each(|(_, parked)| parked.is_ordered |= parked.needs_order(life));
         let Some(id) = only else { return self.try_all_again() };
         if self.not_held_up().any(|it| it == id) {
             self.to_try.iter_mut().for_each(|to_try| _ = to_try.insert(id));
         }
+    }
+
+    /// Has all inputs tried again, but for the letters that have come back to an earlier life than this.
+    pub(super) fn order_retry_of(&mut self, life: Life) {
+        let meant = self.inputs.values_mut().filter(|it| !it.is_orphan_in(life));
+        meant.for_each(|parked| parked.is_ordered |= parked.needs_order(life));
+        self.try_all_again();
     }
 
     /// An order holds only for the life that it was given in.
@@ -645,19 +650,6 @@ mod tests {
         assert_eq!((parking.next_to_try(life), parking.backlogged(1).count()), (None, 1));
         parking.remove_all(|_| true);
         assert!(!parking.has_waits_for_room() && parking.stranded_from.is_empty());
-    }
-
-    #[test]
-    fn a_letter_of_an_earlier_life_is_retried_only_by_its_id() {
-        let (parking, why) = (&mut Parking::default(), Failure::new(Code::Unknown, ""));
-        let (life, later) = (Life::begun_by(1), Life::begun_by(2));
-        let content = Content::Undelivered { message: message(), why: why.clone(), life };
-        let letter = Unrun::Letter { from: "bank/1".parse().unwrap(), content };
-        parking.add(letter, Instigator::default(), why, WallTime(0));
-        for only in [None, Some(ParkedId(1))] {
-            parking.order_retry(only, later);
-            assert_eq!(parking.next_to_try(later), only);
-        }
     }
 
     #[test]

@@ -109,7 +109,7 @@ impl Actor {
         &mut self,
         runner: &mut GameRunner,
         report: &mut Report,
-        now: WallTime,
+        (began, now): (WallTime, WallTime),
         must_save: bool,
     ) -> Result<(), Halt> {
         if self.has_lost_unsaved_turns() {
@@ -121,7 +121,7 @@ impl Actor {
         unsaved.turns.entries.append(&mut report.entries);
         unsaved.is_idle &= report.handlers == 0;
         if !unsaved.turns.entries.is_empty() {
-            unsaved.save_at.get_or_insert(now + tuning.real_time_save);
+            unsaved.save_at.get_or_insert(began + tuning.real_time_save);
         }
         let is_due = unsaved.save_at.is_some_and(|at| at <= now)
             || unsaved.turns.entries.len() + unsaved.input_bytes >= tuning.unsaved_bytes
@@ -141,7 +141,11 @@ impl Actor {
     }
 
     /// Step 3.
-    fn save_unsaved(&mut self, runner: &mut GameRunner, report: &mut Report) -> Result<(), Halt> {
+    pub(super) fn save_unsaved(
+        &mut self,
+        runner: &mut GameRunner,
+        report: &mut Report,
+    ) -> Result<(), Halt> {
         let runtime = self.runtime_state_if_smaller();
         let unsaved = self.unsaved.as_mut().expect("it runs ahead");
         match runtime {

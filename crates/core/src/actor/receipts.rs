@@ -10,6 +10,7 @@ use super::Setup;
 use super::parking::Unrun;
 use super::runtime_state::RuntimeState;
 use super::turn::Input;
+use super::views::Author;
 use crate::api::once;
 use crate::api::orders::Order;
 use crate::api::tuning::calls::{RECEIPTS_KEPT, SALVAGE_NOTED_EVERY};
@@ -70,14 +71,22 @@ impl RuntimeState {
     }
 
     /// The receipts follow the other fields, unless there are none, as in all formats before 12.
+    /// From format 13 on, an author who is known follows them.
     pub(super) fn encode(&self) -> Bytes {
-        if self.receipts.is_empty() { encode(self) } else { encode(&(self, &self.receipts)) }
+        match self.author {
+            Author::Player(_) if self.started => encode(&(self, &self.receipts, &self.author)),
+            _ if self.receipts.is_empty() => encode(self),
+            _ => encode(&(self, &self.receipts)),
+        }
     }
 
     pub(super) fn decode(mut bytes: &[u8]) -> postcard::Result<Self> {
         let mut runtime: Self = take_stored(&mut bytes)?;
         if !bytes.is_empty() {
             runtime.receipts = take(&mut bytes)?;
+        }
+        if !bytes.is_empty() {
+            runtime.author = take(&mut bytes)?;
         }
         Ok(runtime)
     }

@@ -23,7 +23,7 @@ use crate::api::actors::{ParkedAction, ParkedOrder};
 use crate::api::errors::Halt;
 use crate::api::game::{Call, Client, Output, Turn, check_size};
 use crate::api::tuning::credit::{DELIVERIES_PER_VISIT, PRICE_OF_OPENING};
-use crate::api::tuning::turns::{LARGE_BYTES, USUAL_ENTRY_BYTES};
+use crate::api::tuning::turns::{LARGE_BYTES, SMALL_BYTES, USUAL_ENTRY_BYTES};
 use crate::encoding::encode_into;
 use crate::ids::{Generation, ParkedId};
 use crate::mail::Outgoing;
@@ -121,7 +121,9 @@ impl Actor {
             if self.runtime.sessions.is_due_a_look() {
                 self.shed_slow_clients(run, None);
             }
-            if run.lap() >= slice_end || run.report.deliveries >= DELIVERIES_PER_VISIT {
+            let has_delivered_much = run.report.deliveries >= DELIVERIES_PER_VISIT
+                || run.report.solo.is_some_and(|(_, bytes)| bytes >= SMALL_BYTES);
+            if run.lap() >= slice_end || has_delivered_much {
                 return;
             }
             self.send_interim(run);
@@ -138,7 +140,7 @@ impl Actor {
     /// Runs the handler of an input, if it has one. Returns nothing if the actor halts, or if the input has
     /// to wait.
     pub(super) fn run_turn(&mut self, run: &mut Run, input: Input) -> Option<Ran> {
-        let Self { runtime, state, mailbox, fan_out, room, views, author, .. } = self;
+        let Self { runtime, state, mailbox, fan_out, room, views, .. } = self;
         let setup = run.runner.setup;
         let (time, seed) = (run.time.max(runtime.time), run.random.u64(..));
         let without_handler = |input, result| {
@@ -249,12 +251,17 @@ impl Actor {
             }
             _ => {}
         }
-        if let Ok(turn) = &result {
-            if !runtime.started && setup.game.view_kind(address).is_some() {
-                *author = Author::Nobody;
-            }
-            author.add(caller);
+        if let Ok(turn) = &mut result {
             views.iter_mut().for_each(|it| it.note_turn(caller));
+            let is_first = !runtime.started && setup.game.view_kind(address).is_some();
+            let before = if is_first { &Author::Nobody } else { &runtime.author };
+            if let Some(author) = before.changed_by(caller).filter(|_| turn.handled) {
+                encode_into(&mut run.report.entries, &Entry::Author(author.clone()));
+                runtime.author = author;
+            }
+            if let Some((player, bytes)) = runtime.price_of_firing(&input, &mut turn.outputs) {
+                run.report.solo.get_or_insert((player, 0)).1 += bytes;
+            }
             let deliveries = deliveries_of(&turn.outputs, &runtime.sessions);
             run.report.deliveries += deliveries;
             payer.into_iter().for_each(|it| fan_out.charge(&setup.tuning, it, deliveries, run.now));
@@ -311,10 +318,14 @@ impl Actor {
     pub(super) fn treat_parked(
         &mut self,
         run: &mut Run,
-        ParkedOrder { action, only }: ParkedOrder,
+        ParkedOrder { action, only, earlier_lives }: ParkedOrder,
     ) {
         let parking = &mut self.runtime.parking;
         let input: fn(ParkedId) -> Input = match action {
+            ParkedAction::Retry if only.is_none() && !earlier_lives => {
+                encode_into(&mut run.report.entries, &Entry::RetryOfThisLifeOrdered);
+                return parking.order_retry_of(self.runtime.life);
+            }
             ParkedAction::Retry => {
                 encode_into(&mut run.report.entries, &Entry::RetryOrdered(only));
                 return parking.order_retry(only, self.runtime.life);

@@ -22,6 +22,7 @@ use super::sessions::Sessions;
 use super::tabs::{Tabs, kept_weight};
 use super::timer::{Due, Timer, round_up};
 use super::turn::{Input, StateHash, TurnRecord, TurnResult};
+use super::views::Author;
 use crate::api::game::{Output, Repeat, ended_unanswered, never_answered};
 use crate::encoding::stored;
 use crate::ids::{AddressKey, AskId, EffectId, Life, SessionId, TimerId};
@@ -98,6 +99,9 @@ pub(crate) struct RuntimeState {
     /// These are stored apart. See [`Self::encode`].
     #[serde(skip)]
     pub(super) receipts: Receipts,
+    /// Who has caused all turns of this life, if the kind has views. It is stored apart too.
+    #[serde(skip)]
+    pub(super) author: Author,
     /// How long this node lets a parked letter wait.
     #[serde(skip)]
     pub(super) parked_letter_timeout: Duration,
@@ -171,6 +175,7 @@ impl RuntimeState {
             deferred: BTreeMap::new(),
             parking: Parking::default(),
             receipts: Receipts::default(),
+            author: Author::Unknown,
             parked_letter_timeout: Duration::ZERO,
             watches_presence: false,
             is_real_time: false,
@@ -407,7 +412,7 @@ impl RuntimeState {
             }
             Output::End => {
                 (self.started, self.holds_ended_state) = (false, true);
-                self.life = Life::default();
+                (self.life, self.author) = (Life::default(), Author::Unknown);
                 while let Some((&ask, _)) = self.deferred.first_key_value() {
                     self.answer_deferred(ask, || Err(ended_unanswered()), sink);
                 }

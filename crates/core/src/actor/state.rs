@@ -12,7 +12,7 @@ use crate::api::errors::Halt;
 use crate::api::game::{Call, Frozen, Instance, LoadError, Turn, catching};
 use crate::api::tuning::limits::{MAX_BODY_BYTES, MAX_STATE_BYTES, PANIC_CHARS};
 use crate::api::tuning::turns::{SMALL_BYTES, USUAL_ENTRY_BYTES};
-use crate::api::work::{Admission, Caller, DROP, LOAD, SAVE, Worker};
+use crate::api::work::{Admission, Caller, DROP, LOAD, MIGRATE, SAVE, Worker};
 use crate::cache::{NODE_LINES, prefetch_parts};
 use crate::encoding::encode_into;
 
@@ -47,7 +47,7 @@ impl GameRunner<'_> {
             let names_player = self.setup.quarantined[actor].player().is_some();
             if names_player { Failure::new(for_the_player, why.reason) } else { why }
         })?;
-        if self.setup.closures.iter().any(|it| it.stops(actor, handler, player.is_some())) {
+        if self.setup.is_closed(actor, handler, caller) {
             let kind = actor.kind();
             let reason =
                 format!("{handler} is quarantined at every {kind}, since it keeps ending nodes");
@@ -229,7 +229,8 @@ impl State {
 
     /// Drops the instances for which no one turn answers.
     pub(super) fn drop_unloaded(&mut self, runner: &mut GameRunner, address: &Address) {
-        self.unloaded.leaks = runner.check_quarantine(address, DROP, Caller::Other).is_err();
+        self.unloaded.leaks = runner.check_quarantine(address, DROP, Caller::Other).is_err()
+            || runner.setup.is_closed(address, DROP, Caller::Other);
         self.unloaded.drop_all(runner.worker, address);
     }
 
@@ -257,6 +258,12 @@ impl State {
         if let Err(why) = self.try_to_load(runner, address) {
             self.stop(why);
         }
+    }
+
+    pub(super) fn go_on_if_reopened(&mut self, setup: &Setup, address: &Address) {
+        self.halt.take_if(
+            |why| matches!(**why, Halt::Closed(task) if !setup.is_closed(address, task, Caller::Other)),
+        );
     }
 
     fn try_to_load(&mut self, runner: &mut GameRunner, address: &Address) -> Result<(), Halt> {
@@ -422,6 +429,12 @@ fn load_saved(
     saved: &Saved,
 ) -> Result<Box<dyn Instance>, Halt> {
     let game = &runner.setup.game;
+    let task = if game.migrates(address, &saved.whole) { MIGRATE } else { LOAD };
+    runner.check_quarantine(address, task, Caller::Other).map_err(|why| cannot_load(why.reason))?;
+    if runner.setup.is_closed(address, task, Caller::Other) {
+        return Err(Halt::Closed(task));
+    }
+    runner.worker.blame(task, Caller::Other);
     runner.worker.expect_state(saved.bytes());
     let loaded = runner.run(address, LOAD, || {
         let mut instance = game.load(address, &saved.whole)?;
@@ -432,8 +445,12 @@ fn load_saved(
     });
     loaded.map_err(|why| LoadError::Broken(why.reason)).flatten().map_err(|why| match why {
         LoadError::Foreign(why) => Halt::WaitsForRelease(why),
-        LoadError::Broken(why) => Halt::Broken(format!("its state can't be loaded: {why}")),
+        LoadError::Broken(why) => cannot_load(why),
     })
+}
+
+fn cannot_load(why: String) -> Halt {
+    Halt::Broken(format!("its state can't be loaded: {why}"))
 }
 
 /// Writes a patch against a `base` of at most so many bytes, or else the whole state. Returns how many

@@ -167,6 +167,7 @@ impl Node {
             mail_lag_ms: 0,
             trust: Default::default(),
             closures: Default::default(),
+            newer_nodes: Default::default(),
             dead: Default::default(),
             knows_newer_release: Default::default(),
         };

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::parking::Unrun;
 use super::runtime_state::RuntimeState;
 use super::session::Holder;
+use super::views::Author;
 use crate::api::actors::ParkedAction;
 use crate::api::game::{Call, Client, Output, Sender};
 use crate::api::observed::Trace;
@@ -154,6 +155,16 @@ pub(crate) enum Entry<'a> {
     AsksInDoubt,
     /// A tick that was just imported has been due since this time, which gives its beat.
     Overdue(TimerId, WallTime),
+    /// Who has caused all turns of this life, with the next one.
+    Author(Author),
+    /// The same as [`RetryOrdered`](Self::RetryOrdered) for all, but for the letters of earlier lives.
+    RetryOfThisLifeOrdered,
+    /// A part of a [`fallback`](super::fallback).
+    Fallback {
+        is_first: bool,
+        #[serde(with = "serde_bytes")]
+        part: &'a [u8],
+    },
     /// Only from format 8: a change to the state, as a [`delta`](super::delta).
     #[serde(skip)]
     Delta(&'a [u8]),

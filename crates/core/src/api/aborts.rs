@@ -5,9 +5,10 @@
 //! restart. So code that has ended a few nodes is *closed*: no actor of its kind runs it, until an
 //! operator lifts those quarantines.
 //!
-//! No kind can do without loading and saving, and an abort there is nobody's if the state came from
-//! several turns. So that kind becomes *wary* instead: each turn is saved by itself, and
-//! the next such abort names a handler and a player.
+//! An abort in a load, a save or a drop is nobody's if the state came from several turns. So that kind
+//! first becomes *wary*: each turn is saved by itself, and the next such abort names a handler and a player.
+//! If they go on all the same, the states are bad already, and loads or drops are closed too. An actor that
+//! needs a load then waits, and a state that would be dropped is leaked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::access::Ban;
 use super::directory::{ABORT, BAN, Entry, LAST_LIFT, QUARANTINE, Txn};
 use super::tuning::operator::ABORTS_TO_CLOSE;
-use super::work::{Caller, Quarantine, is_state_task};
+use super::work::{Caller, Quarantine, SAVE, is_state_task};
 use crate::time::WallTime;
 
 /// One end of a process.
@@ -86,6 +87,8 @@ pub(crate) struct Closure {
     pub(crate) task: String,
     /// It holds either for what players set off, or for all else.
     pub(crate) is_for_players: bool,
+    /// Whether the task still runs, and only makes the kind wary.
+    pub(crate) still_runs: bool,
 }
 
 impl Closure {
@@ -101,15 +104,17 @@ impl Closure {
         }
         let close = |((_, task, is_for_players), mut all): ((_, &String, _), Vec<_>)| {
             all.sort();
-            let begins_a_series = |first: &usize| {
-                let (at, _, _): (WallTime, &str, &Address) = all[*first];
+            let begins_a_series = |first: usize, times: usize| {
+                let (at, _, _): (WallTime, &str, &Address) = all[first];
                 ABORTS_TO_CLOSE.into_iter().any(|(count, within)| {
-                    let series = all[*first..].iter().take_while(|it| it.0 <= at + within);
-                    series.map(|it| it.1).collect::<BTreeSet<_>>().len() >= count
+                    let series = all[first..].iter().take_while(|it| it.0 <= at + within);
+                    series.map(|it| it.1).collect::<BTreeSet<_>>().len() >= count * times
                 })
             };
-            let actor = all[(0..all.len()).find(begins_a_series)?].2.clone();
-            Some(Self { actor, task: task.clone(), is_for_players })
+            let first_of_series = |times| (0..all.len()).find(|it| begins_a_series(*it, times));
+            let actor = all[first_of_series(1)?].2.clone();
+            let still_runs = task == SAVE || (is_state_task(task) && first_of_series(2).is_none());
+            Some(Self { actor, task: task.clone(), is_for_players, still_runs })
         };
         by_task.into_iter().filter_map(close).collect()
     }
@@ -118,7 +123,7 @@ impl Closure {
         self.task == task
             && self.is_for_players == is_players
             && self.is_at(actor)
-            && !self.makes_wary()
+            && !self.still_runs
     }
 
     pub(crate) fn is_at(&self, actor: &Address) -> bool {
@@ -135,7 +140,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::api::work::{DROP, LOAD, SAVE};
+    use crate::api::work::{DROP, LOAD};
 
     fn abort(task: &str, player: Option<&str>, minutes: u64) -> Abort {
         let at = WallTime(0) + Duration::from_secs(60 * minutes);
@@ -207,12 +212,10 @@ mod tests {
         }
     }
 
-    /// To stop them, no actor of the kind could wake any more.
     #[test]
-    #[should_panic(expected = "each further actor ends a node")]
-    fn known_issue_aborts_on_states_that_are_bad_already_come_to_an_end() {
-        let at_many = |task| closes([0; 100].map(|minutes| abort(task, None, minutes)));
-        assert!(at_many(LOAD) || at_many(SAVE), "each further actor ends a node");
+    fn aborts_on_states_that_are_bad_already_come_to_an_end() {
+        let at_six = |task| closes([0; 6].map(|minutes| abort(task, None, minutes)));
+        assert!(at_six(LOAD) && at_six(DROP), "each further actor ends a node");
     }
 
     #[test]

@@ -13,6 +13,8 @@ use crate::time::WallTime;
 
 /// Ends the problem of a node that has parked inputs.
 pub const SEE_PARKED: &str = "see `decant parked`";
+/// Ends the problem of an actor that is overloaded.
+pub const SEE_TOP: &str = "split it, or see in `decant top` which turns take its time";
 
 /// Names an actor. Only its image says what its address is, so one whose image is lost goes by its
 /// id.
@@ -81,6 +83,8 @@ pub(crate) struct OrderedRemedy {
 pub struct ParkedOrder {
     /// What to do.
     pub action: ParkedAction,
+    /// Whether a retry of all also gives the actor the letters that have come back to an earlier one at its address.
+    pub earlier_lives: bool,
     /// The one input to retry, return or discard. Without it all are meant, but for those that were
     /// only held up, which run.
     pub only: Option<ParkedId>,

@@ -41,6 +41,9 @@ pub struct Identity {
     /// The game's kinds of actor, each with the version of its state.
     #[serde(default)]
     pub kinds: BTreeMap<String, u32>,
+    /// The kinds that only some messages create, with the names of those.
+    #[serde(default)]
+    pub created_only_by: BTreeMap<String, Vec<String>>,
     /// [`Config::workers`]. Nodes own actors in proportion to it.
     #[serde(default)]
     pub cores: usize,
@@ -88,6 +91,12 @@ impl Identity {
         self.build == other.build && self.kinds == other.kinds
     }
 
+    /// Whether its build lets a message of this name create the actor.
+    pub(crate) fn creates(&self, actor: &decant_wire::Address, message: &String) -> bool {
+        self.kinds.contains_key(actor.kind())
+            && self.created_only_by.get(actor.kind()).is_none_or(|names| names.contains(message))
+    }
+
     /// If the node is a canary, the part of all actors that it is given, from 0 to 1.
     pub fn canary_share(&self) -> Option<f64> {
         self.canary_millionths.map(|millionths| f64::from(millionths) / 1e6)
@@ -132,6 +141,7 @@ impl Identity {
             game_version: 1,
             build: BuildId(1),
             kinds: BTreeMap::new(),
+            created_only_by: BTreeMap::new(),
             cores: 2,
             canary_millionths: None,
             takes_doors: false,

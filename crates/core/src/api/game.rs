@@ -57,6 +57,11 @@ pub trait Game {
         true
     }
 
+    /// See [`Identity::created_only_by`](super::config::Identity::created_only_by).
+    fn created_only_by(&self) -> std::collections::BTreeMap<String, Vec<String>> {
+        Default::default()
+    }
+
     /// Whether the actor's kind shows its turns before they are saved.
     fn is_real_time(&self, _address: &Address) -> bool {
         false

@@ -135,6 +135,8 @@ pub enum Admission {
 
 /// The task of reading a state.
 pub const LOAD: &str = "(load)";
+/// What is blamed for a load that runs a migration.
+pub const MIGRATE: &str = "(migrate)";
 /// The task of writing a state.
 pub const SAVE: &str = "(save)";
 /// The task of freeing a state. While it is in quarantine, that memory is leaked.
@@ -153,7 +155,7 @@ pub fn is_state_task(task: &str) -> bool {
 
 /// The task itself if no input brings it, or else [`EVERY_TASK`]. Only quarantines of one family are merged.
 fn family_of(task: &str) -> &str {
-    if is_state_task(task) || task == VIEW { task } else { EVERY_TASK }
+    if is_state_task(task) || [VIEW, MIGRATE].contains(&task) { task } else { EVERY_TASK }
 }
 
 /// The task of running the effect with this name.

@@ -7,6 +7,7 @@ use super::actors::{Slot, State};
 use super::shard::Shard;
 use crate::actor::{Actor, expired};
 use crate::api::aborts::Closure;
+use crate::api::calls::DESK;
 use crate::api::errors::DataError;
 use crate::api::tuning::actors::oldest_first_letter;
 use crate::api::work::Quarantine;
@@ -56,7 +57,15 @@ impl Host {
         if self.actors.get(id).is_none() && !self.bring_in(cx, log, &envelope) {
             return None;
         }
-        let slot = self.actors.get(id)?;
+        let slot = self.actors.get_mut(id)?;
+        if slot.is_made_by_a_call && matches!(envelope.mail, Mail::Join { .. }) {
+            let refusal = slot.is_tombstone.then(|| self.new_actors.refusal(cx, &envelope));
+            if let Some(refusal) = refusal.flatten() {
+                refuse(cx, log, vec![refusal]);
+                return None;
+            }
+            slot.is_made_by_a_call = false;
+        }
         if slot.is_lost() {
             self.refuse_for_lost(cx, log, &envelope);
         } else {
@@ -97,6 +106,10 @@ impl Host {
                     return false;
                 }
                 self.create(log, id, address.clone());
+                if let Mail::Letter { letter, .. } = &envelope.mail {
+                    let slot = self.actors.get_mut(id).expect("it was just made");
+                    slot.is_made_by_a_call = letter.from.kind() == DESK && address.kind() != DESK;
+                }
             }
             // But it may owe a closed one its last deliveries, which a renewed token can come for.
             Mail::Session(.., SessionMail::Inquire(Expiry::Renewable))

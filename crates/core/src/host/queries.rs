@@ -117,7 +117,13 @@ impl Host {
         slots.all(|(id, slot)| slot.has_caught_up() || self.actors.stopped(id).is_some())
     }
 
-    /// How many messages wait for a turn, not counting those that a worker has.
+    /// The actors that have long run without catching up with their mail.
+    pub(crate) fn overloaded(&self) -> std::collections::BTreeSet<&decant_wire::Address> {
+        let slots = self.scheduler.waiting().filter_map(|id| self.actors.get(id));
+        slots.filter(|it| it.usage.is_overloaded()).filter_map(|it| it.address.as_ref()).collect()
+    }
+
+    /// How many messages wait for a turn. Of an actor that is with a worker, it knows only what the last visit has left.
     pub(crate) fn backlog(&self) -> u64 {
         let slots = self.scheduler.waiting().chain(self.actors.blocked_by(Obstacle::Log));
         let waiting = slots.filter_map(|id| self.actors.get(id)).map(|slot| {
@@ -125,7 +131,8 @@ impl Host {
                 matches!(it.mail, Mail::LettersRan { .. } | Mail::LettersWanted { .. })
             };
             let mail = slot.mail.envelopes().iter().filter(|it| !is_receipt(it));
-            mail.count() + slot.actor.as_ref().map_or(0, |actor| actor.waiting())
+            let left = slot.usage.left_waiting as usize;
+            mail.count() + slot.actor.as_ref().map_or(left, |actor| actor.waiting())
         });
         let fenced = self.shards().map(|shard| shard.queued().len());
         waiting.chain(fenced).sum::<usize>() as u64

@@ -6,6 +6,7 @@
 //! and effects are.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -19,6 +20,8 @@ use crate::context::Context;
 pub(super) struct Rates {
     messages: Buckets,
     bytes: Buckets,
+    /// What timers deliver at the actors that are one player's alone.
+    solo: Buckets,
     /// The open sessions that this sweep has found so far, and the weight of the tabs.
     sessions: FxHashMap<SubjectId, usize>,
     tabs: FxHashMap<SubjectId, usize>,
@@ -27,8 +30,18 @@ pub(super) struct Rates {
 }
 
 impl Rates {
-    pub(super) fn charge(&mut self, cx: &mut Context, report: &Report) {
+    pub(super) fn charge(&mut self, cx: &mut Context, report: &mut Report) {
         let ((message_rate, byte_rate), now) = (rates(cx), cx.now.instant);
+        if let Some(((player, bytes), actor)) = report.solo.zip(report.actor.as_mut()) {
+            let rate = Rate::per_second(cx.config.access.player.delivered_bytes_per_second);
+            let debt = self.solo.take(player, bytes as u64, rate, now);
+            if !debt.is_zero() {
+                // A quiet actor waits no longer than if all the player's sessions got as much.
+                let seconds = bytes as f64 * most_sessions(cx) as f64 / rate.amount as f64;
+                let wait = Duration::try_from_secs_f64(seconds).map_or(debt, |it| it.min(debt));
+                actor.hold_timers_if_solo(cx.clock.time() + wait);
+            }
+        }
         for &(player, Used { messages, bytes }) in &report.players {
             let ran_too_many = !self.messages.take(player, messages, message_rate, now).is_zero();
             let sent_too_much = !self.bytes.take(player, bytes, byte_rate, now).is_zero();

@@ -185,7 +185,7 @@ impl Host {
             self.newcomers.add_actor(cx, id);
         }
         cx.meter.mail += u64::from(report.turns);
-        self.rates.charge(cx, &report);
+        self.rates.charge(cx, &mut report);
         for holder in report.retained.iter().flat_map(|it| &it.holders_behind) {
             self.echoes.want(cx, *holder);
         }

@@ -231,9 +231,14 @@ pub(crate) fn is_own<E>() -> bool {
 pub(crate) fn check_limits<T: Data>(writer: &Writer) -> Result {
     let levels = writer.deepest;
     if levels > SHALLOW_LEVELS && levels * Builder::largest_link::<T>() > MAX_CHAIN_BYTES {
-        return Err(Error::new("it takes too much stack to read; keep a long chain in a `Vec`"));
+        return Err(too_much_stack());
     }
     writer.check_length()
+}
+
+#[cold]
+fn too_much_stack() -> Error {
+    Error::new("it takes too much stack to read; keep a long chain in a `Vec`")
 }
 
 #[cold]

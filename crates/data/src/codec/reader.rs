@@ -8,6 +8,7 @@ use serde::de::{self, DeserializeSeed, Deserializer, Error as _, Unexpected, Vis
 
 use super::budget::{LEAST_IN_A_GROWN_LIST, LEAST_IN_A_TREE, least_in};
 use super::{Budget, MAX_LEVELS, RAW, cut_short, too_deep};
+use super::{MAX_CHAIN_BYTES, SHALLOW_LEVELS, STACK_BYTES, too_much_stack};
 use crate::item::{self, Item};
 use crate::{Error, Result};
 
@@ -37,11 +38,19 @@ impl<'de> Source<'de> {
     }
 }
 
+#[inline]
+fn stack_position() -> usize {
+    let local = 0_u8;
+    (&raw const local).addr()
+}
+
 pub(crate) struct Reader<'de> {
     rest: &'de [u8],
     /// An item that was taken, and is yet to be visited.
     held: Option<Item<'de>>,
     levels: usize,
+    /// Where its thread's stack stood when it began.
+    stack_base: usize,
     /// The options and newtypes that were entered since the last item. A type that contains itself
     /// through nothing else would take one item for ever.
     wrappers: u8,
@@ -72,6 +81,7 @@ impl<'de> Reader<'de> {
             rest: bytes,
             held: None,
             levels,
+            stack_base: stack_position(),
             wrappers: 0,
             last: bytes,
             key: &[],
@@ -271,6 +281,12 @@ impl<'de> Reader<'de> {
     ) -> Result<T> {
         if self.levels >= MAX_LEVELS {
             return Err(too_deep());
+        }
+        // An earlier release may have saved a longer chain than this one lets through.
+        let used = self.stack_base.abs_diff(stack_position());
+        let with_more_links = || used + used / self.levels.max(1) * SHALLOW_LEVELS / 4;
+        if self.levels > SHALLOW_LEVELS && with_more_links() > STACK_BYTES - MAX_CHAIN_BYTES / 2 {
+            return Err(too_much_stack());
         }
         self.levels += 1;
         let mut entries = Entries { reader: self, left: count, places: [places; 2] };

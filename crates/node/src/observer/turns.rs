@@ -83,6 +83,11 @@ impl TurnObserver {
         self.tally(self.observer.0.handlers.index_of(actor.kind(), handler)).count_failure(code);
     }
 
+    /// The watchdog has counted the call that it has abandoned, and nothing after it has any effect.
+    pub(crate) fn stop_counting(&mut self) {
+        self.tallies.fill(Some(Arc::default()));
+    }
+
     fn tally(&mut self, index: usize) -> &Tally {
         let shared = &*self.observer.0;
         let new = || shared.metrics.turns.tally(shared.handlers.all()[index].name);
@@ -140,6 +145,13 @@ impl TurnObserver {
     }
 }
 
+impl Observer {
+    pub(crate) fn count_abandoned(&self, actor: &Address, task: &str, took: Duration) {
+        let handler = &self.0.handlers.all()[self.0.handlers.index_of(actor.kind(), task)];
+        self.0.metrics.turns.tally(handler.name).count(took, Wait::Unknown, 0, Some(Code::Halted));
+    }
+}
+
 impl Ended<'_> {
     fn warn(&self, handler: &Handler, limit: Duration, now: Instant) {
         if self.took >= limit
@@ -171,7 +183,7 @@ impl Ended<'_> {
         let at = decant_core::time::WallTime(Clock::wall().0.saturating_sub(micros(self.took)));
         let body = body_of(call).filter(|body| body.len() <= TAILED_BODY_BYTES);
         TurnLine {
-            cursor: Cursor { generation, at, number: 0 },
+            cursor: Cursor { generation, at, number: 0, members: None },
             node: node.into(),
             message: call.name().chars().take(PANIC_CHARS).collect(),
             from: sender_of(call),

@@ -6,7 +6,7 @@ use std::{
     io,
     panic::{self, AssertUnwindSafe},
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
@@ -30,7 +30,13 @@ use super::{
     thread_state::Thread,
 };
 use crate::tuning::workers::{CACHED_BLOCK_BYTES, ROUNDS_TO_SETTLE, STACK_BYTES};
-use crate::{allocator, clock::Clock, inbox::Inbox, logging, observer::TurnObserver};
+use crate::{
+    allocator,
+    clock::Clock,
+    inbox::Inbox,
+    logging,
+    observer::{Observer, TurnObserver},
+};
 
 thread_local! {
     pub(super) static IN_TURN: Cell<bool> = const { Cell::new(false) };
@@ -126,6 +132,8 @@ pub(super) struct Notes {
     pub(super) thread: Thread,
     call: Mutex<Call>,
     permits: Mutex<Option<Permits>>,
+    /// What counts its turns, if it runs any.
+    pub(super) observer: OnceLock<Observer>,
 }
 
 impl Notes {
@@ -133,7 +141,12 @@ impl Notes {
     pub(super) fn in_a_call(actor: &str, task: &str, player: &str) -> Arc<Self> {
         let (actor, task, player) = (actor.parse().ok(), task.into(), player.into());
         let call = Mutex::new(Call { actor, task, player, is_direct: true, ..Call::default() });
-        Arc::new(Self { thread: Thread::current(), call, permits: Mutex::default() })
+        Arc::new(Self {
+            thread: Thread::current(),
+            call,
+            permits: Mutex::default(),
+            observer: OnceLock::new(),
+        })
     }
 
     pub(super) fn swap_permits(&self, new: Option<Permits>) -> Option<Permits> {
@@ -214,6 +227,7 @@ impl Watched {
             thread: Thread::current(),
             call: Mutex::default(),
             permits: Mutex::default(),
+            observer: OnceLock::new(),
         });
         let _stack = aborts::catch_aborts(is_the_games)?;
         roster.lock().push(notes.clone());
@@ -253,6 +267,7 @@ impl Runner {
         allocator::set_thread_cache(pool.lane == Lane::Bulk);
         let (inbox, roster, clock) = (pool.inbox.clone(), pool.roster.clone(), pool.clock);
         let _watched = Watched::new(&roster, false)?;
+        _watched.notes.observer.get_or_init(|| pool.observer.clone());
         Ok(Self {
             inbox,
             notes: _watched.notes.clone(),
@@ -364,6 +379,9 @@ impl Worker for Runner {
     fn leave(&mut self) {
         self.count_round();
         IN_TURN.set(false);
+        if self.notes.call().is_abandoned {
+            self.observer.stop_counting();
+        }
         self.observer.leave(self.entered);
         let mut call = self.notes.call();
         if let Some(((at, reason), actor)) = PANIC.take().zip(call.actor.as_ref()) {
@@ -407,15 +425,19 @@ pub(super) fn spawn(pool: Arc<Pool>, number: usize) -> io::Result<()> {
     thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(run).map(drop)
 }
 
-fn work(pool: &Pool, number: usize) -> io::Result<()> {
-    let mut runner = Runner::new(pool)?;
-    // When cores are short, the loop and the clients' sockets go before all workers, or the node
-    // would seem dead. Among the workers, quick turns go first.
-    runner.notes.thread.lower_priority(match pool.lane {
+/// When cores are short, the loop and the clients' sockets go before all workers, or the node
+/// would seem dead. Among the workers, quick turns go first.
+fn niceness(lane: Lane) -> i32 {
+    match lane {
         Lane::Quick => 5,
         Lane::Slow => 7,
         Lane::Bulk => 10,
-    });
+    }
+}
+
+fn work(pool: &Pool, number: usize) -> io::Result<()> {
+    let mut runner = Runner::new(pool)?;
+    runner.notes.thread.lower_priority(niceness(pool.lane));
     #[cfg(linux)]
     if pool.lane == Lane::Quick {
         crate::slices::shorten();
@@ -447,4 +469,21 @@ pub(crate) fn quieten_panics_in_turns() {
         Some(at) if logging::is_in_scope() => logging::log_first_backtrace(&at.to_string()),
         _ => usual(panic),
     }));
+}
+
+/// The share depends on the kernel, so it is only reported.
+#[cfg(linux)]
+#[test]
+fn known_issue_a_worker_gets_as_much_of_a_core_as_another_program() {
+    let spin = |niceness| {
+        Thread::current().confine();
+        Thread::current().lower_priority(niceness);
+        let began = std::time::Instant::now();
+        while began.elapsed().as_millis() < 500 {}
+        super::thread_state::own_cpu_time()
+    };
+    let threads = [niceness(Lane::Slow), 0].map(|it| thread::spawn(move || spin(it)));
+    let [worker, other] = threads.map(|it| it.join().unwrap());
+    let verdict = if worker * 2 < other { "showed" } else { "did not show" };
+    println!("KNOWN ISSUE {verdict}: a worker ran for {worker:?}, and its rival for {other:?}");
 }

@@ -192,12 +192,12 @@ impl Watchdog {
                 _ => (usual, it.has_hung(&handler)),
             });
             if suspect.has_hung(limit, is_doubted) {
-                self.abandon(notes, call, handler);
+                self.abandon(notes, call, handler, suspect.watched);
             }
         }
     }
 
-    fn abandon(&self, notes: &Arc<Notes>, call: Call, handler: Handler) {
+    fn abandon(&self, notes: &Arc<Notes>, call: Call, handler: Handler, took: Duration) {
         let hung = self.roster.rationing(|rationing| {
             let mut now = notes.call();
             let (id, actor) = (now.job, now.actor.clone().filter(|_| now.number == call.number)?);
@@ -221,6 +221,9 @@ impl Watchdog {
             Some(Hung { id, actor, task, player, sender, bars_player })
         });
         if let Some(hung) = hung {
+            if let Some(observer) = notes.observer.get().filter(|_| call.task != DROP) {
+                observer.count_abandoned(&hung.actor, &call.task, took);
+            }
             notes.thread.lower_priority(LOWEST_PRIORITY);
             notes.thread.confine();
             self.inbox.post(Input::Event(Event::Hung(hung)));
@@ -280,6 +283,15 @@ fn limit_for(turn: Duration, task: &str, state_bytes: usize) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// It has had 2 s of a core by then, as an honest turn may need.
+    #[test]
+    #[should_panic(expected = "it still runs")]
+    fn known_issue_a_turn_that_spins_on_a_fifth_of_a_core_is_abandoned_in_twice_its_time() {
+        let limit = Duration::from_secs(5);
+        let suspect = Suspect { watched: limit * 2, own: limit * 2 / 5, ..Suspect::default() };
+        assert!(suspect.has_hung(limit, true), "it still runs");
+    }
 
     #[test]
     fn a_large_state_that_was_saved_just_in_time_has_time_to_be_loaded() {

@@ -365,3 +365,44 @@ fn a_new_letter_that_creates_its_receiver_waits_for_its_release() {
     world.move_to(Game::new(2).actor::<Club<true>>()).unwrap();
     assert!(world.state(&Club::<true>::at("new")).is_some());
 }
+
+/// Both releases know the letter, and only in the second does it found a branch. The first branch writes to ever new ones.
+#[data]
+#[derive(Default)]
+struct Branch<const IS_NEW: bool> {
+    told_by_the_old: u32,
+}
+
+impl<const IS_NEW: bool> Actor for Branch<IS_NEW> {
+    const KIND: &str = "branch";
+    const CREATE: Create = Create::OnlyBy(if IS_NEW { &["enter", "promise"] } else { &["enter"] });
+
+    fn register(inbox: &mut Inbox<Self>) {
+        inbox.public::<Enter>().internal::<Promise>();
+    }
+}
+
+impl<const IS_NEW: bool> Handle<Enter> for Branch<IS_NEW> {
+    fn handle(&mut self, again: Enter, cx: &mut Context<Self>) {
+        if !IS_NEW {
+            self.told_by_the_old += 1;
+            cx.tell(&Self::at(self.told_by_the_old), Promise);
+            cx.after(std::time::Duration::from_millis(1), again);
+        }
+    }
+}
+
+impl<const IS_NEW: bool> Handle<Promise> for Branch<IS_NEW> {
+    fn handle(&mut self, _: Promise, _: &mut Context<Self>) {}
+}
+
+#[test]
+fn so_does_an_old_letter_once_a_node_of_that_release_is_up() {
+    let mut world = World::new(Game::new(1).actor::<Branch<false>>());
+    world.allow_warnings();
+    world.ask_as_actor(&Branch::<false>::at(0), Enter(true)).unwrap();
+    world.move_to(Game::new(2).actor::<Branch<true>>()).unwrap();
+    let told = world.state(&Branch::<true>::at(0)).unwrap().told_by_the_old;
+    let founded = (1..=told).filter(|it| world.state(&Branch::<true>::at(it)).is_some()).count();
+    assert!(founded > 50, "{founded} of {told} were founded");
+}

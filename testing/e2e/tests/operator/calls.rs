@@ -209,6 +209,20 @@ fn a_players_calls_count_against_its_limit_on_new_actors() -> Result<()> {
 }
 
 #[test]
+fn a_join_after_a_refused_call_is_refused_too() -> Result<()> {
+    let cluster = &Stage::start(crate::plan(3).with(&["limits.player.new_actors_per_hour=2"]))?;
+    let eve = &cluster.token("eve", &["*"], false);
+    let is_refused = |actor: &String| {
+        post(cluster, eve, &format!("{actor}/add"), "", "null").is_ok_and(|it| it.0 == 429)
+    };
+    let actor = (0..12).map(|it| format!("counter/{it}")).find(is_refused).context("none was")?;
+    let mut client = decant_harness::raw::RawClient::stranger(cluster, "n1");
+    client.hello(eve, None)?;
+    assert_eq!(client.join(&actor).map_err(|why| why.code), Err(decant::Code::Limited));
+    Ok(())
+}
+
+#[test]
 fn calls_that_cannot_create_their_actor_do_not_count_as_new_actors() -> Result<()> {
     let cluster = &Stage::start(league(3).with(&["limits.player.new_actors_per_hour=2"]))?;
     let ann = &cluster.token("ann", &["player/ann"], false);

@@ -565,7 +565,8 @@ fn require_rates_to_bound_the_log(deed: Deed, asks: usize) {
         // Each rate also allows a burst of two seconds.
         let most = 2 * RATE * (5 + 2);
         ensure!(logged <= most, Progress, "its rates allow {most} bytes, and {logged} were logged");
-        Ok(())
+        // At that rate the rest takes so long, and then the judge demands every firing.
+        world.run_for(90 * 20_000 / RATE * SECOND)
     });
 }
 
@@ -574,12 +575,31 @@ fn what_a_players_messages_push_is_logged_no_faster_than_its_rates_allow() {
     require_rates_to_bound_the_log(Deed::Shout(20_000), 90);
 }
 
-/// Thirty timers of a few bytes each fire three times. Nothing holds a timer's turn for its player's debts.
+/// Thirty timers of a few bytes each fire three times.
 #[test]
-#[should_panic(expected = "its rates allow")]
-fn known_issue_what_a_players_timers_broadcast_is_logged_no_faster_than_its_rates_allow() {
+fn what_a_players_timers_broadcast_is_logged_no_faster_than_its_rates_allow() {
     let clock = Occasion::Timer { ms: 1000, repeats: true };
     require_rates_to_bound_the_log(Deed::Later(clock, Deed::Shout(20_000).into()), 30);
+}
+
+#[test]
+fn a_players_loud_timers_hold_up_none_once_another_player_has_joined() {
+    let adjust = |plan: &mut Plan| plan.config.access.player.delivered_bytes_per_second = 50_000;
+    tell_with(adjust, |world| {
+        let eve = world.sit(ROOM)?;
+        let soon = Occasion::Timer { ms: 10, repeats: false };
+        world.ask(eve, Deed::Later(soon, Deed::Shout(500_000).into()))?;
+        world.ask(eve, Deed::Timer { ms: 500, repeats: false })?;
+        for (is_alone, due) in [(true, 1), (false, 2)] {
+            if !is_alone {
+                world.sit(ROOM)?;
+            }
+            world.run_for(SECOND)?;
+            let fired = world.history().count_turns(|it| super::inputs::is_timer(&it.input));
+            ensure!(fired == due, Timers, "{fired} timers have fired, and not {due}");
+        }
+        Ok(())
+    });
 }
 
 /// Its new node delivers it all again, and a library confirms no repeat.

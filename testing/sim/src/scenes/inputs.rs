@@ -304,6 +304,19 @@ fn the_list_says_that_a_parked_letter_is_an_earlier_lifes() {
 }
 
 #[test]
+fn a_plain_retry_gives_no_letter_to_a_later_life() {
+    tell(|world| {
+        let name = park_letters_of_an_earlier_life(world)?;
+        let order = ParkedOrder { action: ParkedAction::Retry, only: None, earlier_lives: false };
+        world.ask_owner(Command::Treat(name.clone(), Remedy::Parked(order)))?;
+        world.place(2, 0)?;
+        world.run_for(SECOND)?;
+        ensure!(world.parked_at(2)? == 16, OnceInOrder, "some have run");
+        world.treat_parked(name, ParkedAction::Retry)
+    });
+}
+
+#[test]
 fn an_order_to_retry_many_parked_letters_outlasts_a_crash() {
     let slow_turns = |plan: &mut Plan| plan.turn_time = Some(20 * MILLISECOND);
     tell_with(slow_turns, |world| {
@@ -334,7 +347,11 @@ fn an_order_to_retry_outlasts_a_wait_for_its_turn() {
 fn an_order_to_retry_one_parked_letter_runs_no_other() {
     tell(|world| {
         let name = park_letters_of_an_earlier_life(world)?;
-        let order = ParkedOrder { action: ParkedAction::Retry, only: Some(ParkedId(3)) };
+        let order = ParkedOrder {
+            action: ParkedAction::Retry,
+            only: Some(ParkedId(3)),
+            earlier_lives: false,
+        };
         world.order(1, Command::Treat(name.clone(), Remedy::Parked(order)));
         world.run_for(2 * SECOND)?;
         let ran = world.history().count_turns(|turn| has_come_back(&turn.input));
@@ -588,6 +605,41 @@ fn an_actor_that_has_left_keeps_no_room_for_mail_from_those_that_stay() {
             world.run_for(3 * SECOND)?;
             world.place(KEEPER, 1)?;
         }
+        Ok(())
+    });
+}
+
+/// Most of the letters find no room at its node, and wait at their writers.
+#[test]
+fn an_actor_that_many_overload_is_named_and_works_its_backlog_off() {
+    let adjust = |plan: &mut Plan| {
+        let credit = &mut plan.config.tuning.credit;
+        (credit.allowance_bytes, credit.mail_pool_bytes) = (8 << 10, 8 << 10);
+        (plan.actors, plan.config.sleep_after) = (12, Duration::from_secs(30));
+    };
+    tell_with(adjust, |world| {
+        world.place(SAVED, 1)?;
+        world.slow_actor = Some((address(SAVED), 20 * MILLISECOND));
+        for writer in 2..12 {
+            let seat = world.sit(writer)?;
+            (0..50)
+                .try_for_each(|_| world.send_from(seat, Deed::Tell(SAVED, Deed::Nothing.into())))?;
+        }
+        for (seconds, is_behind) in [(13, true), (17, false)] {
+            world.run_for(seconds * SECOND)?;
+            let status = world.status(1)?;
+            let words = format!("{} is overloaded", address(SAVED));
+            let is_named = status.problems.iter().any(|it| it.starts_with(&words));
+            let seen = (is_named, status.backlog > 5);
+            ensure!(
+                seen == (is_behind, is_behind),
+                Contained,
+                "it is named, and counted: {seen:?}"
+            );
+        }
+        let ran = world.history().count_turns(|it| matches!(it.input, Input::Letter { .. }));
+        ensure!(ran >= 500, Progress, "only {ran} letters have run");
+        world.slow_actor = None;
         Ok(())
     });
 }

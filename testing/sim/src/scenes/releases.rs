@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use decant_core::api::aborts::Abort;
 use decant_core::api::operator::{Command, Phase};
+use decant_core::api::work::{LOAD, MIGRATE};
 
 use super::stage::{A_ROUND, KEEPER, SAVED, Seat, tell, tell_with};
 use crate::Plan;
@@ -428,4 +430,43 @@ fn the_last_node_of_a_build_drains_though_it_has_just_handed_a_shard_to_a_dead_o
             expect_waiting(world, &[])
         },
     );
+}
+
+#[test]
+fn once_loads_or_migrations_keep_ending_nodes_a_sleeper_waits_and_goes_on_after_the_lift() {
+    for (task, aborts) in [(LOAD, 6), (MIGRATE, 3)] {
+        tell_with(
+            |plan| plan.actors = 6,
+            |world| {
+                world.put_to_bed(SAVED)?;
+                if task == MIGRATE {
+                    upgrade(world, 1)?;
+                    world.place(SAVED, 1)?;
+                }
+                let writer = world.sit(MATCH)?;
+                let mut lift = Vec::new();
+                for nth in 0..aborts {
+                    let abort =
+                        Abort { task: task.into(), player: None, at: world.clocks(0, 0).wall };
+                    let actor = format!("{}/bad-{nth}", address(SAVED).kind()).parse().unwrap();
+                    let mut txn = abort.write(&actor, &[]).expect("it is new");
+                    txn.expect.clear();
+                    world.land(None, txn.clone())?;
+                    txn.write.iter_mut().for_each(|(_, value)| *value = None);
+                    lift.push(txn);
+                }
+                world.run_for(SECOND)?;
+                let turns =
+                    |world: &World| world.history().count_turns(|it| it.actor == address(SAVED));
+                let before = turns(world);
+                world.ask(writer, Deed::Tell(SAVED, Deed::Nothing.into()))?;
+                world.run_for(2 * SECOND)?;
+                ensure!(turns(world) == before, Contained, "{task} has run once more");
+                lift.into_iter().try_for_each(|txn| world.land(None, txn))?;
+                world.run_for(2 * SECOND)?;
+                ensure!(turns(world) > before, Progress, "it still waits");
+                Ok(())
+            },
+        );
+    }
 }

@@ -735,3 +735,28 @@ fn save_on_short_disks(afterwards: fn(&mut World)) {
         Ok(())
     });
 }
+
+#[test]
+fn a_crash_during_a_slow_turn_takes_back_nothing_that_was_shown_long_before() {
+    for (bytes, crashes) in [(100, true), (100_000, true), (100_000, false)] {
+        tell_with(plan, |world| {
+            world.place(MATCH, HOME)?;
+            let seat = world.sit(MATCH)?;
+            world.ask(seat, Deed::Resize(bytes))?;
+            world.run_for(SECOND / 2)?;
+            world.ask(seat, Deed::Nothing)?;
+            let before = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. }));
+            world.be_shown(seat, Deed::Push)?;
+            world.machines[HOME].next_turn_takes = Some(2 * SECOND);
+            world.send_from(seat, Deed::Nothing)?;
+            world.run_for(SECOND)?;
+            if crashes {
+                world.power_off(HOME)?;
+            }
+            world.until_acknowledged(seat)?;
+            let ran = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. })) - before;
+            ensure!(ran == 2 + usize::from(crashes), Rewinds, "two messages took {ran} turns");
+            Ok(())
+        });
+    }
+}

@@ -43,10 +43,8 @@ fn a_showing_is_laid_on_the_one_player_whose_turns_it_shows_and_never_on_a_watch
     });
 }
 
-/// Nothing that is stored says whose turns have made a state.
 #[test]
-#[should_panic(expected = "None answers for the showing")]
-fn known_issue_a_player_answers_for_the_first_showing_after_its_actors_sleep() {
+fn a_player_answers_for_the_first_showing_after_its_actors_sleep() {
     tell(|world| {
         let eve = world.sit(SAVED)?;
         world.stand_up(eve)?;

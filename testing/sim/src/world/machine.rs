@@ -166,6 +166,7 @@ impl World {
                 u64::from(version) + if self.plan.reverts { 10 * host as u64 } else { 0 },
             ),
             kinds: [(CHANGED_KIND.into(), rooms), ("match".into(), 1)].into(),
+            created_only_by: Default::default(),
             cores: self.plan.config.workers,
             canary_millionths: self.machines[host].canary_millionths,
             takes_doors: !self.plan.config.doors.doors.is_empty(),
@@ -498,6 +499,11 @@ impl World {
             // Their actors may hear of it before they do. No gentle drain is so short of time.
             Warning::ClientsClosed { why, .. } if why.contains("deadline") => {
                 self.has_closed_clients |= !self.plan.is_gentle();
+            }
+            Warning::Halted { why: Halt::Closed(task), .. } => {
+                let is_meant =
+                    self.directory.quarantines().any(|it| format!("{it:?}").contains(task));
+                ensure!(is_meant, Contained, "n{host}: {warning}");
             }
             Warning::TakenBack { actor, why } => {
                 ensure!(why.to_string().contains(SPOILED), Rewinds, "n{host}: {warning}");

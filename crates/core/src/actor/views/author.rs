@@ -8,22 +8,28 @@ use super::{Flow, Views};
 use crate::api::work::Caller;
 
 /// Who has caused some turns.
-#[derive(Debug, Default, Clone)]
-pub(in crate::actor) enum Author {
+#[derive(Debug, Default, Clone, serde::Serialize, serde::Deserialize)]
+pub(crate) enum Author {
     /// There were none.
     Nobody,
     Player(Box<str>),
-    /// Several callers, one that is no player, or whoever it was before the actor was loaded.
+    /// Several callers, one that is no player, or one that wasn't noted.
     #[default]
     Unknown,
 }
 
 impl Author {
     pub(in crate::actor) fn add(&mut self, caller: Caller) {
-        match (&*self, caller.player()) {
-            (Self::Nobody, Some(player)) => *self = Self::Player(player.into()),
-            (Self::Player(only), Some(player)) if **only == *player => {}
-            _ => *self = Self::Unknown,
+        self.changed_by(caller).into_iter().for_each(|new| *self = new);
+    }
+
+    /// Who it is after one more turn, unless that is the same.
+    pub(in crate::actor) fn changed_by(&self, caller: Caller) -> Option<Self> {
+        match (self, caller.player()) {
+            (Self::Nobody, Some(player)) => Some(Self::Player(player.into())),
+            (Self::Player(only), Some(player)) if **only == *player => None,
+            (Self::Unknown, _) => None,
+            _ => Some(Self::Unknown),
         }
     }
 

@@ -48,7 +48,7 @@ impl Actor {
         let logged = self.log_migrated_state(run);
         let Some(views) = &mut self.views else { return };
         let (address, setup) = (&self.runtime.address, run.runner.setup);
-        let author = views.author_of_showing(&self.author);
+        let author = views.author_of_showing(&self.runtime.author);
         // A bar only keeps a player from its own views. The others are still shown its turns.
         let caller = Some(author.caller()).filter(|it| setup.bar(*it, VIEW).is_none());
         let may_run =

@@ -32,6 +32,8 @@ pub(in crate::host) struct Slot {
     pub(in crate::host) chores: Chores,
     /// Whether a client or a move waits for it. If not, its visits are background work.
     pub(in crate::host) is_urgent: bool,
+    /// Whether a call has made it. If that doesn't create the actor, the first join counts as for a new one.
+    pub(in crate::host) is_made_by_a_call: bool,
     /// Whether one of its effects was not started, because of a quarantine.
     pub(in crate::host) holds_back_effects: bool,
     /// Until then a client's new node may still send an attach that was dropped while the actor was stopped.
@@ -102,6 +104,7 @@ impl Slot {
             followed: Rope::default(),
             chores: Chores::default(),
             is_urgent: false,
+            is_made_by_a_call: false,
             holds_back_effects: false,
             awaits_holders_until: Instant::default(),
             remedy: None,

@@ -32,6 +32,7 @@ impl Stopped {
             Halt::WaitsForReader(_) | Halt::WaitsForRelease(_) => {
                 "start a node of such a build, and it goes on by itself".into()
             }
+            Halt::Closed(_) => "it goes on by itself once those quarantines are lifted".into(),
             Halt::Unreadable(DataError::DamagedObject(_)) => format!(
                 "deleted data in it isn't erased until you put the object back, or see `decant actor show {name}`, \
                  and then resume, reset or delete it"

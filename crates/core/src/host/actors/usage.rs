@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::actor::Report;
+use crate::api::tuning::operator::STANDSTILL;
 use crate::api::tuning::turns::{
     LONG_SLICE, LONGEST_SLICE, SLICE, SLOW_TURN, SLOW_VISITS_TO_STOP, VISITS_TO_FALL_BEHIND,
 };
@@ -17,6 +18,9 @@ pub(in crate::host) struct Usage {
     /// How many visits have ended with messages left. One that leaves none lowers this to its length in slices, since
     /// as much has come for the next meanwhile.
     visits_behind: u32,
+    /// How many inputs its last visit has left, and for how long its visits have run since one left none.
+    pub(in crate::host) left_waiting: u32,
+    behind_us: u32,
     /// How many visits in a row have had a slow turn.
     slow_visits: u32,
     /// Whether a visit was given up, and no quick turn has run since.
@@ -44,7 +48,10 @@ impl Usage {
         } else if report.handlers > 0 && !is_closing {
             (self.slow_visits, self.was_given_up) = (0, false);
         }
-        let is_behind = report.actor.as_ref().is_some_and(|actor| actor.waiting() > 0);
+        self.left_waiting = report.actor.as_ref().map_or(0, |actor| actor.waiting() as u32);
+        let is_behind = self.left_waiting > 0;
+        let took = report.took.as_micros().try_into().unwrap_or(u32::MAX);
+        self.behind_us = if is_behind { self.behind_us.saturating_add(took) } else { 0 };
         let slices = report.cpu_time.div_duration_f32(SLICE) as u32;
         self.visits_behind =
             if is_behind { self.visits_behind + 1 } else { self.visits_behind.min(slices) };
@@ -64,6 +71,10 @@ impl Usage {
     /// Whether it gets mail faster than its visits run it.
     pub(in crate::host) fn is_behind(&self) -> bool {
         self.visits_behind >= VISITS_TO_FALL_BEHIND
+    }
+
+    pub(in crate::host) fn is_overloaded(&self) -> bool {
+        self.is_behind() && Duration::from_micros(self.behind_us.into()) >= STANDSTILL
     }
 
     /// Its slice outside the quick lane. That is long while it is behind, since each trip through the event

@@ -8,6 +8,7 @@ use crate::actor::Visit;
 use crate::api::errors::Halt;
 use crate::api::tuning::turns::SMALL_BYTES;
 use crate::api::warning::Warning;
+use crate::api::work::MIGRATE;
 use crate::host::actors::{Actors, Slot, State, Stopped};
 use crate::ids::{ActorId, Range};
 use crate::log::{Assembly, Piece};
@@ -87,6 +88,8 @@ impl Arrival {
                 _ if may_wait(it) => false,
                 // A source of this version can't run it either, though it may not have noticed yet.
                 Halt::WaitsForReader(_) | Halt::WaitsForRelease(_) => self.checks_states,
+                // The source needs no migration. But no node at all may load, and that must not stop the roll of the fix.
+                Halt::Closed(task) => task == MIGRATE && self.checks_states,
                 Halt::Unreadable(_) | Halt::Broken(_) | Halt::TooManyParked => true,
             };
             is_unfit && actors.get(*id).is_some_and(is_followable) && !excused.contains(id)

@@ -37,6 +37,7 @@ pub(super) struct Running {
     pub(super) since: Instant,
     /// If not, it only saves or follows its actor.
     pub(super) runs_turns: bool,
+    has_fallback: bool,
     /// It gives this up when it is overdue.
     place: Option<Place>,
 }
@@ -94,7 +95,10 @@ impl Scheduler {
         let place = Place { class, expected: usage.last_visit.clamp(least, SLICE) };
         let job = cx.spawn_job(|id| Job::of_visit(id, (lane, place.expected), visit));
         self.lanes[lane as usize].hold(place);
-        self.running.insert(job, Running { actor, lane, since, runs_turns, place: Some(place) });
+        self.running.insert(
+            job,
+            Running { actor, lane, since, runs_turns, has_fallback: false, place: Some(place) },
+        );
     }
 
     pub(super) fn actor_of(&self, job: JobId) -> Option<ActorId> {
@@ -121,6 +125,19 @@ impl Scheduler {
     pub(super) fn charge(&mut self, usage: &mut Usage, lane: Lane) {
         let virtual_end = &mut usage.virtual_ends[lane as usize];
         self.lanes[lane as usize].charge(virtual_end, usage.last_cpu_time);
+    }
+
+    /// One visit of a wanted actor that has been out for longer than a real-time save may wait. None comes twice.
+    pub(super) fn take_one_past_its_save(
+        &mut self,
+        cx: &Context,
+        is_wanted: impl Fn(ActorId) -> bool,
+    ) -> Option<(JobId, ActorId)> {
+        let is_due = |it: &Running| cx.is_past(it.since + cx.config.tuning.turns.real_time_save);
+        let due = self.running.iter_mut().filter(|(_, it)| !it.has_fallback && is_due(it));
+        let (job, running) = due.filter(|it| is_wanted(it.1.actor)).min_by_key(|it| it.0)?;
+        running.has_fallback = true;
+        Some((*job, running.actor))
     }
 
     pub(super) fn note_postponed(&mut self, id: ActorId) {
