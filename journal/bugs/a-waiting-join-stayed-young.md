@@ -43,3 +43,19 @@ and the answer gives the join a new birth, no earlier than the other node's time
 **What is left.** A join that was repeated on a second connection, or whose socket has moved, still expires in such an outage. The earlier door may have released it.
 
 **Cost.** Two messages between nodes for each session that is closed without a message or a leave, and eight bytes in a join. Such a session stays while its holder is cut off and not declared dead.
+
+## A date that was set back in a sleep
+
+**Found by** the same reader; known-13. A library saw a sleep only by the device's date, so its repeat of a join could seem young.
+
+**Fix.** A `hello` can ask for the cluster's `clock`, which comes before the `welcome`. The libraries count as slept what that has gained on their own clock since the last `welcome`.
+JavaScript has no clock that runs on in a sleep, so no fix in the libraries alone would do.
+
+**What failed.** A node that had just started told its unset clock, which reads 1970, and the next repeat of a join then expired. Eight families of seeds showed that. Such a node now tells none.
+
+**Test.** `a sleep that the device's date has hidden shows on the cluster's clock`, in `resuming.script`.
+
+**What is left.** Older libraries go by the date, and so does one that has a `welcome` without a `clock`.
+
+**Cost.** A new tag and a new frame, so new libraries need new nodes. A join that is in doubt at a change of connection expires if the cluster's clock has jumped ahead by `session_timeout` since the last `welcome`,
+or if that `welcome` lay unread for as long.
