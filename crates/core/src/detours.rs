@@ -98,6 +98,7 @@ fn unpack(cx: &mut Context, from: NodeId, via: NodeId, freight: Freight) -> Opti
         Freight::Door(ownership, message) => return Some(Traffic::Door(ownership, message)),
         Freight::Announcement(announcement) => return Some(Traffic::Announcement(announcement)),
         Freight::Garbage(message) => return Some(Traffic::Garbage(message)),
+        Freight::Committed(writer, batch) => return Some(Traffic::Committed(writer, batch)),
         Freight::Knock { has_detour } => {
             cx.send(via, Freight::Answer.to(from));
             if has_detour {

@@ -28,6 +28,9 @@ impl Syncs {
     }
 
     pub(crate) fn push(&mut self, request: DiskRequest, now: Instant, interval: Duration) {
+        if matches!(request, DiskRequest::Witness { .. }) {
+            return self.requests.push(request);
+        }
         let mut due = now;
         if let DiskRequest::Append { segment, .. } = request {
             self.writers.retain(|(writer, _)| *writer != segment.writer);

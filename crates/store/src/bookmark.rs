@@ -69,10 +69,22 @@ impl Bookmark {
     }
 
     fn vouch_for(&self, last: &str) -> Option<Vec<NodeId>> {
-        let mut numbers = last.split(' ').map(|number| u64::from_str_radix(number, 16).ok());
+        let (frames, runs) = self.parse(last)?;
+        (self.found? >= frames).then_some(runs)
+    }
+
+    /// The run that left this text, if the disk had then got further than it is now.
+    pub(crate) fn undone_run(&self, text: &str) -> Option<NodeId> {
+        let (frames, runs) = self.parse(text)?;
+        (self.found? < frames).then_some(*runs.first()?)
+    }
+
+    /// The frames and runs of a text that is about this disk.
+    fn parse(&self, text: &str) -> Option<(u64, Vec<NodeId>)> {
+        let mut numbers = text.split(' ').map(|number| u64::from_str_radix(number, 16).ok());
         let (disk, frames) = (DiskId(numbers.next()??), numbers.next()??);
-        (disk == self.disk && self.found? >= frames).then_some(())?;
-        numbers.map(|number| number.map(NodeId)).collect()
+        let runs: Option<_> = numbers.map(|number| number.map(NodeId)).collect();
+        (disk == self.disk).then_some((frames, runs?))
     }
 }
 

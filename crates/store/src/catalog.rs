@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use decant_core::ids::{Index, SegmentId};
+use decant_core::ids::{Index, NodeId, SegmentId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -67,9 +67,21 @@ impl Kept {
 pub(crate) struct Catalog {
     replicas: BTreeMap<SegmentId, Kept>,
     needed: Needed,
+    witnessed: BTreeMap<NodeId, Index>,
 }
 
 impl Catalog {
+    pub(crate) fn witness(&mut self, writer: NodeId, committed: Index) {
+        match committed {
+            Index(0) => self.witnessed.remove(&writer),
+            _ => self.witnessed.insert(writer, committed),
+        };
+    }
+
+    pub(crate) fn witnessed(&self) -> impl Iterator<Item = (NodeId, Index)> {
+        self.witnessed.iter().map(|(&writer, &committed)| (writer, committed))
+    }
+
     /// Adds a replica that was found at the start.
     pub(crate) fn restore(&mut self, segment: SegmentId, held: Holding, places: Vec<Place>) {
         places.iter().for_each(|place| self.needed.add(place));

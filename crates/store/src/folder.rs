@@ -22,8 +22,10 @@ pub(crate) const STEP_BYTES: usize = 256 << 10;
 /// An operator can make an empty file of this name, to say that the folder lacks something.
 const DAMAGE_NOTE: &str = "damaged";
 const LOSS_NOTE: &str = "lost-frames-";
-/// Begins the name of an empty file, which ends with the id of the newest file of the log. That one says what
-/// the others must hold, and without it a folder would look like a sound one that had not got as far.
+const UNDONE_NOTE: &str = "went-back-in-run-";
+/// Begins the name of an empty file, which ends with the blocks and the id of the newest file of the log, as the
+/// halves of one number. That file says what the others must hold. Without it or its end, a folder would look
+/// like a sound one that had not got as far.
 const NEWEST_NOTE: &str = "newest-file-";
 
 /// Names a file. It says nothing about the age of what is inside, because files are reused.
@@ -91,8 +93,8 @@ impl Folder {
 
     pub(crate) fn delete(&self, id: FileId) -> io::Result<()> {
         // Its first frame was never written, and the disk has taken none since.
-        if self.note_of(id).try_exists()? {
-            fs::remove_file(self.note_of(id))?;
+        if let Some(newest) = self.newest()?.filter(|(newest, _)| *newest == id) {
+            fs::remove_file(self.note_of(newest))?;
             disk::sync_folder(&self.path)?;
         }
         fs::remove_file(self.path.join(id.to_string()))
@@ -132,26 +134,47 @@ impl Folder {
         Ok(DiskId(self.numbers_of(LOSS_NOTE)?.into_iter().fold(id, |id, loss| id ^ loss)))
     }
 
-    /// Records that this file is about to get the newest frames.
-    pub(crate) fn note_newest(&self, id: FileId) -> io::Result<()> {
+    pub(crate) fn note_undone(&self, run: NodeId) -> io::Result<()> {
+        File::create(self.path.join(format!("{UNDONE_NOTE}{:016x}", run.0)))?.sync_all()?;
+        disk::sync_folder(&self.path)
+    }
+
+    pub(crate) fn undone_runs(&self) -> io::Result<Vec<NodeId>> {
+        Ok(self.numbers_of(UNDONE_NOTE)?.into_iter().map(NodeId).collect())
+    }
+
+    /// Records that this file is about to get the newest frames, up to so many `bytes`. It gets that length at
+    /// once, as a hole, so that no torn write can leave it shorter.
+    pub(crate) fn note_newest(&self, file: &LogFile, bytes: usize) -> io::Result<()> {
+        let (handle, least) = (file.handle()?, bytes.next_multiple_of(BLOCK) as u64);
+        let length = handle.metadata()?.len();
+        if length < least {
+            handle.set_len(least)?;
+            handle.sync_all()?;
+        }
+        let note = self.note_of((file.id, length.max(least)));
         match self.newest()? {
-            Some(last) => fs::rename(self.note_of(last), self.note_of(id))?,
-            None => File::create(self.note_of(id))?.sync_all()?,
+            Some(last) => fs::rename(self.note_of(last), note)?,
+            None => File::create(note)?.sync_all()?,
         }
         disk::sync_folder(&self.path)
     }
 
-    pub(crate) fn lacks_its_newest_file(&self) -> io::Result<bool> {
-        let Some(id) = self.newest()? else { return Ok(false) };
-        Ok(!self.path.join(id.to_string()).try_exists()?)
+    pub(crate) fn lacks_any_of_its_newest_file(&self) -> io::Result<bool> {
+        let Some((id, length)) = self.newest()? else { return Ok(false) };
+        let path = self.path.join(id.to_string());
+        Ok(!path.try_exists()? || fs::metadata(path)?.len() < length)
     }
 
-    fn newest(&self) -> io::Result<Option<FileId>> {
-        Ok(self.numbers_of(NEWEST_NOTE)?.into_iter().max().map(|id| FileId(id as u32)))
+    /// With its length.
+    fn newest(&self) -> io::Result<Option<(FileId, u64)>> {
+        let number = self.numbers_of(NEWEST_NOTE)?.into_iter().max_by_key(|it| *it as u32);
+        Ok(number.map(|it| (FileId(it as u32), (it >> 32) * BLOCK as u64)))
     }
 
-    fn note_of(&self, newest: FileId) -> PathBuf {
-        self.path.join(format!("{NEWEST_NOTE}{:x}", newest.0))
+    fn note_of(&self, (newest, length): (FileId, u64)) -> PathBuf {
+        let number = (length / BLOCK as u64) << 32 | u64::from(newest.0);
+        self.path.join(format!("{NEWEST_NOTE}{number:x}"))
     }
 
     fn numbers_of(&self, note: &str) -> io::Result<Vec<u64>> {
@@ -223,6 +246,12 @@ pub(crate) struct LogFile {
 impl LogFile {
     pub(crate) fn age(&self) -> Duration {
         self.made.elapsed().unwrap_or_default()
+    }
+
+    /// How much of its `length` takes room on the disk.
+    pub(crate) fn without_its_hole(&self, length: usize) -> usize {
+        let taken = self.handle().and_then(|it| fs4::fs_std::FileExt::allocated_size(&*it));
+        taken.map_or(length, |bytes| length.min(bytes as usize / BLOCK * BLOCK))
     }
 
     /// Keeps the file open from now on. If that fails, each use tries by itself.

@@ -12,7 +12,7 @@
 //! alone says what should be on the disk, and no file is kept for anything but its batches.
 
 use decant_core::api::disk::{LOG_FORMAT, READ_FORMATS};
-use decant_core::ids::{DiskId, Index, SegmentId};
+use decant_core::ids::{DiskId, Index, NodeId, SegmentId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -64,6 +64,8 @@ pub(crate) enum Record {
     },
     Forget(SegmentId),
     Trim(SegmentId, Index),
+    /// How far another node's log is committed. A file's first frame repeats the last of each, unless that is 0.
+    Witness(NodeId, Index),
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -161,7 +163,7 @@ fn decode(frame: &[u8], offset: usize) -> Option<Frame<'_>> {
         let (record, after) = postcard::take_from_bytes(rest).ok()?;
         let length = match record {
             Record::Append { length, .. } | Record::Rewrite { length, .. } => length,
-            Record::Holding(..) | Record::Forget(_) | Record::Trim(..) => 0,
+            Record::Holding(..) | Record::Forget(_) | Record::Trim(..) | Record::Witness(..) => 0,
         };
         let batch;
         (batch, rest) = after.split_at_checked(length)?;

@@ -46,7 +46,7 @@ use std::{
 
 use decant_core::{
     api::disk::{DiskEvent, DiskRequest, Inventory},
-    ids::DiskId,
+    ids::{DiskId, NodeId},
 };
 
 pub use crate::{bookmark::Bookmark, earlier::EarlierBatches, wait::Wait};
@@ -133,8 +133,8 @@ impl Store {
         let folder = Folder::lock(path)?;
         let files = folder.open_all()?;
         let refused = |source| OpenError::Io { path: path.into(), source };
-        let lacks_a_file =
-            folder.has_note_of_damage()? || folder.lacks_its_newest_file().map_err(refused)?;
+        let lacks_a_file = folder.has_note_of_damage()?
+            || folder.lacks_any_of_its_newest_file().map_err(refused)?;
         let mut found = recovery::recover(&files, folder.forgotten()?, lacks_a_file)?;
         let inventory = found.inventory();
         if found.frames_lost
@@ -239,6 +239,21 @@ impl Store {
     /// A way to see how far the disk has got.
     pub fn bookmark(&self) -> Bookmark {
         self.shared.bookmark.clone()
+    }
+
+    /// The runs of this node of which the disk lacks a sync, going by these texts of [`Bookmark`]s, and by
+    /// those that it was shown at earlier starts.
+    pub fn undone_runs(&self, bookmarks: &[String]) -> io::Result<Vec<NodeId>> {
+        let Shared { bookmark, folder, .. } = &*self.shared;
+        let mut runs = folder.undone_runs()?;
+        for run in bookmarks.iter().filter_map(|text| bookmark.undone_run(text)) {
+            // A disk that takes no writes must still serve its replicas.
+            if let Err(error) = folder.note_undone(run) {
+                tracing::warn!(%error, "can't note that the disk has gone back in time");
+            }
+            runs.push(run);
+        }
+        Ok(runs)
     }
 
     /// A way to see whether the disk has stalled.

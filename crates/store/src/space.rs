@@ -88,8 +88,9 @@ impl Space {
         files: Vec<(Arc<LogFile>, usize)>,
         janitor: Sender<Chore>,
     ) -> Self {
+        let sizes = files.into_iter().map(|(file, length)| (file.without_its_hole(length), file));
         let filled: BTreeMap<_, _> =
-            files.into_iter().map(|(file, size)| (file.id, Slot::new(file, size))).collect();
+            sizes.map(|(size, file)| (file.id, Slot::new(file, size))).collect();
         Self {
             limits,
             head: None,
@@ -126,6 +127,11 @@ impl Space {
             self.filled.insert(old.slot.file.id, old.slot);
         }
         Ok((file, 0))
+    }
+
+    /// No file grows beyond this, but for its first frame.
+    pub(crate) fn file_bytes(&self) -> usize {
+        self.limits.file_bytes
     }
 
     /// A frame of `bytes` was written where [`Self::place`] said.

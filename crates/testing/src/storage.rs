@@ -62,7 +62,7 @@ impl Disk {
                 let run = (from.0..=u64::MAX).map_while(|at| self.0.get(&(segment, Index(at))));
                 Some(DiskEvent::Page(id, run.take(200).cloned().collect()))
             }
-            DiskRequest::Trim { .. } => None,
+            DiskRequest::Trim { .. } | DiskRequest::Witness { .. } => None,
             DiskRequest::Forget(gone) => {
                 self.0.retain(|(segment, _), _| *segment != gone);
                 None

@@ -27,6 +27,10 @@ pub struct Inventory {
     /// The earlier runs of this node of which it is known to have every sync. Only a run that
     /// restarts itself can tell the next how far the disk had got.
     pub earlier_runs: Vec<NodeId>,
+    /// Those of which it is known to lack a sync, because it has gone back in time.
+    pub undone_runs: Vec<NodeId>,
+    /// The last [`DiskRequest::Witness`] of each writer.
+    pub witnessed: Vec<(NodeId, Index)>,
 }
 
 /// Matches a page with its read.
@@ -46,6 +50,8 @@ pub enum DiskRequest {
     Trim { segment: SegmentId, checkpoint: Index },
     /// Free a replica. It may be listed again after a restart.
     Forget(SegmentId),
+    /// Remember that this writer's log is committed so far, or with index 0 forget it. An append always follows.
+    Witness { writer: NodeId, committed: Index },
 }
 
 /// How much room a disk has for logs.

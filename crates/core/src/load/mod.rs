@@ -6,9 +6,10 @@
 //!
 //! `usage` measures the CPU time and memory that actors use. `peers` has what the others use.
 //! `vitals` measures how quick the machine is. `overload` says when players' work queues for too long.
-//! `tempo` says how often the log commits.
+//! `tempo` says how often the log commits, and `disk` what waits for the disk.
 
 mod deadline;
+mod disk;
 mod overload;
 mod pace;
 mod peers;
@@ -19,6 +20,7 @@ mod usage;
 mod vitals;
 
 pub(crate) use deadline::Deadline;
+pub(crate) use disk::DiskQueue;
 pub(crate) use overload::Overload;
 pub(crate) use pace::{Holdings, Pace, PacedDrain, Urgency, Work};
 pub(crate) use peers::{Cargo, Peers};

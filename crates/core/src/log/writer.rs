@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 
-use crate::driver::Action;
 use crate::peer::log::{Needed, ToLeader, ToReplica};
 use crate::stored::ObjectId;
 
 use super::lease::Lease;
 use super::record::{Pieces, Record};
+use super::replica;
 use super::replication::Leader;
-use crate::api::disk::{DiskRequest, Room};
+use crate::api::disk::Room;
 use crate::api::operator::Notice;
 use crate::api::tuning::log::{
     BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, QUIET_INTERVALS, UNCOMMITTED_BYTES, VISITS_BATCH_BYTES,
@@ -404,6 +404,7 @@ impl Log {
             cx.notice(Notice::Commit(took));
             let (since, outputs) = self.held.remove(&proposal.index).unwrap_or_default();
             self.last_outputs = outputs.len();
+            segment.tell_witnesses(cx, proposal.index, &outputs);
             release(cx, since, outputs);
             self.in_flight.pop_front();
         }
@@ -448,10 +449,21 @@ impl Segment {
 
     pub(super) fn propose(&mut self, cx: &mut Context, index: Index, batch: Bytes) {
         self.bytes += batch.len() as u64 + BATCH_OVERHEAD_BYTES;
-        cx.meter.bytes += batch.len() as u64;
         self.leader.propose(batch.clone());
         self.send(cx);
-        cx.act(Action::Disk(DiskRequest::Append { segment: self.id, index, batch }));
+        replica::write(cx, self.id, index, batch);
+    }
+
+    /// Tells the nodes that get the `outputs` of a batch, and not the batch, that it is committed.
+    fn tell_witnesses(&self, cx: &mut Context, committed: Index, outputs: &[Outgoing]) {
+        let receivers = outputs.iter().filter_map(|output| match output {
+            Outgoing::ToGateway(node, _) => Some(*node),
+            Outgoing::ToActor(actor, _) => cx.routes.get(*actor).map(|route| route.owner),
+            Outgoing::Effect { .. } => None,
+        });
+        for node in BTreeSet::from_iter(receivers.filter(|it| !self.replicas.contains(it))) {
+            cx.send(node, Traffic::Committed(self.id.writer, committed));
+        }
     }
 
     pub(super) fn send(&mut self, cx: &mut Context) {

@@ -120,6 +120,7 @@ impl Node {
                 self.chain.drive_backfill(cx, Some(segment), |it| it.handle(from, message.clone()));
                 log.handle(cx, from, segment, message);
             }
+            Traffic::Committed(writer, batch) => self.replica.witness(cx, writer, batch),
             Traffic::Stopping => self.chain.note_stopping(from),
             Traffic::Sealed(writer, response) => {
                 self.recovery.take_seal_response(cx, from, writer, response)

@@ -7,7 +7,7 @@ use super::store::GarbageMessage;
 use super::{Announcement, Traffic};
 use crate::api::door::Ownership;
 use crate::cluster::routes::Route;
-use crate::ids::NodeId;
+use crate::ids::{Index, NodeId};
 use crate::mail::{Dispatch, Envelope};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -39,6 +39,7 @@ pub(crate) enum Freight {
     /// The sender's link to the third node is new, and mail may have been lost with the old one.
     LinkUp,
     Garbage(GarbageMessage),
+    Committed(NodeId, Index),
 }
 
 impl Traffic {
@@ -51,6 +52,7 @@ impl Traffic {
                 | Self::Door(..)
                 | Self::Announcement(_)
                 | Self::Garbage(_)
+                | Self::Committed(..)
         )
     }
 
@@ -63,6 +65,7 @@ impl Traffic {
             Self::Door(ownership, message) => Freight::Door(ownership, message),
             Self::Announcement(announcement) => Freight::Announcement(announcement),
             Self::Garbage(message) => Freight::Garbage(message),
+            Self::Committed(writer, batch) => Freight::Committed(writer, batch),
             other => unreachable!("{other:?} takes no detour"),
         };
         freight.to(to)
@@ -92,6 +95,7 @@ impl DetourMessage {
             **freight,
             Freight::ToActor(_)
                 | Freight::ToGateway(_)
+                | Freight::Committed(..)
                 | Freight::Announcement(Announcement::Heard(_))
         )
     }

@@ -72,6 +72,10 @@ pub(crate) struct SealResponse {
     pub(crate) unread: bool,
     /// The earlier runs of this node whose syncs its disk is known to have.
     pub(crate) earlier_runs: Vec<NodeId>,
+    /// Those of which it is known to lack a sync.
+    pub(crate) undone_runs: Vec<NodeId>,
+    /// The last batch that it was told is committed, or 0.
+    pub(crate) witnessed: Index,
     /// The last synced batch of each of the writer's segments that it has, by number.
     pub(crate) ends: BTreeMap<u32, Index>,
     /// How much longer the writer may start turns on the strength of what this replica has taken.

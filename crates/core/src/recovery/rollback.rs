@@ -1,22 +1,67 @@
 //! Notices that the disks of a log have gone back together, as when machines are restored from snapshots.
 //!
-//! The replicas then agree with each other, so only the object store knows better. An index gets its
-//! second copy once the log has committed its checkpoint. So a log that lacks the checkpoint of any such
-//! copy has lost committed batches.
+//! The replicas then agree with each other, so only others know better:
+//!
+//! - An index gets its second copy in the object store once the log has committed its checkpoint.
+//! - Each node that is sent an output of a batch is first told that the batch is committed. It is a *witness*.
+//!
+//! A log that lacks such a checkpoint or batch has lost committed turns.
+
+use std::collections::BTreeSet;
 
 use super::state::RecoveredState;
 use crate::api::errors::DataError;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
+use crate::api::tuning::recovery::WAIT_FOR_SEALS;
 use crate::context::Context;
 use crate::ids::NodeId;
+use crate::peer::Traffic;
+use crate::peer::log::ToReplica;
 use crate::stored::{ObjectId, PREFIX};
+use crate::time::Instant;
+
+/// Asks every node how far it knows the log to be committed.
+pub(super) struct Witnesses {
+    /// The names of those that have yet to answer. Those of dead nodes are among them, since their machines
+    /// may be starting.
+    awaited: BTreeSet<String>,
+    until: Instant,
+}
+
+impl Witnesses {
+    pub(super) fn new(cx: &Context, has_answered: impl Fn(&str) -> bool) -> Self {
+        let names = cx.view.members().map(|it| it.identity().name.clone());
+        let awaited = names.filter(|it| !has_answered(it)).collect();
+        Self { awaited, until: cx.after(WAIT_FOR_SEALS) }
+    }
+
+    pub(super) fn ask(&self, cx: &mut Context, writer: NodeId) {
+        for node in Vec::from_iter(self.awaited.iter().filter_map(|it| cx.view.live_id(it))) {
+            cx.send(node, Traffic::ToReplica(ToReplica::Seal(writer)));
+        }
+    }
+
+    pub(super) fn hear(&mut self, name: &str) {
+        self.awaited.remove(name);
+    }
+
+    /// A node that is gone for good must stop no recovery.
+    pub(super) fn are_awaited(&self, cx: &Context) -> bool {
+        !self.awaited.is_empty() && !cx.is_past(self.until)
+    }
+}
 
 /// A listing of the objects that a log's writer has stored.
-pub(super) struct RollbackCheck(RequestId);
+pub(super) struct RollbackCheck {
+    listing: RequestId,
+    /// A node that knows of a committed batch which no replica has.
+    witness: Option<String>,
+}
 
 impl RollbackCheck {
-    pub(super) fn new(cx: &mut Context, writer: NodeId) -> Self {
-        Self(cx.request(ObjectRequest::List { prefix: format!("{PREFIX}{writer}-") }))
+    pub(super) fn new(cx: &mut Context, writer: NodeId, witness: Option<String>) -> Self {
+        let listing = cx.request(ObjectRequest::List { prefix: format!("{PREFIX}{writer}-") });
+        Self { listing, witness }
     }
 
     /// Judges the `state` that the whole log has given, once the listing has come.
@@ -25,16 +70,21 @@ impl RollbackCheck {
         cx: &mut Context,
         state: &RecoveredState,
     ) -> Option<Result<(), DataError>> {
-        let Some(ObjectReply::Listed(objects)) = cx.store.reply(self.0)? else {
+        let Some(ObjectReply::Listed(objects)) = cx.store.reply(self.listing)? else {
             unreachable!("a list is repeated until it is answered");
         };
         let mut committed = objects.iter().filter_map(|(key, _)| ObjectId::of_copy(key));
         // A log that was only just opened again names none of its earlier checkpoints, and holds no shard.
         let went_back = !state.holds_nothing() && committed.any(|index| state.is_older_than(index));
-        Some(if went_back { Err(DataError::LogWentBack) } else { Ok(()) })
+        let sign = match &self.witness {
+            _ if went_back => "the object store has a later checkpoint".into(),
+            Some(node) => format!("{node} has heard of later turns"),
+            None => return Some(Ok(())),
+        };
+        Some(Err(DataError::LogWentBack(sign)))
     }
 
     pub(super) fn stop(&self, cx: &mut Context) {
-        cx.store.abandon(self.0);
+        cx.store.abandon(self.listing);
     }
 }

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::rollback::{RollbackCheck, Witnesses};
 use crate::api::errors::{DataError, RecoveryError};
 use crate::api::tuning::recovery::{SEAL_PAUSE, WAIT_FOR_SEALS};
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
@@ -17,17 +18,19 @@ pub(super) struct Sealing {
     begins: Instant,
     /// Whether a reading has failed, so that the next should have every replica that runs.
     wants_all: bool,
-    /// By the replica's name, with the run of it that responded.
+    /// By the node's name, with the run of it that responded.
     heard: BTreeMap<String, (NodeId, SealResponse)>,
+    /// Present once the replicas' responses are enough, and rest on disks that may be older ones.
+    witnesses: Option<Witnesses>,
 }
 
 impl Sealing {
     pub(super) fn new(cx: &Context) -> Self {
-        Self { begins: cx.now.instant, wants_all: false, heard: BTreeMap::new() }
+        Self { begins: cx.now.instant, wants_all: false, heard: BTreeMap::new(), witnesses: None }
     }
 
     pub(super) fn after_a_failure(cx: &Context) -> Self {
-        Self { begins: cx.after(SEAL_PAUSE), wants_all: true, heard: BTreeMap::new() }
+        Self { begins: cx.after(SEAL_PAUSE), wants_all: true, ..Self::new(cx) }
     }
 
     pub(super) fn has_begun(&self, cx: &Context) -> bool {
@@ -45,6 +48,7 @@ impl Sealing {
         for node in nodes {
             cx.send(node, Traffic::ToReplica(ToReplica::Seal(dead.identity.id)));
         }
+        self.witnesses.iter().for_each(|it| it.ask(cx, dead.identity.id));
     }
 
     /// The replicas that run and have yet to say what their disks hold. Nothing may be called lost
@@ -63,8 +67,39 @@ impl Sealing {
     }
 
     /// Whether to wait for more responses, though there may be enough.
-    pub(super) fn waits_for_more(&self, cx: &Context, dead: &MemberRecord) -> bool {
-        self.wants_all && !self.is_overdue(cx) && self.holdout(cx, dead).is_some()
+    pub(super) fn waits_for_more(&mut self, cx: &mut Context, dead: &MemberRecord) -> bool {
+        (self.wants_all && !self.is_overdue(cx) && self.holdout(cx, dead).is_some())
+            || (self.may_have_gone_back(dead) && self.waits_for_witnesses(cx, dead.identity.id))
+    }
+
+    fn waits_for_witnesses(&mut self, cx: &mut Context, writer: NodeId) -> bool {
+        let begin = || {
+            let witnesses = Witnesses::new(cx, |name| self.heard.contains_key(name));
+            witnesses.ask(cx, writer);
+            witnesses
+        };
+        self.witnesses.get_or_insert_with(begin).are_awaited(cx)
+    }
+
+    /// What the log must pass, if the verdict rests on disks that may be older ones.
+    pub(super) fn rollback_check(
+        &self,
+        cx: &mut Context,
+        dead: &MemberRecord,
+    ) -> Option<RollbackCheck> {
+        if !dead.copies_after_commit || !self.may_have_gone_back(dead) {
+            return None;
+        }
+        let ends = self.sources(dead).into_iter().map(|it| it.end);
+        let end = ends.fold(self.start(dead).batch.previous(), Ord::max);
+        let witnessed = self.heard.iter().map(|(name, (_, it))| (it.witnessed, name));
+        let (writer, witness) = (dead.identity.id, witnessed.max().filter(|it| it.0 > end));
+        // The actors must stay stopped if that node goes, so all become witnesses.
+        if let Some((batch, _)) = witness {
+            let others = self.heard.values().filter(|(_, it)| it.witnessed < batch);
+            others.for_each(|(node, _)| cx.send(*node, Traffic::Committed(writer, batch)));
+        }
+        Some(RollbackCheck::new(cx, writer, witness.map(|(_, name)| name.clone())))
     }
 
     /// What to tell an operator, now that the replicas which responded lack a batch.
@@ -84,7 +119,9 @@ impl Sealing {
     }
 
     pub(super) fn hear(&mut self, cx: &Context, replica: NodeId, response: SealResponse) {
-        self.heard.insert(cx.view.name(replica), (replica, response));
+        let name = cx.view.name(replica);
+        self.witnesses.iter_mut().for_each(|it| it.hear(&name));
+        self.heard.insert(name, (replica, response));
     }
 
     /// Where to begin reading.
@@ -99,8 +136,7 @@ impl Sealing {
         Ok(self.sources(dead))
     }
 
-    /// Whether the verdict rests on disks that may be older ones.
-    pub(super) fn may_have_gone_back(&self, dead: &MemberRecord) -> bool {
+    fn may_have_gone_back(&self, dead: &MemberRecord) -> bool {
         !dead.segments.iter().all(|segment| self.has_enough_trusted(segment))
     }
 
@@ -139,7 +175,9 @@ impl Sealing {
         let heard =
             |replica: &ReplicaRecord| self.heard.get(&replica.name).filter(|it| !it.1.unread);
         let lost = |replica: &&ReplicaRecord| {
-            let bad = |(_, it): &(NodeId, SealResponse)| it.damaged || it.disk != replica.disk;
+            let bad = |(_, it): &(NodeId, SealResponse)| {
+                it.damaged || it.disk != replica.disk || it.undone_runs.contains(&replica.id)
+            };
             !self.is_trusted(replica) && heard(replica).is_some_and(bad)
         };
         let majority = replicas.len() / 2 + 1;
@@ -154,7 +192,7 @@ impl Sealing {
     }
 }
 
-fn replicas_of(dead: &MemberRecord) -> impl Iterator<Item = &ReplicaRecord> {
+pub(super) fn replicas_of(dead: &MemberRecord) -> impl Iterator<Item = &ReplicaRecord> {
     dead.segments.iter().flat_map(|segment| &segment.replicas)
 }
 

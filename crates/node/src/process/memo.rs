@@ -49,11 +49,20 @@ impl Memo {
     }
 }
 
-/// Removes the memos of data folders that are gone.
-fn remove_orphans() {
+fn all() -> impl Iterator<Item = PathBuf> {
     let all = fs::read_dir(MEMORY).into_iter().flatten().flatten();
     let memos = all.filter(|it| it.file_name().to_string_lossy().starts_with(PREFIX));
-    for memo in memos.map(|it| it.path()).filter(|it| is_mine(it)) {
+    memos.map(|it| it.path()).filter(|it| is_mine(it))
+}
+
+/// The bookmarks of all data folders. One that was put back from a copy has another memo than before.
+pub(super) fn read_all() -> impl Iterator<Item = String> {
+    all().filter_map(|memo| fs::read_to_string(memo.join(BOOKMARK)).ok())
+}
+
+/// Removes the memos of data folders that are gone.
+fn remove_orphans() {
+    for memo in all() {
         let data = fs::read_to_string(memo.join(OWNER)).unwrap_or_default();
         if !data.is_empty() && Path::new(&data).try_exists().is_ok_and(|exists| !exists) {
             _ = fs::remove_dir_all(memo);

@@ -71,6 +71,11 @@ pub(crate) fn inherit_disk(mut bookmark: Bookmark, folder: &Path, me: NodeId) ->
     earlier
 }
 
+/// What earlier processes have said of their disks, since this machine was started.
+pub(crate) fn all_bookmarks() -> Vec<String> {
+    memo::read_all().chain(env::var(BOOKMARK_VARIABLE)).collect()
+}
+
 /// A number from the system's own source of randomness.
 pub(crate) fn random() -> io::Result<u64> {
     Ok(getrandom::u64()?)

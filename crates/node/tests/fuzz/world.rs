@@ -246,7 +246,7 @@ impl World {
                 let run = (from.0..=u64::MAX).map_while(|at| disk.get(&(segment, Index(at))));
                 inbox.push(Event::Disk(DiskEvent::Page(id, run.take(200).cloned().collect())));
             }
-            DiskRequest::Trim { .. } => {}
+            DiskRequest::Trim { .. } | DiskRequest::Witness { .. } => {}
             DiskRequest::Forget(gone) => disk.retain(|(segment, _), _| *segment != gone),
         }
     }

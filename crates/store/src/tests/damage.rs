@@ -217,6 +217,66 @@ fn a_folder_that_lacks_any_one_file_is_damaged_though_nobody_has_said_so() {
 }
 
 #[test]
+fn a_newest_file_that_was_cut_short_is_damage() {
+    for (count, within_a_frame) in (1..14).flat_map(|count| [(count, 0), (count, 5000)]) {
+        let folder = written(count);
+        let (file, contents, at) = find(folder.path(), FIRST + count - 1);
+        fs::write(file, &contents[..at / BLOCK * BLOCK + within_a_frame]).unwrap();
+        assert!(Disk::open(folder.path()).inventory.damaged, "without batch {count}");
+    }
+}
+
+#[test]
+fn a_folder_whose_note_lacks_the_length_of_the_newest_file_opens_whole() {
+    let (folder, old) = (written(20), tempdir().unwrap());
+    for file in files(folder.path()) {
+        fs::copy(&file, old.path().join(file.file_name().unwrap())).unwrap();
+    }
+    let (file, contents, at) = find(old.path(), FIRST + 19);
+    fs::write(&file, &contents[..(at + SIZE).next_multiple_of(BLOCK)]).unwrap();
+    let id: u32 = file.to_str().unwrap().rsplit('-').next().unwrap().parse().unwrap();
+    fs::write(old.path().join(format!("newest-file-{id:x}")), "").unwrap();
+    for _ in 0..2 {
+        assert_eq!(Disk::open(old.path()).inventory, holding(FIRST + 19, false));
+    }
+}
+
+#[test]
+fn a_disk_that_is_behind_a_bookmark_names_that_run_at_every_start() {
+    let (folder, copy) = (written(3), tempdir().unwrap());
+    for file in files(folder.path()) {
+        fs::copy(&file, copy.path().join(file.file_name().unwrap())).unwrap();
+    }
+    let mut disk = Disk::open(folder.path());
+    let mut bookmark = disk.store.bookmark();
+    bookmark.follow("", NodeId(5));
+    assert!(disk.write(2, FIRST, SIZE));
+    drop(disk);
+    let undone = |folder: &TempDir, texts: &[String]| {
+        Disk::open(folder.path()).store.undone_runs(texts).unwrap()
+    };
+    let texts = [bookmark.to_string()];
+    assert_eq!([undone(&folder, &texts), undone(&written(1), &texts)], [[], []]);
+    assert_eq!([undone(&copy, &texts), undone(&copy, &[])], [[NodeId(5)]; 2]);
+}
+
+#[test]
+fn what_a_disk_has_witnessed_outlasts_its_files_until_it_is_forgotten() {
+    let folder = tempdir().unwrap();
+    let witness = |(writer, committed)| DiskRequest::Witness {
+        writer: NodeId(writer),
+        committed: Index(committed),
+    };
+    let mut disk = Disk::open(folder.path());
+    disk.store.submit([(1, 10), (2, 20), (1, 11), (2, 0)].map(witness).into());
+    assert!(disk.write(1, FIRST, SIZE));
+    drop(disk);
+    for _ in 0..2 {
+        assert_eq!(Disk::open(folder.path()).inventory.witnessed, [(NodeId(1), Index(11))]);
+    }
+}
+
+#[test]
 fn a_folder_from_before_the_note_of_the_newest_file_opens_whole() {
     let (folder, old) = (written(20), tempdir().unwrap());
     for file in files(folder.path()) {

@@ -7,8 +7,9 @@ use decant_core::api::config::Config;
 use super::stage::{SAVED, tell_with};
 use crate::Plan;
 use crate::agenda::SECOND;
-use crate::check::ensure;
+use crate::check::{Verdict, Violation, ensure};
 use crate::game::Deed;
+use crate::world::{Host, World};
 
 /// The usual checkpoints, and logs that are trimmed as seldom as among 400 nodes.
 fn as_in_a_large_fleet(plan: &mut Plan) {
@@ -42,6 +43,95 @@ fn disks_that_go_back_together_by_one_checkpoint_stop_their_actors() {
             Ok(Some(world.all_problems()?).filter(|it| !it.is_empty()))
         })
     });
+}
+
+/// The machines with a replica of n1's log, and the two others.
+fn keepers_and_others(world: &World) -> (Vec<Host>, Vec<Host>) {
+    (0..5).partition(|host| {
+        let segments = world.machines[*host].disk.inventory().segments;
+        segments.iter().any(|(it, _)| Some(it.writer) == world.node_on(1))
+    })
+}
+
+/// Who is left to know of a turn, once the disks of its log have gone back to just before it.
+#[derive(Clone, Copy, PartialEq)]
+enum Sign {
+    /// The node of its player.
+    GatewayRuns,
+    GatewayHasItsDisk,
+    Bookmarks,
+    None,
+}
+
+/// Returns the player's machine, and what brings the newer disks back.
+fn go_back_by_a_turn(
+    world: &mut World,
+    sign: Sign,
+) -> Result<(Host, impl FnOnce(&mut World) -> Verdict + use<>), Violation> {
+    world.place(SAVED, 1)?;
+    world.run_for(10 * SECOND)?;
+    let (keepers, others) = keepers_and_others(world);
+    let gateway = if matches!(sign, Sign::Bookmarks | Sign::None) { 1 } else { others[0] };
+    let seat = world.sit_at(gateway, SAVED)?;
+    world.objects.down_until = world.now() + 2 * SECOND;
+    let old = Vec::from_iter(keepers.iter().map(|host| {
+        let mut disk = world.machines[*host].disk.backup();
+        disk.undone_runs.extend(world.node_on(*host).filter(|_| sign == Sign::Bookmarks));
+        disk
+    }));
+    world.ask(seat, Deed::Nothing)?;
+    world.stand_up(seat)?;
+    world.run_for(SECOND)?;
+
+    world.operator.disk_lost = true;
+    let dying = if sign == Sign::GatewayRuns { keepers.clone() } else { (0..5).collect() };
+    dying.iter().try_for_each(|host| world.power_off(*host))?;
+    let swap =
+        |(host, old): (Host, _)| (host, std::mem::replace(&mut world.machines[host].disk, old));
+    let newer = Vec::from_iter(keepers.into_iter().zip(old).map(swap));
+    dying.iter().for_each(|host| world.start(*host));
+    world.run_for(12 * SECOND)?;
+    Ok((gateway, move |world: &mut World| {
+        newer.into_iter().try_for_each(|(host, disk)| {
+            world.power_off(host)?;
+            world.machines[host].disk = disk;
+            world.start(host);
+            world.run_for(8 * SECOND)
+        })
+    }))
+}
+
+#[test]
+fn disks_that_go_back_by_one_turn_stop_their_actors_if_any_node_has_seen_its_output() {
+    for sign in [Sign::GatewayRuns, Sign::GatewayHasItsDisk] {
+        tell_with(as_in_a_large_fleet, |world| {
+            let (gateway, bring_back) = go_back_by_a_turn(world, sign)?;
+            // They stay stopped without that node.
+            world.power_off(gateway)?;
+            world.run_for(15 * SECOND)?;
+            let problems = world.all_problems()?;
+            let is_told = problems.contains("later turns") && problems.contains("salvage n1");
+            ensure!(is_told, NothingLost, "the turn is lost without a word: {problems}");
+            world.start(gateway);
+            bring_back(world)
+        });
+    }
+}
+
+#[test]
+fn disks_that_go_back_by_one_turn_stop_their_actors_if_their_machines_remember_more() {
+    tell_with(as_in_a_large_fleet, |world| {
+        let (_, bring_back) = go_back_by_a_turn(world, Sign::Bookmarks)?;
+        let problems = world.all_problems()?;
+        ensure!(problems.contains("salvage n1"), NothingLost, "it goes unnoticed: {problems}");
+        bring_back(world)
+    });
+}
+
+#[test]
+#[should_panic(expected = "NothingLost")]
+fn known_issue_disks_that_go_back_by_a_turn_that_only_its_player_has_seen_stop_their_actors() {
+    tell_with(as_in_a_large_fleet, |world| go_back_by_a_turn(world, Sign::None).map(drop));
 }
 
 /// Its node uploads a checkpoint that no other replica has, and loses its disk as all lose power.
