@@ -72,6 +72,9 @@ impl Host {
             if !slot.image.is_loaded() {
                 self.storage.hurry(id);
             }
+            if let Mail::EffectDone { effect, .. } = envelope.mail {
+                self.effects.note_delivery(cx, (id, effect));
+            }
             self.actors.deliver(cx, envelope);
         }
         None
@@ -138,6 +141,7 @@ impl Host {
 
     pub(super) fn lose(&mut self, cx: &mut Context, log: &mut Log, id: ActorId, why: DataError) {
         self.actors.lose(cx, id, why);
+        self.effects.give_up_on(id);
         self.moves.arrival_mut(id).into_iter().for_each(|arrival| arrival.forget(id));
         let mail = self.actors.get_mut(id).expect("it was just lost").mail.take();
         mail.iter().for_each(|envelope| self.refuse_for_lost(cx, log, envelope));

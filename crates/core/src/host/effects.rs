@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use super::Host;
-use crate::api::tuning::effects::{MOST_NAMED, TIME_TO_FINISH};
+use crate::api::tuning::effects::TIME_TO_FINISH;
 use crate::api::tuning::liveness::TICK;
 use crate::context::Context;
 use crate::ids::{ActorId, EffectId, NodeId, Range};
@@ -81,6 +81,11 @@ impl Effects {
         self.awaited.entry(key).and_modify(|it| it.node = cx.me.id);
     }
 
+    /// The result is in its actor's mail, where it may wait for any time.
+    pub(super) fn note_delivery(&mut self, cx: &Context, key: Key) {
+        self.awaited.entry(key).or_insert(Awaited::here(cx)).until = Instant::NEVER;
+    }
+
     /// Lets the actor's effects start again at once, since one of them hangs, or a result was dropped.
     pub(super) fn give_up_on(&mut self, actor: ActorId) {
         let keys = keys_in(Range::only(actor));
@@ -147,6 +152,6 @@ impl Host {
             node,
             within: until.since(cx.now.instant).min(TIME_TO_FINISH),
         };
-        started.chain(awaited).take(MOST_NAMED).map(name).collect()
+        started.chain(awaited).map(name).collect()
     }
 }

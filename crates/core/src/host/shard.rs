@@ -61,6 +61,12 @@ impl Queue {
         &self.envelopes
     }
 
+    /// Sends the results of effects on to the shard's owner, since nobody sends those again.
+    pub(crate) fn pass_on_results(&self, cx: &mut Context) {
+        let results = self.envelopes.iter().filter(|it| matches!(it.mail, Mail::EffectDone { .. }));
+        results.for_each(|it| cx.post(it.to, it.mail.clone()));
+    }
+
     /// Tells each sender where the shard is now. Once is enough, since it then resends everything.
     pub(crate) fn redirect(mut self, cx: &mut Context) {
         let mut told = BTreeSet::new();

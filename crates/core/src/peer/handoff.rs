@@ -17,9 +17,11 @@ pub(crate) enum ToTarget {
     Chunk(u32, Bytes),
     /// The shard is stopped, and this was the last chunk. The target waits this long for the
     /// directory to answer its claim.
-    Fence(u32, Duration, Vec<EffectUnderWay>),
+    Fence(u32, Duration),
     /// Please renounce, if it isn't too late.
     Abort,
+    /// Some of the effects that are under way in the stopped shard. All come before the fence.
+    Effects(Vec<EffectUnderWay>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

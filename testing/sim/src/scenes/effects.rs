@@ -2,11 +2,11 @@
 
 use decant_core::api::operator::{Command, Phase};
 
-use super::stage::{SAVED, Seat, tell};
-use crate::agenda::{Micros, SECOND};
+use super::stage::{SAVED, Seat, tell, tell_with};
+use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::Deed;
-use crate::world::{Slowness, World};
+use crate::world::{Happening, Slowness, World};
 
 /// Starts an effect that takes this long on n1, for a player who is connected to n0.
 fn start_effect(world: &mut World, takes: Micros) -> Result<Seat, Violation> {
@@ -118,4 +118,64 @@ fn a_result_that_just_misses_its_shard_follows_it() {
         world.longest_waits([seat], 10 * SECOND)?;
         expect_starts(world, 300)
     });
+}
+
+#[test]
+fn a_move_repeats_none_of_thousands_of_effects() {
+    tell_with(
+        |plan| plan.turn_time = Some(1),
+        |world| {
+            let seat = world.sit(SAVED)?;
+            let owner = world.owner(SAVED)?;
+            world.machines[owner].effect_time = Some(4 * SECOND);
+            (0..4500).try_for_each(|_| world.send_from(seat, Deed::Effect))?;
+            world.until("the answers", |world| world.is_answered(seat))?;
+            world.place(SAVED, (owner + 1) % 5)?;
+            world.longest_waits([seat], 10 * SECOND)?;
+            expect_starts(world, 4500)
+        },
+    );
+}
+
+#[test]
+fn an_effect_runs_once_though_its_result_waits_for_long_at_the_new_owner() {
+    tell(|world| {
+        let seat = start_effect(world, SECOND)?;
+        (0..19).try_for_each(|_| world.ask(seat, Deed::Effect))?;
+        world.place(SAVED, 2)?;
+        world.machines[2].turn_time = Some(SECOND / 2);
+        world.run_for(12 * SECOND)?;
+        world.machines[2].turn_time = None;
+        world.longest_waits([seat], 5 * SECOND)?;
+        expect_starts(world, 20)
+    });
+}
+
+/// n1 sees the claim of n3, which never hears that it has won.
+#[test]
+fn an_effect_runs_once_though_its_result_goes_to_a_target_that_gives_up() {
+    // The result comes before n3 gives up, or while it logs that.
+    for (parked_for, sync) in [(3 * SECOND / 2, 0), (SECOND / 10, SECOND)] {
+        let story = |world: &mut World| {
+            let seat = start_effect(world, SECOND)?;
+            world.place(SAVED, 2)?;
+            [2, 3].into_iter().for_each(|host| world.order(host, Command::Park(Phase::Claiming)));
+            world.order_move(SAVED, 3)?;
+            world.until_step("claiming")?;
+            world.run_for(parked_for)?;
+            let until = world.now() + 3 * SECOND;
+            world
+                .machines
+                .iter_mut()
+                .for_each(|it| it.slowness = Slowness { until, sync, ..Slowness::default() });
+            for host in 0..5 {
+                world.cut_directory(host, until);
+                world.agenda.after(MILLISECOND, Happening::Unpark(host));
+            }
+            world.until_step("renouncing")?;
+            world.longest_waits([seat], 10 * SECOND)?;
+            expect_starts(world, 1)
+        };
+        tell_with(|_| {}, story);
+    }
 }

@@ -6,5 +6,5 @@ use super::ms;
 
 /// How long an effect has to end at its actor's old node, before the new one starts it again.
 pub const TIME_TO_FINISH: Duration = ms(5000);
-/// How many effects a fence names, so that it stays a small message. Any others start again at once.
+/// How many effects one message names, so that it stays small.
 pub(crate) const MOST_NAMED: usize = 4096;
