@@ -11,7 +11,7 @@ use crate::api::errors::{DataError, Halt};
 use crate::api::operator::Ticket;
 use crate::api::work::{JobId, Lane, Worker};
 use crate::ids::ActorId;
-use crate::stored::{Extent, Object, ObjectId, Packer, Place};
+use crate::stored::{Extent, Object, ObjectId, Packer, Place, Snapshot};
 
 /// Something for a worker to do. It owns all that it touches.
 pub struct Job {
@@ -52,6 +52,7 @@ pub(crate) enum JobResult {
     Checkpoint(Packed),
     /// The long tails of a dead node's log.
     Tails(Packed),
+    Folded(Folded),
     Backup(Box<Result<BackupSoFar, DataError>>),
     Page(Box<crate::api::dumps::Page>),
     /// It only freed memory.
@@ -74,7 +75,12 @@ pub(crate) enum Errand {
     /// An operator's command.
     Look(Ticket),
     Backup,
+    /// The reading of a long log.
+    Folding,
 }
+
+/// The snapshots that replace some actors' entries in the reading of a log, as far as any could be made.
+pub(crate) type Folded = Vec<(ActorId, Option<Snapshot>)>;
 
 /// Extents whose checksums were checked.
 pub(crate) type Fetched = Vec<(Extent, ActorId, Result<Bytes, DataError>)>;

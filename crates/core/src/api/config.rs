@@ -299,6 +299,11 @@ impl Config {
     pub(crate) fn longest_tail_bytes(&self) -> usize {
         (self.log_trim_bytes / 4) as usize
     }
+
+    /// How much of a log is read before snapshots replace its entries.
+    pub(crate) fn unfolded_bytes(&self) -> usize {
+        (self.log_trim_bytes * 2).min(self.memory_bytes / 16) as usize
+    }
 }
 
 impl Default for Config {

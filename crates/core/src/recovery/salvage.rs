@@ -6,8 +6,10 @@
 //! that lacks any of those is the last resort. Any other object that is gone stops only its own actors.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use super::state::{Reading, RecoveredState};
+use crate::actor::Setup;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::context::{Budget, Context};
 use crate::ids::NodeId;
@@ -48,10 +50,15 @@ impl Salvage {
     }
 
     /// Returns the newest state that can be had.
-    pub(super) fn advance(&mut self, cx: &mut Context, budget: Budget) -> Option<RecoveredState> {
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context,
+        setup: &Arc<Setup>,
+        budget: Budget,
+    ) -> Option<RecoveredState> {
         match &mut self.step {
             Step::Log(reading) => {
-                self.from_log = match reading.advance(cx, budget) {
+                self.from_log = match reading.advance(cx, setup, budget) {
                     Ok(state) => state?,
                     Err(_) => reading.give_up(cx),
                 };
@@ -70,7 +77,7 @@ impl Salvage {
                 self.indexes = self.stored.iter().filter(is_newer).copied().collect();
                 self.indexes.sort_by_key(|index| index.checkpoint);
             }
-            Step::Index(index, reading) => match reading.advance(cx, budget) {
+            Step::Index(index, reading) => match reading.advance(cx, setup, budget) {
                 Ok(None) => return None,
                 Ok(Some(state)) => {
                     let is_own = |it: &ObjectId| ObjectId { part: 0, ..*it } == *index;

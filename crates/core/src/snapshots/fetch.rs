@@ -146,9 +146,12 @@ impl Fetcher {
         });
         let readable = self.unreadable.advance(cx, |cx, one, reply| deliver(cx, vec![one], reply));
         self.unasked.extend(readable);
-        // An actor waits for an object that stays unreadable, but a backup fails.
-        let given_up =
-            if errand == Errand::Backup { self.unreadable.give_up() } else { Vec::new() };
+        // An actor waits for an object that stays unreadable, but a backup fails, and a log's reading goes on.
+        let given_up = if matches!(errand, Errand::Backup | Errand::Folding) {
+            self.unreadable.give_up()
+        } else {
+            Vec::new()
+        };
         if !given_up.is_empty() {
             let extents = given_up.into_iter().map(|(it, actor, why)| (it, actor, Err(why)));
             cx.spawn(Lane::Quick, move |_| JobResult::Fetch(errand, extents.collect()));
