@@ -37,7 +37,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
         mpsc,
     },
     thread::{self, JoinHandle},
@@ -90,9 +90,6 @@ struct Shared {
     folder: Folder,
     on_event: Box<dyn Fn(DiskEvent) + Send + Sync>,
     closing: AtomicBool,
-    /// The bytes of the batches that wait to be written, and whether they were ever too many.
-    backlog: AtomicUsize,
-    is_overrun: AtomicBool,
     wait: Wait,
     bookmark: Bookmark,
 }
@@ -102,7 +99,6 @@ pub struct Store {
     shared: Arc<Shared>,
     writer: mpsc::Sender<Input>,
     threads: Vec<JoinHandle<()>>,
-    most_backlog: usize,
     earlier: Option<EarlierBatches>,
     /// Tells the writer whether the store is used, or closed unused.
     first_use: mpsc::SyncSender<bool>,
@@ -157,8 +153,6 @@ impl Store {
             folder,
             on_event,
             closing: AtomicBool::default(),
-            backlog: AtomicUsize::default(),
-            is_overrun: AtomicBool::default(),
             wait: Wait::default(),
         });
         let (to_writer, inputs) = mpsc::channel();
@@ -180,7 +174,6 @@ impl Store {
             shared,
             writer: to_writer.clone(),
             threads: Vec::new(),
-            most_backlog: limits.backlog_bytes,
             earlier,
             first_use,
         };
@@ -207,25 +200,11 @@ impl Store {
     }
 
     /// Queues work, and never blocks. Appends that are submitted together share a sync, unless they
-    /// are very large. A log commits without its writer's own disk, so nothing waits for that one. A
-    /// disk that falls too far behind therefore counts as failed, and takes no more batches.
+    /// are very large. The queue has no bound, so the caller must keep count of what is unsynced.
     ///
     /// # Panics
     /// If the store's own thread has panicked.
-    pub fn submit(&self, mut requests: Vec<DiskRequest>) {
-        let Shared { backlog, is_overrun, .. } = &*self.shared;
-        if backlog.load(Relaxed) > self.most_backlog && !is_overrun.swap(true, Relaxed) {
-            let (folder, megabytes) =
-                (self.shared.folder.path().display(), self.most_backlog >> 20);
-            (self.shared.on_event)(DiskEvent::Failed(format!(
-                "writes to {folder} are over {megabytes} MB behind; repair or replace the disk, \
-                 then restart the node"
-            )));
-        }
-        if is_overrun.load(Relaxed) {
-            requests.retain(|request| !matches!(request, DiskRequest::Append { .. }));
-        }
-        backlog.fetch_add(requests.iter().map(batch_bytes).sum(), Relaxed);
+    pub fn submit(&self, requests: Vec<DiskRequest>) {
         self.shared.wait.begin();
         let _ = self.first_use.try_send(true);
         self.writer.send(Input::Requests(requests)).expect("the store's writer has panicked");
@@ -260,10 +239,6 @@ impl Store {
     pub fn wait(&self) -> Wait {
         self.shared.wait.clone()
     }
-}
-
-fn batch_bytes(request: &DiskRequest) -> usize {
-    if let DiskRequest::Append { batch, .. } = request { batch.len() } else { 0 }
 }
 
 impl Drop for Store {

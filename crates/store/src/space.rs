@@ -34,8 +34,6 @@ pub(crate) struct Limits {
     pub(crate) slack_bytes: usize,
     /// An older file is not written again, so that what is no longer needed in it gets erased.
     pub(crate) file_life: Duration,
-    /// A disk counts as failed once more than this waits to be written.
-    pub(crate) backlog_bytes: usize,
 }
 
 impl Default for Limits {
@@ -45,7 +43,6 @@ impl Default for Limits {
             spare_files: 32,
             slack_bytes: 64 << 20,
             file_life: Duration::MAX,
-            backlog_bytes: 256 << 20,
         }
     }
 }

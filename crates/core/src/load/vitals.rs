@@ -59,6 +59,7 @@ pub(crate) struct Meter {
     pub(crate) turn_cpu: Duration,
     pub(crate) loop_cpu: Duration,
     sync: Mean,
+    last_sync: Duration,
     /// Of the ticks so far, and of this one.
     lateness: Mean,
     latest: Duration,
@@ -82,8 +83,16 @@ impl Meter {
 
     pub(crate) fn end_sync(&mut self, upto: Index, now: Instant) {
         if let Some((_, since)) = self.syncing.take_if(|(batch, _)| *batch <= upto) {
-            self.sync.note(now.since(since));
+            self.last_sync = now.since(since);
+            self.sync.note(self.last_sync);
         }
+    }
+
+    /// How long its disk takes over a batch just now. One that hangs says nothing about other disks, so
+    /// a sync that is under way counts for `at_most` more than the last one.
+    pub(crate) fn time_to_sync(&self, at_most: Duration, now: Instant) -> Duration {
+        let waited = self.syncing.map_or(Duration::ZERO, |(_, since)| now.since(since));
+        waited.clamp(self.last_sync, self.last_sync + at_most)
     }
 
     /// A slow loop ends its rounds late, so its work is divided by the `stretch` of this one.

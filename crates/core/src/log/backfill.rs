@@ -65,7 +65,7 @@ impl Backfill {
         {
             cx.pace.spend(Work::Bytes, batch.len() as f64);
             self.proposed = self.proposed.next();
-            self.segment.propose(cx, self.proposed, batch);
+            self.segment.propose(cx, batch);
         }
         let leader = &mut self.segment.leader;
         let others = self.record.replicas.iter().filter(|it| it.id != cx.me.id);

@@ -8,18 +8,18 @@
 //! the newest one that each checkpoint covers: see `replica`.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeSet;
 
 use super::backfill::Backfill;
 use super::choice::{self, Score};
+use super::laggards::{Laggards, Mark, time_to_answer};
 use super::replication::Leader;
 use super::{Log, Source};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
 use crate::api::tuning::fleet::REPLICAS_SOUGHT_AT_ONCE;
 use crate::api::tuning::log::{
-    RETAINED_BYTES, ROUND_TRIPS_PER_BATCH, SLOW_REPLICA, WAIT_FOR_NEW_REPLICAS,
+    RETAINED_BYTES, SLOW_REPLICA, WAIT_FOR_NEW_REPLICAS,
 };
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::cluster::view::Member;
@@ -36,11 +36,9 @@ use crate::time::{Instant, TrueSince};
 pub(crate) struct Chain {
     record: MemberRecord,
     pending: Option<(Write, MemberRecord)>,
-    /// A recent moment, and the last batch that was committed then. A replica that still lacks that
-    /// batch `SLOW_REPLICA` later is slow.
-    mark: (Instant, Index),
-    /// The replicas that have stored nothing of the last segments, and when the first of those was opened.
-    silent: BTreeMap<NodeId, Instant>,
+    /// When the round began in which the replicas are now timed.
+    mark: Mark,
+    laggards: Laggards,
     /// The nodes that a link was made to, and that have answered whenever they were asked. Only these
     /// are chosen as replicas.
     linked: BTreeSet<NodeId>,
@@ -51,6 +49,8 @@ pub(crate) struct Chain {
     linking: TrueSince,
     /// Since when a draining node has kept one of the older segments, and not the newest.
     holds_up_a_drain: TrueSince,
+    /// When a slow node was last tried again early, for a drain.
+    pardoned_at: Instant,
     /// The replicas that other nodes have asked it to replace while it lacked the directory.
     unwanted: BTreeSet<NodeId>,
     /// The replicas that are about to stop without a drain, or have done so.
@@ -71,12 +71,13 @@ impl Chain {
             record: MemberRecord::first(cx.me.clone(), PEER_VERSIONS.1),
             pending: None,
             mark: (cx.now.instant, Index(0)),
-            silent: BTreeMap::new(),
+            laggards: Laggards::default(),
             linked: BTreeSet::new(),
             searching: TrueSince::default(),
             asked: BTreeSet::new(),
             linking: TrueSince::default(),
             holds_up_a_drain: TrueSince::default(),
+            pardoned_at: cx.now.instant,
             unwanted: BTreeSet::new(),
             stopping: BTreeSet::new(),
             offered_until: cx.now.instant,
@@ -256,7 +257,7 @@ impl Chain {
                     "the log continues on the replicas {}",
                     names.join(", ")
                 )));
-                self.find_silent_replicas(cx, log);
+                self.laggards.end_segment(cx, log.segment.as_ref(), self.opened_at);
                 let id = SegmentId { writer: cx.me.id, number: newest.number };
                 log.open_segment(
                     cx,
@@ -279,6 +280,7 @@ impl Chain {
             log.older_bytes = 0;
         }
         log.start = record.log_start.batch;
+        self.laggards.older_segments = record.segments.len().saturating_sub(1);
         (self.record, self.changed_at) = (record, cx.now.instant);
     }
 
@@ -360,6 +362,7 @@ impl Chain {
         }
         let Some(choice) = self.choose_among_the_linked(cx) else { return };
         let best = &choice.replicas;
+        self.pardon_for_a_drain(cx, best);
         let oversized = log.segment.as_ref().is_some_and(|segment| {
             let is_old = cx.is_past(self.opened_at + cx.config.segment_life());
             let is_large = segment.bytes > cx.config.log_trim_bytes || log.lacks_disk_room(cx);
@@ -386,6 +389,22 @@ impl Chain {
         let waits = cx.drains.is_gathering(cx.now.instant) && score.prompt == cx.config.replicas;
         if best.len() > cx.config.replicas / 2 && (oversized || better) && !waits {
             self.extend(cx, log, choice);
+        }
+    }
+
+    /// Gives the node that was slow longest ago another try, if even the `best` replicas include one that drains.
+    /// Each is judged before the next is tried, so the log goes on committing if they are still slow.
+    fn pardon_for_a_drain(&mut self, cx: &mut Context, best: &[ReplicaRecord]) {
+        let leaves = |it: &ReplicaRecord| !cx.view.member(it.id).is_some_and(choice::stays);
+        let (trial, now) = (self.laggards.time_to_store(cx) * 2, cx.now.instant);
+        if leaves(&best[0]) || !best.iter().any(leaves) || !cx.is_past(self.pardoned_at + trial) {
+            return;
+        }
+        let failed_at = |it: &Member| Some((cx.peers.failed_at(it.id(), Cargo::Replica, now)?, it.id()));
+        let oldest = cx.view.active().filter_map(failed_at).min();
+        if let Some((_, node)) = oldest.filter(|(at, _)| cx.is_past(*at + trial)) {
+            cx.peers.pardon(node, Cargo::Replica);
+            self.pardoned_at = now;
         }
     }
 
@@ -442,10 +461,8 @@ impl Chain {
     }
 
     fn find_slow_replicas(&mut self, cx: &mut Context, log: &mut Log) {
-        let (Some(segment), Some(listed)) = (&mut log.segment, self.record.segments.last()) else {
-            return;
-        };
-        if !cx.is_past(self.mark.0 + time_for_a_batch(cx)) {
+        let Some(segment) = &mut log.segment else { return };
+        if !cx.is_past(self.mark.0 + time_to_answer(cx)) {
             return;
         }
         // Without the directory the replica can't be replaced, so its batches must not pile up in
@@ -453,33 +470,13 @@ impl Chain {
         if segment.leader.retained_bytes() > 2 * RETAINED_BYTES {
             segment.leader.write_off(self.mark.1);
         }
-        let (me, now) = (cx.me.id, cx.now.instant);
-        for replica in listed.replicas.iter().filter(|replica| replica.id != me) {
-            // Even an idle log has grown since the mark, so a replica that has got no further than
-            // the mark is stuck too.
-            if segment.leader.stored_by(replica.id) <= self.mark.1 {
-                cx.peers.note_failure(replica.id, Cargo::Replica, now);
-            }
-        }
+        self.laggards.end_round(cx, segment, self.mark);
         self.mark = (cx.now.instant, log.committed());
         self.search_for_replicas(cx);
     }
 
-    /// Judges a segment that ends. The next one moves the mark, and a busy log can open one in every round.
-    fn find_silent_replicas(&mut self, cx: &mut Context, log: &Log) {
-        let has_nothing = |replica: &NodeId| {
-            let segment = log.segment.as_ref().filter(|_| *replica != cx.me.id);
-            segment.is_some_and(|it| it.leader.stored_by(*replica) < it.first)
-        };
-        let silent = self.replicas().iter().map(|it| it.id).filter(has_nothing);
-        let since = |replica| self.silent.get(&replica).copied().unwrap_or(self.opened_at);
-        self.silent = silent.map(|replica| (replica, since(replica))).collect();
-        let now = cx.now.instant;
-        for (&replica, &since) in &self.silent {
-            if cx.is_past(since + time_for_a_batch(cx)) {
-                cx.peers.note_failure(replica, Cargo::Replica, now);
-            }
-        }
+    pub(crate) fn hear_replica(&mut self, cx: &Context, replica: NodeId) {
+        self.laggards.hear(cx, replica);
     }
 
     /// Asks many other nodes at once whether they can be reached, if the log has wanted another replica
@@ -505,10 +502,4 @@ impl Chain {
             && !cx.is_past(self.active_at + cx.config.tuning.log.keep_draining_replica_for);
         if is_leaving { Score { staying: 0, active: 0, zones: 0, ..score } } else { score }
     }
-}
-
-/// If this node's own network is slow, other replicas would be no quicker, and each new segment sends
-/// the open batches again.
-fn time_for_a_batch(cx: &Context) -> Duration {
-    SLOW_REPLICA + cx.meter.last.map_or(Duration::ZERO, |it| it.round_trip * ROUND_TRIPS_PER_BATCH)
 }

@@ -1,8 +1,11 @@
 //! How long a lease the writer of a log asks its replicas for.
 //!
 //! A dead node's actors wait until its lease has run out, so it should be short. But a node starts no
-//! turn while a commit takes longer than the lease, and an idle node commits only to renew it. So a log
+//! turn while a commit suddenly takes longer than the lease, and an idle node commits only to renew it. So a log
 //! that is both busy and quick takes half of the configured lease, and any other takes all of it.
+//!
+//! A replica keeps a lease only in its memory, and counts on a whole one after its start. So it can grant one without
+//! its disk, and is asked to while commits are slow.
 
 use crate::api::tuning::log::COMMITS_PER_HALF_LEASE;
 use crate::context::Context;

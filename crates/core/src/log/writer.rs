@@ -2,6 +2,7 @@
 //! committed, and tracks the lease.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -15,7 +16,7 @@ use super::replication::Leader;
 use crate::api::disk::Room;
 use crate::api::operator::Notice;
 use crate::api::tuning::log::{
-    BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, QUIET_INTERVALS, UNCOMMITTED_BYTES, VISITS_BATCH_BYTES,
+    BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, COMMITS_TO_BE_STUCK, QUIET_INTERVALS, UNCOMMITTED_BYTES, VISITS_BATCH_BYTES,
 };
 use crate::context::Context;
 use crate::encoding::{encode_into, take_stored};
@@ -59,6 +60,8 @@ pub(crate) struct Log {
     proposed_at: Instant,
     in_flight: VecDeque<Proposal>,
     committed: Index,
+    /// How long the last commit took.
+    last_commit: Duration,
     lease: Lease,
     lease_until: Instant,
     /// The outputs that are held back, with the batch that they wait for and the time since when.
@@ -108,9 +111,33 @@ impl Log {
         self.lease_until
     }
 
-    /// Whether a batch has waited for a whole lease. A new log has no lease yet, and isn't stuck.
+    /// Whether a batch has waited for a whole lease, and far longer than the last one did. A new log has no
+    /// lease yet, and isn't stuck.
     pub(crate) fn is_stuck(&self, cx: &Context) -> bool {
-        self.in_flight.front().is_some_and(|oldest| cx.is_past(oldest.sent + cx.config.lease))
+        let patience = cx.config.lease.max(self.last_commit * COMMITS_TO_BE_STUCK);
+        self.in_flight.front().is_some_and(|oldest| cx.is_past(oldest.sent + patience))
+    }
+
+    /// Asks for a lease apart from any batch, if those commit but are too slow to keep it up.
+    fn renew_lease(&mut self, cx: &mut Context) {
+        let is_slow = self.last_commit * COMMITS_TO_BE_STUCK > cx.config.lease;
+        if !is_slow || self.in_flight.is_empty() || self.is_stuck(cx) || self.has_ended {
+            return;
+        }
+        let Some(newest) = &self.segment else { return };
+        let (segment, until) = (newest.id, self.lease.ask(cx, true));
+        let renew = ToReplica::Renew { segment, lease: until.since(cx.now.instant), until: until.0 };
+        newest.followers().for_each(|it| cx.send(it, Traffic::ToReplica(renew.clone())));
+        if newest.replicas.len() == 1 {
+            self.take_renewal(segment, until);
+        }
+    }
+
+    /// With the writer itself, any one replica is a majority.
+    pub(crate) fn take_renewal(&mut self, segment: SegmentId, until: Instant) {
+        if self.segment.as_ref().is_some_and(|it| it.id == segment) && !self.has_ended {
+            self.lease_until = self.lease_until.max(until);
+        }
     }
 
     pub(crate) fn uncommitted_bytes(&self) -> usize {
@@ -349,7 +376,7 @@ impl Log {
         let lease_until = self.lease.ask(cx, batch.is_empty());
         let proposal = Proposal { index: self.proposed, batch, sent: cx.now.instant, lease_until };
         segment.lease_until = lease_until;
-        segment.propose(cx, proposal.index, proposal.batch.clone());
+        segment.propose(cx, proposal.batch.clone());
         cx.meter.begin_sync(proposal.index, proposal.sent);
         self.in_flight.push_back(proposal);
     }
@@ -360,7 +387,7 @@ impl Log {
         self.older_bytes += self.segment.as_ref().map_or(0, |old| old.bytes);
         let segment = Segment::new(id, self.committed.next(), replicas, self.lease.asked_until());
         let segment = self.segment.insert(Segment { checkpoint: self.checkpoint, ..segment });
-        self.in_flight.iter().for_each(|it| segment.propose(cx, it.index, it.batch.clone()));
+        self.in_flight.iter().for_each(|it| segment.propose(cx, it.batch.clone()));
     }
 
     pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, id: SegmentId, ack: ToLeader) {
@@ -398,8 +425,9 @@ impl Log {
         segment.send(cx);
         self.committed = self.committed.max(segment.leader.committed());
         while let Some(proposal) = self.in_flight.front().filter(|it| it.index <= self.committed) {
-            self.lease_until = proposal.lease_until;
+            self.lease_until = self.lease_until.max(proposal.lease_until);
             let took = cx.now.instant.since(proposal.sent);
+            self.last_commit = took;
             cx.note_commit(took);
             cx.notice(Notice::Commit(took));
             let (since, outputs) = self.held.remove(&proposal.index).unwrap_or_default();
@@ -447,11 +475,14 @@ impl Segment {
         }
     }
 
-    pub(super) fn propose(&mut self, cx: &mut Context, index: Index, batch: Bytes) {
+    pub(super) fn propose(&mut self, cx: &mut Context, batch: Bytes) {
         self.bytes += batch.len() as u64 + BATCH_OVERHEAD_BYTES;
-        self.leader.propose(batch.clone());
+        self.leader.propose(batch);
         self.send(cx);
-        replica::write(cx, self.id, index, batch);
+    }
+
+    pub(super) fn followers(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().copied().filter(|it| *it != self.id.writer)
     }
 
     /// Tells the nodes that get the `outputs` of a batch, and not the batch, that it is committed.
@@ -475,13 +506,16 @@ impl Segment {
                 ToReplica::Append { segment, first, replicas, checkpoint, needed, lease, message };
             cx.send(replica, Traffic::ToReplica(append));
         }
+        while !cx.disk.is_full(&cx.config)
+            && let Some((index, batch)) = self.leader.poll_append()
+        {
+            replica::write(cx, self.id, index, batch);
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::api::config::{Config, Identity};
     use crate::cluster::routes::Route;

@@ -17,6 +17,7 @@ use crate::peer::log::ProxyMessage;
 use crate::peer::store::{GarbageMessage, GarbageQuestion};
 use crate::peer::{Announcement, Traffic};
 use crate::snapshots::deputies;
+use crate::time::Instant;
 
 impl Node {
     /// Handles what the node sent to itself, and resends along the routes that have changed.
@@ -117,10 +118,12 @@ impl Node {
             Traffic::ToReplica(message) => self.replica.handle(cx, from, message),
             Traffic::ToWriter(segment, message, room) => {
                 log.note_room(from, room);
+                self.chain.hear_replica(cx, from);
                 self.chain.drive_backfill(cx, Some(segment), |it| it.handle(from, message.clone()));
                 log.handle(cx, from, segment, message);
             }
             Traffic::Committed(writer, batch) => self.replica.witness(cx, writer, batch),
+            Traffic::Renewed(segment, until) => log.take_renewal(segment, Instant(until)),
             Traffic::Stopping => self.chain.note_stopping(from),
             Traffic::Sealed(writer, response) => {
                 self.recovery.take_seal_response(cx, from, writer, response)

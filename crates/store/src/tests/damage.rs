@@ -383,33 +383,6 @@ fn a_copy_that_is_forgotten_after_a_failure_frees_its_files_and_is_no_damage() {
     assert!(files(&path).iter().all(|file| !file.to_string_lossy().contains("forgotten")));
 }
 
-/// The store's thread hangs in its report of a sync, as it would in a write.
-#[test]
-fn a_disk_that_hangs_fails_before_its_backlog_fills_the_memory() {
-    let folder = tempdir().unwrap();
-    let (failure, failures) = mpsc::channel();
-    let hang = std::sync::Arc::new(std::sync::Mutex::new(()));
-    let gate = hang.clone();
-    let on_event = Box::new(move |event| match event {
-        DiskEvent::Synced(_) => drop(gate.lock()),
-        DiskEvent::Failed(why) => drop(failure.send(why)),
-        _ => {}
-    });
-    let limits = Limits { backlog_bytes: 2 << 20, ..SMALL };
-    let (store, ..) = Store::open_with(folder.path(), limits, on_event).unwrap();
-    let hanging = hang.lock();
-    let batches = Vec::from_iter((0..100).map(|index| batch(segment(1), index, 100_000)));
-    for (index, batch) in (FIRST..).map(Index).zip(batches.clone()) {
-        store.submit(vec![DiskRequest::Append { segment: segment(1), index, batch }]);
-    }
-    let kept = batches.iter().filter(|batch| !batch.is_unique()).count();
-    assert!(kept < 40, "{kept} batches are in memory");
-    drop(hanging);
-    drop(store);
-    assert!(matches!(&Vec::from_iter(failures)[..], [why] if why.contains("2 MB behind")));
-    assert!(!Disk::open(folder.path()).inventory.damaged);
-}
-
 /// A file system of 1 MB.
 struct Tiny(TempDir);
 

@@ -24,7 +24,6 @@ const SMALL: Limits = Limits {
     spare_files: 4,
     slack_bytes: 256 << 10,
     file_life: Duration::MAX,
-    backlog_bytes: usize::MAX,
 };
 const PATIENCE: Duration = Duration::from_secs(60);
 const FIRST: u64 = 100;

@@ -19,6 +19,8 @@ pub(crate) struct Slowness {
     pub(crate) has_no_time: bool,
     /// Added to each sync.
     pub(crate) sync: Micros,
+    /// What the disk takes for each kilobyte that it writes.
+    pub(crate) kilobyte: Micros,
 }
 
 impl World {

@@ -38,6 +38,8 @@ variable! {
     pages_ahead: usize = 2, drawn from 1 => 4;
     /// A reader asks a silent replica again after this long.
     ticks_to_ask_again: u32 = 5, drawn from 2 => 10;
+    /// A disk is given no more batches while this many bytes wait for it.
+    disk_queue_bytes: usize = 64 << 20, drawn from 256 << 10 => 64 << 20;
 }
 
 /// A node commits less often while its event loop takes more than this share of a core, and more often
@@ -74,6 +76,12 @@ pub const SLOW_REPLICA: Duration = secs(3);
 pub(crate) const WAIT_FOR_NEW_REPLICAS: Duration = SLOW_REPLICA.saturating_mul(15);
 /// A slow replica gets this many of the writer's quickest round trips more.
 pub(crate) const ROUND_TRIPS_PER_BATCH: u32 = 8;
+/// One that answers gets this many of the writer's own syncs, if that is longer.
+pub(crate) const SYNCS_PER_BATCH: u32 = 4;
+/// That doubles with each segment that no checkpoint has made needless, up to this often.
+pub(crate) const MOST_DOUBLED_SYNCS: usize = 4;
+/// A batch that takes longer than a lease is only slow, until it has taken this many times as long as the last.
+pub(crate) const COMMITS_TO_BE_STUCK: u32 = 4;
 /// The memory that batches may take while they wait for the slowest replica.
 pub(crate) const RETAINED_BYTES: usize = 64 << 20;
 /// A reader turns from a silent replica to another after this long.

@@ -46,6 +46,13 @@ impl Follower {
         }
     }
 
+    /// Takes the writer's message while the disk has no room for batches. Without a pong none is sent again.
+    pub(crate) fn refuse(&mut self, message: &ToFollower) {
+        if matches!(message, ToFollower::Ping) {
+            self.outbox.push_back(ToLeader::Stored(self.synced));
+        }
+    }
+
     /// The next batch to write. They are consecutive from the first, and each comes once.
     pub(crate) fn poll_append(&mut self) -> Option<(Index, Bytes)> {
         self.appends.pop_front()

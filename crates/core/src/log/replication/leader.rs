@@ -11,7 +11,8 @@ use crate::peer::log::{ToFollower, ToLeader};
 /// Sends a segment's batches to its other replicas, and works out what is committed.
 pub(crate) struct Leader {
     writer: NodeId,
-    /// The last batch that the writer's own disk has synced.
+    /// The last batch that the writer's own disk was given, and the last that it has synced.
+    written: Index,
     synced: Index,
     /// Whether that disk is written off, so that no batch is kept for it.
     is_written_off: bool,
@@ -59,6 +60,7 @@ impl Leader {
         };
         Self {
             writer,
+            written: start,
             synced: start,
             is_written_off: false,
             followers: others.into_iter().map(progress).collect(),
@@ -69,11 +71,18 @@ impl Leader {
         }
     }
 
-    /// Adds a batch at the next index. The caller writes it to the local disk.
+    /// Adds a batch at the next index.
     pub(crate) fn propose(&mut self, batch: Bytes) {
         self.bytes += batch.len();
         self.batches.push_back(batch);
         self.advance();
+    }
+
+    /// The next batch for the local disk. Its copy ends where it was written off.
+    pub(crate) fn poll_append(&mut self) -> Option<(Index, Bytes)> {
+        let batch = self.batches.get(self.written.0.checked_sub(self.released.0)? as usize)?;
+        self.written = self.written.next();
+        Some((self.written, batch.clone()))
     }
 
     /// The local disk has everything up to `upto`.
