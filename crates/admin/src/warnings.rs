@@ -7,6 +7,8 @@ use decant_core::api::{
     operator::{ClusterStatus, Standing},
 };
 
+use decant_core::api::tuning::log::LOGS_PER_NODE;
+
 /// From about a rack's worth of nodes on, some are likely to share a fault and a log.
 pub const LARGE_CLUSTER: usize = 20;
 
@@ -15,6 +17,7 @@ pub(crate) fn warnings(cluster: &ClusterStatus) -> Vec<String> {
     let active: Vec<_> = active.map(|member| &member.identity).collect();
     let found = [
         too_few_zones(&active),
+        small_zone(&active),
         disagreement(&active, "replicas", |terms| terms.replicas as u64),
         disagreement(&active, "lease_ms", |terms| terms.lease_ms),
         disagreement(&active, "session_timeout_ms", |terms| terms.session_timeout_ms),
@@ -29,6 +32,23 @@ fn too_few_zones(nodes: &[&Identity]) -> Option<String> {
             "{} nodes name fewer than three zones, so one rack or site can hold two replicas of a \
              log, and losing it stops actors; set `zone` to three or more",
             nodes.len()
+        )
+    })
+}
+
+/// Every log wants a replica outside the two largest zones.
+fn small_zone(nodes: &[&Identity]) -> Option<String> {
+    let zones: BTreeSet<_> = nodes.iter().filter_map(|node| node.zone.as_deref()).collect();
+    let size = |zone| nodes.iter().filter(|it| it.zone.as_deref() == Some(zone)).count();
+    let mut sizes = Vec::from_iter(zones.into_iter().map(|zone| (size(zone), zone)));
+    sizes.sort_unstable();
+    let [small @ .., _, _] = &sizes[..] else { return None };
+    let ((_, zone), room) =
+        (small.first()?, small.iter().map(|it| it.0).sum::<usize>() * LOGS_PER_NODE);
+    (room < nodes.len()).then(|| {
+        format!(
+            "the zone {zone} has too few nodes for a replica of every log, so losing another zone \
+             stops actors; add nodes to it"
         )
     })
 }

@@ -408,7 +408,7 @@ impl World {
 
     /// The machines in the same zone as this one, which is among them.
     pub(crate) fn zone_of(&self, host: Host) -> Vec<Host> {
-        let zone = |it: Host| it.checked_rem(self.plan.zones).unwrap_or(it);
+        let zone = |it: Host| self.plan.zone_of(it).unwrap_or(it);
         (0..self.machines.len()).filter(|it| zone(*it) == zone(host)).collect()
     }
 

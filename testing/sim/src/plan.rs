@@ -23,6 +23,8 @@ pub struct Plan {
     pub nodes: usize,
     /// Over how many zones they are spread, if they have any.
     pub zones: usize,
+    /// The machines from this one on are in a further zone.
+    pub late_zone_from: usize,
     /// The settings of every node.
     pub config: Config,
     /// How many clients play.
@@ -79,6 +81,10 @@ pub(crate) fn pick<T: Copy>(rng: &mut Rng, options: &[T]) -> T {
 }
 
 impl Plan {
+    pub(crate) fn zone_of(&self, host: usize) -> Option<usize> {
+        if host >= self.late_zone_from { Some(self.zones) } else { host.checked_rem(self.zones) }
+    }
+
     /// The plan that this seed stands for.
     pub fn of(seed: u64) -> Self {
         let mut plan = Self::with_usual_tuning(seed);
@@ -105,6 +111,9 @@ impl Plan {
         }
         if plan.zones > 0 && Rng::with_seed(seed ^ 0x7a6f_6e65).bool() {
             plan.faults.extend(Vec::from_iter(plan.faults.iter().filter_map(|it| it.of_a_zone())));
+        }
+        if plan.zones == 2 && Rng::with_seed(seed ^ 0x6c61_7465).bool() {
+            plan.late_zone_from = plan.nodes - 1;
         }
         let rng = &mut Rng::with_seed(seed ^ 0x7265_6c61);
         if rng.u8(..3) == 0 {
@@ -143,6 +152,7 @@ impl Plan {
             seed,
             nodes: pick(rng, &[3, 4, 4, 5, 5, 6, 7]),
             zones: pick(rng, &[0, 0, 2, 3]),
+            late_zone_from: usize::MAX,
             config: config(rng),
             players: rng.usize(2..=6),
             actors: rng.u32(2..=12),

@@ -18,9 +18,7 @@ use super::{Log, Source};
 use crate::api::directory::{Entry, Txn};
 use crate::api::operator::{Notice, Standing};
 use crate::api::tuning::fleet::REPLICAS_SOUGHT_AT_ONCE;
-use crate::api::tuning::log::{
-    RETAINED_BYTES, SLOW_REPLICA, WAIT_FOR_NEW_REPLICAS,
-};
+use crate::api::tuning::log::{RETAINED_BYTES, SLOW_REPLICA, WAIT_FOR_NEW_REPLICAS};
 use crate::cluster::records::{LogStart, MemberRecord, ReplicaRecord, SegmentRecord};
 use crate::cluster::view::Member;
 use crate::cluster::writes::{Verdict, Write};
@@ -400,7 +398,8 @@ impl Chain {
         if leaves(&best[0]) || !best.iter().any(leaves) || !cx.is_past(self.pardoned_at + trial) {
             return;
         }
-        let failed_at = |it: &Member| Some((cx.peers.failed_at(it.id(), Cargo::Replica, now)?, it.id()));
+        let failed_at =
+            |it: &Member| Some((cx.peers.failed_at(it.id(), Cargo::Replica, now)?, it.id()));
         let oldest = cx.view.active().filter_map(failed_at).min();
         if let Some((_, node)) = oldest.filter(|(at, _)| cx.is_past(*at + trial)) {
             cx.peers.pardon(node, Cargo::Replica);
@@ -500,6 +499,10 @@ impl Chain {
         let score = choice::score(cx, replicas);
         let is_leaving = cx.now.instant > self.active_at
             && !cx.is_past(self.active_at + cx.config.tuning.log.keep_draining_replica_for);
-        if is_leaving { Score { staying: 0, active: 0, zones: 0, ..score } } else { score }
+        if is_leaving {
+            Score { staying: 0, active: 0, with_room: 0, zones: 0, ..score }
+        } else {
+            score
+        }
     }
 }

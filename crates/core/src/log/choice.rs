@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::seating;
 use crate::api::config::Identity;
 use crate::api::operator::{Health, Standing};
 use crate::cluster::records::{self, ReplicaRecord};
@@ -20,6 +21,7 @@ pub(super) struct Score {
     pub(super) prompt: usize,
     pub(super) staying: usize,
     pub(super) active: usize,
+    pub(super) with_room: usize,
     pub(super) zones: usize,
 }
 
@@ -33,6 +35,7 @@ pub(super) fn best(cx: &Context, writer: &Identity, fits: impl Fn(&Member) -> bo
             && fits(it)
             && (stops || !StopRecord::is_saved(&cx.view, it.id()))
     };
+    let full = seating::full_nodes(&cx.view, writer.id, cx.config.replicas);
     let mut chosen = vec![writer];
     while chosen.len() < cx.config.replicas {
         let is_new = |it: &&Member| chosen.iter().all(|other| other.id != it.id());
@@ -40,7 +43,8 @@ pub(super) fn best(cx: &Context, writer: &Identity, fits: impl Fn(&Member) -> bo
         let drawbacks = |member: &&Member| {
             let same_zone = chosen.iter().any(|other| other.zone == member.identity().zone);
             let is_draining = member.standing != Standing::Active;
-            (was_slow(cx, member.id()), !stays(member), is_draining, !member.is_well(), same_zone)
+            let (is_slow, is_full) = (was_slow(cx, member.id()), full.contains(&member.id()));
+            (is_slow, !stays(member), is_draining, !member.is_well(), is_full, same_zone)
         };
         // One without drawbacks is seldom far, so a large cluster needn't be searched.
         let flawless = candidates().find(|it| drawbacks(it) == Default::default());
@@ -60,11 +64,13 @@ pub(super) fn best(cx: &Context, writer: &Identity, fits: impl Fn(&Member) -> bo
 pub(super) fn score(cx: &Context, replicas: &[ReplicaRecord]) -> Score {
     let members = replicas.iter().filter_map(|replica| cx.view.member(replica.id));
     let alive: Vec<_> = members.filter(|member| member.standing != Standing::Dead).collect();
+    let full = seating::full_nodes(&cx.view, cx.me.id, cx.config.replicas);
     Score {
         alive: alive.len(),
         prompt: alive.iter().filter(|it| !was_slow(cx, it.id())).count(),
         staying: alive.iter().filter(|it| stays(it)).count(),
         active: alive.iter().filter(|it| it.standing == Standing::Active).count(),
+        with_room: alive.iter().filter(|it| !full.contains(&it.id())).count(),
         zones: alive.iter().map(|it| &it.identity().zone).collect::<BTreeSet<_>>().len(),
     }
 }

@@ -45,7 +45,12 @@ impl Laggards {
     }
 
     /// Judges a segment that ends. The next one moves the mark, and a busy log can open one in every round.
-    pub(super) fn end_segment(&mut self, cx: &mut Context, segment: Option<&Segment>, opened_at: Instant) {
+    pub(super) fn end_segment(
+        &mut self,
+        cx: &mut Context,
+        segment: Option<&Segment>,
+        opened_at: Instant,
+    ) {
         let Some(segment) = segment else { return *self = Self::default() };
         let empty = segment.followers().filter(|it| segment.leader.stored_by(*it) < segment.first);
         let since = |replica| (replica, self.empty.get(&replica).copied().unwrap_or(opened_at));
@@ -62,7 +67,8 @@ impl Laggards {
     }
 
     fn judge(&self, cx: &mut Context, replica: NodeId, behind_since: Instant) {
-        let is_silent = self.heard.get(&replica).is_none_or(|at| cx.is_past(*at + time_to_answer(cx)));
+        let is_silent =
+            self.heard.get(&replica).is_none_or(|at| cx.is_past(*at + time_to_answer(cx)));
         let patience = if is_silent { time_to_answer(cx) } else { self.time_to_store(cx) };
         if cx.is_past(behind_since + patience) {
             let now = cx.now.instant;

@@ -4,7 +4,7 @@
 //! - `replication` carries the batches of one segment to its replicas.
 //! - `backfill` gives new replicas the old batches, if no checkpoint makes those needless.
 //! - `chain` decides when to open a segment and when to drop the old ones, and `choice` who keeps
-//!   it. `laggards` finds the replicas that are too slow. `proxy` lets that go on without the directory, for a replica that drains.
+//!   it, as far as `seating` leaves room. `laggards` finds the replicas that are too slow. `proxy` lets that go on without the directory, for a replica that drains.
 //! - `replica` is the other side: the segments on this node's disk. `reader` reads a log from those.
 //! - `record` is what a batch is made of, and `copier` turns actors into records for another log.
 
@@ -21,6 +21,7 @@ mod reader;
 mod record;
 mod replica;
 pub(crate) mod replication;
+mod seating;
 mod writer;
 
 pub(crate) use chain::Chain;

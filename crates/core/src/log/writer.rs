@@ -16,7 +16,8 @@ use super::replication::Leader;
 use crate::api::disk::Room;
 use crate::api::operator::Notice;
 use crate::api::tuning::log::{
-    BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, COMMITS_TO_BE_STUCK, QUIET_INTERVALS, UNCOMMITTED_BYTES, VISITS_BATCH_BYTES,
+    BATCH_OVERHEAD_BYTES, BULK_BATCH_BYTES, COMMITS_TO_BE_STUCK, QUIET_INTERVALS,
+    UNCOMMITTED_BYTES, VISITS_BATCH_BYTES,
 };
 use crate::context::Context;
 use crate::encoding::{encode_into, take_stored};
@@ -126,7 +127,8 @@ impl Log {
         }
         let Some(newest) = &self.segment else { return };
         let (segment, until) = (newest.id, self.lease.ask(cx, true));
-        let renew = ToReplica::Renew { segment, lease: until.since(cx.now.instant), until: until.0 };
+        let renew =
+            ToReplica::Renew { segment, lease: until.since(cx.now.instant), until: until.0 };
         newest.followers().for_each(|it| cx.send(it, Traffic::ToReplica(renew.clone())));
         if newest.replicas.len() == 1 {
             self.take_renewal(segment, until);

@@ -30,7 +30,11 @@ pub(crate) enum ToReplica {
         from: Index,
     },
     /// Asks for a lease without a batch. `until` is its end by the writer's clock, and only comes back.
-    Renew { segment: SegmentId, lease: Duration, until: u64 },
+    Renew {
+        segment: SegmentId,
+        lease: Duration,
+        until: u64,
+    },
 }
 
 /// What a log still needs of its replicas, so that they can free the rest without the directory.

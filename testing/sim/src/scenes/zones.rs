@@ -262,3 +262,19 @@ fn a_node_behind_a_firewall_runs_its_last_turn_before_the_new_owner_runs_the_fir
         },
     );
 }
+
+#[test]
+fn the_first_node_of_a_zone_is_not_given_every_log() {
+    tell_with(
+        |plan| (plan.nodes, plan.zones, plan.late_zone_from) = (14, 2, 14),
+        |world| {
+            let first = world.add_machine();
+            world.start(first);
+            world.run_for(5 * SECOND)?;
+            let mut segments = world.machines[first].disk.inventory().segments;
+            segments.dedup_by_key(|it| it.0.writer);
+            ensure!(segments.len() == 6, Progress, "it has {} logs", segments.len());
+            Ok(())
+        },
+    );
+}

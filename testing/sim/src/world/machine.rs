@@ -148,7 +148,7 @@ impl World {
             id,
             name: name(host),
             disk: disk.id,
-            zone: host.checked_rem(self.plan.zones).map(|zone| format!("z{zone}")),
+            zone: self.plan.zone_of(host).map(|zone| format!("z{zone}")),
             peer_address: self
                 .plan
                 .config
