@@ -55,7 +55,7 @@ pub enum Fault {
     DirectoryFlaky,
     /// One node's watch falls behind.
     WatchLag,
-    /// A disk takes seconds to sync.
+    /// A disk takes seconds to sync. Now and then all of them do, for several syncs.
     SlowDisk,
     /// A disk refuses writes.
     FailDisk,
@@ -324,6 +324,11 @@ impl World {
             Fault::DirectoryFlaky => self.directory.flaky_until = until,
             Fault::WatchLag => self.machines[host].watch_lags_until = until,
             Fault::DoorFailure => self.machines[host].doors_fail_until = until,
+            Fault::SlowDisk if span.is_multiple_of(3) => {
+                let (until, sync) = (until + 3 * span, span / 2);
+                let slowness = Slowness { until, sync, ..Slowness::default() };
+                self.machines.iter_mut().for_each(|it| it.slowness = slowness);
+            }
             Fault::SlowDisk => self.machines[host].slow_disk_until = until,
             Fault::FailDisk => {
                 if !std::mem::replace(&mut self.machines[host].disk.failing, true) {

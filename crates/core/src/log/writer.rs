@@ -412,6 +412,7 @@ impl Log {
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.drive(cx, None, Leader::tick);
+        self.renew_lease(cx);
     }
 
     /// Steps the current segment's leader, unless `about` names another, and acts on what commits.

@@ -1100,3 +1100,20 @@ fn a_coordinator_whose_view_is_old_does_not_call_a_recovered_log_lost() {
         world.resist_salvage(dead, 30 * SECOND)
     });
 }
+
+#[test]
+fn a_drain_does_not_wait_for_a_node_that_was_slow_a_while_ago() {
+    tell_with(
+        |plan| plan.nodes = 4,
+        |world| {
+            let Writer { replicas: [slow, leaving], .. } = world.writer()?;
+            let until = world.now() + SECOND / 2;
+            world.machines[slow].slowness =
+                Slowness { until, sync: 7 * SECOND, ..Slowness::default() };
+            world.run_for(9 * SECOND)?;
+            world.order_drain(leaving, Command::Drain);
+            world.run_for(SECOND / 10)?;
+            world.until_safe(leaving, 10 * SECOND).map(drop)
+        },
+    );
+}

@@ -524,7 +524,12 @@ impl World {
     fn spin_disk(&mut self, host: Host, id: NodeId) {
         let slow = self.machines[host].slow_disk_until.saturating_sub(self.now());
         let delay = self.plan.sync / 2 + self.rng.u64(..self.plan.sync) + self.rng.u64(..=slow);
-        let added = self.slowness_of(host).sync + self.machines[host].handicap.disk;
+        let (slowness, machine) = (self.slowness_of(host), &mut self.machines[host]);
+        let writing = slowness.kilobyte * machine.disk.queued_bytes() as u64 / 1000;
+        let added = slowness.sync + writing + machine.handicap.disk;
+        if slowness.kilobyte > 0 || added > crate::agenda::SECOND {
+            machine.disk.begin_whole_sync();
+        }
         self.agenda.after(delay + added, Happening::Sync(id));
     }
 
