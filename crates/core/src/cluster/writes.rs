@@ -39,7 +39,7 @@ struct OpenWrite {
 enum Progress {
     /// It may be sent from this time on.
     Due(Instant),
-    Sent,
+    Sent(Instant),
     Decided(Verdict),
 }
 
@@ -51,6 +51,8 @@ pub(crate) struct Writes {
     /// Writes and transactions are numbered together, since another node may send a write under its own id.
     last_id: u64,
     round_trip: RoundTrip,
+    /// How long the last try took that was answered.
+    last_answer: Duration,
 }
 
 impl Writes {
@@ -81,7 +83,7 @@ impl Writes {
                 let conditions = open.txn.expect.iter().filter(|it| !txn.expect.contains(it));
                 txn.expect.extend(Vec::from_iter(conditions.cloned()));
                 txn.write.extend_from_slice(&open.txn.write);
-                (open.progress, bytes) = (Progress::Sent, with_it);
+                (open.progress, bytes) = (Progress::Sent(now), with_it);
                 writes.push(*write);
             }
         }
@@ -113,6 +115,11 @@ impl Writes {
             let Some(OpenWrite { txn, progress, failures, .. }) = self.open.get_mut(write) else {
                 continue;
             };
+            if let Progress::Sent(at) = *progress
+                && outcome != Outcome::Unknown
+            {
+                self.last_answer = now.since(at);
+            }
             *progress = match &outcome {
                 // A try through a proxy may have overtaken this one.
                 _ if matches!(progress, Progress::Decided(_)) => continue,
@@ -152,7 +159,7 @@ impl Writes {
     /// How long an answer takes at most, unless the directory is in trouble.
     pub(crate) fn patience(&self, tuning: &Tuning) -> Duration {
         let (least, most) = tuning.handoff.wait_for_claim;
-        self.round_trip.timeout().unwrap_or(most).clamp(least, most)
+        self.round_trip.timeout().unwrap_or(most).clamp(least, most).max(self.last_answer * 2)
     }
 
     /// Whether some write has had no answer in that time.
@@ -178,7 +185,7 @@ impl Writes {
         }
         match self.open.remove(&write)?.progress {
             Progress::Decided(verdict) => Some(verdict),
-            Progress::Due(_) | Progress::Sent => None,
+            Progress::Due(_) | Progress::Sent(_) => None,
         }
     }
 

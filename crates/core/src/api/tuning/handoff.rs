@@ -6,7 +6,8 @@ use super::{ms, secs, variable};
 
 variable! {
     Handoff:
-    /// The least and the most time that stopped actors wait for the directory to answer a claim.
+    /// The least and the most time that stopped actors wait for the directory to answer a claim. They wait
+    /// longer only for a directory whose last answer took over half of that.
     wait_for_claim: (Duration, Duration) = (ms(100), ms(1600));
     /// How many shards a node takes in at once, so that their copying doesn't slow its own players.
     arrivals_at_once: usize = 2, drawn from 1 => 6;
