@@ -6,8 +6,8 @@
 //! is answered. Each change of the way is like a new link: what is unacknowledged is sent again. So a
 //! node that is only slow must start none.
 //!
-//! The collector of garbage needs every node's answer, and takes detours too. Logs and handoffs take
-//! none. They choose another node.
+//! The collector of garbage needs every node's answer, and takes detours too. Logs and handoffs choose
+//! another node. A log takes one only if it would else have a replica too few, or hold a drain up.
 
 use std::time::Duration;
 
@@ -66,6 +66,14 @@ pub(crate) fn link_up(cx: &mut Context, via: NodeId) {
     }
 }
 
+/// Sends by the detour to that node, if there is one. Unlike mail, this never begins one.
+pub(crate) fn send(cx: &mut Context, to: NodeId, traffic: Traffic) {
+    match cx.paths.doubts.get(&to).and_then(|it| it.working_detour(cx.now.instant)) {
+        Some(via) => cx.send(via, traffic.for_detour(to)),
+        None => cx.send(to, traffic),
+    }
+}
+
 /// Returns the traffic that has come by a detour, with its sender.
 pub(crate) fn handle(
     cx: &mut Context,
@@ -99,6 +107,8 @@ fn unpack(cx: &mut Context, from: NodeId, via: NodeId, freight: Freight) -> Opti
         Freight::Announcement(announcement) => return Some(Traffic::Announcement(announcement)),
         Freight::Garbage(message) => return Some(Traffic::Garbage(message)),
         Freight::Committed(writer, batch) => return Some(Traffic::Committed(writer, batch)),
+        Freight::ToReplica(message) => return Some(Traffic::ToReplica(message)),
+        Freight::ToWriter(id, message, room) => return Some(Traffic::ToWriter(id, message, room)),
         Freight::Knock { has_detour } => {
             cx.send(via, Freight::Answer.to(from));
             if has_detour {

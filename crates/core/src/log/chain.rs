@@ -167,7 +167,11 @@ impl Chain {
     }
 
     fn is_unfit(&self, cx: &Context, replica: NodeId) -> bool {
-        !self.linked.contains(&replica) || choice::was_slow(cx, replica)
+        !self.reaches(cx, replica) || choice::was_slow(cx, replica)
+    }
+
+    fn reaches(&self, cx: &Context, node: NodeId) -> bool {
+        self.linked.contains(&node) || cx.paths.has_detour(node, cx.now.instant)
     }
 
     /// The draining nodes that dropping the older segments would let go. One that has restarted counts
@@ -420,7 +424,7 @@ impl Chain {
         unlinked.into_iter().for_each(|node| cx.send(node, LivenessMessage::ping(cx)));
         let waits = self.urgency != Urgency::Repair
             && !self.linking.has_lasted(cx.config.tuning.log.wait_for_links, cx.now.instant);
-        (!waits).then(|| choice::best(cx, &cx.me, |it| self.linked.contains(&it.id())))
+        (!waits).then(|| choice::best(cx, &cx.me, |it| self.reaches(cx, it.id())))
     }
 
     /// The replicas of the newest segment.
@@ -484,6 +488,11 @@ impl Chain {
         let mut silent = std::mem::take(&mut self.asked);
         silent.retain(|it| !self.is_replica(*it));
         self.linked.retain(|it| !silent.contains(it));
+        // A third node may reach them.
+        let now = cx.now.instant;
+        for node in cx.random.choose_multiple(silent, cx.config.replicas) {
+            cx.paths.doubt(node, now).needed_at = now;
+        }
         let others = self.replicas().iter().filter(|it| it.id != cx.me.id);
         let sound = others.filter(|it| self.urgency_of(cx, it.id) == Urgency::Routine).count();
         self.searching.note(cx.now.instant, sound + 1 < cx.config.replicas);

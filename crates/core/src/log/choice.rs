@@ -21,6 +21,7 @@ pub(super) struct Score {
     pub(super) prompt: usize,
     pub(super) staying: usize,
     pub(super) active: usize,
+    pub(super) direct: usize,
     pub(super) with_room: usize,
     pub(super) zones: usize,
 }
@@ -44,7 +45,8 @@ pub(super) fn best(cx: &Context, writer: &Identity, fits: impl Fn(&Member) -> bo
             let same_zone = chosen.iter().any(|other| other.zone == member.identity().zone);
             let is_draining = member.standing != Standing::Active;
             let (is_slow, is_full) = (was_slow(cx, member.id()), full.contains(&member.id()));
-            (is_slow, !stays(member), is_draining, !member.is_well(), is_full, same_zone)
+            let is_far = cx.paths.has_detour(member.id(), cx.now.instant) && writer.id == cx.me.id;
+            (is_slow, !stays(member), is_draining, is_far, !member.is_well(), is_full, same_zone)
         };
         // One without drawbacks is seldom far, so a large cluster needn't be searched.
         let flawless = candidates().find(|it| drawbacks(it) == Default::default());
@@ -70,6 +72,7 @@ pub(super) fn score(cx: &Context, replicas: &[ReplicaRecord]) -> Score {
         prompt: alive.iter().filter(|it| !was_slow(cx, it.id())).count(),
         staying: alive.iter().filter(|it| stays(it)).count(),
         active: alive.iter().filter(|it| it.standing == Standing::Active).count(),
+        direct: alive.iter().filter(|it| !cx.paths.has_detour(it.id(), cx.now.instant)).count(),
         with_room: alive.iter().filter(|it| !full.contains(&it.id())).count(),
         zones: alive.iter().map(|it| &it.identity().zone).collect::<BTreeSet<_>>().len(),
     }

@@ -20,6 +20,7 @@ use crate::api::tuning::log::{
     UNCOMMITTED_BYTES, VISITS_BATCH_BYTES,
 };
 use crate::context::Context;
+use crate::detours;
 use crate::encoding::{encode_into, take_stored};
 use crate::ids::{Generation, Index, NodeId, SegmentId};
 use crate::mail::{Mail, Outgoing};
@@ -507,7 +508,7 @@ impl Segment {
             let lease = self.lease_until.since(cx.now.instant);
             let append =
                 ToReplica::Append { segment, first, replicas, checkpoint, needed, lease, message };
-            cx.send(replica, Traffic::ToReplica(append));
+            detours::send(cx, replica, Traffic::ToReplica(append));
         }
         while !cx.disk.is_full(&cx.config)
             && let Some((index, batch)) = self.leader.poll_append()

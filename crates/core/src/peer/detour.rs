@@ -3,11 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::door::DoorMessage;
+use super::log::{ToLeader, ToReplica};
 use super::store::GarbageMessage;
 use super::{Announcement, Traffic};
+use crate::api::disk::Room;
 use crate::api::door::Ownership;
 use crate::cluster::routes::Route;
-use crate::ids::{Index, NodeId};
+use crate::ids::{Index, NodeId, SegmentId};
 use crate::mail::{Dispatch, Envelope};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -40,6 +42,9 @@ pub(crate) enum Freight {
     LinkUp,
     Garbage(GarbageMessage),
     Committed(NodeId, Index),
+    /// These two go this way only if a log has no other replica left.
+    ToReplica(ToReplica),
+    ToWriter(SegmentId, ToLeader, Room),
 }
 
 impl Traffic {
@@ -66,6 +71,8 @@ impl Traffic {
             Self::Announcement(announcement) => Freight::Announcement(announcement),
             Self::Garbage(message) => Freight::Garbage(message),
             Self::Committed(writer, batch) => Freight::Committed(writer, batch),
+            Self::ToReplica(message) => Freight::ToReplica(message),
+            Self::ToWriter(segment, message, room) => Freight::ToWriter(segment, message, room),
             other => unreachable!("{other:?} takes no detour"),
         };
         freight.to(to)
