@@ -202,7 +202,7 @@ impl Space {
         let used = head_used + self.filled.values().map(|slot| slot.size).sum::<usize>();
         let spare = head_size - head_used + self.spare.iter().map(|slot| slot.size).sum::<usize>();
         let reserve = LARGEST_RESERVE.min(2 * used as u64);
-        if available.saturating_add(spare as u64) < reserve { Room::Short } else { Room::Ample }
+        Room::of(available.saturating_add(spare as u64), reserve)
     }
 
     /// Has the emptiest file rewritten, if the filled ones waste too much. A disk that is short of

@@ -62,6 +62,19 @@ pub enum Room {
     Ample,
     /// Only a reserve is left, for the batches that are on their way and for trimming the logs.
     Short,
+    /// Half of that reserve is gone too, and the rest is only for trimming.
+    Exhausted,
+}
+
+impl Room {
+    /// The room of a disk that has so many bytes `free`, and should keep this `reserve`.
+    pub fn of(free: u64, reserve: u64) -> Self {
+        match free {
+            _ if free >= reserve => Self::Ample,
+            _ if free >= reserve / 2 => Self::Short,
+            _ => Self::Exhausted,
+        }
+    }
 }
 
 /// What the disk reports.

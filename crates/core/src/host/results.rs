@@ -18,7 +18,7 @@ use crate::log::Log;
 /// Results wait only behind those of their own sort.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Sort {
-    /// If not, it goes into the reserve of a disk that is short of room.
+    /// If not, it goes into the reserve of a disk that is short of room, until half of that is gone.
     may_wait_for_the_store: bool,
     size_class: u32,
 }
@@ -138,6 +138,7 @@ impl Host {
         let overdrawn = &mut self.results.overdrawn_bytes;
         match log.lacks_disk_room(cx) {
             false => *overdrawn = 0,
+            true if log.has_exhausted_a_disk() => return false,
             true if !sort.may_wait_for_the_store => {}
             true if *overdrawn < most / 2 => *overdrawn += bytes,
             true => return false,

@@ -90,7 +90,7 @@ pub(crate) struct Log {
     /// Whether its last batch was sent, so that nothing which is added now is ever committed.
     has_ended: bool,
     /// The nodes whose disks were short of room when they last said.
-    short_of_room: BTreeSet<NodeId>,
+    short_of_room: BTreeMap<NodeId, Room>,
 }
 
 impl Log {
@@ -179,13 +179,13 @@ impl Log {
     pub(crate) fn note_room(&mut self, replica: NodeId, room: Room) {
         match room {
             Room::Ample => self.short_of_room.remove(&replica),
-            Room::Short => self.short_of_room.insert(replica),
+            _ => self.short_of_room.insert(replica, room),
         };
     }
 
     fn short_replicas(&self) -> impl Iterator<Item = NodeId> {
         let replicas = self.segment.iter().flat_map(|segment| &segment.replicas);
-        replicas.filter(|replica| self.short_of_room.contains(replica)).copied()
+        replicas.filter(|replica| self.short_of_room.contains_key(replica)).copied()
     }
 
     /// Whether it must be trimmed before it grows, because a replica's disk is short of room. A log
@@ -195,6 +195,11 @@ impl Log {
         let kept = if self.is_freed_in_place() { self.untrimmable_bytes() } else { sent };
         let size = kept + self.open.len() as u64;
         self.short_replicas().next().is_some() && size > cx.config.small_log_bytes()
+    }
+
+    /// Whether even the reserve for turns that have begun is used up.
+    pub(crate) fn has_exhausted_a_disk(&self) -> bool {
+        self.short_replicas().any(|it| self.short_of_room[&it] == Room::Exhausted)
     }
 
     /// Says whether the replicas may free what the last checkpoint covers, and tells them so.

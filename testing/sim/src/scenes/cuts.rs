@@ -560,3 +560,40 @@ fn a_short_cut_does_not_slow_the_next_failover() {
         Ok(())
     });
 }
+
+#[test]
+fn a_drain_ends_though_a_writer_reaches_the_only_other_replica_through_a_third_node() {
+    tell_with(
+        |plan| plan.nodes = 4,
+        |world| {
+            world.place(SAVED, 1)?;
+            let seat = world.sit_at(1, SAVED)?;
+            world.run_for(4 * SECOND)?;
+            let [leaving, third, spare] = world.ring_after(1)[..] else { unreachable!("four run") };
+            world.cut_for_good(&[(1, spare), (spare, 1)]);
+            world.order_drain(leaving, Command::Drain);
+            world.run_for(SECOND / 10)?;
+            world.until_safe(leaving, 25 * SECOND)?;
+            // The log does have three replicas.
+            world.power_off(leaving)?;
+            world.machines[third].disk.failing = true;
+            world.ask(seat, Deed::Nothing)?;
+            world.cut_for_good(&[]);
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_drain_ends_though_each_answer_of_the_directory_takes_two_seconds() {
+    tell(|world| {
+        world.place(SAVED, 1)?;
+        world.sit_at(0, SAVED)?;
+        world.directory.lag = SECOND;
+        world.order_drain(1, Command::Drain);
+        world.run_for(3 * SECOND)?;
+        world.until_safe(1, 60 * SECOND)?;
+        world.directory.lag = 0;
+        Ok(())
+    });
+}

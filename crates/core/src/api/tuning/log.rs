@@ -84,6 +84,8 @@ pub(crate) const MOST_DOUBLED_SYNCS: usize = 4;
 pub(crate) const COMMITS_TO_BE_STUCK: u32 = 4;
 /// A node keeps at most this many logs, its own included, even if others then lack its zone.
 pub const LOGS_PER_NODE: usize = 6;
+/// An actor logs its runtime state once it has logged this many times as much in outputs.
+pub(crate) const OUTPUTS_PER_RUNTIME_STATE: usize = 16;
 /// The memory that batches may take while they wait for the slowest replica.
 pub(crate) const RETAINED_BYTES: usize = 64 << 20;
 /// A reader turns from a silent replica to another after this long.
