@@ -5,9 +5,8 @@ use std::collections::BTreeSet;
 use decant_core::api::{
     config::{Identity, Terms},
     operator::{ClusterStatus, Standing},
+    tuning::log::LOGS_PER_NODE,
 };
-
-use decant_core::api::tuning::log::LOGS_PER_NODE;
 
 /// From about a rack's worth of nodes on, some are likely to share a fault and a log.
 pub const LARGE_CLUSTER: usize = 20;

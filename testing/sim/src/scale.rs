@@ -29,6 +29,7 @@ pub fn scale(nodes: usize, doors_per_node: u32) -> Result<(), Violation> {
         seed: 0,
         nodes,
         zones: 3,
+        late_zone_from: usize::MAX,
         config: Config {
             doors: DoorPool { doors, tls: true, ..DoorPool::default() },
             ..Config::default()

@@ -589,11 +589,11 @@ fn a_drain_ends_though_each_answer_of_the_directory_takes_two_seconds() {
     tell(|world| {
         world.place(SAVED, 1)?;
         world.sit_at(0, SAVED)?;
-        world.directory.lag = SECOND;
+        world.directory.slow_for_all_but = Some((usize::MAX, 2 * SECOND));
         world.order_drain(1, Command::Drain);
         world.run_for(3 * SECOND)?;
         world.until_safe(1, 60 * SECOND)?;
-        world.directory.lag = 0;
+        world.directory.slow_for_all_but = None;
         Ok(())
     });
 }

@@ -24,7 +24,7 @@ fn what_a_recovery_keeps_of_a_log_does_not_grow_with_it() {
             world.until_step("opened")?;
             world.ask(seat, Deed::Nothing)?;
             let uploaded = world.objects.stored.iter().filter(|(key, _)| key.contains(&dead));
-            let bytes: usize = uploaded.map(|(_, it)| it.0.len()).sum();
+            let bytes: usize = uploaded.map(|(_, it)| it.len()).sum();
             ensure!(bytes < 8 * TRIM_BYTES, Contained, "the recovery has kept {bytes} bytes");
             Ok(())
         };

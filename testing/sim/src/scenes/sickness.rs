@@ -21,6 +21,7 @@ const BAD_NETWORK: Slowness = Slowness {
     reads_slowly: false,
     has_no_time: false,
     sync: 0,
+    kilobyte: 0,
 };
 const SLOW_DISK: Slowness = Slowness { link: 0, sync: 80 * MILLISECOND, ..BAD_NETWORK };
 const STARVED: Slowness = Slowness { link: 0, pass: 60 * MILLISECOND, ..BAD_NETWORK };
