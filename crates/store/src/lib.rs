@@ -170,13 +170,8 @@ impl Store {
             start = Box::new(|| writer);
         }
 
-        let mut store = Self {
-            shared,
-            writer: to_writer.clone(),
-            threads: Vec::new(),
-            earlier,
-            first_use,
-        };
+        let mut store =
+            Self { shared, writer: to_writer.clone(), threads: Vec::new(), earlier, first_use };
         store.spawn("store-writer", move |_| {
             if !waits || is_used.recv() == Ok(true) {
                 start().run(&inputs);

@@ -488,10 +488,13 @@ impl Chain {
         let mut silent = std::mem::take(&mut self.asked);
         silent.retain(|it| !self.is_replica(*it));
         self.linked.retain(|it| !silent.contains(it));
-        // A third node may reach them.
-        let now = cx.now.instant;
-        for node in cx.random.choose_multiple(silent, cx.config.replicas) {
-            cx.paths.doubt(node, now).needed_at = now;
+        // A third node may reach them, which is better than to hold a drain up.
+        let drains = |it: &Member| it.standing == Standing::Draining;
+        if cx.view.reachable && self.keepers().filter_map(|it| cx.view.member(it.id)).any(drains) {
+            let now = cx.now.instant;
+            for node in cx.random.choose_multiple(silent, cx.config.replicas) {
+                cx.paths.doubt(node, now);
+            }
         }
         let others = self.replicas().iter().filter(|it| it.id != cx.me.id);
         let sound = others.filter(|it| self.urgency_of(cx, it.id) == Urgency::Routine).count();

@@ -781,6 +781,7 @@ fn a_writer_without_the_directory_goes_on_beside_one_active_node_and_a_draining_
             let seat = world.sit_at(1, SAVED)?;
             world.cut_directory(1, u64::MAX);
             world.cut(1, spare, 3600 * SECOND);
+            world.network.drops_detoured_logs = true;
             world.run_for(2 * SECOND)?;
             world.order_drain(draining, Command::Drain);
             world.run_for(5 * SECOND)?;
@@ -878,6 +879,7 @@ fn drain_a_replica_of_a_lonely_writer(
     world.stand_up(seat)?;
     let others = world.ring_after(1).into_iter().filter(|host| !replicas.contains(host));
     others.rev().skip(spared).for_each(|host| world.cut(1, host, 3600 * SECOND));
+    world.network.drops_detoured_logs = true;
     world.order_drain(replicas[0], Command::Drain);
     world.run_for(SECOND / 10)?;
     Ok((id, replicas[0]))

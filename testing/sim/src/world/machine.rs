@@ -354,6 +354,8 @@ impl World {
                 self.send_to_forwarder(id, to, message)
             }
             Action::Front(action) => self.steer_node(id, action),
+            Action::Send { message, .. }
+                if self.network.drops_detoured_logs && message.is_detoured_log() => {}
             Action::Send { to, message } => self.send(id, to, message),
             Action::Link { node, .. } => self.link(id, node),
             Action::LinkWhenNeeded { node, .. } => self.introduce(id, node),

@@ -46,6 +46,8 @@ pub(crate) struct Network {
     killed: BTreeMap<Host, NodeId>,
     /// Until when cuts are made by a firewall that refuses dials, as if their nodes were gone.
     pub(crate) firewall_until: Micros,
+    /// In a story, whether no log gets through by a detour.
+    pub(crate) drops_detoured_logs: bool,
     /// In a story, whether links outlast every cut.
     keeps_links: bool,
     /// In a story, the machine whose mail waits, both ways, and until when.
@@ -57,7 +59,7 @@ pub(crate) struct Network {
 impl Network {
     pub(crate) fn heal(&mut self) {
         self.cuts.clear();
-        self.firewall_until = 0;
+        (self.firewall_until, self.drops_detoured_logs) = (0, false);
     }
 
     fn cut_until(&self, from: Host, to: Host) -> Micros {
