@@ -104,7 +104,8 @@ impl Meter {
         now: Instant,
     ) -> Vitals {
         let per_round = |count: &mut u64| (std::mem::take(count) as f64 / stretch) as u64;
-        let unsynced = self.syncing.map(|(_, since)| now.since(since));
+        // A sync that has only just begun must not pass for a quick one.
+        let unsynced = self.syncing.map(|(_, since)| now.since(since).max(self.last_sync));
         *self.last.insert(Vitals {
             round_trip,
             store_refuses_for,
