@@ -8,7 +8,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io,
     sync::{Arc, mpsc::Sender},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use decant_core::api::disk::Room;
@@ -34,6 +34,9 @@ pub(crate) struct Limits {
     pub(crate) slack_bytes: usize,
     /// An older file is not written again, so that what is no longer needed in it gets erased.
     pub(crate) file_life: Duration,
+    /// A disk that takes longer to fill a file is idle. Zeroing a spare one would be most of its work, and come
+    /// at the same moment on all nodes that have started together.
+    pub(crate) busy_fill_time: Duration,
 }
 
 impl Default for Limits {
@@ -43,6 +46,7 @@ impl Default for Limits {
             spare_files: 32,
             slack_bytes: 64 << 20,
             file_life: Duration::MAX,
+            busy_fill_time: Duration::from_secs(60),
         }
     }
 }
@@ -63,6 +67,7 @@ impl Slot {
 
 struct Head {
     slot: Slot,
+    began: Instant,
     used: usize,
     spare_ordered: bool,
     is_too_old: bool,
@@ -117,9 +122,13 @@ impl Space {
             None => Slot::new(folder.create(self.new_id())?, 0),
         };
         let file = slot.file.clone();
-        if let Some(old) =
-            self.head.replace(Head { slot, used: 0, spare_ordered: false, is_too_old: false })
-        {
+        if let Some(old) = self.head.replace(Head {
+            slot,
+            began: Instant::now(),
+            used: 0,
+            spare_ordered: false,
+            is_too_old: false,
+        }) {
             old.slot.file.close();
             self.filled.insert(old.slot.file.id, old.slot);
         }
@@ -136,8 +145,9 @@ impl Space {
         let head = self.head.as_mut().expect("a frame is placed before it is written");
         head.used += bytes;
         head.slot.size = head.slot.size.max(head.used);
-        // Not sooner, so that idle nodes, and many that start at once, write no zeros.
-        let due = head.used >= (head.slot.size / 2).max(self.limits.file_bytes / 32);
+        let share = head.used as f64 / self.limits.file_bytes as f64;
+        let due = head.used >= (head.slot.size / 2).max(self.limits.file_bytes / 32)
+            && head.began.elapsed() < self.limits.busy_fill_time.mul_f64(share);
         if due && self.spare.is_empty() && !self.preparing && !head.spare_ordered {
             (self.preparing, head.spare_ordered) = (true, true);
             let chore = Chore::Prepare(self.new_id(), self.limits.file_bytes);

@@ -24,6 +24,7 @@ const SMALL: Limits = Limits {
     spare_files: 4,
     slack_bytes: 256 << 10,
     file_life: Duration::MAX,
+    busy_fill_time: Duration::from_secs(60),
 };
 const PATIENCE: Duration = Duration::from_secs(60);
 const FIRST: u64 = 100;

@@ -196,3 +196,15 @@ fn a_long_log_keeps_only_a_few_files_open() {
     assert_eq!(disk.verify(1, FIRST), FIRST + 100);
     assert!(open_files() < 10, "{} are open after a restart", open_files());
 }
+
+#[test]
+fn an_idle_disk_zeroes_no_spare_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let limits = Limits { busy_fill_time: Duration::from_millis(100), ..SMALL };
+    let mut disk = Disk::open_with(folder.path(), limits).unwrap();
+    for index in FIRST..FIRST + 14 {
+        std::thread::sleep(Duration::from_millis(20));
+        assert!(disk.write(1, index, 0));
+    }
+    assert_eq!(files(folder.path()).len(), 1);
+}
