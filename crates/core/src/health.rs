@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use crate::api::operator::{Health, Standing};
 use crate::api::tuning::health::{
-    BUSY_BYTES, BUSY_LATENESS, EMPTIES_AT, MOST_DOUBLINGS, NODES_PER_EMPTYING, PROBATION, REST,
-    SICK_AT, STANDS_OUT,
+    BUSY_BYTES, BUSY_LATENESS, BUSY_SYNC, EMPTIES_AT, MOST_DOUBLINGS, NODES_PER_EMPTYING,
+    PROBATION, REST, SICK_AT, STANDS_OUT,
 };
 use crate::api::tuning::objects::STORE_AWAY_AFTER;
 use crate::api::warning::Warning;
@@ -53,6 +53,8 @@ impl Checkup {
         let has_more_work = is_hot || (!is_starved && mine.mail > usual.mail + usual.mail / 4);
         self.is_busy = (has_more_work && mine.lateness > BUSY_LATENESS)
             || mine.bytes > BUSY_BYTES.max(2 * usual.bytes);
+        // Among disks at their limit, one log more makes a long queue, and none could take that log.
+        self.is_busy |= usual.sync > BUSY_SYNC && mine.sync > usual.sync * STANDS_OUT.0;
         self.lacks_the_store = lacks_the_store(mine, &usual);
         self.is_busy &= !self.lacks_the_store;
         self.symptom = symptom;
@@ -247,6 +249,12 @@ mod tests {
         checkup.begin_emptying();
         checkup.end_emptying();
         assert_eq!(rounds_until_emptying(&mut checkup), Some(REST));
+    }
+
+    #[test]
+    fn the_slowest_of_many_slow_disks_empties_no_node() {
+        let [slow, slowest] = [SLOW, 10 * SLOW].map(|sync| Vitals { sync, ..Vitals::default() });
+        assert_eq!(after_long(slowest, slow, false), Health::Sick);
     }
 
     #[test]

@@ -65,6 +65,8 @@ pub(crate) struct Meter {
     latest: Duration,
     /// The batch whose sync is being timed, and since when.
     syncing: Option<(Index, Instant)>,
+    /// The newest batch, which is timed next.
+    newest: Option<(Index, Instant)>,
 }
 
 impl Meter {
@@ -78,13 +80,14 @@ impl Meter {
 
     /// A batch of the node's own log goes to its disk.
     pub(crate) fn begin_sync(&mut self, batch: Index, now: Instant) {
-        self.syncing.get_or_insert((batch, now));
+        self.syncing.get_or_insert(*self.newest.insert((batch, now)));
     }
 
     pub(crate) fn end_sync(&mut self, upto: Index, now: Instant) {
         if let Some((_, since)) = self.syncing.take_if(|(batch, _)| *batch <= upto) {
             self.last_sync = now.since(since);
             self.sync.note(self.last_sync);
+            self.syncing = self.newest.filter(|(batch, _)| *batch > upto);
         }
     }
 

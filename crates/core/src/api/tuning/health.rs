@@ -28,5 +28,7 @@ pub(crate) const NODES_PER_EMPTYING: usize = 10;
 /// Work explains a slow node if its loop is this late with a quarter more mail than the peers have,
 /// or if it writes this many bytes in a round and twice as many as they do.
 pub(crate) const BUSY_LATENESS: Duration = ms(5);
+/// Peers whose syncs take this long have their disks at the limit.
+pub(crate) const BUSY_SYNC: Duration = ms(100);
 /// The bytes in a round that explain a slow disk.
 pub(crate) const BUSY_BYTES: u64 = 8 << 20;
