@@ -399,7 +399,8 @@ impl Chain {
     fn pardon_for_a_drain(&mut self, cx: &mut Context, best: &[ReplicaRecord]) {
         let leaves = |it: &ReplicaRecord| !cx.view.member(it.id).is_some_and(choice::stays);
         let (trial, now) = (self.laggards.time_to_store(cx) * 2, cx.now.instant);
-        if leaves(&best[0]) || !best.iter().any(leaves) || !cx.is_past(self.pardoned_at + trial) {
+        let is_at_rest = self.record.segments.len() == 1 && cx.is_past(self.pardoned_at + trial);
+        if leaves(&best[0]) || !best.iter().any(leaves) || !is_at_rest {
             return;
         }
         let failed_at =
@@ -508,7 +509,11 @@ impl Chain {
     }
 
     fn score(&self, cx: &Context, replicas: &[ReplicaRecord]) -> Score {
-        let score = choice::score(cx, replicas);
+        let mut score = choice::score(cx, replicas);
+        // A detour works, so it isn't worth a third segment.
+        if self.record.segments.len() > 1 {
+            score.direct = 0;
+        }
         let is_leaving = cx.now.instant > self.active_at
             && !cx.is_past(self.active_at + cx.config.tuning.log.keep_draining_replica_for);
         if is_leaving {
