@@ -153,7 +153,7 @@ impl Members {
             async move { (index, member.call(get, deadline - Instant::now()).await) }
         };
         let first = self.preferred.load(Relaxed);
-        let mut reads = JoinSet::new();
+        let (mut reads, connected) = (JoinSet::new(), self.all[first].client());
         reads.spawn(ask(first));
         let mut ended = tokio::select! {
             ended = reads.join_next() => ended,
@@ -192,9 +192,15 @@ impl Members {
             }
         }
         if Instant::now() >= deadline {
-            // Nobody waits for this one. It only shows whether etcd answers at all.
-            let (read, slowness) = (self.next().range(range), self.slowness.clone());
-            tokio::spawn(async move { slowness.time(read).await });
+            // Nobody waits for these. They only show whether etcd answers at all, which takes two answers. The
+            // connection that has just been given up needs no handshake for that.
+            for client in [connected, self.next()] {
+                let (range, slowness) = (range.clone(), self.slowness.clone());
+                tokio::spawn(async move {
+                    slowness.time(client.clone().range(range.clone())).await?;
+                    slowness.time(client.range(range)).await
+                });
+            }
         }
         let mut each = others.into_values().filter_map(|mut alike| alike.pop());
         let url = |index: usize| &self.all[index].url;
