@@ -170,8 +170,10 @@ impl Chain {
         !self.reaches(cx, replica) || choice::was_slow(cx, replica)
     }
 
+    /// Each try adds a segment, so a detour is tried only once the log has been trimmed to one.
     fn reaches(&self, cx: &Context, node: NodeId) -> bool {
-        self.linked.contains(&node) || cx.paths.has_detour(node, cx.now.instant)
+        let may_go_far = self.is_replica(node) || self.record.segments.len() == 1;
+        self.linked.contains(&node) || (may_go_far && cx.paths.has_detour(node, cx.now.instant))
     }
 
     /// The draining nodes that dropping the older segments would let go. One that has restarted counts
