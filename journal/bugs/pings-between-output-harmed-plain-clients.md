@@ -11,3 +11,20 @@
 **The tests** are the last two of `edge/tests/edge/presence.rs`.
 
 **The cost.** A download that follows a large upload at once can still look like a drop behind a proxy. A threaded client that begins a batch of megabytes with a ping still unread can hang, as it could with the one ping before.
+
+## They harmed the libraries too
+
+**Found by** the tester of the players' side, a model; players-3 and players-4. The same fix caused both.
+
+**How it showed.** With TLS and `PRESENCE`, a Node client hung up at each burst of 0.5 MB, and never got an answer of 3 MB. And C# clients fell mute for good, or reconnected, with no fault.
+
+**The cause.** Nothing bounded the unanswered pings, and `ws` takes 60 for a flood. Mono's WebSocket throws now and then when its own pong meets a send. The library's writer swallowed that, and ended.
+
+**The fix.** A client that takes pieces gets no pings between its output, since it confirms and pings by itself in a download. So older libraries are mended too. For any other, a message has 32 pings at most,
+and the gap doubles with each that is unanswered beyond 32. The C# writer now reports its end, so the library resumes.
+
+**The test** is `a_burst_brings_too_few_pings_to_pass_for_a_flood`. The writer's end has none, since it takes a race within Mono.
+
+**What is left.** That race can still meet the one ping of a quiet second. It now costs a reconnect.
+
+**The cost.** Behind a proxy, a plain client must read a 32nd of a large message in 4 s. One that answers only the last of several pings gets ever fewer between its output.

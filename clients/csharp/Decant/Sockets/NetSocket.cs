@@ -12,6 +12,7 @@ namespace Decant.Sockets
     internal sealed class NetSocket : ISocket
     {
         const int BufferBytes = 16 << 10;
+        static readonly TimeSpan TimeForLastWords = TimeSpan.FromSeconds(1);
 
         readonly ConcurrentQueue<byte[]> incoming = new ConcurrentQueue<byte[]>();
         readonly ConcurrentQueue<byte[]> outgoing = new ConcurrentQueue<byte[]>();
@@ -85,9 +86,11 @@ namespace Decant.Sockets
                     await socket.SendAsync(bytes, WebSocketMessageType.Binary, true, CancellationToken.None);
                 }
             }
-            catch (Exception)
+            catch (Exception error)
             {
-                // The reader meets the same break, once it has read the door's last words.
+                // The reader may not meet this break. If it does, it first reads the door's last words.
+                await Task.Delay(TimeForLastWords);
+                problem = problem ?? error.GetBaseException().Message;
             }
         }
     }

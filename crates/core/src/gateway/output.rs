@@ -13,13 +13,14 @@ use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use decant_wire::{Channel, Code, Delivery, Message, json};
+use decant_wire::{Address, Channel, Code, Delivery, Message, json, typed};
 use serde::{Deserialize, Serialize};
 
 use super::admission::refusal;
 use super::credit::{Counted, Credit};
 use super::{Connection, Gateway, Shared};
 use crate::api::access::{Rate, Refused, SubjectId};
+use crate::api::calls::{DESK, Outcome};
 use crate::api::client::{ClientAction, Outflow};
 use crate::api::operator::Notice;
 use crate::api::tuning::credit::{
@@ -87,11 +88,22 @@ enum Source {
 pub(super) struct Price(OnceCell<usize>);
 
 impl Price {
-    pub(super) fn of(&self, cx: &Context, delivery: &Delivery, as_json: bool) -> usize {
+    pub(super) fn of(
+        &self,
+        cx: &Context,
+        (from, delivery): (&Address, &Delivery),
+        as_json: bool,
+    ) -> usize {
         let weight = delivery_weight(delivery);
         match delivery {
             Delivery::Answer { body, .. } | Delivery::Push(Message { body, .. }) if as_json => {
-                let size = *self.0.get_or_init(|| json::size_of_body(body));
+                let size = *self.0.get_or_init(|| {
+                    // A call's response has only the answer that its desk has wrapped.
+                    match (from.kind() == DESK).then(|| typed::decode(body)) {
+                        Some(Ok(Outcome::Answer(answer))) => json::size_of_body(&answer),
+                        _ => json::size_of_body(body),
+                    }
+                });
                 // No one delivery may empty the pool.
                 let most = pool_bytes(cx) / 2;
                 (weight - body.len() + size).min(most).max(weight)

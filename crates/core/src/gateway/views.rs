@@ -188,7 +188,7 @@ impl Connection {
         match *news {
             ViewNews::Change { base, version, is_whole, ref body } if mirror.fits(base) => {
                 let delivery = Delivery::Push(Message { name: String::new(), body: body.clone() });
-                let price = price.of(cx, &delivery, self.speaks_json);
+                let price = price.of(cx, (&state.address, &delivery), self.speaks_json);
                 // A change grows while it waits. One that has outgrown its room must not do so at every turn.
                 let next_price =
                     if price > mirror.reserved { price.max(2 * mirror.reserved) } else { price };

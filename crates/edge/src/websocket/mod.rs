@@ -75,6 +75,7 @@ pub(crate) struct WebSocket {
     stage: Stage,
     /// A message whose last fragment has not come.
     unfinished: Option<(Kind, BytesMut)>,
+    pub(crate) unanswered_pings: u8,
 }
 
 pub(crate) const NORMAL_CLOSURE: u16 = 1000;
@@ -135,6 +136,7 @@ impl WebSocket {
 
     pub(crate) fn ping(&mut self) {
         if self.stage == Stage::Open {
+            self.unanswered_pings = self.unanswered_pings.saturating_add(1);
             frame::put(&mut self.output, Opcode::Ping, &[]);
         }
     }
@@ -237,7 +239,10 @@ impl WebSocket {
             return Ok(Step::Starved);
         };
         let (kind, message) = match opcode {
-            Opcode::Pong => return Ok(Step::Chatter),
+            Opcode::Pong => {
+                self.unanswered_pings = self.unanswered_pings.saturating_sub(1);
+                return Ok(Step::Chatter);
+            }
             Opcode::Ping => {
                 frame::put(&mut self.output, Opcode::Pong, &payload);
                 return Ok(Step::Chatter);

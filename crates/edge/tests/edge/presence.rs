@@ -159,6 +159,26 @@ fn a_watched_client_is_pinged_all_through_a_download() {
     assert!(client.read().unwrap() == text.into());
 }
 
+#[test]
+fn a_burst_brings_too_few_pings_to_pass_for_a_flood() {
+    for (count, size, may_ping, expected) in
+        [(1, 3_000_000, true, 30..33), (3000, 1000, true, 33..50), (100, 1000, false, 0..1)]
+    {
+        let server = server();
+        let (mut client, id) = server.connect();
+        server.with(move |edge| {
+            edge.watch(id, false);
+            (0..count).for_each(|_| match may_ping {
+                true => edge.send(id, Kind::Binary, &vec![7; size]),
+                false => edge.send_without_pings(id, Kind::Binary, &vec![7; size]),
+            });
+        });
+        let before_next = |_| (0..).take_while(|_| client.read().unwrap().is_ping()).count();
+        let pings: usize = (0..count).map(before_next).sum();
+        assert!(expected.contains(&pings), "{count} messages came with {pings} pings");
+    }
+}
+
 /// Its pong would wait behind its upload, and it might read nothing meanwhile.
 #[test]
 fn a_client_that_uploads_or_is_left_unread_gets_no_pings_between_its_output() {

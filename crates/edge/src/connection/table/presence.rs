@@ -20,8 +20,11 @@ use crate::{EdgeEvent, Kind, connection::Connection};
 const STEPS_TO_SILENCE: u32 = 4;
 /// In at least this many of them nothing kept its client from answering.
 const STEPS_TO_ANSWER: u32 = 2;
-/// The most output between two pings. The libraries' pieces are shorter, and so stay whole.
+/// The least output between two pings.
 const BYTES_PER_PING: usize = 8 << 10;
+/// One message has at most so many, and beyond as many unanswered ones each gap is twice the last. Node's `ws`
+/// hangs up at 60.
+const DENSE_PINGS: u8 = 32;
 /// A client that has lately sent more than this gets no pings between its output. Its pong could wait behind its
 /// upload, and some stop reading meanwhile.
 const BUSY_UPLOAD_BYTES: usize = 64 << 10;
@@ -118,12 +121,13 @@ impl Presence {
 }
 
 impl Connection {
-    pub(super) fn send(&mut self, kind: Kind, payload: &[u8]) {
+    pub(super) fn send(&mut self, kind: Kind, payload: &[u8], may_ping: bool) {
         let (websocket, presence) = (&mut self.stream.websocket, &mut self.presence);
         let uploads = self.paused
             || self.permit == Permit::Awaited
             || presence.uploaded_bytes > BUSY_UPLOAD_BYTES;
-        if !presence.is_watched || uploads || kind == Kind::Http || payload.is_empty() {
+        if !may_ping || !presence.is_watched || uploads || kind == Kind::Http || payload.is_empty()
+        {
             return websocket.send(kind, payload);
         }
         // Growing fragment by fragment would leave up to half of the buffer unused.
@@ -131,7 +135,9 @@ impl Connection {
         for start in (0..payload.len()).step_by(BYTES_PER_PING) {
             let part = start..payload.len().min(start + BYTES_PER_PING);
             presence.unpinged_bytes += part.len();
-            if presence.unpinged_bytes > BYTES_PER_PING {
+            let doublings = websocket.unanswered_pings.saturating_sub(DENSE_PINGS);
+            let gap = BYTES_PER_PING.saturating_mul(2usize.saturating_pow(doublings.into()));
+            if presence.unpinged_bytes > gap.max(payload.len() / usize::from(DENSE_PINGS)) {
                 presence.unpinged_bytes = part.len();
                 self.pings_between = self.pings_between.saturating_add(1);
                 websocket.ping();
