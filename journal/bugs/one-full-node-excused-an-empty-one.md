@@ -11,3 +11,6 @@
 **The tests.** Both stories of an old newcomer now add a sound node, which must have its share once the cluster has settled.
 
 **What it costs.** After each step of a roll, the givers try again before the cluster settles.
+
+**It came back** with `roll --no-restart`, as found by the tester of the operator's tools, a model; tools-7. An excuse lasted until the set of living nodes changed, which a drain and an uncordon don't do.
+It now goes by the nodes that take actors, and ends whenever those change. The same stories drain and uncordon their new node.

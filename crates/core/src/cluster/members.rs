@@ -61,6 +61,8 @@ pub(crate) struct Totals {
     pub(crate) active: usize,
     /// All the living members' ids in one. They are random, so it tells two sets apart.
     pub(crate) checksum: u64,
+    /// The same of those that take actors.
+    pub(crate) checksum_of_active: u64,
     pub(crate) longest_session_timeout_ms: u64,
     /// How many drain by order. A node that has emptied itself stays listed as draining, and doesn't count.
     pub(crate) draining: usize,
@@ -149,6 +151,7 @@ impl Members {
             *total = total.strict_add_signed(sign * isize::from(counts));
         }
         totals.checksum ^= if is_alive { member.id.0 } else { 0 };
+        totals.checksum_of_active ^= if member.takes_actors() { member.id.0 } else { 0 };
         let Identity { terms, game_version, .. } = member.identity();
         totals.longest_session_timeout_ms = tally(timeouts, terms.session_timeout_ms, sign);
         if member.takes_actors() {

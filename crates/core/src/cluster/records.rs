@@ -142,7 +142,7 @@ pub(crate) struct StandingRecord {
     /// without it is written again as it was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) invites_clients: bool,
-    /// If all nodes that lack shards keep refusing its own, the checksum of the living as they did. It is left out likewise.
+    /// If all nodes that lack shards keep refusing its own, the checksum of the active as they did. It is left out likewise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) keeps_surplus: Option<u64>,
     /// Goes up with each change, so that the record never repeats an earlier value.

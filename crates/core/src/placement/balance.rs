@@ -39,9 +39,9 @@ pub(super) struct Balancer {
     /// The shards that a target couldn't take, and how many it couldn't since the last move.
     unwanted: Vec<Range>,
     unwanted_in_a_row: u32,
-    /// Those targets, since the checksum of the living was last another.
+    /// Those targets, since the checksum of the active was last another.
     refusers: BTreeSet<NodeId>,
-    living: u64,
+    checksum_of_active: u64,
     heavy: HeavyActors,
 }
 
@@ -53,7 +53,8 @@ pub(crate) fn is_balanced(view: &View) -> bool {
 }
 
 fn can_give(view: &View, node: &Identity) -> bool {
-    view.standing_record(node.id).is_none_or(|it| it.keeps_surplus != Some(view.totals.checksum))
+    view.standing_record(node.id)
+        .is_none_or(|it| it.keeps_surplus != Some(view.totals.checksum_of_active))
 }
 
 /// Only the surplus of a node that `gives` counts.
@@ -133,15 +134,16 @@ impl Balancer {
     }
 
     /// One unwanted shard may be an exception.
-    pub(super) fn keeps_surplus(&self) -> Option<u64> {
-        (self.unwanted_in_a_row > 1).then_some(self.living)
+    pub(super) fn keeps_surplus(&mut self, view: &View) -> Option<u64> {
+        let checksum = view.totals.checksum_of_active;
+        if std::mem::replace(&mut self.checksum_of_active, checksum) != checksum {
+            (self.refusers, self.unwanted_in_a_row) = (BTreeSet::new(), 0);
+        }
+        (self.unwanted_in_a_row > 1).then_some(checksum)
     }
 
     /// It counts only once no other node is left to give to.
     fn note_unwanted(&mut self, cx: &Context, range: Range, target: NodeId) {
-        if std::mem::replace(&mut self.living, cx.view.totals.checksum) != self.living {
-            (self.refusers, self.unwanted_in_a_row) = (BTreeSet::new(), 0);
-        }
         self.unwanted.retain(|it| !it.overlaps(range));
         self.unwanted.push(range);
         self.refusers.insert(target);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use decant_core::ids::Range;
+use decant_core::{api::operator::Command, ids::Range};
 use decant_wire::Code;
 
 use super::releases::{expect_waiting, upgrade};
@@ -144,6 +144,12 @@ fn share_of_an_old_newcomer(world: &mut World, outgrown: u32) -> Result<f64, Vio
     world.wait_until("the cluster doesn't settle", World::unrest)?;
     let percent = (share_of(world, new)? * 100.0) as u32;
     ensure!(percent >= 18, Progress, "it has settled, and the new node has {percent}%");
+    world.order_drain(new, Command::Drain);
+    world.until_safe(new, 30 * SECOND)?;
+    world.order(new, Command::Uncordon);
+    world.wait_until("the cluster doesn't settle", World::unrest)?;
+    let percent = (share_of(world, new)? * 100.0) as u32;
+    ensure!(percent >= 18, Progress, "it has settled, and the uncordoned node has {percent}%");
     seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Nothing))?;
     expect_waiting(world, &[])?;
     upgrade(world, old).map(|()| share)
