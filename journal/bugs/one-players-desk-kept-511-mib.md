@@ -13,3 +13,6 @@
 **What is left.** Backends have no such bound, since calls that wait at one halted actor would then stop all payments.
 
 **The fix let one stopped actor keep a player from all others,** as found by a tester of the fix, a model; mended-store-4. A call now counts for a minute: `calls_that_have_long_waited_keep_a_player_from_no_others`. So a stopped actor can gather eight more answers in each minute.
+
+**That was bounded later.** A player may have eight unanswered calls with keys at one actor, however old they are, and 32 in all: `calls_that_have_long_waited_are_bounded_at_each_actor_and_in_all`.
+So its desk passes its limit by 32 answers at most, and only four stopped actors with eight calls each keep it from others. Backends stay without such a bound.

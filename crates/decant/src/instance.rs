@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
+use decant_core::api::calls::Forwarded;
 use decant_core::api::game::{Call, Frozen, Instance, LoadError, Turn};
 use decant_core::api::views::{View, ViewKind};
 use decant_schema::Schema;
 use decant_wire::typed;
 
-use crate::builtin::{desk::Desk, desk::Forwarded, part::Part};
+use crate::builtin::{desk::Desk, part::Part};
 use crate::effect::Returned;
 use crate::exposed::Exposed;
 use crate::namesakes::{Listed, Taker};

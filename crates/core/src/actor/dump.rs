@@ -8,6 +8,7 @@ use decant_data::header::{fold, header, split};
 use decant_wire::{Address, Message, json::exact};
 use serde_json::value::RawValue;
 
+use super::parking::Unrun;
 use super::restore::MISFIT;
 use super::run::Run;
 use super::state::{GameRunner, State};
@@ -53,7 +54,7 @@ impl Lines {
     }
 }
 
-fn dump((snapshot, entries): &(Snapshot, Rope)) -> Result<Option<Dump>, DataError> {
+pub(super) fn dump((snapshot, entries): &(Snapshot, Rope)) -> Result<Option<Dump>, DataError> {
     let mut actor = Actor::assemble(
         RuntimeState::decode(&snapshot.runtime)?,
         State::from_whole(snapshot.state.clone()),
@@ -84,7 +85,22 @@ fn dump((snapshot, entries): &(Snapshot, Rope)) -> Result<Option<Dump>, DataErro
             body: as_json(&timer.message.body)?,
         })
     });
-    let timers = timers.collect::<Result<_, DataError>>()?;
+    // One that only waits for room is overdue. Without it, a chain of timers would end.
+    let waiting = runtime.parking.waiting_for_room().filter_map(|id| runtime.parking.get(id));
+    let overdue = waiting.filter_map(|parked| match &parked.input {
+        Unrun::Timer { id, message, .. } if !runtime.timers.contains_key(id) => {
+            Some(as_json(&message.body).map(|body| DumpedTimer {
+                id: *id,
+                due_us: parked.since,
+                period_ns: None,
+                skips: false,
+                message: message.name.clone(),
+                body,
+            }))
+        }
+        _ => None,
+    });
+    let timers = overdue.chain(timers).collect::<Result<_, DataError>>()?;
     Ok(Some(Dump { actor: runtime.address, version, state: as_json(fields)?, timers }))
 }
 

@@ -136,7 +136,7 @@ impl Actor {
             return self.put_back(group);
         }
         if ends_too_soon {
-            self.runtime.parking.is_last_call = true;
+            self.runtime.begin_last_call(&group.turns[0].input);
             return self.put_back(group);
         }
         for turn in group.turns {

@@ -145,6 +145,10 @@ impl Mailbox {
         self.postponed.contains_key(&Origin::Session(session))
     }
 
+    pub(super) fn has_postponed_an_introduction(&self) -> bool {
+        self.postponed.values().flat_map(|it| &it.all).any(|it| matches!(it, Input::Introduce(_)))
+    }
+
     /// A join is dropped instead, since its gateway repeats it until it is answered.
     pub(super) fn postpone(&mut self, input: Input) {
         let origin = match input {
@@ -504,8 +508,8 @@ impl Actor {
 
     /// The input that is next, unless the `group` must be logged before that can run.
     pub(super) fn next_input(&mut self, run: &mut Run, group: &Group) -> Option<Input> {
-        if let Some(id) = self.runtime.parking.next_in_last_call() {
-            return Some(Input::Retry(id));
+        if let Some(input) = self.next_in_last_call() {
+            return Some(input);
         }
         if let Some(id) = self.runtime.sessions.next_to_introduce(|id| !self.mailbox.postpones(id))
         {

@@ -90,9 +90,6 @@ pub(super) struct Parking {
     /// The weight of the answers and returned letters among those, by whom they came from.
     #[serde(skip)]
     waiting_from: BTreeMap<Address, usize>,
-    /// Whether all those are to run now, whatever their receivers' backlogs, since the actor is about to end.
-    #[serde(skip)]
-    pub(super) is_last_call: bool,
     /// What an operator wants done with the letters in line up to this one, if they can't run.
     order: Option<(ParkedId, ParkedAction)>,
 }
@@ -440,18 +437,13 @@ impl Parking {
         self.waiting_from.iter().filter(move |(_, bytes)| **bytes >= limit).map(|(from, _)| from)
     }
 
-    /// The oldest input that waits for room, whether or not it has had a try since the actor was loaded.
-    pub(super) fn first_waiting(&self) -> Option<ParkedId> {
-        self.iter().find(|(_, it)| waits_for_room(&it.why)).map(|(id, _)| id)
+    /// The inputs that wait for room, whether or not they have had a try since the actor was loaded.
+    pub(super) fn waiting_for_room(&self) -> impl Iterator<Item = ParkedId> {
+        self.iter().filter(|(_, it)| waits_for_room(&it.why)).map(|(id, _)| id)
     }
 
-    pub(super) fn next_in_last_call(&mut self) -> Option<ParkedId> {
-        let next = self
-            .is_last_call
-            .then(|| self.first_waiting())?
-            .filter(|id| !self.postponed.contains(id));
-        self.is_last_call = next.is_some();
-        next
+    pub(super) fn is_postponed(&self, id: ParkedId) -> bool {
+        self.postponed.contains(&id)
     }
 
     /// Gives the inputs that wait for room another reason, so that room no longer has them tried.

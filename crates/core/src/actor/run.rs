@@ -199,7 +199,7 @@ impl Actor {
         let address = &runtime.address;
         let culprit = Culprit { address, handler: call.name(), caller };
         let refused_by = &Default::default();
-        let is_last_call = runtime.parking.is_last_call || matches!(input, Input::LastTurn);
+        let is_last_call = runtime.last_call.is_some() || matches!(input, Input::LastTurn);
         let mut backlogged = runtime.backlogged(caller.player(), run.terms);
         let behind = backlogged.len();
         backlogged.extend(runtime.overanswered(call, run.terms).cloned());

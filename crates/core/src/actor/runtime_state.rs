@@ -12,6 +12,7 @@ use decant_wire::{Address, Binding, Code, Delivery, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use super::Setup;
+use super::last_call::LastCall;
 use super::letters::{Letters, Post};
 use super::parking::{Parking, Unrun};
 use super::receipts::Receipts;
@@ -102,6 +103,8 @@ pub(crate) struct RuntimeState {
     /// Who has caused all turns of this life, if the kind has views. It is stored apart too.
     #[serde(skip)]
     pub(super) author: Author,
+    #[serde(skip)]
+    pub(super) last_call: Option<Box<LastCall>>,
     /// How long this node lets a parked letter wait.
     #[serde(skip)]
     pub(super) parked_letter_timeout: Duration,
@@ -176,6 +179,7 @@ impl RuntimeState {
             parking: Parking::default(),
             receipts: Receipts::default(),
             author: Author::Unknown,
+            last_call: None,
             parked_letter_timeout: Duration::ZERO,
             watches_presence: false,
             is_real_time: false,
@@ -416,6 +420,7 @@ impl RuntimeState {
                 while let Some((&ask, _)) = self.deferred.first_key_value() {
                     self.answer_deferred(ask, || Err(ended_unanswered()), sink);
                 }
+                self.last_call = None;
                 self.end_parking(sink);
                 while let Some((&id, _)) = self.timers.first_key_value() {
                     self.take_timer(id);

@@ -100,15 +100,6 @@ impl RuntimeState {
         any.then(|| self.parking.senders_of_waiting(limit)).into_iter().flatten()
     }
 
-    /// Whether this turn would end the actor ahead of inputs that came before it, and wait for room.
-    pub(super) fn ends_too_soon(&self, input: &Input, outputs: &[Output]) -> bool {
-        let is_overtaken = |first| match input {
-            Input::Retry(id) => first < *id,
-            _ => !matches!(input, Input::LastTurn),
-        };
-        outputs.contains(&Output::End) && self.parking.first_waiting().is_some_and(is_overtaken)
-    }
-
     /// Has the inputs tried again whose receivers have room now. Whether one has, whose letters keep coming
     /// back, depends on the input's player. So that is left to a try in each sweep.
     pub(super) fn end_waits_for_room(&mut self, terms: &Terms, is_sweep: bool) {

@@ -408,3 +408,78 @@ fn a_returned_letter_that_waited_for_room_when_its_actor_was_reset_reaches_no_la
     parking.note_room_but_at(&[], usize::MAX);
     assert_eq!((parking.len(), parking.next_to_try(Default::default())), (1, None));
 }
+
+fn wait_for_room_with_a_timer(node: &mut Node) {
+    letter_of(node, Input::Import, Vec::new());
+    let message = Message { name: "pay".into(), body: Bytes::from_static(&[0xc0]) };
+    let timer = super::parking::Unrun::Timer { id: TimerId(1), message, firings: 1 };
+    let why = super::parking::waits_for_room_at(&"bank/1".parse().unwrap());
+    node.actor.runtime.parking.add(timer, Default::default(), why, WallTime(0));
+}
+
+fn delete_for_good(Node { setup, actor, .. }: Node) -> Box<super::Report> {
+    use crate::api::actors::{OrderedRemedy, Remedy};
+
+    let (instant, time) = (Instant(0), WallTime(0));
+    let visit = super::Visit {
+        setup: Some(setup.into()),
+        now: crate::time::Now { instant, wall: time },
+        time,
+        seed: 1,
+        sweeps_slept: 0,
+        actor: Some(actor.into()),
+        image: None,
+        image_bytes: 100,
+        followed: Rope::default(),
+        unsaved: None,
+        may_run_ahead: false,
+        may_draft: false,
+        mail: Vec::new(),
+        terms: super::Terms {
+            was_taken_back: false,
+            room_for_letters: super::LetterRoom { usual: 0, least: 0, laggards: Vec::new() },
+            room_to_linger: usize::MAX,
+            is_outflow_short: false,
+            may_answer_upto: usize::MAX,
+            players: Default::default(),
+        },
+        lease: Some((Generation(1), Instant::NEVER)),
+        slice: Duration::ZERO,
+        interim_bytes: 0,
+        awaits_holders: false,
+        chores: Default::default(),
+        remedy: Some(OrderedRemedy { remedy: Remedy::DeleteForGood, order: None }.into()),
+    };
+    Box::new(visit).run(&mut Unwatched, None)
+}
+
+#[test]
+fn what_waits_for_room_runs_before_a_deletion() {
+    let mut node = Node::new();
+    wait_for_room_with_a_timer(&mut node);
+    let report = delete_for_good(node);
+    let rest = &mut &report.entries[..];
+    let inputs = std::iter::from_fn(|| take_stored(rest).ok()).filter_map(|entry| match entry {
+        Entry::Turn(turn) => Some(turn.input),
+        _ => None,
+    });
+    let inputs = Vec::from_iter(inputs);
+    let is_right = matches!(inputs[..], [Input::Retry(_), Input::LastTurn, Input::DeleteForGood]);
+    assert!(is_right, "{inputs:?}");
+}
+
+#[test]
+fn an_actor_that_is_deleted_for_good_sleeps_as_a_tombstone() {
+    let wake = delete_for_good(Node::new()).actor.unwrap().wake(WallTime(0));
+    assert!(matches!(wake, crate::stored::Wake::ToForget(sleep) if sleep.due.is_none()));
+}
+
+#[test]
+fn an_export_has_a_timer_that_waits_for_room() {
+    let mut node = Node::new();
+    wait_for_room_with_a_timer(&mut node);
+    let state = [&decant_data::header::header(1, true)[..], &[0xc0]].concat().into();
+    let snapshot = Snapshot { runtime: node.actor.encode_runtime_state(), state };
+    let dump = super::dump::dump(&(snapshot, Rope::default())).unwrap().unwrap();
+    assert_eq!(dump.timers.len(), 1);
+}

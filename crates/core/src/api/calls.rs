@@ -5,8 +5,9 @@
 
 use bytes::Bytes;
 use decant_data::data;
-use decant_wire::{Address, Failure, message};
+use decant_wire::{Address, Code, Failure, message, typed};
 
+use super::game::Client;
 use crate::api::tuning::calls::DESKS_OF_A_BACKEND;
 use crate::ids::SessionId;
 
@@ -52,4 +53,29 @@ pub enum Outcome {
     Failed(Failure),
     /// The key belongs to another call.
     KeyIsTaken,
+}
+
+/// The body of a desk's letter, which has the name of the caller's message.
+#[data]
+pub struct Forwarded {
+    session: SessionId,
+    subject: String,
+    backend: bool,
+    claims: String,
+    body: Bytes,
+}
+
+impl Forwarded {
+    /// The letter's body for this caller's message.
+    pub fn seal(session: SessionId, client: &Client, body: Bytes) -> Bytes {
+        let Client { subject, backend, claims, .. } = client.clone();
+        typed::encode(&Self { session, subject, backend, claims, body }).expect("it is plain data")
+    }
+
+    /// The caller, and the body of its message.
+    pub fn open(letter: &[u8]) -> Result<(SessionId, Client, Bytes), Failure> {
+        let Self { session, subject, backend, claims, body } = typed::decode_whole(letter)
+            .map_err(|why| Failure::new(Code::Malformed, why.to_string()))?;
+        Ok((session, Client { subject, backend, claims, subscribed: false }, body))
+    }
 }

@@ -88,7 +88,8 @@ pub(crate) enum Wake {
     /// It has a timer, or parked inputs.
     Later(Sleep),
     Never,
-    /// It is a tombstone that only remembers streams of letters, and wakes to forget them.
+    /// It is a tombstone that only remembers streams of letters, and wakes to forget them. One that is deleted
+    /// for good is never due.
     ToForget(Sleep),
 }
 

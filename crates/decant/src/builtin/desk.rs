@@ -7,12 +7,13 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use decant_core::api::calls::{Call, DESK, IdempotencyKey, Outcome, desk_of};
+use decant_core::api::calls::{Call, DESK, Forwarded, IdempotencyKey, Outcome, desk_of};
 use decant_core::api::game::has_run;
 use decant_core::api::once::{self, ONCE};
 use decant_core::api::tuning::calls::{
     ACTORS_OF_A_PLAYER, BACKEND_RECEIPT_BYTES, DESK_SWEEP, PLAYER_RECEIPT_BYTES, RECEIPT_BYTES,
-    RECEIPTS_KEPT, RUNNING_KEY_COUNTS_FOR, RUNNING_KEYS_OF_A_PLAYER, WAITING_REPEATS,
+    RECEIPTS_KEPT, RUNNING_KEY_COUNTS_FOR, RUNNING_KEYS_OF_A_PLAYER, UNANSWERED_KEYS_OF_A_PLAYER,
+    WAITING_REPEATS,
 };
 use decant_core::api::tuning::limits::MAX_BODY_BYTES;
 use decant_data::data;
@@ -37,6 +38,9 @@ pub(crate) struct Desk {
     /// When each of a player's running calls with keys began, unless that is long ago.
     #[data(added)]
     begun: Map<String, SystemTime>,
+    /// The actor of each such call, however long ago it began.
+    #[data(added)]
+    unanswered: Map<String, Address>,
     /// The keys of the running calls that still wait for their twin's answer.
     #[data(added)]
     looking: Set<String>,
@@ -89,25 +93,6 @@ enum Progress {
 enum Waiting {
     Caller(Asker<Call>),
     Receipt(String),
-}
-
-/// The body of a desk's letter, which has the name of the caller's message.
-#[data]
-pub(crate) struct Forwarded {
-    session: SessionId,
-    subject: String,
-    backend: bool,
-    claims: String,
-    body: Bytes,
-}
-
-impl Forwarded {
-    /// The caller, and the body of its message.
-    pub(crate) fn open(letter: &[u8]) -> Result<(SessionId, Client, Bytes), Failure> {
-        let Self { session, subject, backend, claims, body } = typed::decode_whole(letter)
-            .map_err(|why| Failure::new(Code::Malformed, why.to_string()))?;
-        Ok((session, Client { subject, backend, claims, subscribed: false }, body))
-    }
 }
 
 #[data]
@@ -217,9 +202,7 @@ impl Desk {
         cx.game().check(to.kind(), (&name, &body), from)?;
         self.forget_old_beginnings(cx.now());
         self.check_room(client, &to, key.is_some())?;
-        let Client { subject, backend, claims, .. } = client.clone();
-        let letter = Forwarded { session, subject, backend, claims, body };
-        let letter = typed::encode(&letter).expect("it is plain data");
+        let (backend, letter) = (client.backend, Forwarded::seal(session, client, body));
         if let Some(key) = &key {
             let twin = desk_of(&client.subject, !backend, key.text.as_bytes());
             let call = Unmade { key: key.clone(), to: to.clone(), name, letter };
@@ -236,9 +219,10 @@ impl Desk {
             cx.ask_untyped(&to, message, (OUTCOME, &Waiting::Caller(asker))).map_err(try_again)?;
         }
         self.under_way += 1;
-        self.called.extend((!backend).then_some(to));
+        self.called.extend((!backend).then(|| to.clone()));
         if let Some(IdempotencyKey { text, fingerprint }) = key {
             self.begun.extend((!backend).then(|| (text.clone(), cx.now())));
+            self.unanswered.extend((!backend).then(|| (text.clone(), to)));
             self.receipts
                 .insert(text, Receipt { fingerprint, progress: Progress::Running(vec![asker]) });
         }
@@ -286,6 +270,12 @@ impl Desk {
             "too much is kept for this subject's idempotency keys of the last day".into()
         } else if has_key && self.begun.len() >= RUNNING_KEYS_OF_A_PLAYER as usize {
             format!("a player may have {RUNNING_KEYS_OF_A_PLAYER} calls with keys under way")
+        } else if has_key
+            && (self.unanswered.len() >= UNANSWERED_KEYS_OF_A_PLAYER
+                || self.unanswered.values().filter(|it| *it == to).count()
+                    >= RUNNING_KEYS_OF_A_PLAYER as usize)
+        {
+            "too many of this player's earlier calls with keys have no answer yet".into()
         } else if self.called.len() >= ACTORS_OF_A_PLAYER && !self.called.contains(to) {
             format!("a player may call {ACTORS_OF_A_PLAYER} actors in an hour")
         } else {
@@ -337,6 +327,7 @@ impl Desk {
             Waiting::Caller(asker) => vec![asker],
             Waiting::Receipt(key) => {
                 self.begun.remove(&key);
+                self.unanswered.remove(&key);
                 if let Some(twin) = self.lookers.remove(&key) {
                     let found = has_run.then(|| Found::Outcome(outcome.clone()));
                     cx.answer(twin, found.unwrap_or(Found::NotThisCall));
@@ -407,6 +398,20 @@ impl Handle<Sweep> for Desk {
         }
         self.end_if_idle(cx);
     }
+}
+
+#[test]
+fn calls_that_have_long_waited_are_bounded_at_each_actor_and_in_all() {
+    let mut desk = Desk::default();
+    let taken = [1, 2, 3, 4, 5].map(|shop| {
+        let to = Address::new("shop", &shop.to_string()).unwrap();
+        let is_taken = |key: &u32| {
+            desk.check_room(&Client::default(), &to, true).is_ok()
+                && desk.unanswered.insert(format!("{shop} {key}"), to.clone()).is_none()
+        };
+        (0..100).filter(is_taken).count()
+    });
+    assert_eq!(taken, [8, 8, 8, 8, 0]);
 }
 
 #[test]

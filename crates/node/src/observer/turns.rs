@@ -7,7 +7,8 @@ use std::{
 
 use decant_admin::{Cursor, Tally, TurnLine, Wait};
 use decant_core::api::{
-    game::{Call, Sender},
+    calls::{DESK, Forwarded},
+    game::{Call, Client, Sender},
     observed::{Observed, TurnStart},
     tuning::limits::PANIC_CHARS,
     work::{LOAD, SAVE, VIEW},
@@ -181,7 +182,9 @@ impl Ended<'_> {
     fn line(&self, node: &str, trace: Option<String>) -> TurnLine {
         let TurnStart { call, generation, .. } = *self.turn;
         let at = decant_core::time::WallTime(Clock::wall().0.saturating_sub(micros(self.took)));
-        let body = body_of(call).filter(|body| body.len() <= TAILED_BODY_BYTES);
+        let forwarded = forwarded_in(call);
+        let body = forwarded.as_ref().map(|(_, body)| &**body).or(body_of(call));
+        let body = body.filter(|body| body.len() <= TAILED_BODY_BYTES);
         TurnLine {
             cursor: Cursor { generation, at, number: 0, members: None },
             node: node.into(),
@@ -208,16 +211,29 @@ fn body_of(call: Call<'_>) -> Option<&[u8]> {
     }
 }
 
+/// The caller and the body of a call by HTTP, which comes as a desk's letter.
+fn forwarded_in(call: Call) -> Option<(Client, bytes::Bytes)> {
+    match call {
+        Call::Message { from: Sender::Actor(desk), message, .. } if desk.kind() == DESK => {
+            Forwarded::open(&message.body).ok().map(|(_, client, body)| (client, body))
+        }
+        _ => None,
+    }
+}
+
 fn sender_of(call: Call) -> String {
+    let name =
+        |it: &Client| format!("{} {}", if it.backend { "backend" } else { "player" }, it.subject);
+    if let Some((client, _)) = forwarded_in(call) {
+        return name(&client);
+    }
     match call {
         Call::Message { from: Sender::Session(_, client), .. }
         | Call::Join { client, .. }
         | Call::Admit { client, .. }
         | Call::Leave { client, .. }
         | Call::Away { client, .. }
-        | Call::Back { client, .. } => {
-            format!("{} {}", if client.backend { "backend" } else { "player" }, client.subject)
-        }
+        | Call::Back { client, .. } => name(client),
         Call::Message { from: Sender::Actor(actor), .. } | Call::Undelivered { to: actor, .. } => {
             format!("actor {actor}")
         }

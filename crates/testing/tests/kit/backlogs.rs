@@ -25,6 +25,8 @@ enum Do {
     End,
     Subscribe,
     Order,
+    Kickoff,
+    Round,
 }
 message!(Do, "do");
 
@@ -75,6 +77,16 @@ impl Handle<Do> for Desk {
             Do::End => cx.end(),
             Do::Subscribe => _ = cx.every(Duration::from_secs(1), Do::Order),
             Do::Order => cx.ask(&Desk::at("source"), Fetch, ()),
+            Do::Kickoff => {
+                cx.every(Duration::from_secs(1), Do::Round);
+                cx.every(Duration::from_millis(1100), Do::Round);
+                cx.after(Duration::from_millis(1500), Do::Report("goal".into()));
+            }
+            Do::Round => {
+                report(cx, "round");
+                self.lines.push("round".into());
+                (self.lines.len() == 8).then(|| cx.end());
+            }
             Do::Fail => panic!("as asked"),
         }
     }
@@ -173,6 +185,23 @@ fn what_waits_runs_before_a_turn_ends_its_actor() {
     lines.sort();
     assert_eq!(lines, ["answer", "result", "timer", "undelivered"]);
     assert!(world.state(&Desk::at("reporter")).is_none());
+}
+
+#[test]
+fn so_it_does_before_a_later_firing_of_an_earlier_clock_ends_it() {
+    let (mut world, ann) = start();
+    let lines = lines_after(&mut world, |world| world.ask(&ann, Do::Kickoff).unwrap());
+    assert_eq!(lines, [&["round"; 7][..], &["goal", "round"]].concat());
+}
+
+#[test]
+fn and_so_does_an_absence() {
+    let (mut world, ann) = start();
+    let lines = lines_after(&mut world, |world| {
+        world.drop_out(&ann);
+        world.ask_as_actor(&Desk::at("reporter"), Do::End).unwrap();
+    });
+    assert_eq!(lines, ["away"]);
 }
 
 #[test]

@@ -100,7 +100,15 @@ fn a_deletion_for_good_outlasts_sleep_a_drain_a_kill_and_a_restore_until_a_reset
     stays_deleted(&cluster)?;
 
     let show = |cluster: &Cluster| decant(cluster, "actor show account/ann").exits_with(0);
-    eventually(|| has(&show(&cluster)?, "asleep"))?;
+    // A sweep ranks each of so few actors while it is awake.
+    let owner = cluster.location(&ann)?.node;
+    let is_awake = || {
+        anyhow::Ok(cluster.status(&owner)?.top_actors.iter().any(|it| it.actor == *ann.address()))
+    };
+    eventually(|| stays_deleted(&cluster).and_then(|()| check!(is_awake()?, "it isn't ranked")))?;
+    eventually(|| check!(!is_awake()?, "it doesn't sleep"))?;
+    has(&show(&cluster)?, "ended")?;
+    ensure!(!decant(&cluster, "actor list").exits_with(0)?.contains("account/ann"));
     has(&show(&cluster)?, "deleted for good")?;
     cluster.crash_owner(&ann)?;
     stays_deleted(&cluster)?;

@@ -220,3 +220,25 @@ fn a_tail_shows_each_turn_once_through_moves_and_a_drain_and_goes_on_after_a_kil
     tail.kill()?;
     Ok(tail.wait().map(drop)?)
 }
+
+#[test]
+fn an_abandoned_turn_is_counted_as_a_failure() -> Result<()> {
+    let stage = Stage::start(crate::plan(3).with(&["limits.stuck_turn_ms=500"]))?;
+    let mut player = decant_harness::raw::RawClient::joined(&stage, "n1", "counter/1");
+    assert_eq!(player.ask("hang").unwrap_err().code, Code::Halted);
+    let (metrics, labels) = (metrics(&stage)?, r#"{kind="counter",message="hang""#);
+    assert_eq!(sum(&metrics, &format!("turn_failures_total{labels}")), 1.0, "{metrics}");
+    check!(sum(&metrics, &format!("turn_seconds_sum{labels}")) >= 0.5, "its time is missing")
+}
+
+#[test]
+fn a_tail_shows_a_call_with_its_caller_and_its_body() -> Result<()> {
+    let stage = Stage::start(plan())?;
+    let mut tail = decant(&stage, "actor tail booth/7 --json --count 1").spawn()?;
+    let mut notes = BufReader::new(tail.stderr.take().context("no pipe")?).lines();
+    has(&notes.next().context("it says nothing")??, "Following booth/7")?;
+    let shop = &stage.token("shop", &["*"], true);
+    assert_eq!(crate::calls::post(&stage, shop, "booth/7/count", "", "5")?.0, 200);
+    let turn: Value = serde_json::from_slice(&tail.wait_with_output()?.stdout)?;
+    check!(turn["from"] == "backend shop" && turn["body"] == 5, "{turn}")
+}

@@ -434,8 +434,14 @@ fn nor_does_a_second_hang_in_another_handler() {
         for flaw in [Deed::Hang, Deed::Freeze] {
             world.keep_asking(seat, SECOND / 10)?;
             world.be_shown(seat, Deed::Push)?;
+            // That may have been an earlier answer. A message that shares the hung visit meets the quarantine.
+            let last = world.log_of(seat).sent.len() as u64;
+            world.until("the last answer", |world| {
+                world.log_of(seat).heard.iter().filter_map(Heard::ask).any(|it| it == last)
+            })?;
             world.ask(seat, flaw)?;
         }
+        assert_eq!(world.log_of(seat).failed.len(), 2);
         ensure!(world.rewinds(seat) == 0, Rewinds, "it went back");
         world.run_for(SECOND)?;
         world.lift_quarantines()?;

@@ -72,3 +72,20 @@ fn a_player_whose_view_has_ended_a_node_loses_its_own_mirrors_and_nobody_else_do
         world.run_for(SECOND)
     });
 }
+
+#[test]
+fn a_mirror_goes_on_after_a_lift_without_a_turn() {
+    tell(|world| {
+        let ann = world.sit_and_watch(SAVED)?;
+        let abort = Abort { task: VIEW.into(), player: None, at: world.clocks(0, 0).wall };
+        world.land(None, abort.write(&address(SAVED), &[]).expect("it is new"))?;
+        world.run_for(SECOND)?;
+        world.ask(ann, Deed::Nothing)?;
+        world.run_for(SECOND)?;
+        assert!(world.is_stale(ann.player, ann.channel));
+        world.lift_quarantines()?;
+        world.run_for(2 * SECOND)?;
+        ensure!(!world.is_stale(ann.player, ann.channel), Progress, "it is still stale");
+        Ok(())
+    });
+}

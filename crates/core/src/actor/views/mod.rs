@@ -86,8 +86,9 @@ enum Flow {
     CatchingUp(Version),
     /// It was last sent this.
     Following(Arc<Made>),
-    /// It has this version, and was told that its view can't be made. The last try was at this count of changes.
-    Stale { version: Version, as_of: u64, tried_at: WallTime },
+    /// It has this version, and was told that its view can't be made. The last try was at this count of changes,
+    /// unless a quarantine or a bar refused it. Those can end without a change.
+    Stale { version: Version, as_of: Option<u64>, tried_at: WallTime },
 }
 
 impl Flow {

@@ -141,6 +141,9 @@ impl Views {
                 Some(_) => {
                     let pays = !matches!(watcher.flow, Flow::Following(_));
                     showing.serve((id, session), (watcher, base), self.changes);
+                    if let Flow::Stale { as_of: None, .. } = watcher.flow {
+                        self.catch_up_at.get_or_insert(showing.now + RETRY_STALE_EVERY);
+                    }
                     let bytes = (showing.work() - work) as u64 * u64::from(pays);
                     let cost = Duration::from_micros(bytes * 1_000_000 / CATCH_UP_RATE);
                     self.in_debt_until = self.in_debt_until.max(showing.now) + cost;
@@ -171,7 +174,7 @@ impl Views {
             }
             Flow::CatchingUp(_) => Some(out_of_debt),
             Flow::Stale { as_of, tried_at, .. } => {
-                (as_of < self.changes).then(|| out_of_debt.max(tried_at + RETRY_STALE_EVERY))
+                (as_of < Some(self.changes)).then(|| out_of_debt.max(tried_at + RETRY_STALE_EVERY))
             }
         }
     }
@@ -211,7 +214,12 @@ impl Showing<'_> {
                     why.reason = "the view panicked".into();
                 }
                 // None of the game's code has run for an actor that is yet to be created.
-                let tried_at = if self.maker.is_ok() { self.now } else { WallTime::default() };
+                let as_of = (why.code != Code::Halted).then_some(as_of);
+                let tried_at = if self.maker.is_ok() || as_of.is_none() {
+                    self.now
+                } else {
+                    WallTime::default()
+                };
                 let stale = Flow::Stale { version: base, as_of, tried_at };
                 if !matches!(std::mem::replace(&mut watcher.flow, stale), Flow::Stale { .. }) {
                     self.out.push(Outgoing::news(node, receipt, News::View(ViewNews::Stale(why))));

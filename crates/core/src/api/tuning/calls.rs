@@ -22,6 +22,8 @@ pub const BACKEND_RECEIPT_BYTES: u64 = 128 << 20;
 pub const RUNNING_KEYS_OF_A_PLAYER: u32 = 8;
 /// Such a call counts for as long as its caller waits.
 pub const RUNNING_KEY_COUNTS_FOR: Duration = secs(60);
+/// After that it counts only at its actor, and towards this many in all.
+pub const UNANSWERED_KEYS_OF_A_PLAYER: usize = 32;
 /// What a receipt weighs besides its key and its answer.
 pub const RECEIPT_BYTES: u64 = 100;
 /// How many repeats may wait for one call. Of more, the oldest run out of time.

@@ -1,0 +1,17 @@
+# Inputs that waited for room were still lost at their actor's end
+
+**Found by** the tester of the operator's tools and the tester with a record of requests, both models; tools-1, tools-2, ledger-1 and ledger-2.
+
+**How it showed.** While a receiver was backlogged, a match's clock ended it in its eighth firing, and a result and a timer vanished that had come five seconds earlier. `decant actor delete` dropped all that waited.
+And an `on_away` that waited never ran before a `cx.end()`.
+
+**The cause.** The last call went by the numbers of parked inputs. All firings of a repeating timer share the first one's number, missed news of presence has none, and a deletion made no such call.
+
+**The fix.** One file, `actor/last_call.rs`, says what waits and in which order it runs. An input whose place isn't sure goes last if it would end the actor. It is put off only once, so two such clocks can't wait for each other.
+A deletion makes the call first, over several visits if need be. Of a tester's leads, an export now has a timer that waits for room. `cx.cancel` still drops a firing that waits, as it does one that is merely late.
+
+**What was given up on paper.** A number for each firing would grow without bound, and would change what old logs mean.
+
+**The tests.** `so_it_does_before_a_later_firing_of_an_earlier_clock_ends_it` and `and_so_does_an_absence` in `kit/backlogs.rs`, `what_waits_for_room_runs_before_a_deletion` and `an_export_has_a_timer_that_waits_for_room`.
+
+**The cost.** An input that came after the ending firing may now run before it. A deletion still drops an input that has to wait for overdue turns, since no fault of the game's may prevent one.
