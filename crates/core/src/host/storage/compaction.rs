@@ -50,7 +50,10 @@ impl Storage {
                 self.compaction.bytes += u64::from(place.first.len);
                 cx.counters.compactions += 1;
                 if let Some(slot) = actors.get_mut(id) {
-                    self.upload_anew(id, slot);
+                    // Its upload may be under way, and would never count if it outlasts a round of the collector.
+                    if !slot.image.is_new() {
+                        self.upload_anew(id, slot);
+                    }
                 } else if self.wake(actors, id) {
                     actors.get_mut(id).expect("it was just woken").stay = Stay::Asleep(place.wake);
                 }
