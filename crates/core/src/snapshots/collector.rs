@@ -1,13 +1,16 @@
 //! Deleting the objects that nothing refers to.
 //!
 //! A pointer into an object moves from node to node with its actor, so asking each node in turn
-//! could miss it. A round therefore has these steps, and is dropped if any node doesn't answer:
+//! could miss it. A round therefore has these steps, and is dropped if a node that it needs doesn't answer:
 //!
 //! 1. List the objects. Only these may be deleted.
 //! 2. *Pin* every live member: from now on it forgets no reference.
 //! 3. Write to the directory, and see that write in the view. If the live members at that moment
 //!    are all pinned, then each reference that they had at that moment is held by a pinned node.
 //! 4. Collect their references, and delete what none has. It can't be referred to again.
+//!
+//! It doesn't need a member that has no actors at that moment, if the node is dead or its log has had none. Whoever sends such a node
+//! a pointer keeps that until a shard's record names the node. So if it is silent, only its own objects are spared.
 //!
 //! A dead node's references are known only to its log. Until it is recovered, the collector spares
 //! every object that the node may refer to: its own, and all that were in the store at its death.
@@ -70,6 +73,9 @@ struct Round {
     /// The members that were known to be dead before the listing, and the others.
     dead: BTreeSet<NodeId>,
     members: BTreeSet<NodeId>,
+    /// The members that it needs, dead or alive, and the others.
+    needed: BTreeSet<NodeId>,
+    bystanders: BTreeSet<NodeId>,
     asked_directly: BTreeSet<NodeId>,
     /// The members that have answered in this step.
     answered: BTreeSet<NodeId>,
@@ -281,6 +287,8 @@ impl Round {
             listed,
             dead,
             members,
+            needed: BTreeSet::new(),
+            bystanders: BTreeSet::new(),
             asked_directly,
             answered,
             in_use,
@@ -290,6 +298,13 @@ impl Round {
     }
 
     fn advance(&mut self, cx: &mut Context, deleting: &mut Option<RequestId>) -> Outcome {
+        let is_late = cx.is_past(self.deadline);
+        let is_excused = |it: &NodeId| {
+            !self.needed.contains(it)
+                && !self.answered.contains(it)
+                && (is_late || cx.view.is_dead(*it))
+        };
+        self.members.retain(|it| !is_excused(it));
         let (number, all_answered) = (self.record.number, self.answered == self.members);
         match self.step {
             Step::Listing(list) => {
@@ -303,12 +318,14 @@ impl Round {
                 self.ask_all(cx, &GarbageQuestion::Pin(number));
             }
             Step::Pinning if all_answered => {
+                self.deadline = cx.after(ANSWERS_WITHIN);
                 let last = cx.view.entry(ROUND);
                 let write = vec![records::entry(ROUND.into(), &self.record)];
                 self.step = Step::Confirming(cx.submit(Txn { expect: vec![last], write }));
             }
             Step::Confirming(write) if cx.view.value(ROUND).as_ref() == Some(&self.record) => {
                 cx.writes.abandon(write);
+                self.sort_members(cx);
                 if !self.has_everyone(cx) {
                     return Outcome::Dropped;
                 }
@@ -351,6 +368,7 @@ impl Round {
         self.listed = ours.collect();
         let members = cx.view.members().map(|member| member.id());
         self.members = members.filter(|member| !self.dead.contains(member)).collect();
+        self.sort_members(cx);
         // The clock is a second guard, for a store whose listings lag behind its writes.
         let now = (cx.now.wall.0 / 1_000_000) as u32;
         let newest = self.listed.keys().map(|object| object.written).fold(now, u32::max);
@@ -359,9 +377,23 @@ impl Round {
         self.record.spared_until = self.dead.iter().map(until).collect();
     }
 
-    /// Whether each member is either alive and pinned, or among those that objects are spared for.
+    fn sort_members(&mut self, cx: &Context) {
+        // A recovery's coordinator may have died since it sent a pointer, and a backup may still be read from the
+        // log of a node that has given its actors away.
+        let is_dead = |it: &Member| it.standing == Standing::Dead;
+        let awaits_a_recovery = cx.view.members().any(|it| is_dead(it) && cx.view.names(it.id()));
+        let is_needed = |it: &Member| {
+            cx.view.names(it.id())
+                || (!is_dead(it) && (awaits_a_recovery || it.record.log_start.is_checkpoint))
+        };
+        let those = |needed| cx.view.members().filter(move |it| is_needed(it) == needed);
+        [self.needed, self.bystanders] =
+            [true, false].map(|it| those(it).map(Member::id).collect());
+    }
+
+    /// Whether each member that it needs is either alive and pinned, or among those that objects are spared for.
     fn has_everyone(&self, cx: &Context) -> bool {
-        cx.view.members().all(|it| match it.standing {
+        cx.view.members().filter(|it| self.needed.contains(&it.id())).all(|it| match it.standing {
             Standing::Dead => self.dead.contains(&it.id()),
             _ => self.members.contains(&it.id()),
         })
@@ -369,7 +401,10 @@ impl Round {
 
     fn is_spared(&self, object: ObjectId) -> bool {
         let mut dead = self.record.spared_until.iter();
-        dead.any(|(node, until)| object.writer == *node || object.written <= *until)
+        (self.bystanders.contains(&object.writer) && !self.members.contains(&object.writer))
+            || dead.any(|(node, until)| {
+                self.needed.contains(node) && (object.writer == *node || object.written <= *until)
+            })
     }
 
     fn ask_all(&mut self, cx: &mut Context, question: &GarbageQuestion) {
@@ -378,7 +413,10 @@ impl Round {
         let is_direct = |it: &NodeId| *it == way[0] || self.asked_directly.contains(it);
         let (direct, others): (Vec<_>, Vec<_>) = self.members.iter().copied().partition(is_direct);
         direct.into_iter().for_each(|member| deputies::ask(cx, &way, &[member], question));
-        deputies::ask(cx, &way, &others, question);
+        // One that may stay silent must be no deputy for the others.
+        let (needed, others): (Vec<_>, Vec<_>) =
+            others.iter().partition(|it| self.needed.contains(it));
+        [needed, others].iter().for_each(|some| deputies::ask(cx, &way, some, question));
     }
 
     fn finish(&mut self, cx: &mut Context) -> Option<RequestId> {

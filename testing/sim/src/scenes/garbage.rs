@@ -208,6 +208,32 @@ fn garbage_is_collected_though_the_collector_is_cut_from_a_node() {
     }
 }
 
+/// They keep the directory, so each is declared dead and joins anew, again and again.
+#[test]
+fn garbage_is_collected_though_three_nodes_are_cut_from_all_others() {
+    tell_with(
+        |plan| plan.nodes = 9,
+        |world| {
+            world.place(SAVED, 0)?;
+            world.place(KEEPER, 0)?;
+            let seat = world.sit_at(0, SAVED)?;
+            let outcasts = [(); 3].map(|()| world.add_machine());
+            let ways =
+                outcasts.iter().flat_map(|&it| (0..9).flat_map(move |to| [(it, to), (to, it)]));
+            world.cut_for_good(&Vec::from_iter(ways));
+            outcasts.into_iter().for_each(|host| world.start(host));
+            for _ in 0..120 {
+                world.ask(seat, Deed::Resize(20_000))?;
+                world.run_for(SECOND / 2)?;
+                let packs = world.packs().len();
+                ensure!(packs < 60, Garbage, "{packs} packs are kept for one actor");
+            }
+            world.cut_for_good(&[]);
+            Ok(())
+        },
+    );
+}
+
 #[test]
 fn garbage_is_collected_though_the_collector_lacks_the_directory() {
     tell(|world| {
