@@ -18,15 +18,6 @@ fn keeps_every_promise(seeds: u64, plan: fn(u64) -> Plan) -> Totals {
     totals
 }
 
-/// Prints whether a seed still shows its known issue, which any change of a message's size can hide.
-/// It must break no other promise.
-fn may_show(seed: u64, words: &str) {
-    let (_, failures) = sweep(seed..seed + 1, Plan::of, 1, 1);
-    let failure = failures.first().map(ToString::to_string);
-    assert!(failure.as_ref().is_none_or(|it| it.contains(words)), "{failure:?}");
-    println!("the known issue showed: {}", failure.is_some());
-}
-
 /// A short, dense storm of a few faults.
 fn family(seed: u64, faults: &[Fault]) -> Plan {
     let mut plan = Plan { storm: 3_000_000, fault_gap: 300_000, ..Plan::with_usual_tuning(seed) };
@@ -68,11 +59,6 @@ fn a_seed_always_gives_the_same_run() {
     for seed in 0..10 {
         assert_eq!(run(Plan::of(seed), Trace::Off), run(Plan::of(seed), Trace::Off));
     }
-}
-
-#[test]
-fn known_issue_a_cluster_is_founded_though_its_first_node_has_lost_the_directory() {
-    may_show(61_002_078, "the players can't finish");
 }
 
 #[test]

@@ -46,6 +46,17 @@ pub(crate) enum Record<'a> {
 
 stored!(Record<'a>, mark: *b"9", format_8: super::format8::Record);
 
+/// A log that is open before the cluster's founding only says that it has nothing.
+pub(super) fn names_a_shard(mut batch: &[u8]) -> bool {
+    std::iter::from_fn(|| crate::encoding::take_stored(&mut batch).ok()).any(
+        |record| match record {
+            Record::Checkpoint { holds, .. } => !holds.is_empty(),
+            Record::Loads(_) | Record::Reopened { .. } | Record::Clear(_) => false,
+            _ => true,
+        },
+    )
+}
+
 /// All or part of a payload. The payload takes effect with its last piece.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Piece<'a> {

@@ -69,7 +69,11 @@ impl Stop {
     }
 
     /// Takes the steps that depend on all members or all actors.
-    pub(super) fn tick(&mut self, cx: &mut Context, host: &mut Host) {
+    pub(super) fn tick(&mut self, cx: &mut Context, host: &mut Host, may_have_shards: bool) {
+        // It can't declare itself dead, but no founding has been committed by its disk.
+        if !cx.view.reachable && !cx.view.is_founded() && !may_have_shards {
+            return cx.end_run(Action::Exit);
+        }
         if self.is_general() && cx.is_past(self.deadline) {
             return cx.end_run(Action::Restart { reason: RestartReason::StopIsLate });
         }

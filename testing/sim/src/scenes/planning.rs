@@ -90,6 +90,28 @@ fn a_founding_waits_for_nodes_that_have_joined_and_are_late_with_their_logs() ->
     Ok(())
 }
 
+/// The cut comes at each moment from the node's start until it has given its shards away.
+#[test]
+fn a_cluster_is_founded_whenever_its_first_node_loses_the_directory() {
+    for seed in 0..200 {
+        let mut plan = super::stage::plan(seed);
+        (plan.nodes, plan.config.rebalance) = (4, true);
+        let world = &mut World::new(plan, crate::Trace::Story);
+        let mut story = || {
+            while world.machines.len() < 4 {
+                world.add_machine();
+            }
+            (0..4).for_each(|host| world.start(host));
+            let first = (0..4).min_by_key(|host| world.node_on(*host)).expect("four run");
+            world.run_for(seed * SECOND / 1000)?;
+            world.cut_directory(first, u64::MAX);
+            world.run_for(15 * SECOND)?;
+            (0..2).try_for_each(|actor| world.sit_at((first + 1) % 4, actor).map(drop))
+        };
+        story().unwrap_or_else(|violation| panic!("\nseed {seed} of this story: {violation:?}"));
+    }
+}
+
 #[test]
 fn a_cluster_is_founded_though_its_lowest_id_has_joined_and_then_lost_the_directory() {
     tell_with(

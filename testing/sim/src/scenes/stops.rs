@@ -199,6 +199,21 @@ fn a_node_that_is_safe_stays_so_when_a_taker_for_its_doors_comes() {
     });
 }
 
+#[test]
+fn nodes_that_are_too_few_to_found_a_cluster_stop_without_the_directory() -> Verdict {
+    let world = &mut World::new(Plan { nodes: 3, ..plan(0) }, Trace::Story);
+    while world.machines.len() < 2 {
+        world.add_machine();
+    }
+    (0..2).for_each(|host| world.start(host));
+    world.run_for(4 * SECOND)?;
+    (0..2).for_each(|host| world.cut_directory(host, u64::MAX));
+    (0..2).for_each(|host| world.order(host, STOP));
+    world.run_for(5 * SECOND)?;
+    ensure!(world.running().is_empty(), Progress, "they still run");
+    Ok(())
+}
+
 /// Those that exit with success come back with empty disks, which the founder's log must not have counted on.
 #[test]
 fn a_cluster_starts_though_all_nodes_were_stopped_while_it_was_founded() {
