@@ -46,6 +46,8 @@ pub(crate) struct Requests {
     pub(crate) last_object: Option<String>,
     /// The key of its last challenge, which stays until the next.
     pub(crate) challenge: Option<String>,
+    /// The uploads that the store has taken, with their keys. Each stays open until it is confirmed.
+    pub(crate) unseen: Vec<(RequestId, String)>,
     answered_at: Instant,
     stored_at: Instant,
     read_at: Instant,
@@ -157,15 +159,10 @@ impl Requests {
                 } else if is_get {
                     (self.read_at, self.unreadable_since) = (now, None);
                 }
-                if let Some(Open {
-                    request: ObjectRequest::Put { key, .. },
-                    needs_proof: true,
-                    ..
-                }) = self.open.remove(&id)
-                {
-                    self.last_object = Some(key.clone());
-                    self.last_write = Some(key);
+                if let (ObjectRequest::Put { key, .. }, true) = (&open.request, open.needs_proof) {
+                    return self.unseen.push((id, key.clone()));
                 }
+                self.open.remove(&id);
                 if self.probe != Some(id) {
                     self.replies.insert(id, reply.ok());
                 }
@@ -176,6 +173,14 @@ impl Requests {
             self.unreadable_since.get_or_insert(now);
         }
         (open.failure, open.retry_at) = (Some(failure), now + STORE_RETRY);
+    }
+
+    /// Ends an upload that is taken to be in the cluster's store.
+    pub(crate) fn confirm_upload(&mut self, id: RequestId) {
+        if let Some(Open { request: ObjectRequest::Put { key, .. }, .. }) = self.open.remove(&id) {
+            (self.last_object, self.last_write) = (Some(key.clone()), Some(key));
+            self.replies.insert(id, Some(ObjectReply::Stored));
+        }
     }
 
     /// The requests to send again.

@@ -40,6 +40,10 @@ pub(crate) enum ProofMessage {
     LastWrites(u32, Vec<String>),
     /// The store refuses the sender's uploads. It wants to know whether it takes the receiver's.
     Doubt,
+    /// The sender has just stored the object with this key, and numbers its question.
+    Look(u64, String),
+    /// Whether the sender's store has that object, if it could look.
+    Seen(u64, Option<bool>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -328,11 +328,10 @@ fn they_wait_for_it_on_a_copy_that_lacks_what_they_wrote_without_it() {
     );
 }
 
-/// The copy has all that n2 has heard of, and n2 can't read the real store to tell the two apart. The
-/// guarantees assume that this doesn't happen.
+/// The copy has all that n2 has heard of, and n2 can't read the real store to tell the two apart.
 #[test]
 #[should_panic(expected = "uses a copy of the store")]
-fn a_copy_that_was_made_as_they_stopped_passes_for_the_store() {
+fn known_issue_a_copy_that_was_made_as_they_stopped_is_told_from_the_store() {
     tell_with(
         |plan| plan.config.self_emptying = false,
         |world| {
@@ -454,7 +453,7 @@ fn such_a_node_is_told_if_it_has_a_copy() {
     });
 }
 
-fn require_proofs(world: &mut World) -> Verdict {
+pub(super) fn require_proofs(world: &mut World) -> Verdict {
     let problems = world.status(0)?.problems.concat();
     ensure!(!problems.contains("has not proved"), Progress, "{problems}");
     let unrecovered = world.unrecovered()?;

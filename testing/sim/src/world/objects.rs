@@ -21,6 +21,8 @@ pub(crate) struct Objects {
     copies: Vec<(Vec<Host>, BTreeMap<String, Bytes>)>,
     /// In a story, the machine that was given its copy while it ran, until it begins a new proof.
     pub(crate) remounted: Option<Host>,
+    /// The same, if nothing tells it so. It may use the copy, and must lose nothing by that.
+    pub(crate) swapped: Option<Host>,
     /// The objects whose reads fail, and those that can't be deleted.
     pub(crate) unreadable: BTreeSet<String>,
     pub(crate) undeletable: BTreeSet<String>,
@@ -170,7 +172,12 @@ impl World {
         }
         // A proof also looks for a witness's last write. No other read is of a single byte.
         let is_look = matches!(&request, ObjectRequest::Get { range, .. } if *range == Some(0..1));
-        ensure!(is_of_proof(&request) || is_look, Garbage, "n{host} uses a copy of the store");
+        let is_swapped = self.objects.swapped == Some(host);
+        ensure!(
+            is_of_proof(&request) || is_look || is_swapped,
+            Garbage,
+            "n{host} uses a copy of the store"
+        );
         self.totals.count("proofs on a copy of the store", 1);
         let (reply, delay) = (serve(copy, request), self.store_delay());
         self.linger(delay, Happening::Post(node, Event::Object(id, reply)));

@@ -2,7 +2,8 @@
 //!
 //! A copy of the store has every marker that the original has, so only a fresh write tells them
 //! apart. A node writes a *challenge*. Each *witness* that finds it writes a *receipt*, and the node
-//! reads that. It does so when it joins, when its folder is mounted anew, and now and then besides.
+//! reads that. It does so when it joins, when its folder is mounted anew, when it and a neighbour disagree on an
+//! upload, and now and then besides.
 //!
 //! Until the proof is made, the node's other requests wait, as they do in an outage. So an unproven
 //! node trims no log, deletes nothing, and calls no object missing.
@@ -12,13 +13,17 @@
 //! Each node therefore leaves its last challenge in the store, until it is recovered. Only witnesses look
 //! for those, since a listing grows with the cluster.
 
+mod look;
 mod probe;
+mod sightings;
 mod verdict;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::look::Look;
 use self::probe::Probe;
+use self::sightings::Sightings;
 use self::verdict::Verdict;
 use self::witness::Witness;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
@@ -79,7 +84,7 @@ pub(crate) struct Proof {
     heard: BTreeMap<NodeId, Testimony>,
     receipts: BTreeMap<NodeId, RequestId>,
     /// For each witness that has named its last writes, the looks that haven't found theirs.
-    looks: BTreeMap<NodeId, Vec<RequestId>>,
+    looks: BTreeMap<NodeId, Vec<Look>>,
     /// The last challenge that it has heard of from a proven node.
     newest: Option<(NodeId, u32)>,
     /// And the last object of each neighbour, the newest last. Those of a recovered node may be deleted.
@@ -88,6 +93,7 @@ pub(crate) struct Proof {
     apart_from: Option<String>,
     witness: Witness,
     probe: Probe,
+    sightings: Sightings,
 }
 
 impl Proof {
@@ -109,6 +115,7 @@ impl Proof {
             apart_from: None,
             witness: Witness::default(),
             probe: Probe::Resting,
+            sightings: Sightings::default(),
         }
     }
 
@@ -158,13 +165,14 @@ impl Proof {
                 self.name_last_writes(cx, from, number);
             }
             ProofMessage::Doubt => self.doubt(cx),
+            ProofMessage::Look(number, key) => self.sightings.look(cx, from, number, key),
+            ProofMessage::Seen(number, seen) => self.sightings.hear(cx, from, number, seen),
             ProofMessage::Answer(number, _) | ProofMessage::LastWrites(number, _)
                 if number != self.number || !matches!(self.step, Step::Asking) => {}
             ProofMessage::LastWrites(..) if cx.store.is_proven => {}
             ProofMessage::LastWrites(_, keys) => {
-                let look =
-                    |key| cx.request_for_proof(ObjectRequest::Get { key, range: Some(0..1) });
-                self.looks.entry(from).or_insert_with(|| keys.into_iter().map(look).collect());
+                let look = |key: &String| Look::new(cx, key);
+                self.looks.entry(from).or_insert_with(|| keys.iter().map(look).collect());
             }
             ProofMessage::Answer(number, mut testimony) => {
                 if testimony.shares == Some(true) {
@@ -187,7 +195,6 @@ impl Proof {
             let newest = self.newest.map(|(node, number)| challenge_key(node, number));
             let object = self.last_objects.last().copied().map(ObjectId::key);
             let keys = [cx.store.last_write.clone(), newest, object];
-
             let keys = keys.into_iter().flatten().collect();
             cx.send(asker, Traffic::Proof(ProofMessage::LastWrites(number, keys)));
         }
@@ -215,10 +222,14 @@ impl Proof {
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context) {
+        self.sightings.advance(cx);
+        if self.sightings.is_disputed {
+            self.due = self.due.min(self.began + PROVE_AGAIN_AFTER);
+        }
         let is_busy = !matches!(self.step, Step::Resting | Step::Asking);
         let is_due = cx.is_past(self.due) || cx.store.was_replaced;
         if !is_busy && is_due && cx.view.member(cx.me.id).is_some() {
-            cx.store.was_replaced = false;
+            (cx.store.was_replaced, self.sightings.is_disputed) = (false, false);
             // A proven witness must not be outvoted for answering last this time.
             let proven = Vec::from_iter(self.heard.extract_if(.., |_, it| it.is_proven));
             self.forget_answers(cx);
@@ -245,6 +256,8 @@ impl Proof {
                 (self.step, self.due) = (Step::Asking, cx.after(PROVE_EVERY.mul_f64(part)));
                 cx.store.challenge = Some(challenge_key(cx.me.id, self.number));
                 cx.store.last_write.clone_from(&cx.store.challenge);
+                // Its own is newer. A node that is no longer a witness would name the other long after its deletion.
+                self.newest = None;
                 self.ask(cx);
             }
             Step::Asking => {
@@ -254,7 +267,7 @@ impl Proof {
                     false
                 });
                 for looks in self.looks.values_mut() {
-                    looks.retain(|look| cx.store.reply(*look).flatten().is_none());
+                    looks.retain(|look| !look.has_found(cx));
                 }
                 self.judge(cx);
             }
@@ -280,7 +293,11 @@ impl Proof {
 
     fn ask(&mut self, cx: &mut Context) {
         let (me, number, is_proven) = (cx.me.id, self.number, cx.store.is_proven);
-        let asked = [verdict::witnesses(cx), verdict::stand_ins(cx)].concat();
+        let mut asked = verdict::witnesses(cx);
+        if asked.contains(&me) {
+            asked.extend(verdict::displaced(cx, &self.heard, &self.abstaining()));
+        }
+        asked.extend(verdict::stand_ins(cx));
         for witness in asked.into_iter().filter(|it| *it != me) {
             if self.asked.get(&witness).is_none_or(|again| cx.is_past(*again)) {
                 self.asked.insert(witness, cx.after(TICK * TICKS_TO_RESEND));
@@ -291,9 +308,14 @@ impl Proof {
         self.judge(cx);
     }
 
+    fn abstaining(&self) -> BTreeSet<NodeId> {
+        let is_unsure = |node| self.heard.get(node).is_some_and(|it| it.shares.is_none());
+        let all = self.looks.iter().filter(|(node, looks)| looks.is_empty() && is_unsure(node));
+        all.map(|it| *it.0).collect()
+    }
+
     fn judge(&mut self, cx: &mut Context) {
-        let abstaining = self.looks.iter().filter(|(_, looks)| looks.is_empty()).map(|it| *it.0);
-        let verdict = verdict::reach(cx, &self.heard, &abstaining.collect());
+        let verdict = verdict::reach(cx, &self.heard, &self.abstaining());
         let Some(verdict) = verdict.filter(|_| !cx.store.was_replaced) else { return };
         let had_failed = self.has_failed();
         self.apart_from = match verdict {
@@ -315,9 +337,8 @@ impl Proof {
     fn forget_answers(&mut self, cx: &mut Context) {
         self.asked.clear();
         self.heard.clear();
-        let looks = std::mem::take(&mut self.looks).into_values().flatten();
-        let gets = std::mem::take(&mut self.receipts).into_values().chain(looks);
-        gets.for_each(|get| cx.store.abandon(get));
+        std::mem::take(&mut self.looks).values().flatten().for_each(|look| look.stop(cx));
+        std::mem::take(&mut self.receipts).into_values().for_each(|get| cx.store.abandon(get));
     }
 }
 

@@ -43,6 +43,24 @@ pub(super) fn stand_ins(cx: &Context) -> Vec<NodeId> {
     cx.pinging().filter(|it| !witnesses.contains(it)).collect()
 }
 
+/// All other nodes, if the witnesses own actors and are all known to be unproven. Newcomers get shards in an outage, so
+/// they may have displaced every proven node. Only witnesses ask these, and the rest wait for a witness to be proven.
+pub(super) fn displaced(
+    cx: &Context,
+    heard: &BTreeMap<NodeId, Testimony>,
+    abstaining: &BTreeSet<NodeId>,
+) -> Vec<NodeId> {
+    let witnesses = witnesses(cx);
+    let is_unproven = |node: &NodeId| match *node == cx.me.id {
+        true => !cx.store.is_proven,
+        false => abstaining.contains(node) || heard.get(node).is_some_and(|it| !it.is_proven),
+    };
+    if !witnesses.iter().all(is_unproven) || !witnesses.iter().any(|it| owns_actors(cx, *it)) {
+        return Vec::new();
+    }
+    cx.view.living().filter(|it| !witnesses.contains(it)).collect()
+}
+
 pub(super) fn reach(
     cx: &Context,
     heard: &BTreeMap<NodeId, Testimony>,
@@ -50,12 +68,13 @@ pub(super) fn reach(
 ) -> Option<Verdict> {
     let own = Testimony { is_proven: cx.store.is_proven, shares: Some(true) };
     let said = |node: &NodeId| if *node == cx.me.id { Some(own) } else { heard.get(node).copied() };
-    let abstains = |node: &NodeId, it: Testimony| it.shares.is_none() && abstaining.contains(node);
     let is_proven =
-        |node: &NodeId| said(node).is_some_and(|it| it.is_proven && !abstains(node, it));
+        |node: &NodeId| said(node).is_some_and(|it| it.is_proven && !abstaining.contains(node));
+    let displaced = displaced(cx, heard, abstaining);
     let mut witnesses = witnesses(cx);
-    witnesses.extend(stand_ins(cx).into_iter().filter(is_proven));
-    let any_is_proven = witnesses.iter().any(is_proven);
+    let besides = BTreeSet::from_iter(stand_ins(cx).into_iter().chain(displaced.iter().copied()));
+    witnesses.extend(besides.into_iter().filter(is_proven));
+    let any_is_proven = own.is_proven || witnesses.iter().any(is_proven);
     let those_with = |shares| -> Vec<_> {
         let counts = |it: Testimony| it.shares == Some(shares) && (it.is_proven || !any_is_proven);
         witnesses.iter().filter(|it| said(it).is_some_and(counts)).copied().collect()
@@ -68,7 +87,8 @@ pub(super) fn reach(
         (with > apart.len(), apart.len() > with)
     } else {
         // A silent owner may be proven.
-        let all_spoke = witnesses.iter().all(|it| said(it).is_some() || !owns_actors(cx, *it));
+        let all_spoke = witnesses.iter().all(|it| said(it).is_some() || !owns_actors(cx, *it))
+            && displaced.iter().all(|it| said(it).is_some());
         let most = |count: usize| all_spoke && 2 * count > all.max(cx.config.replicas);
         (most(with), most(apart.len()))
     };
