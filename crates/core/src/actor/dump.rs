@@ -155,7 +155,7 @@ fn read(
     Import { dump, from_backup, .. }: &Import,
     now: WallTime,
 ) -> Result<(Bytes, Vec<Output>), String> {
-    let state = whole_state(runner, dump)?;
+    let state = whole_state(runner, dump, *from_backup)?;
     if BTreeSet::from_iter(dump.timers.iter().map(|it| it.id)).len() < dump.timers.len() {
         return Err("two of its timers have the same id".into());
     }
@@ -172,11 +172,16 @@ fn read(
 fn whole_state(
     runner: &mut GameRunner,
     Dump { actor, version, state, .. }: &Dump,
+    from_backup: bool,
 ) -> Result<Bytes, String> {
     let fields = exact::read(state.0.get()).map_err(|why| why.to_string())?;
     let (game, given) = (&runner.setup.game, [&header(*version, true), &fields[..]].concat());
     runner.worker.expect_state(given.len());
     let convert = || {
+        // An import rounds what an operator has written. What a game has saved must come back as it was.
+        if from_backup {
+            game.load(actor, &given).map_err(|why| why.to_string())?;
+        }
         let (mut instance, mut whole) =
             (game.import(actor, &given).map_err(|why| why.to_string())?, Vec::new());
         instance.write_whole(&mut whole).map(|()| whole.into())
@@ -200,10 +205,13 @@ fn set_timer(
     };
     let message = Message { name: timer.message.clone(), body };
     let game = &runner.setup.game;
-    let body = runner
-        .run(actor, LOAD, || game.import_timer(actor, &message))
-        .flatten()
-        .or_else(|why| from_backup.then(|| message.body.clone()).ok_or(why.reason))?;
+    let body = match from_backup {
+        true => message.body.clone(),
+        false => {
+            let respelled = runner.run(actor, LOAD, || game.import_timer(actor, &message));
+            respelled.flatten().map_err(|why| why.reason)?
+        }
+    };
     Ok(Output::SetTimer {
         id: timer.id,
         after: timer.due_us.since(now),

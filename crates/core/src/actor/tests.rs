@@ -63,6 +63,10 @@ impl Game for Texts {
         }
     }
 
+    fn import(&self, _: &Address, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
+        Ok(self.text(state))
+    }
+
     fn migrates(&self, _: &Address, state: &[u8]) -> bool {
         state[0] == b'0'
     }
@@ -482,4 +486,15 @@ fn an_export_has_a_timer_that_waits_for_room() {
     let snapshot = Snapshot { runtime: node.actor.encode_runtime_state(), state };
     let dump = super::dump::dump(&(snapshot, Rope::default())).unwrap().unwrap();
     assert_eq!(dump.timers.len(), 1);
+}
+
+#[test]
+fn a_backups_state_gets_none_of_an_imports_leniency() {
+    let is_taken = |from_backup| {
+        let dump = r#"{"actor": "text/1", "version": 1, "state": "?"}"#;
+        let dump = serde_json::from_str(dump).unwrap();
+        let import = crate::api::dumps::Import { dump, replace: true, from_backup };
+        super::dump::try_dump(&Node::new().setup, &mut Unwatched, &import).is_ok()
+    };
+    assert!(is_taken(false) && !is_taken(true));
 }
