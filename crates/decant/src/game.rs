@@ -174,6 +174,11 @@ impl Kinds {
         self.named(kind).map_err(|reason| Failure::new(Code::Unknown, reason))?.check(message, from)
     }
 
+    /// Whether two bodies of a message to this kind have one value.
+    pub(crate) fn are_same(&self, kind: &str, name: &str, bodies: [&[u8]; 2]) -> bool {
+        bodies[0] == bodies[1] || self.named(kind).is_ok_and(|kind| kind.are_same(name, bodies))
+    }
+
     /// The body that a letter to this kind would have, in place of one that a backend has written.
     pub(crate) fn respell(
         &self,

@@ -42,6 +42,7 @@ struct Handler<A: Actor> {
     run: Run<A>,
     check: fn(&[u8], Sender) -> Result<(), Failure>,
     respell: fn(&[u8]) -> Result<Bytes, typed::BodyError>,
+    are_same: fn([&[u8]; 2]) -> bool,
 }
 
 /// Each audience includes those before it.
@@ -146,6 +147,11 @@ impl<A: Actor> Inbox<A> {
             run: run::<A, M>,
             check,
             respell: typed::respell::<M>,
+            are_same: |bodies| {
+                let read =
+                    |body| decant_data::codec::load::<M>(&typed::respell::<M>(body).ok()?).ok();
+                matches!(bodies.map(read), [Some(one), Some(other)] if one.same(&other))
+            },
         });
         self.shapes.add::<M>(Role::Message, M::NAME);
         self.shapes.add::<M::Reply>(Role::Reply, M::NAME);
@@ -209,6 +215,11 @@ impl<A: Actor> Inbox<A> {
     ) -> Result<Bytes, Failure> {
         (self.find(name, from)?.respell)(body)
             .map_err(|why| Role::Message.malformed(name, &why.to_string()))
+    }
+
+    /// Whether two bodies of this message have one value, however they are spelled.
+    pub(crate) fn are_same(&self, name: &str, bodies: [&[u8]; 2]) -> bool {
+        self.handlers.iter().any(|handler| handler.name == name && (handler.are_same)(bodies))
     }
 
     fn find(&self, name: &str, from: Sender) -> Result<&Handler<A>, Failure> {

@@ -35,6 +35,7 @@ pub(crate) trait Kind: Send + Sync {
     fn takes_back(&self, name: &str) -> bool;
     fn check(&self, message: (&str, &[u8]), from: Sender) -> Result<(), Failure>;
     fn respell(&self, message: (&str, &[u8]), from: Sender) -> Result<Bytes, Failure>;
+    fn are_same(&self, name: &str, bodies: [&[u8]; 2]) -> bool;
     fn version(&self) -> u32;
     fn type_name(&self) -> &'static str;
     fn describe(&self, schema: &mut Schema);
@@ -88,6 +89,10 @@ impl<A: Actor> Kind for Inbox<A> {
 
     fn respell(&self, message: (&str, &[u8]), from: Sender) -> Result<Bytes, Failure> {
         self.respell(message, from)
+    }
+
+    fn are_same(&self, name: &str, bodies: [&[u8]; 2]) -> bool {
+        self.are_same(name, bodies)
     }
 
     fn version(&self) -> u32 {

@@ -25,9 +25,12 @@ pub struct Jobs {
     jobs: Map<String, Job>,
     /// How many runs there have been, of all jobs.
     runs: u64,
-    /// How many jobs were cancelled. After that, the same order is a new one.
+    /// How many jobs were cancelled, of all names.
     #[data(added)]
     cancelled: u64,
+    /// The same for each [`name_hash`]. After a cancel, the same order is a new one.
+    #[data(added)]
+    cancels: Map<u16, u64>,
 }
 
 impl Jobs {
@@ -114,6 +117,22 @@ impl StartJob {
         Self { from: Some(time), ..self }
     }
 
+    /// The bytes of two bodies may differ, as by the order of a `HashMap`.
+    fn is_same(&self, other: &Self, cx: &Context<Jobs>) -> bool {
+        *self == Self { body: self.body.clone(), ..other.clone() }
+            && cx.game().are_same(&self.kind, &self.message, [&self.body, &other.body])
+    }
+
+    /// What the ids of its runs follow from. An order that is repeated since a salvage has lost it must have the same
+    /// runs, so this depends on no other job, and not on the order within the body.
+    fn seed(&self, cancels: &Map<u16, u64>) -> u64 {
+        let mut bytes = self.body.to_vec();
+        bytes.sort_unstable();
+        let schedule =
+            format!("{:?}", (cancels.get(&name_hash(&self.name)), self.every, self.from));
+        once::id_of(&[self.message.as_bytes(), &bytes, schedule.as_bytes()])
+    }
+
     /// The first time of its schedule that is after `now`.
     fn next_after(&self, now: SystemTime) -> Option<SystemTime> {
         let from = self.from.unwrap_or(UNIX_EPOCH);
@@ -122,6 +141,11 @@ impl StartJob {
         let into_period = Duration::from_nanos((since.as_nanos() % period.as_nanos()) as u64);
         now.checked_add(period - into_period)
     }
+}
+
+/// It is short, so that the counts of cancels don't grow for ever.
+fn name_hash(name: &str) -> u16 {
+    once::id_of(&[name.as_bytes()]) as u16
 }
 
 #[data]
@@ -141,16 +165,14 @@ impl Jobs {
     fn start(&mut self, order: StartJob, cx: &mut Context<Self>) -> Result<(), String> {
         let name = order.name.clone();
         match self.jobs.get(&name) {
-            Some(job) if job.order == order => return Ok(()),
+            Some(job) if job.order.is_same(&order, cx) => return Ok(()),
             Some(_) => return Err(format!("another job is named {name:?}; cancel it first")),
             None => self.check(&order, cx)?,
         }
         let lateness = order.from.and_then(|from| cx.now().duration_since(from).ok());
         let is_due = order.next_after(cx.now()).is_none()
             || lateness.is_some_and(|it| it <= JOB_START_GRACE);
-        // An order that is repeated since a salvage has lost it must have the same runs.
-        let schedule = format!("{:?}", (self.cancelled, order.every, order.from));
-        let run = once::id_of(&[order.message.as_bytes(), &order.body, schedule.as_bytes()]);
+        let run = order.seed(&self.cancels);
         let (began, progress) = (None, Progress::default());
         let job = Job { order, run, runs: 0, began, progress, next: None, is_overdue: false };
         self.jobs.insert(name.clone(), job);
@@ -258,6 +280,8 @@ impl Handle<CancelJob> for Jobs {
         let last = self.jobs.contains_key(&name).then(|| self.status(&name))?;
         self.jobs.remove(&name)?.next.into_iter().for_each(|(_, timer)| cx.cancel(timer));
         self.cancelled += 1;
+        self.cancels
+            .insert(name_hash(&name), self.cancels.get(&name_hash(&name)).map_or(1, |it| it + 1));
         Some(last)
     }
 }

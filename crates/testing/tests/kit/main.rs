@@ -4,6 +4,7 @@ mod backlogs;
 mod dice;
 mod early_clients;
 mod handlers;
+mod jobs;
 mod limits;
 mod namesakes;
 mod realtime;
