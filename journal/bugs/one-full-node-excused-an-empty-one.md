@@ -13,4 +13,4 @@
 **What it costs.** After each step of a roll, the givers try again before the cluster settles.
 
 **It came back** with `roll --no-restart`, as found by the tester of the operator's tools, a model; tools-7. An excuse lasted until the set of living nodes changed, which a drain and an uncordon don't do.
-It now goes by the nodes that take actors, and ends whenever those change. The same stories drain and uncordon their new node.
+It now goes by the nodes that take actors, and ends whenever those change. The test is `a_full_node_is_no_reason_to_leave_an_uncordoned_one_empty`. A first one, with an old node in place of the full one, passed without the fix.

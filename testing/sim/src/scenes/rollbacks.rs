@@ -144,12 +144,6 @@ fn share_of_an_old_newcomer(world: &mut World, outgrown: u32) -> Result<f64, Vio
     world.wait_until("the cluster doesn't settle", World::unrest)?;
     let percent = (share_of(world, new)? * 100.0) as u32;
     ensure!(percent >= 18, Progress, "it has settled, and the new node has {percent}%");
-    world.order_drain(new, Command::Drain);
-    world.until_safe(new, 30 * SECOND)?;
-    world.order(new, Command::Uncordon);
-    world.wait_until("the cluster doesn't settle", World::unrest)?;
-    let percent = (share_of(world, new)? * 100.0) as u32;
-    ensure!(percent >= 18, Progress, "it has settled, and the uncordoned node has {percent}%");
     seats.iter().try_for_each(|seat| world.ask(*seat, Deed::Nothing))?;
     expect_waiting(world, &[])?;
     upgrade(world, old).map(|()| share)
@@ -171,5 +165,23 @@ fn an_old_node_gets_its_share_from_the_shards_that_it_can_run() {
         let percent = (share_of_an_old_newcomer(world, 1)? * 100.0) as u32;
         ensure!(percent >= 22, Progress, "it has only {percent}% of all actors");
         Ok(())
+    });
+}
+
+#[test]
+fn a_full_node_is_no_reason_to_leave_an_uncordoned_one_empty() {
+    tell_balanced(plan_many_actors, |world| {
+        (0..60).try_for_each(|actor| world.sit(actor).map(drop))?;
+        let full = world.add_machine();
+        world.machines[full].max_actors = 0;
+        world.start(full);
+        world.run_for(20 * SECOND)?;
+        world.order_drain(1, Command::Drain);
+        world.until_safe(1, 30 * SECOND)?;
+        world.order(1, Command::Uncordon);
+        world.wait_until("the cluster doesn't settle", World::unrest)?;
+        let percent = (share_of(world, 1)? * 100.0) as u32;
+        ensure!(percent >= 18, Progress, "it has settled, and the uncordoned node has {percent}%");
+        drain(world, full)
     });
 }

@@ -44,6 +44,7 @@ pub(crate) struct Machine {
     pub(crate) slow_disk_until: Micros,
     pub(crate) no_directory_until: Micros,
     pub(crate) watch_lags_until: Micros,
+    pub(crate) max_actors: u64,
     /// In a story, whether its reads fail for every object that exists.
     pub(crate) finds_only_the_missing: bool,
     pub(crate) doors_fail_until: Micros,
@@ -108,6 +109,7 @@ impl World {
             slow_disk_until: 0,
             no_directory_until: 0,
             watch_lags_until: 0,
+            max_actors: 1_000_000,
             finds_only_the_missing: false,
             doors_fail_until: 0,
             slow_workers_until: 0,
@@ -156,7 +158,7 @@ impl World {
                 .map_or(name(host), |_| format!("10.1.0.{host}:7400")),
             admin_address: name(host),
             client_url: name(host),
-            max_actors: 1_000_000,
+            max_actors: self.machines[host].max_actors,
             game_version: if self.plan.keeps_version {
                 1
             } else {
