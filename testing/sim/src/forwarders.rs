@@ -67,12 +67,13 @@ impl World {
     pub(crate) fn harm_forwarder(&mut self, until: Micros) {
         let Some(forwarder) = self.pick_forwarder() else { return };
         let machine = &mut self.front.machines[forwarder];
-        match self.rng.u8(..6) {
+        match self.rng.u8(..7) {
             0 => machine.process = None,
             1 => machine.paused_until = until,
             2 => machine.no_links_until = until,
             3 => machine.no_directory_until = until,
             4 => machine.no_tunnel_until = until,
+            5 => _ = machine.cuts.insert(self.rng.usize(..self.machines.len()), until),
             _ => machine.slow_kernel_until = until,
         }
     }

@@ -45,6 +45,10 @@ impl DoorRecord {
         is_gone(view, self.owner) && self.source.is_none_or(|source| is_gone(view, source))
     }
 
+    pub(crate) fn has_a_dead_node(&self, view: &View) -> bool {
+        self.source.into_iter().chain([self.owner]).any(|node| is_gone(view, node))
+    }
+
     /// Whether its owner has ended a drain with it, because no node could take it then.
     pub(crate) fn is_given_up(&self, view: &View) -> bool {
         self.source.is_none()

@@ -1,5 +1,6 @@
 //! The front's record in the directory. Only forwarders write it.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use serde::{Deserialize, Serialize};
@@ -32,12 +33,24 @@ pub(crate) struct FrontRecord {
     pub(crate) generation: Generation,
     /// During a move, the forwarder that the address comes from.
     pub(crate) source: Option<NodeId>,
+    /// The nodes that the holder doesn't reach, though it reaches most. They give their doors away.
+    #[serde(default)]
+    pub(crate) unreached: BTreeSet<NodeId>,
 }
 
 impl FrontRecord {
     pub(crate) fn new(layout: Layout, seed: u32) -> Self {
-        let (forwarders, generation) = (Vec::new(), Generation(0));
-        Self { version: 0, layout, seed, forwarders, holder: None, generation, source: None }
+        let (forwarders, generation, unreached) = (Vec::new(), Generation(0), BTreeSet::new());
+        Self {
+            version: 0,
+            layout,
+            seed,
+            forwarders,
+            holder: None,
+            generation,
+            source: None,
+            unreached,
+        }
     }
 
     pub(crate) fn listing(&self, id: NodeId) -> Option<&Listing> {

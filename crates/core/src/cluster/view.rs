@@ -11,12 +11,13 @@ use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 
 use super::door_record::DoorRecord;
+use super::front_record::FrontRecord;
 pub(crate) use super::members::Member;
 use super::members::{Members, Totals};
 use super::records::{self, MemberRecord, SegmentRecord, ShardRecord, StandingRecord};
 use crate::api::access::Ban;
 
-use crate::api::directory::{ABORT, BAN, Entry, LIVE, Position, QUARANTINE, Refresh, Txn};
+use crate::api::directory::{ABORT, BAN, Entry, FRONT, LIVE, Position, QUARANTINE, Refresh, Txn};
 use crate::api::door::DoorId;
 use crate::api::operator::{Health, Standing};
 use crate::api::work::Quarantine;
@@ -46,7 +47,7 @@ pub(crate) struct Changes {
     pub(crate) quarantines: Vec<Address>,
     pub(crate) aborts: Vec<Address>,
     pub(crate) is_snapshot: bool,
-    /// Whether any node joined, died, or changed its standing or its log.
+    /// Whether any node joined, died, changed its standing or its log, or was lost or found by the front.
     pub(crate) members: bool,
 }
 
@@ -69,6 +70,8 @@ pub(crate) struct View {
     shards: BTreeMap<ActorId, ShardRecord>,
     holdings: FxHashMap<NodeId, Holding>,
     doors: BTreeMap<DoorId, DoorRecord>,
+    /// As the front's record has them.
+    unreached: BTreeSet<NodeId>,
     address_key: AddressKey,
     /// Every node that was ever seen dead. Messages from these nodes are ignored.
     dead: BTreeSet<NodeId>,
@@ -112,6 +115,12 @@ impl View {
             changes.bans.extend(key.strip_prefix(BAN).map(str::to_owned));
             if key == records::FOUNDED {
                 self.address_key = parse(value.as_deref()).unwrap_or(self.address_key);
+            }
+            if key == FRONT {
+                let record = parse::<FrontRecord>(value.as_deref());
+                let unreached = record.map(|it| it.unreached).unwrap_or_default();
+                changes.members |= unreached != self.unreached;
+                self.unreached = unreached;
             }
             let node_after = |prefix| key.strip_prefix(prefix)?.parse::<NodeId>().ok();
             rewritten.extend(node_after(records::MEMBER));
@@ -332,6 +341,11 @@ impl View {
 
     pub(crate) fn door(&self, door: DoorId) -> Option<DoorRecord> {
         self.doors.get(&door).copied()
+    }
+
+    /// Whether the holder of the front has found that it can't send clients to this node.
+    pub(crate) fn is_cut_from_front(&self, node: NodeId) -> bool {
+        self.unreached.contains(&node)
     }
 
     pub(crate) fn dead(&self) -> &BTreeSet<NodeId> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::api::door::{DoorAction, Ownership};
-use crate::api::tuning::doors::{ANNOUNCE_AGAIN_AFTER, ANSWER_FOR};
+use crate::api::tuning::doors::{ANNOUNCE_AGAIN_AFTER, ANSWER_FOR, CONTESTED_FOR};
 use crate::api::warning::Warning;
 use crate::context::Context;
 use crate::driver::Action;
@@ -27,6 +27,8 @@ pub(super) struct DoorAddress {
     /// When the network was told so.
     announced: Option<Instant>,
     repeat_after: Duration,
+    /// Until when it repeats that, since the network may yet obey a node that has died.
+    contested_until: Instant,
     renew_at: Instant,
     /// How many more connections the node had room for when the door opened.
     room: usize,
@@ -41,6 +43,7 @@ impl DoorAddress {
             wanted: false,
             announced: None,
             repeat_after: ANNOUNCE_AGAIN_AFTER.0,
+            contested_until: Instant(0),
             renew_at: Instant(0),
             room: 0,
             failure: None,
@@ -66,6 +69,22 @@ impl DoorAddress {
         self.announced.is_some()
     }
 
+    pub(super) fn is_wanted(&self) -> bool {
+        self.wanted
+    }
+
+    pub(super) fn is_contested(&self, cx: &Context) -> bool {
+        !cx.is_past(self.contested_until)
+    }
+
+    /// Notes that a node may have died just after it announced the address. Forwarders go by generations, and aren't fooled.
+    pub(super) fn contest(&mut self, cx: &Context) {
+        if cx.config.front.is_none() {
+            (self.contested_until, self.repeat_after) =
+                (cx.after(CONTESTED_FOR), ANNOUNCE_AGAIN_AFTER.0);
+        }
+    }
+
     pub(super) fn take(&mut self) {
         self.wanted = true;
     }
@@ -73,9 +92,17 @@ impl DoorAddress {
     /// Takes the address, or announces it again if the last time was long ago.
     pub(super) fn announce_again(&mut self, cx: &Context) {
         self.wanted = true;
-        if self.announced.take_if(|at| cx.is_past(*at + self.repeat_after)).is_some() {
+        if self.begin_repeat(cx) {
+            self.announced = None;
+        }
+    }
+
+    fn begin_repeat(&mut self, cx: &Context) -> bool {
+        let is_due = self.announced.is_some_and(|at| cx.is_past(at + self.repeat_after));
+        if is_due {
             self.repeat_after = (self.repeat_after * 4).min(ANNOUNCE_AGAIN_AFTER.1);
         }
+        is_due
     }
 
     pub(super) fn give_up(&mut self) {
@@ -108,8 +135,14 @@ impl DoorAddress {
     }
 
     /// A node without a lease may have been declared dead, so it neither announces an address nor
-    /// answers for one.
-    pub(super) fn advance(&mut self, cx: &mut Context, ownership: Ownership, lease_until: Instant) {
+    /// answers for one. It repeats an announcement only if the door `stays`, or that could overtake the target's.
+    pub(super) fn advance(
+        &mut self,
+        cx: &mut Context,
+        ownership: Ownership,
+        lease_until: Instant,
+        stays: bool,
+    ) {
         if matches!(self.step, Step::Closed(at) if cx.is_past(at)) {
             self.open(cx, ownership);
         }
@@ -121,7 +154,10 @@ impl DoorAddress {
             self.renew_at = cx.after(span / cx.config.tuning.doors.renewals);
             cx.act(Action::Door(ownership, DoorAction::AnswerArp(span)));
         }
-        if self.announced.is_none() && matches!(self.step, Step::Open(at) if cx.is_past(at)) {
+        let is_owed = self.announced.is_none() || self.failure.is_some();
+        if matches!(self.step, Step::Open(at) if cx.is_past(at))
+            && (is_owed || (stays && self.is_contested(cx) && self.begin_repeat(cx)))
+        {
             self.step = Step::Announcing;
             cx.act(Action::Door(ownership, DoorAction::Announce));
         }

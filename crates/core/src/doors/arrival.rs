@@ -66,6 +66,7 @@ impl Arrival {
             if self.batch.take().is_some() {
                 address.open(cx, self.ownership);
             }
+            address.contest(cx);
             address.take();
         }
     }
@@ -103,7 +104,10 @@ impl Arrival {
                 self.report_lag(cx, tracer.map(|it| cx.now.instant.since(Instant(it.0))));
             }
             Request::Traced(_) => {}
-            Request::TakeAddress => {
+            Request::TakeAddress { is_contested } => {
+                if is_contested && !address.is_wanted() {
+                    address.contest(cx);
+                }
                 if address.is_announced() {
                     self.answer(cx, Answer::Announced);
                 }

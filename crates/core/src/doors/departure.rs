@@ -63,6 +63,7 @@ pub(super) struct Departure {
     pub(super) target: NodeId,
     stage: Stage,
     is_parked: bool,
+    is_contested: bool,
     since: Instant,
     /// The target's last `Ready` in this wait: when it came, and the room that it named.
     ready: Option<(Instant, usize)>,
@@ -90,12 +91,18 @@ pub(super) struct Departure {
 }
 
 impl Departure {
-    pub(super) fn new(cx: &Context, ownership: Ownership, target: NodeId) -> Self {
+    pub(super) fn new(
+        cx: &Context,
+        ownership: Ownership,
+        target: NodeId,
+        is_contested: bool,
+    ) -> Self {
         Self {
             ownership,
             target,
             stage: Stage::Waiting,
             is_parked: false,
+            is_contested,
             since: cx.now.instant,
             ready: None,
             unanswered: 0,
@@ -213,6 +220,10 @@ impl Departure {
         cx.send(self.target, Traffic::Door(self.ownership, message));
     }
 
+    fn take_address(&self) -> Request {
+        Request::TakeAddress { is_contested: self.is_contested }
+    }
+
     /// Parks a batch that is on its way to the target, if a test wants that.
     pub(super) fn check_hold_point(&mut self, cx: &Context, holds: &mut HoldPoints) {
         self.is_parked = matches!(self.stage, Stage::Sent { .. })
@@ -225,7 +236,7 @@ impl Departure {
         if cx.is_past(self.remind_at) && self.ending().is_none() {
             (self.remind_at, self.unanswered) = (cx.after(TICK), self.unanswered + 1);
             let has_yielded = matches!(self.stage, Stage::Announcing | Stage::Confirming(_));
-            self.send(cx, if has_yielded { Request::TakeAddress } else { Request::Ping });
+            self.send(cx, if has_yielded { self.take_address() } else { Request::Ping });
         }
         match self.stage {
             Stage::Waiting => self.wait(cx, gateway, may_start),
@@ -428,7 +439,7 @@ impl Departure {
         } else {
             address.give_up();
             self.act(cx, DoorAction::Yield);
-            self.send(cx, Request::TakeAddress);
+            self.send(cx, self.take_address());
             self.enter(cx, Stage::Announcing);
         }
     }

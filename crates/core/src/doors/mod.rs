@@ -80,7 +80,8 @@ pub(crate) struct Doors {
     pub(crate) lacks_takers: bool,
     pub(crate) holds: HoldPoints,
     pub(crate) repairs: Repairs,
-    /// Whether the node is so new that its kernel lets in no forwarder yet. It is then ready for no door's move.
+    /// Whether the node is so new that its kernel lets in no forwarder yet, or has never heard the holder.
+    /// It is then ready for no door's move.
     pub(crate) awaits_front: bool,
 }
 
@@ -185,10 +186,11 @@ impl Doors {
         if !record.names(cx.me.id) {
             return old.into_iter().for_each(|old| old.close(cx, gateway));
         }
+        let last = old.as_ref().map(|old| old.record);
         let mut address = old.map_or_else(DoorAddress::new, |old| old.address);
         let role = match record.source {
             Some(source) if source == cx.me.id => {
-                Role::Leaving(Departure::new(cx, ownership, record.owner))
+                Role::Leaving(Departure::new(cx, ownership, record.owner, address.is_contested(cx)))
             }
             Some(source) => Role::Arriving(Arrival::new(ownership, source)),
             None => Role::Serving,
@@ -199,6 +201,9 @@ impl Doors {
                     "door {id} is here, at generation {}",
                     record.generation
                 )));
+                if last.map_or(record.generation.0 > 1, |it| it.has_a_dead_node(&cx.view)) {
+                    address.contest(cx);
+                }
                 address.take();
             }
             Role::Leaving(_) => {
@@ -361,7 +366,10 @@ impl Doors {
                 departure.check_hold_point(cx, &mut self.holds);
             }
             let was_busy = is_busy(door);
-            door.address.advance(cx, door.record.ownership(), lease_until);
+            let stays = !matches!(door.role, Role::Leaving(_))
+                && self.writing.get(&door.record.door).is_none_or(|(_, it)| it.owner == cx.me.id)
+                && !door.record.is_given_up(&cx.view);
+            door.address.advance(cx, door.record.ownership(), lease_until, stays);
             // A door that failed to open is opened again, which would drop its frozen sockets.
             let may_leave = may_start && door.address.room().is_some();
             endings.extend(door.advance(cx, gateway, may_leave).map(|owner| (door.record, owner)));

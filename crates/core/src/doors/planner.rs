@@ -20,13 +20,23 @@ use crate::time::Instant;
 
 /// The nodes that should have doors.
 pub(super) fn eligible_nodes(cx: &Context) -> impl Iterator<Item = NodeId> {
-    let able = cx.view.active().filter(|member| member.takes_doors);
+    let fits = fits_doors(cx);
+    let able = cx.view.active().filter(|member| fits(member.id(), member.takes_doors));
     placer::healthiest(able).into_iter().map(|member| member.id())
+}
+
+/// Whether a node, which may or may not take doors, is fit for one. If the front reaches none, none is worse than another.
+fn fits_doors(cx: &Context) -> impl Fn(NodeId, bool) -> bool {
+    let is_reached = |node| !cx.view.is_cut_from_front(node);
+    let is_any_reached = cx.view.active().any(|it| it.takes_doors && is_reached(it.id()));
+    move |node, takes_doors| takes_doors && (is_reached(node) || !is_any_reached)
 }
 
 /// The nodes that this one may give a door to, in the order of their ids.
 fn takers(cx: &Context) -> Vec<NodeId> {
-    placer::takers(cx, Cargo::Door, |it| it.takes_doors).iter().map(|it| it.id()).collect()
+    let fits = fits_doors(cx);
+    let takers = placer::takers(cx, Cargo::Door, |it| fits(it.id, it.takes_doors));
+    takers.iter().map(|it| it.id()).collect()
 }
 
 /// Whether this node's doors find no taker. Failures may come of a passing fault, so the nodes are tried
@@ -61,16 +71,16 @@ fn places(cx: &Context) -> Vec<(DoorId, Place)> {
         }
     };
     let places = cx.config.doors.doors.iter().map(|&door| (door, place(door)));
-    // A sick node keeps its doors until it drains.
-    let is_kept = |node| cx.view.member(node).is_some_and(|it| it.takes_actors() && !it.is_well());
+    // A sick node keeps its doors until it drains, as long as clients reach them.
+    let is_kept = |node| {
+        cx.view.member(node).is_some_and(|it| it.takes_actors() && !it.is_well())
+            && !cx.view.is_cut_from_front(node)
+    };
     places.filter(|(_, place)| !matches!(place, Place::At(node) if is_kept(*node))).collect()
 }
 
 fn are_served(cx: &Context, doors: &[DoorId]) -> bool {
-    let is_served = |it: DoorRecord| {
-        !it.source.into_iter().chain([it.owner]).any(|node| is_gone(&cx.view, node))
-            && !it.is_given_up(&cx.view)
-    };
+    let is_served = |it: DoorRecord| !it.has_a_dead_node(&cx.view) && !it.is_given_up(&cx.view);
     doors.iter().all(|door| cx.view.door(*door).is_some_and(is_served))
 }
 

@@ -8,14 +8,15 @@ use crate::api::directory::FRONT;
 use crate::api::door::{DoorEvent, Ownership};
 use crate::api::front::{Layout, Steering};
 use crate::api::tuning::doors::SILENCE_TIMEOUT;
-use crate::api::tuning::liveness::{PING_INTERVAL, TICK, TIMEOUTS_STARTING};
+use crate::api::tuning::liveness::{PING_COUNTS_FOR, PING_INTERVAL, TICK, TIMEOUTS_STARTING};
 use crate::cluster::front_record::FrontRecord;
 use crate::context::Context;
 use crate::doors::Doors;
 use crate::ids::NodeId;
 use crate::lending::Gateway;
 use crate::peer::Traffic;
-use crate::peer::front::{ForwarderReport, FrontMessage, NodeReport};
+use crate::peer::front::{ForwarderReport, FrontMessage, NodeReport, Probe};
+use crate::placer;
 use crate::time::Instant;
 
 /// What a node knows of one forwarder.
@@ -28,7 +29,7 @@ struct Watch {
 
 /// A question to all forwarders about a door that leaves this node.
 #[derive(Debug)]
-struct Probe {
+struct Probing {
     ownership: Ownership,
     until: Instant,
     awaited: BTreeSet<NodeId>,
@@ -44,7 +45,7 @@ pub(crate) struct Backend {
     watches: BTreeMap<NodeId, Watch>,
     reported_doors: Vec<Ownership>,
     report_at: Instant,
-    probes: Vec<Probe>,
+    probes: Vec<Probing>,
 }
 
 impl Backend {
@@ -97,9 +98,15 @@ impl Backend {
                 let fresh = Watch { silent_ticks: 0, report: Some(report) };
                 self.watches.entry(from).and_modify(|watch| *watch = fresh);
             }
-            FrontMessage::Probed(ownership, failure) => {
+            FrontMessage::Probe(Probe { forwarder, .. }) => {
+                cx.send(forwarder, Traffic::Front(message))
+            }
+            FrontMessage::Probed(Probe { source, .. }, _) if source != cx.me.id => {
+                cx.send(source, Traffic::Front(message))
+            }
+            FrontMessage::Probed(Probe { ownership, forwarder, .. }, failure) => {
                 for probe in self.probes.iter_mut().filter(|it| it.ownership == ownership) {
-                    if probe.awaited.remove(&from) {
+                    if probe.awaited.remove(&forwarder) {
                         probe.failure = probe.failure.take().or(failure.clone());
                     }
                 }
@@ -112,21 +119,25 @@ impl Backend {
         if self.record.version == 0 {
             self.read_directory(cx);
         }
-        doors.awaits_front = !self.kernel.is_current() && self.kernel.applied.senders.is_empty();
+        let is_closed = !self.kernel.is_current() && self.kernel.applied.senders.is_empty();
+        let holder = self.record.holder.and_then(|it| self.watches.get(&it));
+        doors.awaits_front = is_closed || holder.is_some_and(|it| it.report.is_none());
         if cx.is_past(self.report_at) || !doors.announced().eq(self.reported_doors.iter().copied())
         {
             (self.report_at, self.reported_doors) =
                 (cx.after(PING_INTERVAL), doors.announced().collect());
             self.report(cx);
         }
-        for ownership in doors.awaiting_probes() {
-            if self.probes.iter().all(|probe| probe.ownership != ownership) {
-                self.begin_probe(cx, ownership);
+        for (ownership, target) in doors.handed_on() {
+            if doors.awaiting_probes().any(|it| it == ownership)
+                && self.probes.iter().all(|probe| probe.ownership != ownership)
+            {
+                self.begin_probe(cx, ownership, target);
             }
         }
         let now = cx.now.instant;
-        let is_over = |it: &mut Probe| it.awaited.is_empty() || now >= it.until;
-        for Probe { ownership, awaited, failure, .. } in self.probes.extract_if(.., is_over) {
+        let is_over = |it: &mut Probing| it.awaited.is_empty() || now >= it.until;
+        for Probing { ownership, awaited, failure, .. } in self.probes.extract_if(.., is_over) {
             let silent =
                 self.record.name(awaited.into_iter().find(|id| self.watches.contains_key(id)));
             let failure =
@@ -137,11 +148,16 @@ impl Backend {
     }
 
     /// A forwarder that joins later hears of the door from its target, or from the directory.
-    fn begin_probe(&mut self, cx: &mut Context, ownership: Ownership) {
+    fn begin_probe(&mut self, cx: &mut Context, ownership: Ownership, target: NodeId) {
         self.read_directory(cx);
         let awaited = BTreeSet::from_iter(self.watches.keys().copied());
-        awaited.iter().for_each(|&id| cx.send(id, Traffic::Front(FrontMessage::Probe(ownership))));
-        self.probes.push(Probe {
+        for (&forwarder, watch) in &self.watches {
+            let probe = Probe { ownership, source: cx.me.id, target, forwarder };
+            let is_silent = TICK * watch.silent_ticks > PING_COUNTS_FOR;
+            let via = if is_silent { draw_a_third(cx) } else { None };
+            cx.send(via.unwrap_or(forwarder), Traffic::Front(FrontMessage::Probe(probe)));
+        }
+        self.probes.push(Probing {
             ownership,
             until: cx.after(SILENCE_TIMEOUT),
             awaited,
@@ -218,6 +234,13 @@ impl Backend {
             Some(format!("the forwarder {name}: {text}"))
         })
     }
+}
+
+/// A node that may reach a forwarder which this one doesn't.
+fn draw_a_third(cx: &mut Context) -> Option<NodeId> {
+    let others = placer::other_active_nodes(cx).map(|it| it.id());
+    let others = Vec::from_iter(others.filter(|it| !cx.view.is_cut_from_front(*it)));
+    cx.random.choice(others)
 }
 
 /// One node tells what concerns the whole front, or else every node would show the same.

@@ -6,9 +6,11 @@ use std::net::Ipv4Addr;
 use super::routes::Routes;
 use super::{host_of, listed, voters};
 use crate::api::config::Identity;
-use crate::api::door::DoorId;
+use crate::api::door::{DoorId, Ownership};
+use crate::api::tuning::doors::UNREACHED_AFTER;
+use crate::cluster::front_record::FrontRecord;
 use crate::cluster::view::View;
-use crate::ids::{Generation, NodeId};
+use crate::ids::NodeId;
 use crate::peer::front::NodeReport;
 use crate::time::Instant;
 
@@ -16,6 +18,8 @@ use crate::time::Instant;
 pub(super) struct Nodes {
     pub(super) view: View,
     reports: BTreeMap<NodeId, Box<NodeReport>>,
+    /// Since when each node hasn't said that it hears this forwarder, while most have.
+    silent_since: BTreeMap<NodeId, Instant>,
     pub(super) routes: Routes,
 }
 
@@ -27,12 +31,34 @@ impl Nodes {
     }
 
     /// Returns whether the report changes where packets go, or who may send them.
-    pub(super) fn hear(&mut self, node: NodeId, report: Box<NodeReport>) -> bool {
+    pub(super) fn hear(&mut self, me: NodeId, node: NodeId, report: Box<NodeReport>) -> bool {
+        if report.lease_until.is_some() && !report.silent.contains(&me) {
+            self.silent_since.remove(&node);
+        }
         let mut is_news = false;
         for &ownership in &report.doors {
             is_news |= self.routes.announced(ownership, report.host);
         }
         self.reports.insert(node, report).is_none() || is_news
+    }
+
+    /// The same for another node's word that `owner` has announced a door.
+    pub(super) fn hear_of(&mut self, owner: NodeId, ownership: Ownership) -> bool {
+        let host = self.view.member(owner).and_then(|it| host_of(it.identity()));
+        host.is_some_and(|host| self.routes.announced(ownership, host))
+    }
+
+    /// Without a lease the fault is likely its own, as after a freeze, so all silences begin anew.
+    pub(super) fn note_silences(&mut self, now: Instant) {
+        let has_lease = self.grant_a_lease(now);
+        let since = |node| self.silent_since.get(&node).copied().filter(|_| has_lease);
+        self.silent_since = self.listed().map(|it| (it.id, since(it.id).unwrap_or(now))).collect();
+    }
+
+    pub(super) fn unreached(&self, now: Instant) -> impl Iterator<Item = NodeId> {
+        let long =
+            self.silent_since.iter().filter(move |(_, at)| now.since(**at) >= UNREACHED_AFTER);
+        long.map(|(node, _)| *node)
     }
 
     /// The live nodes that are behind a front.
@@ -62,15 +88,24 @@ impl Nodes {
         self.view.reachable && self.ids().is_empty()
     }
 
-    pub(super) fn have_lost(&self, forwarder: NodeId) -> bool {
-        let agrees =
-            |node: &NodeId| self.reports.get(node).is_some_and(|it| it.silent.contains(&forwarder));
-        2 * voters(&self.view).filter(agrees).count() > voters(&self.view).count()
+    /// Whether the node lives, and grants no lease.
+    pub(super) fn misses(&self, node: NodeId, now: Instant) -> bool {
+        self.silent_since.contains_key(&node)
+            && self.reports.get(&node).is_none_or(|it| it.lease_until <= Some(now.0))
     }
 
-    /// A node that doesn't yet send its replies to the holder of this generation.
-    pub(super) fn one_behind(&self, generation: Generation) -> Option<&Identity> {
-        let is_current = |it: &NodeReport| it.is_steered && it.record.generation >= generation;
-        self.listed().find(|node| !self.reports.get(&node.id).is_some_and(|it| is_current(it)))
+    pub(super) fn have_lost(&self, forwarder: NodeId, is_half_enough: bool) -> bool {
+        let agrees =
+            |node: &NodeId| self.reports.get(node).is_some_and(|it| it.silent.contains(&forwarder));
+        let votes = voters(&self.view).filter(agrees).count();
+        votes > 0 && 2 * votes + usize::from(is_half_enough) > voters(&self.view).count()
+    }
+
+    /// A node in reach that doesn't yet send its replies to this record's holder.
+    pub(super) fn one_behind(&self, record: &FrontRecord) -> Option<&Identity> {
+        let is_current =
+            |it: &NodeReport| it.is_steered && it.record.generation >= record.generation;
+        let mut reached = self.listed().filter(|node| !record.unreached.contains(&node.id));
+        reached.find(|node| !self.reports.get(&node.id).is_some_and(|it| is_current(it)))
     }
 }

@@ -33,7 +33,10 @@ pub(crate) enum Request {
     /// Packets for connections that were released, or that are new. There may be none.
     Inject(Vec<Bytes>),
     /// No connection is left at the source, so the target should announce the address.
-    TakeAddress,
+    TakeAddress {
+        /// Whether a failed node's announcement may yet take effect.
+        is_contested: bool,
+    },
     /// The target's tracer, behind the packets that had come before it. `None` if no more will come.
     Traced(Option<Tracer>),
 }

@@ -12,14 +12,23 @@ use crate::ids::{Generation, NodeId};
 pub(crate) enum FrontMessage {
     FromNode(Box<NodeReport>),
     FromForwarder(Box<ForwarderReport>),
-    /// From the source of a door's move: does the forwarder send the door's packets to the target?
-    Probe(Ownership),
-    /// With the reason why not, if it doesn't.
-    Probed(Ownership, Option<String>),
+    /// Does the forwarder send the door's packets to the target? A node that gets this passes it on.
+    Probe(Probe),
+    /// With the reason why not, if it doesn't. It returns the way that the probe came.
+    Probed(Probe, Option<String>),
     /// Between the nodes of a shared front. It is repeated until it is `Confirmed`.
     Heed(Fact),
     /// The sender's kernel steers by it.
     Confirmed(Fact),
+}
+
+/// What the source of a door's move asks a forwarder, once the target has announced the door.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    pub(crate) ownership: Ownership,
+    pub(crate) source: NodeId,
+    pub(crate) target: NodeId,
+    pub(crate) forwarder: NodeId,
 }
 
 /// What every node of a shared front must know before one of them can go on.

@@ -22,7 +22,7 @@ impl World {
     }
 
     /// Runs until a door of this node is on its way and `is_far_enough`. Returns its target.
-    fn until_a_door_moves(
+    pub(super) fn until_a_door_moves(
         &mut self,
         source: Host,
         is_far_enough: impl Fn(u64, &str) -> bool,
@@ -152,6 +152,32 @@ fn begin_to_move_a_door(world: &mut World) -> Result<(Vec<Seat>, Host), Violatio
     let target =
         world.until_a_door_moves(1, |moved, step| moved > 0 && step.ends_with("sockets"))?;
     Ok((seats, target))
+}
+
+/// A door's target dies, and 10 s later the cloud obeys its request, whatever has happened `meanwhile`.
+fn obey_a_dead_target(world: &mut World, meanwhile: fn(&mut World)) -> Verdict {
+    let doors = world.plan.config.doors.doors.clone();
+    world.run_for(2 * SECOND)?;
+    let door = doors.into_iter().find(|it| world.machine_behind(*it) == Some(1));
+    let (door, (_, target)) = (door.expect("each node has one"), begin_to_move_a_door(world)?);
+    let dead = world.node_on(target).expect("it runs");
+    world.power_off(target)?;
+    meanwhile(world);
+    world.run_for(10 * SECOND)?;
+    world.assign_late(door, dead);
+    world.run_for(40 * SECOND)?;
+    ensure!(world.machine_behind(door).is_some(), Progress, "the door is dark");
+    Ok(())
+}
+
+#[test]
+fn a_door_returns_though_the_cloud_obeys_its_dead_target_late() {
+    tell_with(with_doors, |world| obey_a_dead_target(world, |it| it.order(1, Command::Uncordon)));
+}
+
+#[test]
+fn it_does_so_too_if_it_has_moved_on_meanwhile() {
+    tell_with(with_doors, |world| obey_a_dead_target(world, |_| {}));
 }
 
 #[test]

@@ -172,6 +172,90 @@ fn the_address_moves_though_a_node_is_out_of_both_forwarders_reach() {
 }
 
 #[test]
+fn a_node_that_is_cut_from_the_holder_gives_its_doors_away_and_can_be_drained() {
+    tell(|world, [holder, _]| {
+        world.front.machines[holder].cuts.insert(1, Micros::MAX);
+        world.until_whole()?;
+        let problems = world.all_problems()?;
+        ensure!(problems.contains("doesn't hear the forwarder"), Progress, "it says {problems:?}");
+        for host in [2, 1] {
+            world.order_drain(host, Command::Drain);
+            world.until_safe(host, 20 * SECOND)?;
+        }
+        world.front.machines[holder].cuts.clear();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_holder_that_is_cut_from_just_half_of_the_nodes_is_replaced() {
+    tell(|world, [holder, reserve]| {
+        world.order_drain(4, Command::Drain);
+        world.until_safe(4, 20 * SECOND)?;
+        world.front.machines[holder].cuts.extend([(0, Micros::MAX), (1, Micros::MAX)]);
+        world.until_whole()?;
+        ensure!(world.front.at == Some(reserve), Progress, "the address has stayed");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_door_moves_on_if_its_target_is_cut_from_the_holder_as_it_arrives() {
+    tell(|world, [holder, _]| {
+        world.front.must_be_whole = false;
+        world.order_drain(1, Command::Drain);
+        let target = world.until_a_door_moves(1, |_, _| true)?;
+        world.front.machines[holder].cuts.insert(target, Micros::MAX);
+        world.until_safe(1, 20 * SECOND)?;
+        world.until_whole()?;
+        world.front.machines[holder].cuts.clear();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_cut_between_a_node_and_the_reserve_holds_up_no_drain() {
+    tell(|world, [_, reserve]| {
+        world.front.machines[reserve].cuts.insert(1, Micros::MAX);
+        for host in [2, 1] {
+            world.order_drain(host, Command::Drain);
+            world.until_safe(host, 20 * SECOND)?;
+        }
+        world.front.machines[reserve].cuts.clear();
+        Ok(())
+    });
+}
+
+#[test]
+fn the_address_moves_to_such_a_reserve_once_that_nodes_doors_have_left() {
+    tell(|world, [holder, reserve]| {
+        world.front.machines[reserve].cuts.insert(1, Micros::MAX);
+        world.tell_to_leave(holder);
+        world.until_left(holder)?;
+        world.front.machines[reserve].cuts.clear();
+        Ok(())
+    });
+}
+
+#[test]
+fn no_door_moves_while_the_only_forwarder_is_frozen_or_when_it_wakes() {
+    tell(|world, [holder, reserve]| {
+        let doors = |world: &World| {
+            Vec::from_iter(
+                world.directory.keys.clone().into_iter().filter(|it| it.0.starts_with("door/")),
+            )
+        };
+        world.tell_to_leave(reserve);
+        world.until_left(reserve)?;
+        let before = doors(world);
+        world.front.machines[holder].paused_until = world.now() + 10 * SECOND;
+        world.run_for(20 * SECOND)?;
+        ensure!(doors(world) == before, Undisturbed, "doors have moved");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_holder_without_the_directory_keeps_its_lease_while_most_nodes_are_replaced() {
     tell(|world, [holder, _]| {
         world.front.must_be_whole = false;

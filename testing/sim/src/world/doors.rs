@@ -29,6 +29,8 @@ pub(super) struct Doors {
     answering_until: BTreeMap<(DoorId, NodeId), Micros>,
     /// Where the network sends each door's packets.
     learned: BTreeMap<DoorId, NodeId>,
+    /// Whether a cloud routes the addresses, so that no ARP request finds one that has gone astray.
+    are_routed: bool,
     /// The machines that restore no socket, as if they had all the connections that they can hold.
     full: Vec<Host>,
 }
@@ -56,7 +58,7 @@ impl World {
         let serves =
             |node| self.host_of(node).filter(|_| self.doors.open.contains_key(&(id, node)));
         let learned = self.doors.learned.get(&id).and_then(|&node| Some((node, serves(node)?)));
-        let mut answers = self.doors.answering_until.iter();
+        let mut answers = self.doors.answering_until.iter().filter(|_| !self.doors.are_routed);
         let (node, host) = learned.or_else(|| {
             answers.find_map(|(&(door, node), &until)| {
                 (door == id && until > self.now()).then_some((node, serves(node)?))
@@ -64,6 +66,18 @@ impl World {
         })?;
         self.doors.learned.insert(id, node);
         Some((node, host))
+    }
+
+    /// Has the cloud carry out a request of this node only now.
+    #[cfg(test)]
+    pub(crate) fn assign_late(&mut self, door: DoorId, node: NodeId) {
+        self.doors.are_routed = true;
+        self.doors.learned.insert(door, node);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn machine_behind(&mut self, door: DoorId) -> Option<Host> {
+        self.route_to(door).map(|(_, host)| host)
     }
 
     #[cfg(test)]

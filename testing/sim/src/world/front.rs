@@ -33,10 +33,19 @@ pub(crate) struct Machine {
     pub(crate) paused_until: Micros,
     pub(crate) no_directory_until: Micros,
     pub(crate) no_links_until: Micros,
+    /// Until when it has lost just these nodes' machines.
+    pub(crate) cuts: BTreeMap<Host, Micros>,
     pub(crate) slow_kernel_until: Micros,
     pub(crate) no_tunnel_until: Micros,
     /// Whether a forwarder's own packet for the address has come since it last listened.
     was_knocked_at: bool,
+}
+
+impl Machine {
+    fn reaches(&self, host: Option<&Host>, now: Micros) -> bool {
+        let cut_until = host.and_then(|it| self.cuts.get(it));
+        self.no_links_until <= now && cut_until.is_none_or(|until| *until <= now)
+    }
 }
 
 #[derive(Default)]
@@ -99,6 +108,7 @@ impl World {
             paused_until: 0,
             no_directory_until: 0,
             no_links_until: 0,
+            cuts: BTreeMap::new(),
             slow_kernel_until: 0,
             no_tunnel_until: 0,
             was_knocked_at: false,
@@ -130,7 +140,8 @@ impl World {
         let is_let_in = senders.contains(&here)
             && machine.kernel.senders.contains(there)
             && self.front.without_tunnel != Some(host);
-        let is_linked = machine.no_links_until.max(machine.no_tunnel_until) <= self.now();
+        let is_linked =
+            machine.reaches(Some(&host), self.now()) && machine.no_tunnel_until <= self.now();
         (is_let_in && is_linked && [*exit, *second_exit].contains(&Some(here)))
             .then_some((node, host))
     }
@@ -148,7 +159,7 @@ impl World {
     pub(super) fn send_to_forwarder(&mut self, from: NodeId, to: NodeId, message: PeerMessage) {
         let now = self.now();
         let machine = self.front.machines.iter_mut().find(|it| it.id == to && it.process.is_some());
-        if let Some(machine) = machine.filter(|it| it.no_links_until <= now) {
+        if let Some(machine) = machine.filter(|it| it.reaches(self.hosts.get(&from), now)) {
             machine.inbox.push((now, Event::Peer { from, message }));
         }
     }
@@ -214,12 +225,10 @@ impl World {
     }
 
     fn act_for_forwarder(&mut self, number: usize, action: Action) -> Verdict {
-        let (now, Machine { id: from, no_links_until, no_directory_until, .. }) =
-            (self.now(), &self.front.machines[number]);
-        let (from, is_linked, has_directory) =
-            (*from, *no_links_until <= now, *no_directory_until <= now);
+        let (now, machine) = (self.now(), &self.front.machines[number]);
+        let (from, has_directory) = (machine.id, machine.no_directory_until <= now);
         match action {
-            Action::Send { .. } if !is_linked => {}
+            Action::Send { to, .. } if !machine.reaches(self.hosts.get(&to), now) => {}
             Action::Send { to, message } if self.front.has(to) => {
                 self.send_to_forwarder(from, to, message)
             }

@@ -33,6 +33,8 @@ pub(crate) const ANSWER_FOR: Duration = ms(900);
 /// While the source still waits for the network, the announcement is repeated after the first of
 /// these times, and then ever more rarely: a provider may start its slow work over at each call.
 pub(crate) const ANNOUNCE_AGAIN_AFTER: (Duration, Duration) = (secs(2), secs(120));
+/// For so long after a node has lost a door in a failure, the network may yet obey its last announcement.
+pub(crate) const CONTESTED_FOR: Duration = secs(600);
 /// A player waits for the whole of its batch, on both nodes, so a batch is small. It grows only
 /// where round trips are so long that small ones couldn't keep the pace.
 pub(crate) const BATCH_SIZES: (usize, usize) = (12, 512);
@@ -66,6 +68,9 @@ pub(crate) const SLOW_STEP: Duration = secs(3);
 pub(crate) const NOTABLE_CHANGE: f64 = 0.05;
 /// For how long a node's status tells that it has restored its routing.
 pub(crate) const REPAIR_SHOWN_FOR: Duration = secs(600);
+/// A node gives its doors away once it and the holder of the front have not heard each other for so long. One that
+/// is frozen has been declared dead by then.
+pub(crate) const UNREACHED_AFTER: Duration = ms(3500);
 /// How long no packet must have come to a forwarder that has given the front up, before it may go.
 pub(crate) const FRONT_QUIET_TIME: Duration = secs(1);
 /// The same for a node of a shared front, where only silence shows that the balancer pins no client

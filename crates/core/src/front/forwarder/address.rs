@@ -23,7 +23,7 @@ impl Forwarder {
         let (me, holder) =
             (Some(self.me.id), self.record.name(self.record.holder).unwrap_or_default());
         let is_giving = self.record.source == me && self.ebb != Ebb::Quiet;
-        Some(match self.nodes.one_behind(self.record.generation) {
+        Some(match self.nodes.one_behind(&self.record) {
             _ if is_giving && self.is_announced_elsewhere() => {
                 format!("the network still sends {} here, not to {holder}", self.layout.address)
             }
@@ -107,7 +107,7 @@ impl Forwarder {
 
     /// Returns whether every node's replies come here.
     fn try_tunnel(&mut self) -> bool {
-        if self.nodes.one_behind(self.record.generation).is_some() {
+        if self.nodes.one_behind(&self.record).is_some() {
             return false;
         }
         let untried = self.trial.untried(&self.kernel.applied);

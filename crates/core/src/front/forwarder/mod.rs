@@ -16,7 +16,7 @@ use super::kernel::Kernel;
 use super::nodes::Nodes;
 use super::relink;
 use crate::api::directory::{DirectoryEvent, FRONT};
-use crate::api::door::{DoorId, Ownership};
+use crate::api::door::DoorId;
 use crate::api::front::{ForwarderStatus, FrontAction, FrontEvent, Layout, Steering};
 use crate::api::operator::Notice;
 use crate::api::tuning::liveness::TICK;
@@ -25,7 +25,7 @@ use crate::cluster::front_record::{FrontRecord, Listing};
 use crate::doors::Repairs;
 use crate::driver::{Action, Event};
 use crate::ids::{Generation, NodeId};
-use crate::peer::front::{ForwarderReport, FrontMessage};
+use crate::peer::front::{ForwarderReport, FrontMessage, Probe};
 use crate::peer::{PeerMessage, Traffic};
 use crate::time::Instant;
 
@@ -62,7 +62,7 @@ pub struct Forwarder {
     resteer: bool,
     repairs: Repairs,
     /// Who waits for the result of each door's probe.
-    askers: BTreeMap<DoorId, NodeId>,
+    askers: BTreeMap<DoorId, (NodeId, Probe)>,
     announcement: Option<Announcement>,
     trial: Trial,
     /// The newest [`ForwarderReport::announced`] of another forwarder.
@@ -174,6 +174,7 @@ impl Forwarder {
         }
         if now >= self.next_tick {
             self.next_tick = now + TICK;
+            self.nodes.note_silences(now);
             self.write_record(now);
             self.tend_address(now);
             self.report(now);
@@ -226,7 +227,7 @@ impl Forwarder {
         match message {
             FrontMessage::FromNode(report) => {
                 self.learn(&report.record);
-                self.resteer |= self.nodes.hear(from, report);
+                self.resteer |= self.nodes.hear(self.me.id, from, report);
             }
             FrontMessage::FromForwarder(report) => {
                 self.learn(&report.record);
@@ -235,26 +236,30 @@ impl Forwarder {
                     self.trial.excused = report.unanswered;
                 }
             }
-            FrontMessage::Probe(ownership) => self.probe(from, ownership),
+            FrontMessage::Probe(probe) => self.probe(from, probe),
             _ => {}
         }
     }
 
     /// Every forwarder checks its route. Only the holder gets replies, so only it can also connect.
-    fn probe(&mut self, asker: NodeId, ownership: Ownership) {
+    /// A move to a node that it doesn't reach must end all the same, for the door to move on.
+    fn probe(&mut self, asker: NodeId, probe: Probe) {
+        let Probe { ownership, target, .. } = probe;
+        self.resteer |= self.nodes.hear_of(target, ownership);
         if !self.nodes.routes.has_moved(ownership, &self.kernel.applied) {
-            self.answer_probe(asker, ownership, Err("doesn't send its packets there yet".into()));
-        } else if self.record.holder == Some(self.me.id) {
-            self.askers.insert(ownership.door, asker);
+            self.answer_probe(asker, probe, Err("doesn't send its packets there yet".into()));
+        } else if self.record.holder == Some(self.me.id) && !self.record.unreached.contains(&target)
+        {
+            self.askers.insert(ownership.door, (asker, probe));
             self.act(FrontAction::Probe(ownership));
         } else {
-            self.answer_probe(asker, ownership, Ok(()));
+            self.answer_probe(asker, probe, Ok(()));
         }
     }
 
-    fn answer_probe(&mut self, asker: NodeId, ownership: Ownership, result: Result<(), String>) {
+    fn answer_probe(&mut self, asker: NodeId, probe: Probe, result: Result<(), String>) {
         let failure = result.err().map(|why| format!("the forwarder {} {why}", self.me.name));
-        self.send(asker, FrontMessage::Probed(ownership, failure));
+        self.send(asker, FrontMessage::Probed(probe, failure));
     }
 
     fn handle_front(&mut self, now: Instant, event: FrontEvent) {
@@ -265,9 +270,10 @@ impl Forwarder {
             }
             FrontEvent::Announced(generation, result) => self.announced(now, generation, result),
             FrontEvent::Probed(ownership, result) => {
-                if let Some(asker) = self.askers.remove(&ownership.door) {
+                let asked = self.askers.remove(&ownership.door);
+                if let Some((asker, probe)) = asked.filter(|(_, it)| it.ownership == ownership) {
                     let result = result.map_err(|why| format!("can't connect to it there ({why})"));
-                    self.answer_probe(asker, ownership, result);
+                    self.answer_probe(asker, probe, result);
                 }
             }
             // Only the new holder can tell who has answered at the public address.

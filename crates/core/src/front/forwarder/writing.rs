@@ -72,7 +72,9 @@ impl Forwarder {
     fn reviewed(&mut self, now: Instant) -> FrontRecord {
         let (mut next, me) = (self.record.clone(), self.me.id);
         for other in self.record.forwarders.clone() {
-            if other.id != me && self.nodes.have_lost(other.id) {
+            // A holder that half of the nodes have lost has no lease either.
+            let wins_a_tie = next.holder == Some(other.id) && self.is_fit(now);
+            if other.id != me && self.nodes.have_lost(other.id, wins_a_tie) {
                 next.remove(other.id);
                 self.warn(Warning::RemovingForwarder { name: other.name });
             }
@@ -88,6 +90,11 @@ impl Forwarder {
                 next.forwarders.iter_mut().for_each(|it| it.is_leaving |= it.id == me)
             }
             Order::Leave | Order::Abandon => next.remove(me),
+        }
+        if next.holder == Some(me) && self.nodes.grant_a_lease(now) {
+            // Clients may still come by way of the source.
+            next.unreached.retain(|it| next.source.is_some() || self.nodes.misses(*it, now));
+            next.unreached.extend(self.nodes.unreached(now));
         }
         next
     }
