@@ -48,8 +48,12 @@ impl Detours {
             cx.send(node, Traffic::Detour(DetourMessage::Knock));
             if cx.is_past(since + head_start(cx)) {
                 let via = detour.filter(|via| stays(cx, *via)).or_else(|| draw_a_third(cx, node));
-                via.into_iter()
-                    .for_each(|via| cx.send(via, Freight::Knock { has_detour }.to(node)));
+                // A node isn't given up while its log commits, however few others reach it.
+                let lost = cx.view.member(node).filter(|_| cx.paths.has_lost(node, now));
+                let keepers = lost.into_iter().flat_map(Member::keepers);
+                for via in Vec::from_iter(keepers.filter(|it| *it != cx.me.id).chain(via)) {
+                    cx.send(via, Freight::Knock { has_detour }.to(node));
+                }
             }
         }
     }

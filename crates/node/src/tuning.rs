@@ -225,7 +225,9 @@ pub(crate) mod peers {
     /// An emptied buffer that is larger than this is freed, since a node has hundreds of links.
     pub(crate) const KEEP_BYTES: usize = 32 << 10;
     /// The largest frame that is accepted from a peer that has not identified itself.
-    pub(crate) const MAX_HELLO_BYTES: usize = 1024;
+    pub(crate) const MAX_HELLO_BYTES: usize = 1024 + HELLO_PADDING_BYTES;
+    /// As much as a jumbo frame holds.
+    pub(crate) const HELLO_PADDING_BYTES: usize = 9216;
     /// A peer that falls this far behind loses its link, and the protocol sends again what matters.
     pub(crate) const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
     /// Beyond this a link takes no letters. Nothing else bounds what all streams together have on

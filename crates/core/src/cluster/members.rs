@@ -44,6 +44,12 @@ impl Member {
         self.standing != Standing::Dead && self.has_log
     }
 
+    /// The other nodes that keep the newest segment of its log.
+    pub(crate) fn keepers(&self) -> impl Iterator<Item = NodeId> {
+        let replicas = self.record.segments.last().into_iter().flat_map(|it| &it.replicas);
+        replicas.map(|it| it.id).filter(|it| *it != self.id)
+    }
+
     pub(crate) fn is_well(&self) -> bool {
         self.health == Health::Well
     }

@@ -9,11 +9,15 @@
 //! it ran on, its actors would take their clients for away, and their actors its clients. So neighbours
 //! compare whom they take for alive, and one that still has a link to a dead node tells it to restart.
 
+mod hearsay;
 mod watchers;
+mod zone_mates;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use self::hearsay::Hearsay;
+use self::zone_mates::ZoneMates;
 use crate::api::directory::Txn;
 use crate::api::tuning::liveness::{
     CLOCKS_COMPARED, DEATH_SHOWS_WITHIN, MOST_TIMEOUT_STRETCH, PING_COUNTS_FOR, PING_INTERVAL,
@@ -43,7 +47,7 @@ impl LivenessMessage {
 /// Why a node seems dead.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Evidence {
-    /// Its machine refuses dials, which it doesn't do for a process that is merely slow. So nothing is
+    /// Its machine refuses dials, which it doesn't do for a process that is merely slow. So no timeout is
     /// waited for.
     Refusal,
     /// It has been silent for its timeout, which is longer for a node whose pongs have lately been slow.
@@ -59,6 +63,7 @@ struct Watch {
     /// suspects nobody when it wakes.
     silent_ticks: u32,
     ticks_without_pong: u32,
+    hearsay: Hearsay,
     /// Whether its machine has acknowledged the pings that it has left unanswered.
     is_stalled: bool,
     /// When its machine was last found not to acknowledge them.
@@ -83,6 +88,7 @@ struct Watch {
 #[derive(Debug, Default)]
 pub(crate) struct Liveness {
     watches: BTreeMap<NodeId, Watch>,
+    zone_mates: ZoneMates,
     /// How many updates the view had had when the watches were chosen.
     chosen_at: u64,
     ticks_without_news: u32,
@@ -124,6 +130,8 @@ impl Liveness {
                     let living = LivenessMessage::Living(cx.view.living().collect());
                     cx.send(from, Traffic::Liveness(living));
                 }
+                let took = cx.now.instant.since(Instant(sent.0));
+                self.zone_mates.note(from, took);
                 if let Some(watch) = self.watches.get_mut(&from) {
                     let Watch { round_trip, round_trips, unreachable_at, .. } = *watch;
                     let (bulletin, alive_at) = (Some(*bulletin), Some(Instant(sent.0)));
@@ -136,7 +144,6 @@ impl Liveness {
                         ..Watch::default()
                     };
                     std::mem::replace(watch, fresh).stop(cx);
-                    let took = cx.now.instant.since(Instant(sent.0));
                     // As in Karn's rule, a ping that has waited out a cut says nothing of the next.
                     if Instant(sent.0) >= unreachable_at {
                         watch.round_trip.note(took);
@@ -177,6 +184,24 @@ impl Liveness {
             LivenessMessage::Dead(nodes) => {
                 for node in nodes {
                     cx.send(node, Traffic::Liveness(LivenessMessage::Dead(vec![node])));
+                }
+            }
+            LivenessMessage::Inquiry { node: to, .. }
+            | LivenessMessage::Works { watcher: to, .. }
+                if to != cx.me.id =>
+            {
+                cx.send(to, Traffic::Liveness(message))
+            }
+            LivenessMessage::Inquiry { watcher, node } => {
+                if self.has_lease {
+                    cx.send(from, Traffic::Liveness(LivenessMessage::Works { watcher, node }));
+                }
+            }
+            LivenessMessage::Works { node, .. } => {
+                if let Some(watch) = self.watches.get_mut(&node).filter(|it| it.hearsay.is_sought())
+                {
+                    (watch.hearsay.ticks_since_answer, watch.vouched_ticks) = (Some(0), 0);
+                    watch.condemning.take().into_iter().for_each(|write| cx.writes.abandon(write));
                 }
             }
             LivenessMessage::Vouch(node) => {
@@ -286,7 +311,8 @@ impl Liveness {
             let overdue = (TICK * watch.ticks_without_pong).saturating_sub(PING_INTERVAL);
             watch.round_trips.take().unwrap_or(overdue.max(watch.round_trip.usual()))
         };
-        let quickest = self.watches.values_mut().map(mean).min().unwrap_or_default();
+        let means = self.watches.values_mut().map(mean).chain(self.zone_mates.end_round());
+        let quickest = means.min().unwrap_or_default();
         let is_working = |node| cx.view.member(node).is_some_and(Member::is_working);
         let working = self.watches.iter().filter(|(node, _)| is_working(**node));
         (quickest, working.filter_map(|(_, watch)| watch.bulletin?.vitals).collect())
@@ -296,6 +322,7 @@ impl Liveness {
         let watched = watchers::watched_by(&cx.view, cx.me.id);
         let unwatched = self.watches.extract_if(.., |node, _| !watched.contains(node));
         unwatched.for_each(|(_, watch)| watch.stop(cx));
+        self.zone_mates.choose(&cx.view, cx.me.id, &watched);
         // Until a new neighbour has answered, it is taken to be as slow as the slowest.
         let known = self.watches.values().map(|watch| watch.round_trip);
         let round_trip = known.max_by_key(RoundTrip::timeout).unwrap_or_default();
@@ -317,6 +344,12 @@ impl Liveness {
         for (&node, watch) in &mut self.watches {
             watch.silent_ticks += 1;
             watch.ticks_without_pong += 1;
+            if !watch.is_answering()
+                || self.refusals.contains_key(&node)
+                || watch.hearsay.is_sought()
+            {
+                watch.hearsay.tick(cx, node);
+            }
             watch.outage_ticks = watch.silent_ticks().min(match watch.outage_ticks {
                 ticks if cx.view.reachable => ticks,
                 // An outage is noticed late, so it may have begun with the silence.
@@ -348,7 +381,9 @@ impl Liveness {
         };
         let others = cx.view.ring_after(cx.me.id).map(Member::id);
         let others = others.filter(|it| !cx.view.is_dead(*it) && !self.watches.contains_key(it));
-        for node in Vec::from_iter(self.neighbours().chain(others.take(more))) {
+        let mut nodes = Vec::from_iter(self.neighbours().chain(others.take(more)));
+        nodes.extend(Vec::from_iter(self.zone_mates.ids().filter(|it| !nodes.contains(it))));
+        for node in nodes {
             cx.send(node, LivenessMessage::ping(cx));
         }
     }
@@ -360,7 +395,8 @@ impl Watch {
     }
 
     fn silent_ticks(&self) -> u32 {
-        self.silent_ticks.max(self.ticks_without_pong / TIMEOUTS_BUSY)
+        let own = self.silent_ticks.max(self.ticks_without_pong / TIMEOUTS_BUSY);
+        own.min(self.hearsay.ticks_since_answer.unwrap_or(own))
     }
 
     /// For how long other nodes have been able to declare it dead, or this one.
@@ -383,7 +419,7 @@ impl Watch {
 
     fn evidence(&self, cx: &Context, node: NodeId, refusals: &Refusals) -> Option<Evidence> {
         let member = cx.view.member(node)?;
-        if refusals.contains_key(&node) && !is_starting(member) {
+        if refusals.contains_key(&node) && !is_starting(member) && self.hearsay.is_lacking() {
             return Some(Evidence::Refusal);
         }
         let timeout = self.timeout(cx, member);

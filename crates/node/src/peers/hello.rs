@@ -6,6 +6,7 @@ use decant_core::{driver::PEER_VERSIONS, ids::NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::frames::invalid;
+use crate::tuning::peers::HELLO_PADDING_BYTES;
 
 /// Later versions may only add fields at the end.
 #[derive(Debug, Serialize, Deserialize)]
@@ -16,6 +17,10 @@ pub(super) struct Hello {
     to: NodeId,
     /// Rises with every hello that `from` sends, so that one that was overtaken can be told.
     pub(super) serial: u64,
+    /// Fills the largest packets, so that no link comes up over a path that loses those. Such a link would carry
+    /// pings and nothing else, and its node would be given work that it can't do.
+    #[serde(skip_deserializing)]
+    padding: String,
 }
 
 /// Writes this node's hellos, and checks those of others.
@@ -33,7 +38,8 @@ impl Greeter {
     pub(super) fn greet(&mut self, to: NodeId) -> Hello {
         self.serial += 1;
         let cluster = self.cluster.clone();
-        Hello { versions: PEER_VERSIONS, cluster, from: self.me, to, serial: self.serial }
+        let padding = " ".repeat(HELLO_PADDING_BYTES);
+        Hello { versions: PEER_VERSIONS, cluster, from: self.me, to, serial: self.serial, padding }
     }
 
     pub(super) fn check(&self, hello: &Hello) -> io::Result<()> {

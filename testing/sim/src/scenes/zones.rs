@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use decant_core::api::operator::Health;
 use decant_core::ids::{NodeId, Range};
 
 use super::stage::{SAVED, Seat, tell, tell_balanced, tell_with};
@@ -89,6 +90,55 @@ fn those_of_a_zone_whose_processes_stall_wait_for_one_more_timeout() {
 #[test]
 fn a_zone_that_is_cut_off_and_keeps_the_directory_gives_up_no_node_of_the_others() {
     tell_balanced(three_zones, |world| lose_a_zone(world, 2 * SECOND, cut_from_other_zones));
+}
+
+/// The first two zones lose only each other. Nobody may be given up, and the players of all zones go on.
+fn part_two_zones(world: &mut World) -> Verdict {
+    let seats = (0..8).map(|actor| world.sit_at(actor as Host, actor));
+    let seats = seats.collect::<Result<Vec<_>, _>>()?;
+    let seats: [Seat; 8] = seats.try_into().ok().expect("there are eight");
+    let nodes: Vec<NodeId> = (0..15).filter_map(|host| world.node_on(host)).collect();
+    for one in world.zone_of(0) {
+        for other in world.zone_of(1) {
+            world.cut(one, other, MINUTE);
+            world.cut(other, one, MINUTE);
+        }
+    }
+    let waits = world.longest_waits(seats, 12 * SECOND)?;
+    let dead = nodes.iter().filter(|it| world.directory.has_given_up(**it)).count();
+    ensure!(dead == 0, Undisturbed, "{dead} nodes are given up");
+    ensure!(waits.iter().all(|it| *it < 5 * SECOND), Progress, "waits of {waits:?}");
+
+    world.power_off(12)?;
+    world.run_for(8 * SECOND)?;
+    ensure!(world.directory.has_given_up(nodes[12]), Progress, "a true death goes unnoticed");
+    Ok(())
+}
+
+#[test]
+fn two_zones_that_lose_only_each_other_give_up_no_node() {
+    tell_balanced(three_zones, part_two_zones);
+}
+
+#[test]
+fn nor_do_they_if_a_firewall_between_them_refuses_dials() {
+    tell_balanced(three_zones, |world| {
+        world.network.firewall_until = world.now() + 2 * MINUTE;
+        part_two_zones(world)
+    });
+}
+
+#[test]
+fn no_node_is_called_sick_because_the_zones_are_far_apart() {
+    tell_balanced(three_zones, |world| {
+        world.network.between_zones = 15 * MILLISECOND;
+        world.run_for(10 * SECOND)?;
+        for host in world.running() {
+            let health = world.status(host)?.health;
+            ensure!(health.state == Health::Well, Undisturbed, "n{host} has {health:?}");
+        }
+        Ok(())
+    });
 }
 
 /// The share of all actors that each running machine has.

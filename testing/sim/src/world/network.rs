@@ -48,6 +48,8 @@ pub(crate) struct Network {
     pub(crate) firewall_until: Micros,
     /// In a story, whether no log gets through by a detour.
     pub(crate) drops_detoured_logs: bool,
+    /// In a story, how much longer a message takes from one zone to another.
+    pub(crate) between_zones: Micros,
     /// In a story, whether links outlast every cut.
     keeps_links: bool,
     /// In a story, the machine whose mail waits, both ways, and until when.
@@ -214,6 +216,11 @@ impl World {
     fn enqueue(&mut self, from: NodeId, to: NodeId, frame: Frame) {
         let lag = self.link_lag(self.hosts[&from]) + self.link_lag(self.hosts[&to]);
         let mut arrival = self.now() + self.delay() + lag;
+        if self.network.between_zones > 0
+            && !self.zone_of(self.hosts[&from]).contains(&self.hosts[&to])
+        {
+            arrival += self.network.between_zones;
+        }
         if let Some((host, until)) = self.network.late_mail
             && is_mail(&frame)
             && [from, to].iter().any(|node| self.hosts[node] == host)
