@@ -100,8 +100,14 @@ enum Command {
 pub async fn main() -> ExitCode {
     let Arguments { command, access, json } = Arguments::parse();
     let output = Output { json };
+    let is_service = matches!(command, Command::Forward(_));
     match run(command, &access, output).await {
         Ok(()) => ExitCode::SUCCESS,
+        Err(failure) if is_service => {
+            let code = ExitCode::from(failure.kind as u8);
+            decant_node::unless_unread(move || _ = failure.report(output));
+            code
+        }
         Err(failure) => failure.report(output),
     }
 }

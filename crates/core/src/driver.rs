@@ -53,6 +53,8 @@ pub enum Event {
     Overdue(work::JobId),
     /// The thread that drives the node has used this much more CPU time. A driver needn't say.
     CpuUsed(Duration),
+    /// The links have carried this many more bytes to peers.
+    BytesSent(u64),
     /// For lack of time, the driver has yet to hand in mail that came this long ago. It needn't say.
     MailPutOff(Duration),
     /// A client connection did something.
@@ -156,6 +158,11 @@ pub enum RestartReason {
     DeclaredDead,
     #[error("another node took its name while it joined")]
     NameTaken,
+    #[error(
+        "its log is full, and it alone lacks both the object store and the directory; \
+         the other nodes will recover its actors"
+    )]
+    Stranded,
     #[error("all nodes stop, and its time is up; the next start needs this node's disk")]
     StopIsLate,
     #[error(

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use crate::api::operator::{Health, Standing};
 use crate::api::tuning::health::{
-    BUSY_BYTES, BUSY_LATENESS, BUSY_SYNC, EMPTIES_AT, MOST_DOUBLINGS, NODES_PER_EMPTYING,
-    PROBATION, REST, SICK_AT, STANDS_OUT,
+    BUSY_BYTES, BUSY_LATENESS, BUSY_LINK_BYTES, BUSY_SYNC, EMPTIES_AT, MOST_DOUBLINGS,
+    NODES_PER_EMPTYING, PROBATION, REST, SICK_AT, STANDS_OUT,
 };
 use crate::api::tuning::objects::STORE_AWAY_AFTER;
 use crate::api::warning::Warning;
@@ -52,7 +52,8 @@ impl Checkup {
         let is_starved = mine.loop_cpu < usual.loop_cpu / 2;
         let has_more_work = is_hot || (!is_starved && mine.mail > usual.mail + usual.mail / 4);
         self.is_busy = (has_more_work && mine.lateness > BUSY_LATENESS)
-            || mine.bytes > BUSY_BYTES.max(2 * usual.bytes);
+            || mine.bytes > BUSY_BYTES.max(2 * usual.bytes)
+            || fills_its_link(mine, &usual);
         // Among disks at their limit, one log more makes a long queue, and none could take that log.
         self.is_busy |= usual.sync > BUSY_SYNC && mine.sync > usual.sync * STANDS_OUT.0;
         self.lacks_the_store = lacks_the_store(mine, &usual);
@@ -137,6 +138,7 @@ fn usual(peers: &[Vitals]) -> Option<Vitals> {
         lateness: median(peers, |it| it.lateness),
         mail: median(peers, |it| it.mail),
         bytes: median(peers, |it| it.bytes),
+        sent_bytes: median(peers, |it| it.sent_bytes),
         turn_cpu: median(peers, |it| it.turn_cpu),
         loop_cpu: median(peers, |it| it.loop_cpu),
         store_refuses_for: median(peers, |it| it.store_refuses_for),
@@ -164,6 +166,12 @@ fn symptom(mine: &Vitals, usual: &Vitals) -> Option<String> {
                 )
             })
         })
+}
+
+/// Whether it sends far more than its peers do, and only its round trips stand out.
+fn fills_its_link(mine: &Vitals, usual: &Vitals) -> bool {
+    mine.sent_bytes > BUSY_LINK_BYTES.max(2 * usual.sent_bytes)
+        && symptom(&Vitals { round_trip: Duration::ZERO, ..*mine }, usual).is_none()
 }
 
 /// Whether the store has served the peers since its trouble began. Their figures are a little old.
@@ -255,6 +263,16 @@ mod tests {
     fn the_slowest_of_many_slow_disks_empties_no_node() {
         let [slow, slowest] = [SLOW, 10 * SLOW].map(|sync| Vitals { sync, ..Vitals::default() });
         assert_eq!(after_long(slowest, slow, false), Health::Sick);
+    }
+
+    #[test]
+    fn heavy_sending_excuses_only_slow_round_trips_and_only_if_the_peers_send_less() {
+        let idle = Vitals::default();
+        let heavy = Vitals { sent_bytes: 2 * BUSY_LINK_BYTES, ..idle };
+        let distant = Vitals { round_trip: SLOW, ..heavy };
+        assert_eq!(after_long(distant, idle, false), Health::Sick);
+        assert_eq!(after_long(distant, heavy, false), Health::Emptying);
+        assert_eq!(after_long(Vitals { sync: SLOW, ..distant }, idle, false), Health::Emptying);
     }
 
     #[test]

@@ -74,7 +74,7 @@ pub use development::is_development;
 pub use effects::EffectRunner;
 pub use error::Error;
 pub use forwarder::forward;
-pub use logging::current_trace;
+pub use logging::{current_trace, unless_unread};
 pub use start::App;
 use start::{Started, in_process};
 

@@ -286,6 +286,10 @@ pub(crate) mod peers {
     pub(crate) const MAX_BACKOFF: Duration = ms(250);
     /// After a cut, TCP's own retries soon lie many seconds apart. A new connection is quicker.
     pub(crate) const LONGEST_UNACKNOWLEDGED: Duration = secs(2);
+    /// A starved peer reads late. What a link waits for that is taken from what its slow lane may wait.
+    pub(crate) const LONGEST_UNREAD: Duration = secs(8);
+    /// How often the kernel is asked whether a link's packets are being lost.
+    pub(crate) const CHECK_FOR_CUTS_EVERY: Duration = Duration::from_millis(500);
     /// A link is checked for progress at least this often.
     pub(crate) const LONGEST_BETWEEN_LOOKS: Duration = secs(30);
     /// With less, a link would have to break before TCP has sent a lost packet again even once.

@@ -21,6 +21,8 @@ pub(crate) struct Vitals {
     /// to its disk. Messages that merely arrive don't count, since a slow node is sent them again.
     pub(crate) mail: u64,
     pub(crate) bytes: u64,
+    /// The bytes that it sent to its peers.
+    pub(crate) sent_bytes: u64,
     /// The CPU time of those turns. By the clock, a starved node's actors all look hot.
     pub(crate) turn_cpu: Duration,
     /// The CPU time of its event loop.
@@ -56,6 +58,7 @@ pub(crate) struct Meter {
     pub(crate) commit: Mean,
     pub(crate) mail: u64,
     pub(crate) bytes: u64,
+    pub(crate) sent_bytes: u64,
     pub(crate) turn_cpu: Duration,
     pub(crate) loop_cpu: Duration,
     sync: Mean,
@@ -118,6 +121,7 @@ impl Meter {
             lateness: self.lateness.take().unwrap_or_default(),
             mail: per_round(&mut self.mail),
             bytes: per_round(&mut self.bytes),
+            sent_bytes: per_round(&mut self.sent_bytes),
             turn_cpu: std::mem::take(&mut self.turn_cpu).div_f64(stretch),
             loop_cpu: std::mem::take(&mut self.loop_cpu).div_f64(stretch),
         })

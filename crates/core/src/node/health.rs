@@ -5,6 +5,7 @@
 
 use super::{Node, Unordered};
 use crate::api::operator::{Health, HealthStatus, Notice, Refusal};
+use crate::api::tuning::health::STRANDED_FOR;
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::objects::{PROVE_AGAIN_AFTER, STORE_AWAY_AFTER};
 use crate::api::tuning::placement::CROWDED;
@@ -12,7 +13,7 @@ use crate::api::tuning::usage::MOVES_ALONE;
 use crate::api::warning::Warning;
 use crate::cluster::view::Member;
 use crate::context::Context;
-use crate::driver::Action;
+use crate::driver::{Action, RestartReason};
 use crate::load::{Deadline, Load};
 use crate::peer::Traffic;
 use crate::peer::store::ProofMessage;
@@ -45,6 +46,22 @@ impl Node {
         } else if !is_granted && self.checkup.is_emptying() {
             self.cx.notice(Notice::Info("the node is well or is needed, and returns".into()));
             self.cancel_drain();
+        }
+        self.restart_if_stranded();
+    }
+
+    /// Without the store its actors stop, and without the directory they can't leave. Only a recovery frees
+    /// them, and nobody gives up a node that answers.
+    fn restart_if_stranded(&mut self) {
+        let Self { cx, liveness, log, stranded, .. } = self;
+        let is_alone = !cx.view.reachable && liveness.neighbour_with_directory().is_some();
+        stranded.note(cx.now.instant, is_alone && cx.store.is_lacking);
+        if stranded.has_lasted(STRANDED_FOR, cx.now.instant)
+            && log.is_over_its_limit(cx)
+            && cx.config.self_emptying
+            && cx.view.member(cx.me.id).is_some_and(|me| can_be_recovered(cx, me))
+        {
+            cx.restart(RestartReason::Stranded);
         }
     }
 
@@ -117,6 +134,13 @@ impl Node {
             commit_us: vitals.commit.as_micros() as u64,
         }
     }
+}
+
+/// Whether each segment of its log has two living replicas elsewhere. Its own is no help while it can't join.
+fn can_be_recovered(cx: &Context, me: &Member) -> bool {
+    let is_help = |id| id != me.id() && cx.view.member(id).is_some_and(Member::is_working);
+    let mut segments = me.record.segments.iter();
+    segments.all(|it| it.replicas.iter().filter(|replica| is_help(replica.id)).count() >= 2)
 }
 
 fn well_peers(cx: &Context) -> impl Iterator<Item = &Member> {

@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    os::unix::process::CommandExt,
     process::{Command, Stdio},
     thread,
     time::{Duration, Instant},
@@ -24,6 +25,7 @@ impl Hook {
             .args(arguments)
             .args([verb, &ownership.door.0.ip().to_string(), &ownership.generation.to_string()])
             .stdin(Stdio::null())
+            .process_group(0)
             .spawn()
             .map_err(|error| failure(format!("can't be started: {error}")))?;
         let deadline = Instant::now() + self.timeout;
@@ -34,8 +36,33 @@ impl Hook {
                 None => thread::sleep(CHECK_INTERVAL),
             }
         }
-        child.kill()?;
+        // A program that the hook has started must not act after a later call.
+        crate::kernel::kill_group(&child)?;
         child.wait()?;
         Err(failure(format!("took more than {:?}; see the setting hook_timeout_s", self.timeout)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io::Read, net::TcpListener};
+
+    use decant_core::{api::door::DoorId, ids::Generation};
+
+    use super::*;
+
+    #[test]
+    fn a_hook_that_times_out_leaves_no_program_running() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let script = format!("(sleep 10; echo late) >/dev/tcp/127.0.0.1/{port} & wait");
+        let command = ["bash", "-c", &script].map(String::from).into();
+        let door = DoorId("10.0.0.1:443".parse().unwrap());
+        let hook = Hook { command, timeout: Duration::from_secs(3) };
+        hook.run("announce", Ownership { door, generation: Generation(1) }).unwrap_err();
+        listener.set_nonblocking(true).unwrap();
+        let mut said = String::new();
+        listener.accept().unwrap().0.read_to_string(&mut said).unwrap();
+        assert_eq!(said, "");
     }
 }

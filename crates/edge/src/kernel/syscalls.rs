@@ -16,6 +16,12 @@ fn check(result: c_int) -> io::Result<()> {
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
+/// Kills the process group that this child leads. It must not have been waited for.
+pub(crate) fn kill_group(leader: &std::process::Child) -> io::Result<()> {
+    // SAFETY: it takes no pointer.
+    check(unsafe { libc::killpg(leader.id() as libc::pid_t, libc::SIGKILL) })
+}
+
 /// Sets an option that is one or more 32-bit words.
 pub(super) fn set(
     socket: &impl AsRawFd,

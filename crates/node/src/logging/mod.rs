@@ -103,8 +103,8 @@ pub(crate) fn say_last(line: String) {
     unless_unread(move || eprintln!("{line}"));
 }
 
-/// A write to a pipe that nobody reads never ends, and must not keep the process from its end.
-fn unless_unread(write: impl FnOnce() + Send + 'static) {
+/// Waits only briefly for a process's last `write`, since one to a pipe that nobody reads never ends.
+pub fn unless_unread(write: impl FnOnce() + Send + 'static) {
     let (end, ended) = mpsc::channel::<()>();
     _ = thread::Builder::new().name("last-words".into()).spawn(move || {
         write();

@@ -52,6 +52,8 @@ pub(super) struct Connection {
     old_mail: (usize, Instant),
     between_looks: Duration,
     wrote_at: Option<Instant>,
+    /// The kernel breaks it if it can deliver nothing for this long.
+    timeout: Duration,
     tls: Option<Box<rustls::Connection>>,
     connected: bool,
     readable: bool,
@@ -86,6 +88,7 @@ impl Connection {
             old_mail: (0, now),
             between_looks: patience.between_looks,
             wrote_at: None,
+            timeout: patience.unacknowledged,
             tls: tls.map(Box::new),
             connected: is_ready,
             readable: is_ready,
@@ -99,6 +102,19 @@ impl Connection {
         self.stage = Stage::Up(node);
         #[cfg(linux)]
         let _ = socket2::SockRef::from(&self.socket).set_keepalive(false);
+    }
+
+    /// Linux has one timeout for a cut and for a window that stays shut. So a link has the short one only
+    /// while its packets are being lost. The kernel counts from the first loss either way.
+    pub(super) fn set_timeout(&mut self, patience: Patience, now: Instant) {
+        let is_in_use = self.wrote_at.is_some_and(|at| now < at + patience.unread);
+        let may_be_cut =
+            !matches!(self.stage, Stage::Up(_)) || (is_in_use && !self.is_acknowledged());
+        let timeout = if may_be_cut { patience.unacknowledged } else { patience.unread };
+        if std::mem::replace(&mut self.timeout, timeout) != timeout {
+            #[cfg(linux)]
+            let _ = socket2::SockRef::from(&self.socket).set_tcp_user_timeout(Some(timeout));
+        }
     }
 
     /// Chooses the congestion control, as far as the system allows.
@@ -230,7 +246,8 @@ impl Connection {
         Ok(())
     }
 
-    pub(super) fn write(&mut self, now: Instant) -> io::Result<()> {
+    /// Returns how many bytes the socket has taken.
+    pub(super) fn write(&mut self, now: Instant) -> io::Result<usize> {
         match self.old_mail {
             (_, looked) if now < looked + self.between_looks => {}
             (0, _) => self.old_mail = (self.slow_lane.bytes.all, now),
@@ -246,7 +263,7 @@ impl Connection {
                 Err(why) => return Err(why),
             }
         }
-        Ok(())
+        Ok(written)
     }
 
     fn write_once(&mut self) -> io::Result<usize> {

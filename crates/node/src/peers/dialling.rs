@@ -157,6 +157,7 @@ impl<M: Cargo> Peers<M> {
         let link = self.links.entry(node).or_default();
         connection.output.extend(link.take_waiting(self.patience, now).bytes());
         connection.come_up(node);
+        connection.set_timeout(self.patience, now);
         (link.connection, link.serial, link.failures) = (Some(token), hello.serial, 0);
         self.shaking_hands.retain(|&other| other != token);
         self.intake.push(PeerEvent::Up(node), 0);

@@ -7,15 +7,15 @@
 
 use std::time::Duration;
 
-use crate::tuning::peers::{LONGEST_BETWEEN_LOOKS, LONGEST_UNACKNOWLEDGED};
+use crate::tuning::peers::{LONGEST_BETWEEN_LOOKS, LONGEST_UNACKNOWLEDGED, LONGEST_UNREAD};
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Patience {
     /// The link breaks unless what is in its slow lane at one look has left it by the next.
     pub(super) between_looks: Duration,
-    /// It also breaks if the kernel can't deliver anything for this long.
-    #[cfg_attr(not(linux), allow(dead_code))]
+    /// It also breaks if its packets are lost for this long, or its receiver takes nothing for that long.
     pub(super) unacknowledged: Duration,
+    pub(super) unread: Duration,
     /// Its receiver may put mail off for this long.
     pub(super) put_off: Duration,
 }
@@ -24,10 +24,9 @@ impl Patience {
     pub(crate) fn within(session_timeout: Duration) -> Self {
         let eighth = session_timeout / 8;
         let unacknowledged = eighth.min(LONGEST_UNACKNOWLEDGED);
-        let put_off = eighth / 2;
-        let between_looks =
-            ((eighth * 3 - unacknowledged - put_off) / 2).min(LONGEST_BETWEEN_LOOKS);
-        Self { between_looks, unacknowledged, put_off }
+        let (unread, put_off) = (eighth.min(LONGEST_UNREAD), eighth / 2);
+        let between_looks = ((eighth * 3 - unread - put_off) / 2).min(LONGEST_BETWEEN_LOOKS);
+        Self { between_looks, unacknowledged, unread, put_off }
     }
 
     /// How long mail may wait for a connection, which is as long as it can stay in a slow lane.

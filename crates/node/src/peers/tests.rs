@@ -174,11 +174,10 @@ fn a_node_whose_passes_take_four_seconds_gets_its_links_before_it_is_given_up() 
     }
 }
 
-/// Linux has one timeout for a window that stays shut and for a cut. Not every kernel applies it to the
-/// first, so this only says whether it showed.
+/// Linux has one timeout for a window that stays shut and for a cut.
 #[cfg(linux)]
 #[test]
-fn known_issue_a_link_lasts_though_its_receiver_leaves_it_unread_for_seconds() {
+fn a_link_lasts_though_its_receiver_leaves_it_unread_for_seconds() {
     let [mut a, mut b] = pair(false);
     a.link(&b);
     run(&mut a, &mut b, |a, b| a.heard == [Up(b.id)] && b.heard == [Up(a.id)]);
@@ -187,12 +186,10 @@ fn known_issue_a_link_lasts_though_its_receiver_leaves_it_unread_for_seconds() {
     // A link's own looks at its mail don't count, since the time of its passes stands still.
     while began.elapsed() < 3 * a.peers.patience.unacknowledged {
         a.pass_at(began);
-        if !a.peers.connections.values().any(|it| it.stage == connection::Stage::Up(b.id)) {
-            return println!("it showed: the link broke after {:?}", began.elapsed());
-        }
+        let is_up = a.peers.connections.values().any(|it| it.stage == connection::Stage::Up(b.id));
+        assert!(is_up, "the link broke after {:?}", began.elapsed());
         std::thread::sleep(Duration::from_millis(10));
     }
-    println!("it didn't show this time");
 }
 
 /// Nothing else ends a handshake soon whose other side has vanished while it was its turn.

@@ -1,5 +1,7 @@
 //! The process itself: its limits, and starting it anew.
 
+#[cfg(linux)]
+pub(crate) mod first;
 mod memo;
 
 use std::{
@@ -157,6 +159,8 @@ pub(crate) fn restart(reason: &str) -> ! {
     let arguments = Vec::from_iter(env::args_os().map(|it| text(&[it.as_bytes()])));
     let variables = variables.iter().map(|(key, it)| text(&[key.as_bytes(), b"=", it.as_bytes()]));
     let variables = Vec::from_iter(variables);
+    #[cfg(linux)]
+    first::keep_stops_over_a_restart();
     // `Command::exec` would first make SIGPIPE fatal again, while other threads still write to
     // sockets whose peers have gone.
     let Err(why) = nix::unistd::execve(&program, &arguments, &variables);

@@ -502,8 +502,7 @@ fn known_issue_the_actors_of_a_node_without_the_store_go_on_though_the_others_ar
 }
 
 #[test]
-#[should_panic(expected = "1 of 1 actors don't answer")]
-fn known_issue_the_actors_of_a_node_without_the_store_or_the_directory_go_on() {
+fn the_actors_of_a_node_without_the_store_or_the_directory_go_on() {
     tell_with(limit_the_log, |world| fill_the_log_of_n2(world, lose_the_store_and_the_directory));
 }
 

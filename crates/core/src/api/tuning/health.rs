@@ -30,5 +30,9 @@ pub(crate) const NODES_PER_EMPTYING: usize = 10;
 pub(crate) const BUSY_LATENESS: Duration = ms(5);
 /// Peers whose syncs take this long have their disks at the limit.
 pub(crate) const BUSY_SYNC: Duration = ms(100);
+/// A node restarts once it has been unable for so long either to run its actors or to move them.
+pub(crate) const STRANDED_FOR: Duration = secs(5);
+/// The bytes that it sends its peers in a round, which explain slow round trips.
+pub(crate) const BUSY_LINK_BYTES: u64 = 4 << 20;
 /// The bytes in a round that explain a slow disk.
 pub(crate) const BUSY_BYTES: u64 = 8 << 20;

@@ -2,8 +2,11 @@
 //!
 //! An idle node may not use the store for a while, and then nothing else tells whose the trouble is.
 
-use super::{get, put};
-use crate::api::objects::RequestId;
+use bytes::Bytes;
+
+use super::get;
+use crate::api::objects::{ObjectRequest, RequestId};
+use crate::api::tuning::objects::PROBE_BYTES;
 use crate::context::Context;
 
 pub(super) enum Probe {
@@ -21,7 +24,8 @@ impl Probe {
     }
 
     pub(super) fn begin(cx: &mut Context, key: String) -> Self {
-        Self::Writing(put(cx, key.clone()), key)
+        let parts = vec![Bytes::from_static(&[0; PROBE_BYTES])];
+        Self::Writing(cx.request_for_proof(ObjectRequest::Put { key: key.clone(), parts }), key)
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context) {
