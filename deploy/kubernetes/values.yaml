@@ -52,7 +52,7 @@ autoscaling:
 front:
   # IP:PORT
   address: ""
-  # About four for each node that you will ever have. Changing it breaks every connection.
+  # About four for each node that you will ever have. Only a new installation can change it.
   doors: 64
   forwarders: 2
   # The machines' interface at which clients' packets come in.

@@ -4,7 +4,7 @@ import time
 
 from .control_plane import api
 from .kubelet import Kubelet
-from .machines import MACHINES, OUTSIDE, SCRATCH, address_of, say, shell, start, until
+from .machines import MACHINES, OUTSIDE, ROOT, SCRATCH, address_of, say, shell, start, until
 from .metrics import Metrics, start_metrics
 from .release import Release
 
@@ -26,6 +26,22 @@ def front(kubelet: Kubelet) -> None:
         assert all(it.image == "etcd:3.7" and it.was_told for it in rough), rough
     players.finish()
     say(release.decant("status"))
+    _change_the_doors(release, kubelet)
+
+
+def _change_the_doors(release: Release, kubelet: Kubelet) -> None:
+    say("upgrade to other doors, which is refused")
+    chart = f"{ROOT}/deploy/kubernetes --reuse-values"
+    refusal = release.helm(f"upgrade decant {chart} --set front.doors=12 2>&1 || true")
+    assert "no roll can change that" in refusal, refusal
+    say("uninstall, and install with those doors")
+    kubelet.endings.clear()
+    release.helm("uninstall decant")
+    until("the pods' end", lambda: not release.pods() + release.pods("decant-forwarder"), 120)
+    assert [it.code for it in kubelet.endings] == [0] * 6, kubelet.endings
+    release.upgrade("front.doors=12")
+    release.settle(6, "game:1")
+    say(release.decant("doctor"))
 
 
 def _roll(release: Release) -> None:

@@ -52,6 +52,11 @@ front.hook = {{ toJson . }}
 {{- end }}
 {{- end }}
 
+{{/* Those of a forwarder's settings on which all running machines must agree. */}}
+{{- define "decant.layout" -}}
+{{ regexFindAll `(?m)^front\.(address|doors|network|tunnel_port)=[^#\n]*` (replace " " "" .) -1 | sortAlpha | join ", " }}
+{{- end }}
+
 {{/* What every pod's spec has. It takes the root, and the values with its nodeSelector and tolerations. */}}
 {{- define "decant.pod" -}}
 automountServiceAccountToken: false

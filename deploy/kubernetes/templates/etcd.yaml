@@ -1,10 +1,12 @@
 {{- if .Values.etcd.image }}
 {{- $name := printf "%s-etcd" .Release.Name }}
 {{- $domain := include "decant.etcdDomain" . }}
+{{- /* Nodes stop in order only while etcd is up, so it outlasts `helm uninstall`. */}}
+{{- $kept := "{ helm.sh/resource-policy: keep }" }}
 {{- if not .Values.etcd.secret -}}
 apiVersion: v1
 kind: Secret
-metadata: { name: {{ $name }} }
+metadata: { name: {{ $name }}, annotations: {{ $kept }} }
 data:
   {{- with lookup "v1" "Secret" .Release.Namespace $name }}
   {{- toYaml .data | nindent 2 }}
@@ -22,7 +24,7 @@ data:
 ---
 apiVersion: v1
 kind: Service
-metadata: { name: {{ $name }} }
+metadata: { name: {{ $name }}, annotations: {{ $kept }} }
 spec:
   clusterIP: None
   # No member is ready until it has found another.
@@ -36,7 +38,7 @@ spec:
 ---
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: { name: {{ $name }} }
+metadata: { name: {{ $name }}, annotations: {{ $kept }} }
 spec:
   serviceName: {{ $name }}
   replicas: 3

@@ -1,3 +1,10 @@
+{{- $running := lookup "v1" "ConfigMap" .Release.Namespace .Release.Name | dig "data" "forwarder.toml" "" }}
+{{- if and $running .Values.front.address }}
+{{- $layout := include "decant.layout" $running }}
+{{- if ne $layout (include "decant.forwarderSettings" . | include "decant.layout") }}
+{{- fail (printf "the front runs with %s, and no roll can change that. Run `helm uninstall`, wait until the nodes and forwarders have gone, and install again. That keeps all data, and breaks every connection" $layout) }}
+{{- end }}
+{{- end }}
 {{- with .Values }}
 {{- if lt (int .nodes.replicas) (add .nodes.batch 3) }}
 {{- fail "nodes.replicas must be at least three more than nodes.batch, since three nodes must stay while a batch drains" }}
