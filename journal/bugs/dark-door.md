@@ -27,3 +27,6 @@ kept its connections, in each of nine runs.
 
 **Second reading.** Read only, apart from its stories. The news of the death counts only for that very move, and the target announces a generation that any later claim outranks. I found no fault.
 The account of the 76 clients was not run again. It fits the numbers, and the test that gave them is not in the repository.
+
+**A second look, as known-20.** Could the target take the address after 10 s of silence, by when the libraries have left the source? A move that has released a batch can't be undone, so the record would allow it. But a target on the small side of a partition
+sees just the same: no directory, and no source. If its log's replicas are on its side it keeps its lease, and would take the address from a source that has been given the door back. That turns one fault into resets, to spare players a wait in two. It stays open.

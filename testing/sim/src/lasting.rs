@@ -13,6 +13,7 @@ use crate::world::{Happening, Host, World};
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Handicap {
     pub(crate) lacks_store: bool,
+    pub(crate) loses_large_uploads: bool,
     pub(crate) lacks_directory: bool,
     /// Added to each sync, and so to each read.
     pub(crate) disk: Micros,
@@ -26,7 +27,7 @@ impl World {
         host: Host,
         peer: Option<Host>,
     ) -> Verdict {
-        // A drain needs the directory, and so does a node that must empty itself: a known issue.
+        // A drain needs the directory, and so does a node that must empty itself. Stories cover one that lacks both.
         let Handicap { lacks_store, lacks_directory, .. } = self.machines[host].handicap;
         let is_spared = match fault {
             Fault::LastingDirectoryCut => lacks_store || !self.staying().contains(&host),

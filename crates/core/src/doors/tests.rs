@@ -32,7 +32,7 @@ impl Source {
             Context::new(Config::default(), me, 0, Now { instant: Instant(0), wall: WallTime(0) });
         let ownership =
             Ownership { door: DoorId("10.0.0.1:443".parse().unwrap()), generation: Generation(2) };
-        let departure = Departure::new(&cx, ownership, NodeId(2));
+        let departure = Departure::new(&cx, ownership, NodeId(2), false);
         Self { cx, gateway: Gateway::default(), departure, batches: 0 }
     }
 
@@ -195,7 +195,7 @@ fn a_node_answers_for_a_door_no_longer_than_its_lease() {
     address.take();
     let mut silent_from = cx.now.instant;
     for _ in 0..30 {
-        address.advance(cx, ownership, lease_until);
+        address.advance(cx, ownership, lease_until, true);
         while let Some(action) = cx.poll_action() {
             if let Action::Door(_, DoorAction::AnswerArp(span)) = action {
                 silent_from = cx.now.instant + span;

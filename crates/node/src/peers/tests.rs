@@ -192,6 +192,21 @@ fn a_link_lasts_though_its_receiver_leaves_it_unread_for_seconds() {
     }
 }
 
+#[test]
+fn no_link_comes_up_until_a_hello_of_jumbo_size_has_passed() {
+    let [mut a, mut b] = pair(false);
+    let mut hello = Frames::default();
+    hello.push(&a.peers.greeter.greet(b.id)).unwrap();
+    let (most, rest) = hello.bytes().split_at(hello.bytes().len().min(9000));
+    let mut path = TcpStream::connect(b.peers.local_address().unwrap()).unwrap();
+    path.write_all(most).unwrap();
+    let has_read = |it: &Connection| it.input.bytes().len() == most.len();
+    run(&mut a, &mut b, |_, b| !b.heard.is_empty() || b.peers.connections.values().any(has_read));
+    assert_eq!(b.heard, []);
+    path.write_all(rest).unwrap();
+    run(&mut a, &mut b, |a, b| b.heard == [Up(a.id)]);
+}
+
 /// Nothing else ends a handshake soon whose other side has vanished while it was its turn.
 #[cfg(linux)]
 #[test]

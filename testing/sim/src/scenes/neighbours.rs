@@ -507,6 +507,20 @@ fn the_actors_of_a_node_without_the_store_or_the_directory_go_on() {
 }
 
 #[test]
+fn a_node_that_can_upload_only_tiny_objects_gives_its_actors_away() {
+    tell_with(limit_the_log, |world| {
+        world.place(BULKY, 2)?;
+        let seat = world.sit_at(0, BULKY)?;
+        world.machines[2].handicap.loses_large_uploads = true;
+        world.ask(seat, Deed::Resize(50_000))?;
+        world.run_for(45 * SECOND)?;
+        require_away_from_n2(world, BULKY)?;
+        world.machines[2].handicap.loses_large_uploads = false;
+        Ok(())
+    });
+}
+
+#[test]
 fn they_go_on_once_that_node_is_killed() {
     tell(|world| {
         world.place(SAVED, 2)?;

@@ -198,6 +198,8 @@ impl World {
         let has_bytes = matches!(&request, ObjectRequest::Get { key, .. } if stored.contains_key(key) || proofs.contains_key(key));
         let is_down = down_until.max(machine.no_store_until) > self.now()
             || machine.handicap.lacks_store
+            || (machine.handicap.loses_large_uploads
+                && matches!(&request, ObjectRequest::Put { parts, .. } if parts.concat().len() > 1400))
             || (has_bytes && machine.finds_only_the_missing)
             || (is_get && (fails_gets || machine.no_gets_until > self.now()));
         if !is_down && (flaky_until <= self.now() || self.rng.bool()) {

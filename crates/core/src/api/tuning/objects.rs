@@ -62,8 +62,8 @@ pub(crate) const OUTAGE_RULED_OUT: Duration = STORE_AWAY_AFTER.saturating_mul(2)
 pub(crate) const ANSWERS_WITHIN: Duration = secs(5);
 /// A collector that doesn't come back within this time has failed.
 pub(crate) const PIN_LASTS: Duration = secs(30);
-/// A probe fills the largest packets, or it would pass where no checkpoint does.
-pub(crate) const PROBE_BYTES: usize = 16 << 10;
+/// What a proof or a probe stores fills the largest packets, or it would pass where no checkpoint does.
+pub(crate) const PROOF_BYTES: usize = 16 << 10;
 /// The time between two proofs that all nodes share one store. A node that has failed one tries
 /// again six times as soon.
 pub(crate) const PROVE_EVERY: Duration = secs(30);

@@ -29,7 +29,7 @@ use self::witness::Witness;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
 use crate::api::tuning::liveness::TICK;
 use crate::api::tuning::mail::TICKS_TO_RESEND;
-use crate::api::tuning::objects::{PROVE_AGAIN_AFTER, PROVE_EVERY, STORE_AWAY_AFTER};
+use crate::api::tuning::objects::{PROOF_BYTES, PROVE_AGAIN_AFTER, PROVE_EVERY, STORE_AWAY_AFTER};
 use crate::api::warning::Warning;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -49,7 +49,10 @@ fn receipt_key(asker: NodeId, number: u32, witness: NodeId) -> String {
 }
 
 fn put(cx: &mut Context, key: String) -> RequestId {
-    cx.request_for_proof(ObjectRequest::Put { key, parts: vec!["proof".into()] })
+    cx.request_for_proof(ObjectRequest::Put {
+        key,
+        parts: vec![bytes::Bytes::from_static(&[0; PROOF_BYTES])],
+    })
 }
 
 fn get(cx: &mut Context, key: String) -> RequestId {

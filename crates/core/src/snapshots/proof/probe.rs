@@ -2,11 +2,8 @@
 //!
 //! An idle node may not use the store for a while, and then nothing else tells whose the trouble is.
 
-use bytes::Bytes;
-
-use super::get;
-use crate::api::objects::{ObjectRequest, RequestId};
-use crate::api::tuning::objects::PROBE_BYTES;
+use super::{get, put};
+use crate::api::objects::RequestId;
 use crate::context::Context;
 
 pub(super) enum Probe {
@@ -24,8 +21,7 @@ impl Probe {
     }
 
     pub(super) fn begin(cx: &mut Context, key: String) -> Self {
-        let parts = vec![Bytes::from_static(&[0; PROBE_BYTES])];
-        Self::Writing(cx.request_for_proof(ObjectRequest::Put { key: key.clone(), parts }), key)
+        Self::Writing(put(cx, key.clone()), key)
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context) {

@@ -1,0 +1,18 @@
+# A door stayed dark if its target died while the cloud assigned its address
+
+**Found by** the tester of the fronts, a model; fronts-3.
+
+**How it showed.** The source took the door back, and its hook found the address still there. Ten seconds later the cloud obeyed the dead target, and nobody announced the address again.
+
+**The cause.** A node announced a door that it serves only once.
+
+**The fix.** A door whose last record named a node that has died is *contested* for ten minutes. Its owner then repeats the announcement after 2 s, 8 s, 32 s and every 2 minutes, and a move hands that duty on.
+No repeat begins once the door is about to leave. A hook that times out is killed with its whole process group, since a child could act after a later call.
+
+**What was rejected.** Repeating for ever, as the front does. With 1,600 doors that is 13 calls a second to the cloud, and a slow hook would hold up ordinary drains.
+
+**The tests.** `a_door_returns_though_the_cloud_obeys_its_dead_target_late` and the next story, and `a_hook_that_times_out_leaves_no_program_running`. The simulator's network had found every lost address by ARP.
+
+**The cost.** In those ten minutes a door's move can wait for one call of the hook.
+
+**What is left.** The door is dark until the next repeat, which is up to 2 minutes away, and status doesn't say so.

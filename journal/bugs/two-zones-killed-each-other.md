@@ -1,0 +1,16 @@
+# Two zones that had lost only each other killed each other's nodes
+
+**Found by** a tester, a model; the case `two-zones-kill-each-other`.
+
+**How it showed.** All nodes reached etcd, the third zone and the players. Nodes of the two zones were declared dead again and again, and their players reconnected each time.
+
+**The cause.** Two watchers decide a death, and both could be in the zone across the cut. A third watcher's word didn't count against two. Each new run has a new id, and so changed who watches whom.
+
+**The fix.** A watcher that misses two pongs also asks for the node through its other watchers and the replicas of its log. The node answers only while its log commits, and that answer ends its silence. A node that can't commit
+is still given up, since its actors must be recovered. A refused dial counts only once that question has had a tick, since a firewall between the zones refuses too. Mail takes its detours, and tries the replicas if no random node helps.
+
+**What was rejected.** Random witnesses find the third zone only by chance, and cost new links at each death. Believing a refusal until the first answer would have left a cascade: each death makes new pairs of watchers.
+
+**The tests.** `two_zones_that_lose_only_each_other_give_up_no_node` and the next story, in `sim/src/scenes/zones.rs`.
+
+**The cost.** A killed process is declared dead 100 to 200 ms later. A silent one costs no more time. Two new messages between peers.
