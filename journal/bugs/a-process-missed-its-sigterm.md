@@ -9,6 +9,6 @@ The alarm that ends a stuck abort has such a handler too. A forwarder waits only
 
 **What was rejected.** Keeping the signal until the node has started. A start that waits for its store could then not be stopped. Blocking it for all that time would also pass the mask on to hooks.
 
-**The tests.** The scripts `testing/cases/cells/first_process.py` and `testing/cases/fronts/cases.py unread_log`.
+**The tests.** `process_1_ends_at_a_stop_that_came_while_it_restarted`, `a_forwarder_that_fails_ends_though_nobody_reads_its_log`, and the scripts `testing/cases/cells/first_process.py` and `testing/cases/fronts/cases.py unread_log`.
 
 **What is left.** A signal is still lost in whatever the game's `main` does before it starts the node for the first time.

@@ -52,10 +52,10 @@ impl Checkup {
         let is_starved = mine.loop_cpu < usual.loop_cpu / 2;
         let has_more_work = is_hot || (!is_starved && mine.mail > usual.mail + usual.mail / 4);
         self.is_busy = (has_more_work && mine.lateness > BUSY_LATENESS)
-            || mine.bytes > BUSY_BYTES.max(2 * usual.bytes)
-            || fills_its_link(mine, &usual);
+            || mine.bytes > BUSY_BYTES.max(2 * usual.bytes);
         // Among disks at their limit, one log more makes a long queue, and none could take that log.
         self.is_busy |= usual.sync > BUSY_SYNC && mine.sync > usual.sync * STANDS_OUT.0;
+        self.is_busy |= fills_its_link(mine, &usual);
         self.lacks_the_store = lacks_the_store(mine, &usual);
         self.is_busy &= !self.lacks_the_store;
         self.symptom = symptom;

@@ -43,3 +43,27 @@ pub(super) fn keep_stops_over_a_restart() {
         _ = SigSet::from_iter(STOPS).thread_block();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use nix::sys::signal::raise;
+
+    use super::*;
+
+    #[test]
+    fn process_1_ends_at_a_stop_that_came_while_it_restarted() {
+        if std::process::id() == 1 {
+            keep_stops_over_a_restart();
+            raise(Signal::SIGTERM).unwrap();
+            return end_at_signals().unwrap();
+        }
+        if !Command::new("unshare").args(["-pf", "true"]).status().is_ok_and(|it| it.success()) {
+            return println!("skipped: it needs root, for a namespace of processes");
+        }
+        let mut command = Command::new("unshare");
+        command.arg("-pf").arg(std::env::current_exe().unwrap()).arg("process_1_ends_at_a_stop");
+        assert_eq!(command.output().unwrap().status.code(), Some(143));
+    }
+}

@@ -220,6 +220,25 @@ fn the_rest_of_a_door_hands_over_once_its_target_is_full() {
     });
 }
 
+/// No room is reserved for a door, and a move that has released sockets can't be undone.
+#[test]
+#[should_panic(expected = "fails to take the sockets of door")]
+fn known_issue_plain_clients_hold_up_no_drain_though_their_doors_target_fills_up() {
+    tell_with(with_doors, |world| {
+        world.place(SAVED, 0)?;
+        for _ in 0..200 {
+            let player = world.add_player(true);
+            world.try_to_sit(player, SAVED)?;
+        }
+        world.run_for(SECOND)?;
+        world.order_drain(1, Command::Drain);
+        let target =
+            world.until_a_door_moves(1, |moved, step| moved > 0 && step.ends_with("sockets"))?;
+        world.refuse_sockets_at(target);
+        world.until_safe(1, 10 * SECOND).map(drop)
+    });
+}
+
 #[test]
 fn clients_hand_over_if_no_node_takes_their_door() {
     tell_with(with_doors, |world| {
