@@ -16,3 +16,8 @@ So only the very same call counts as a repeat, and only if the token may send th
 
 **Cost.** The first key of each pair of desks takes two more commits, and its body makes one more round trip. That is once for each of a backend's desks, and up to 64 times in the life of a player's.
 Such a look makes the missing desk and ends it at once. If a subject does use both sorts of token, each new key pays, and waits while the other desk is stopped.
+
+**The fix leaked answers,** as found by a tester of the fix, a model; tried-sessions-1. A player with a backend's name read its answer past `admit`, and the backend took the player's refusal for its own 200.
+A handler may judge its caller by `backend`, so no check at the desk can make that safe. The repeat now gets 504, which says that the call has run, and its desk keeps that.
+
+**What is left.** Such a repeat doesn't get the same answer. And a player with a backend's name can forestall a `public` call whose key and body it knows, which the backend learns by the 504. That can't be avoided if the call is to run only once.

@@ -59,3 +59,6 @@ JavaScript has no clock that runs on in a sleep, so no fix in the libraries alon
 
 **Cost.** A new tag and a new frame, so new libraries need new nodes. A join that is in doubt at a change of connection expires if the cluster's clock has jumped ahead by `session_timeout` since the last `welcome`,
 or if that `welcome` lay unread for as long.
+
+**Two faults of that fix** were found by its tester, a model; tried-sessions-2 and 3. A date that had first been put ahead counted as a sleep, and hid a real one. Now only what the date has shown since the last new join is taken off.
+And a step of the cluster's clock expired joins that were made long after it. A `clock` now also comes before each `again`, so only a step after the join, or in the quarter of `session_timeout` before it, still does that. Both have a case in `resuming.script`.

@@ -52,13 +52,12 @@ namespace Decant.Protocol
         /// <summary>Whether there is no connection, or no more hope for it.</summary>
         bool IsLost(double now) => current == null || now >= (heartbeat.SilentSince ?? now) + LongestSilenceMs;
 
-        /// <summary>What the cluster's lead has grown by since the last welcome was slept, whatever the date says.</summary>
-        void CompareClocks()
+        /// <summary>What the cluster's clock has gained on this one was slept, whatever the date says.</summary>
+        void CompareClocks(double lead)
         {
-            if (offeredLeadMs == null) return;
-            HandleSleep(Math.Max(0, offeredLeadMs.Value - leadMs));
-            leadMs = Math.Min(leadMs, offeredLeadMs.Value);
-            offeredLeadMs = null;
+            slept += Math.Max(0, lead - leadMs - noticedSleep);
+            leadMs = lead;
+            noticedSleep = 0;
         }
 
         void HandleGreeting(double now, long link, DoorFrame frame)
@@ -66,9 +65,10 @@ namespace Decant.Protocol
             var error = frame as DoorFrame.Error;
             if (frame is DoorFrame.Busy busy) dialer.AvoidDoor(now, busy.Millis);
             if (error != null && error.Code == Code.Unavailable) tokens.NoteUnavailable();
-            if (frame is DoorFrame.Welcome) CompareClocks();
+            if (frame is DoorFrame.Welcome && offeredLeadMs != null) CompareClocks(offeredLeadMs.Value);
+            offeredLeadMs = null;
             if (frame is DoorFrame.Welcome welcome) HandleWelcome(now, link, welcome);
-            else if (frame is DoorFrame.Clock clock) offeredLeadMs = clock.Millis - now - slept;
+            else if (frame is DoorFrame.Clock clock) offeredLeadMs = clock.Millis - now;
             else if (error != null && IsFinal(error.Code)) HandleRefusal(now, link, error.Code, error.Reason);
             else HangUp(now, link);
         }

@@ -57,7 +57,9 @@ namespace Decant.Protocol
         double ackAt = Never;
         /// <summary>The time that the clock has left out. It counts only for the age of a join.</summary>
         double slept;
-        /// <summary>How far the cluster's clock was ahead of ours with that time, at the last welcome.</summary>
+        /// <summary>The part of it that the date has shown since the last clock, and since the last new join.</summary>
+        double noticedSleep;
+        /// <summary>How far the last clock that a door has told was ahead of ours.</summary>
         double leadMs = double.PositiveInfinity;
         /// <summary>The same at the door that is being dialled. One that refuses may not know the time.</summary>
         double? offeredLeadMs;
@@ -188,13 +190,20 @@ namespace Decant.Protocol
             }
             if (!channels.HasUnreported) ackAt = Never;
             foreach (var next in frames)
+            {
                 if (next.Frame is ClientFrame.Join join) join.Repeat = channels.Find(join.Channel)?.DateJoin(now + slept);
+                if (next.Frame is ClientFrame.Join first && first.Repeat == null) noticedSleep = 0;
+            }
             output.AddRange(frames);
             frames.Clear();
         }
 
         /// <summary>So many milliseconds have passed that the clock leaves out, as when the device has slept.</summary>
-        public void HandleSleep(double milliseconds) => slept += milliseconds;
+        public void HandleSleep(double milliseconds)
+        {
+            slept += milliseconds;
+            noticedSleep += milliseconds;
+        }
 
         /// <summary>Without a connection nothing is kept, since the next starts every channel afresh.</summary>
         void Write(ClientFrame frame)

@@ -91,7 +91,9 @@ export class Session {
   #ackAt = Infinity;
   /** The time that `now` has left out. It counts only for the age of a join. */
   #sleptMs = 0;
-  /** How far the cluster's clock was ahead of `now` with that time, at the last welcome. */
+  /** The part of it that the date has shown since the last clock, and since the last new join. */
+  #noticedSleepMs = 0;
+  /** How far the last clock that a door has told was ahead of `now`. */
   #leadMs = Infinity;
   /** The same at the door that is being dialled. One that refuses may not know the time. */
   #offeredLeadMs: number | undefined;
@@ -176,6 +178,7 @@ export class Session {
   /** So much time has passed that `now` leaves out, as when the device has slept. */
   handleSleep(sleptMs: number): void {
     this.#sleptMs += sleptMs;
+    this.#noticedSleepMs += sleptMs;
   }
 
   /** Replaces the token for all later messages, on the open connection and on later ones. */
@@ -310,7 +313,7 @@ export class Session {
           ? this.fail(frame)
           : this.#hangUp(now, link);
       case "clock":
-        return;
+        return this.#compareClocks(frame.millis - now);
       case "welcome":
       case "busy":
         return this.#hangUp(now, link);
@@ -346,6 +349,7 @@ export class Session {
       if (frame.type !== "join") continue;
       const repeat = this.#channels.get(frame.channel)?.dateJoin(now + this.#sleptMs);
       if (repeat !== undefined) frame.repeat = repeat;
+      else this.#noticedSleepMs = 0;
     }
     if (this.#current) {
       for (let next; (next = this.#channels.nextFrame());) {
@@ -368,23 +372,23 @@ export class Session {
       );
     }
     if (frame.type === "clock") {
-      this.#offeredLeadMs = frame.millis - now - this.#sleptMs;
+      this.#offeredLeadMs = frame.millis - now;
       return;
     }
     if (frame.type === "busy") this.#dialer.avoidDoor(now, frame.millis);
     if (frame.type === "error" && isFinal(frame)) return this.#handleRefusal(now, link, frame);
     if (frame.type === "error" && frame.code === "unavailable") this.#tokens.noteUnavailable();
     if (frame.type !== "welcome") return this.#hangUp(now, link);
-    this.#compareClocks();
+    if (this.#offeredLeadMs !== undefined) this.#compareClocks(this.#offeredLeadMs);
+    this.#offeredLeadMs = undefined;
     this.#handleWelcome(now, link, frame);
   }
 
-  /** What the cluster's lead has grown by since the last welcome was slept, whatever the date says. */
-  #compareClocks(): void {
-    if (this.#offeredLeadMs === undefined) return;
-    this.handleSleep(Math.max(0, this.#offeredLeadMs - this.#leadMs));
-    this.#leadMs = Math.min(this.#leadMs, this.#offeredLeadMs);
-    this.#offeredLeadMs = undefined;
+  /** What the cluster's clock has gained on this one was slept, whatever the date says. */
+  #compareClocks(leadMs: number): void {
+    this.#sleptMs += Math.max(0, leadMs - this.#leadMs - this.#noticedSleepMs);
+    this.#leadMs = leadMs;
+    this.#noticedSleepMs = 0;
   }
 
   #handleCatchingUp(

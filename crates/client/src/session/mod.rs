@@ -85,9 +85,11 @@ pub struct Session {
     ack_at: Option<Instant>,
     /// The time that `now` has left out. It counts only for the age of a join.
     slept: Duration,
-    /// The cluster's time at the last welcome, and `now` with that time. A door that refuses may not know the first.
+    /// The part of it that the date has shown since the last clock, and since the last new join.
+    noticed_sleep: Duration,
+    /// The last clock that a door has told, and when.
     clocks: Option<(Duration, Instant)>,
-    /// The same from the door that is being dialled.
+    /// The same from the door that is being dialled. One that refuses may not know the time.
     offered_clock: Option<(Duration, Instant)>,
     /// Frames that don't count against the window.
     frames: VecDeque<(Link, ClientFrame)>,
@@ -120,6 +122,7 @@ impl Session {
             silences: 0,
             ack_at: None,
             slept: Duration::ZERO,
+            noticed_sleep: Duration::ZERO,
             clocks: None,
             offered_clock: None,
             frames: VecDeque::new(),
@@ -241,6 +244,7 @@ impl Session {
     /// So much time has passed that `now` leaves out, as when the device has slept.
     pub fn handle_sleep(&mut self, slept: Duration) {
         self.slept += slept;
+        self.noticed_sleep += slept;
     }
 
     /// When to call [`Self::handle_timeout`]. Calling it early does no harm.
@@ -287,6 +291,9 @@ impl Session {
         });
         if let Some((_, ClientFrame::Join { channel, repeat, .. })) = &mut frame {
             *repeat = self.channels.update(*channel, |it| it.date_join(now + self.slept)).flatten();
+            if repeat.is_none() {
+                self.noticed_sleep = Duration::ZERO;
+            }
         }
         self.heartbeat.expect(now, self.channels.is_expecting());
         if !self.channels.has_unreported() {

@@ -14,7 +14,7 @@ impl Session {
     pub fn handle_frame(&mut self, now: Instant, link: Link, frame: DoorFrame) {
         let Some(frame) = self.assemble(now, link, frame) else { return self.hang_up(now, link) };
         if let (true, &DoorFrame::Clock { millis }) = (self.dialer.is_dialling(link), &frame) {
-            self.offered_clock = Some((Duration::from_millis(millis), now + self.slept));
+            self.offered_clock = Some((Duration::from_millis(millis), now));
             return;
         } else if self.dialer.is_dialling(link) {
             return self.handle_greeting(now, link, frame);
@@ -39,14 +39,12 @@ impl Session {
         }
     }
 
-    /// The time by which the cluster's clock has outrun this one since the last welcome was slept, whatever the date says.
-    pub(super) fn compare_clocks(&mut self) {
-        let Some((theirs, ours)) = self.offered_clock.take() else { return };
-        let slept = self.clocks.map_or(Duration::ZERO, |(their_last, our_last)| {
-            theirs.saturating_sub(their_last).saturating_sub(ours - our_last)
-        });
-        self.handle_sleep(slept);
-        self.clocks = Some((theirs, ours + slept));
+    /// What the cluster's clock has gained on this one was slept, whatever the date says.
+    pub(super) fn compare_clocks(&mut self, (theirs, ours): (Duration, Instant)) {
+        let noticed = std::mem::take(&mut self.noticed_sleep);
+        if let Some((their_last, our_last)) = self.clocks.replace((theirs, ours)) {
+            self.slept += theirs.saturating_sub(their_last + (ours - our_last) + noticed);
+        }
     }
 
     /// A resume brings small frames first, and then the large one that the last connection was given
@@ -110,7 +108,10 @@ impl Session {
             DoorFrame::Behind { seconds } => {
                 self.heartbeat.hear_behind(now + Duration::from_secs(seconds.into()));
             }
-            DoorFrame::Piece { .. } | DoorFrame::Clock { .. } => {}
+            DoorFrame::Piece { .. } => {}
+            DoorFrame::Clock { millis } => {
+                self.compare_clocks((Duration::from_millis(millis), now))
+            }
             // A late answer, from when this connection was the spare.
             DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Flowing => {}
             DoorFrame::Expiring { seconds } => {

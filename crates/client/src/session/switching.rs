@@ -50,7 +50,7 @@ impl Session {
         match frame {
             frame if self.spare.is_some() => self.handle_at_spare(now, link, frame),
             DoorFrame::Welcome { node, doors, window } => {
-                self.compare_clocks();
+                self.offered_clock.take().into_iter().for_each(|it| self.compare_clocks(it));
                 self.handle_welcome(now, Welcomed { link, node, doors, window });
             }
             DoorFrame::Error { why } if is_final(&why) => self.handle_refusal(now, link, why),

@@ -139,8 +139,16 @@ impl Connection {
         if !self.awaited_join.is_some_and(|(_, asked_at)| is_recent(asked_at)) {
             self.awaited_join = Some((channel, cx.now.instant));
         }
+        self.tell_the_time(cx, id);
         send(cx, id, DoorFrame::Again { channel });
         true
+    }
+
+    pub(super) fn tell_the_time(&self, cx: &mut Context, id: ConnectionId) {
+        if self.wants_clock && cx.clock.is_set() {
+            let millis = cx.clock.time().since(WallTime(0)).as_millis() as u64;
+            send(cx, id, DoorFrame::Clock { millis });
+        }
     }
 
     /// Makes sure that its client still waits for a join which was too old `at` this time.

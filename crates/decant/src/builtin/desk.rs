@@ -1,7 +1,7 @@
 //! The [desk](decant_core::api::calls), which makes one subject's calls by HTTP.
 //!
 //! A key has two desks, its *twins*: one for the subject's tokens with `backend`, and one for those without. Each
-//! has its own limits, and neither can use up the other's keys. So before a desk makes a new call, it notes that and
+//! has its own limits, and neither sees the other's answers. So before a desk makes a new call, it notes that and
 //! has its twin [`Look`] for the very same one. If both do so at once, the player's gives way.
 
 use std::time::SystemTime;
@@ -52,7 +52,7 @@ pub(crate) struct Desk {
     empty_twins: Set<Address>,
 }
 
-/// Asks a twin what came of a call.
+/// Asks a twin whether a call has run.
 #[data]
 struct Look {
     key: IdempotencyKey,
@@ -62,7 +62,7 @@ message!(Look, "look" => Found);
 
 #[data]
 enum Found {
-    Outcome(Outcome),
+    HasRun,
     NotThisCall,
     NoKeys,
 }
@@ -176,7 +176,7 @@ impl HandleLater<Look> for Desk {
         let gives_way = is_backends && self.looking.contains(&text);
         let same = self.receipts.get(&text).filter(|it| it.fingerprint == fingerprint);
         match same.map(|it| &it.progress) {
-            Some(Progress::Ended(outcome)) => cx.answer(asker, Found::Outcome(outcome.clone())),
+            Some(Progress::Ended(_)) => cx.answer(asker, Found::HasRun),
             Some(Progress::Running(_)) if !gives_way => _ = self.lookers.insert(text, asker),
             _ if self.receipts.is_empty() => cx.answer(asker, Found::NoKeys),
             _ => cx.answer(asker, Found::NotThisCall),
@@ -241,15 +241,20 @@ impl Desk {
         if let (Ok(Found::NoKeys), Sender::Actor(twin)) = (&found, cx.sender()) {
             self.empty_twins.insert(twin.clone());
         }
+        let has_run = matches!(found, Ok(Found::HasRun));
         let outcome = match found {
-            Ok(Found::Outcome(outcome)) => outcome,
+            // The actor may have judged the caller by `backend`, so its answer is none for this one.
+            Ok(Found::HasRun) => Outcome::Failed(Failure::new(
+                Code::Ended,
+                "it has run before, under a token that differs in `backend`",
+            )),
             Ok(Found::NotThisCall | Found::NoKeys) => match call.make(cx) {
                 Ok(()) => return,
                 Err(why) => Outcome::Failed(why),
             },
             Err(why) => Outcome::Failed(try_again(&why.reason)),
         };
-        self.end_call(Waiting::Receipt(key), outcome, false, cx);
+        self.end_call(Waiting::Receipt(key), outcome, has_run, cx);
     }
 
     fn end_if_idle(&self, cx: &mut Context<Self>) {
@@ -329,8 +334,7 @@ impl Desk {
                 self.begun.remove(&key);
                 self.unanswered.remove(&key);
                 if let Some(twin) = self.lookers.remove(&key) {
-                    let found = has_run.then(|| Found::Outcome(outcome.clone()));
-                    cx.answer(twin, found.unwrap_or(Found::NotThisCall));
+                    cx.answer(twin, if has_run { Found::HasRun } else { Found::NotThisCall });
                 }
                 self.end_receipt(key, has_run.then(|| outcome.clone()), cx.now())
             }

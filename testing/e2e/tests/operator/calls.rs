@@ -182,14 +182,16 @@ fn a_call_with_a_key_runs_once_though_only_one_token_of_its_subject_has_backend(
         post(cluster, &tokens[token % 2], &path, &key, "null").unwrap()
     };
     for key in 1..=40 {
-        let answers = match key <= 10 {
+        let mut answers = match key <= 10 {
             true => [key, key + 1].map(|token| add(token, 1, key)),
             false => thread::scope(|scope| {
                 let calls = [0, 1].map(|token| scope.spawn(move || add(token, 1, key)));
                 calls.map(|it| it.join().unwrap())
             }),
         };
-        assert_eq!(answers, [(200, json!(key)), (200, json!(key))]);
+        answers.sort_by_key(|it| it.0);
+        assert_eq!((&answers[0], answers[1].0), (&(200, json!(key)), 504));
+        has(&answers[1].1.to_string(), "has run before")?;
     }
     // A player's other call doesn't use up a backend's key.
     assert_eq!([add(0, 2, 41), add(1, 1, 41)], [(200, json!(1)), (200, json!(41))]);

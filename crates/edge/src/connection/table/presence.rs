@@ -137,7 +137,8 @@ impl Connection {
             presence.unpinged_bytes += part.len();
             let doublings = websocket.unanswered_pings.saturating_sub(DENSE_PINGS);
             let gap = BYTES_PER_PING.saturating_mul(2usize.saturating_pow(doublings.into()));
-            if presence.unpinged_bytes > gap.max(payload.len() / usize::from(DENSE_PINGS)) {
+            let share = payload.len().div_ceil(DENSE_PINGS.into());
+            if presence.unpinged_bytes > gap.max(share.next_multiple_of(BYTES_PER_PING)) {
                 presence.unpinged_bytes = part.len();
                 self.pings_between = self.pings_between.saturating_add(1);
                 websocket.ping();
