@@ -540,7 +540,7 @@ fn a_client_that_does_not_read_is_closed_though_it_asks_faster_than_its_rate() {
 
 /// For five seconds a listener asks for this so many times, as fast as it is answered. Its rates of bytes, in and out,
 /// must bound what the room's node logs for it.
-fn require_rates_to_bound_the_log(deed: Deed, asks: usize) {
+fn require_rates_to_bound_the_log(deed: Deed, asks: usize, has_company: bool) {
     const RATE: u64 = 50_000;
     let adjust = |plan: &mut Plan| {
         let player = &mut plan.config.access.player;
@@ -554,6 +554,9 @@ fn require_rates_to_bound_the_log(deed: Deed, asks: usize) {
         let (log, channel) = (world.players.logs.len(), world.join(player, address(ROOM), true));
         let seat = Seat { player, channel, log };
         world.ask(seat, Deed::Nothing)?;
+        if has_company {
+            world.sit(ROOM)?;
+        }
         let (before, until) = (world.status(0)?.counters.logged_bytes, world.now() + 5 * SECOND);
         while world.now() < until {
             if world.is_answered(seat) && world.log_of(seat).sent.len() <= asks {
@@ -572,14 +575,22 @@ fn require_rates_to_bound_the_log(deed: Deed, asks: usize) {
 
 #[test]
 fn what_a_players_messages_push_is_logged_no_faster_than_its_rates_allow() {
-    require_rates_to_bound_the_log(Deed::Shout(20_000), 90);
+    require_rates_to_bound_the_log(Deed::Shout(20_000), 90, false);
 }
 
 /// Thirty timers of a few bytes each fire three times.
 #[test]
 fn what_a_players_timers_broadcast_is_logged_no_faster_than_its_rates_allow() {
     let clock = Occasion::Timer { ms: 1000, repeats: true };
-    require_rates_to_bound_the_log(Deed::Later(clock, Deed::Shout(20_000).into()), 30);
+    require_rates_to_bound_the_log(Deed::Later(clock, Deed::Shout(20_000).into()), 30, false);
+}
+
+/// They might be the clock of the other player's room.
+#[test]
+#[should_panic(expected = "its rates allow")]
+fn known_issue_two_accounts_timers_are_logged_no_faster_than_their_rates_allow() {
+    let clock = Occasion::Timer { ms: 1000, repeats: true };
+    require_rates_to_bound_the_log(Deed::Later(clock, Deed::Shout(20_000).into()), 30, true);
 }
 
 #[test]

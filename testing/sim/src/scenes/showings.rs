@@ -56,6 +56,19 @@ fn a_player_answers_for_the_first_showing_after_its_actors_sleep() {
     });
 }
 
+/// To bar both would let an attacker bar its opponents.
+#[test]
+#[should_panic(expected = "nobody answers for it")]
+fn known_issue_somebody_answers_for_a_showing_of_two_players_turns() {
+    tell(|world| {
+        world.sit(SAVED)?;
+        world.sit_and_watch(SAVED)?;
+        world.run_for(SECOND)?;
+        ensure!(world.history().behind_last_showing.is_some(), Contained, "nobody answers for it");
+        Ok(())
+    });
+}
+
 #[test]
 fn a_player_whose_view_has_ended_a_node_loses_its_own_mirrors_and_nobody_else_does() {
     tell(|world| {
