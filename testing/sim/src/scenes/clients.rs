@@ -599,8 +599,8 @@ fn a_players_loud_timers_hold_up_none_once_another_player_has_joined() {
     tell_with(adjust, |world| {
         let eve = world.sit(ROOM)?;
         let soon = Occasion::Timer { ms: 10, repeats: false };
-        world.ask(eve, Deed::Later(soon, Deed::Shout(500_000).into()))?;
         world.ask(eve, Deed::Timer { ms: 500, repeats: false })?;
+        world.ask(eve, Deed::Later(soon, Deed::Shout(500_000).into()))?;
         for (is_alone, due) in [(true, 1), (false, 2)] {
             if !is_alone {
                 world.sit(ROOM)?;
