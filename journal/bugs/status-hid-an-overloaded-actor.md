@@ -13,3 +13,6 @@ A roll doesn't stop for that, since any player with a slow handler could cause i
 So the actor has work for as long as any is left, and gains on it once less comes than one core can run.
 
 **The test.** `an_actor_that_many_overload_is_named_and_works_its_backlog_off`, a story.
+
+**On real nodes** only the naming was seen. One lobby with 5,000 members ran once, on a machine whose load was about five times its cores. Status named the lobby, and counted 84,619 waiting messages.
+That run failed, since the backlog had not ended three minutes after the load. The mailbox was still full then, so the lobby lacked CPU time and not mail. The run with 70,000 was not repeated.
