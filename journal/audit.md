@@ -1109,3 +1109,5 @@ The recorder gained what the new code needs. Its checker still noticed all 13 pl
       The recorder now allows this only with that reason. It has not happened again.
 92. **The first crowd overloaded the recorder.** It began 1,300 handshakes within seconds, stalled for longer than a dial may last, and dialled again for ever. So its raw clients were stuck, late or taken for away,
     and one never came back to hear of a rewind. The libraries, in processes of their own, were still answered. With 40 dials at a time, 407953 moved 14,859 sockets.
+
+A later reading of the restore, the waking of sleepers and their fetches found no cause either. It left one lead, which nothing has tested: a node that is crowded with idle actors pauses its fetches.

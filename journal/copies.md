@@ -15,6 +15,7 @@ In the harmless run a promise demands that it goes on by itself.
 Hardware doesn't tell the runs apart: a disk or a pod may rightly come back on another machine, and a restored machine can have its old serial number. A fresh secret doesn't either, since it is copied too.
 What would close the first three rows is an operator's word at every restart of most nodes. Losses of power are far likelier than copies, and each would then be an outage until somebody woke up.
 
-Wherever the runs do differ, the copy is refused: if a member answers, if the original's sign in the store changes, if the store lacks a known object, or if it has a later checkpoint.
+Wherever the runs do differ, the copy is refused: if a member answers, if the original's sign in the store changes, if the store lacks a known object, if it has a later checkpoint, or if it has [the mark of a later directory](bugs/an-old-directory-passed-for-the-newest.md).
+The last closes the second row once the original has made one more transaction. [A swapped bucket](bugs/a-swapped-bucket-was-used.md) and [newcomers on a copy](bugs/newcomers-outvoted-the-store.md) were cases in which the runs do differ.
 
-**Tests.** `a_clone_that_can_hear_of_no_member_joins_as_after_a_loss_of_power` and `a_copy_that_was_made_as_they_stopped_passes_for_the_store` mark the edge of the assumption. Their neighbours in the same files hold the cases inside it.
+**Tests.** `known_issue_a_clone_that_can_hear_of_no_member_is_refused` and `known_issue_a_copy_that_was_made_as_they_stopped_is_told_from_the_store` are expected to fail. Their neighbours in the same files hold the cases inside it.

@@ -16,3 +16,7 @@ ends, and its state is still in the store after `protocol.erase_within_ms`. It g
 So the choice between the one actor's state and the other's erasure is left to the operator, who has `decant actor reset`.
 
 **Tests.** `known_issue_deleted_data_leaves_an_object_that_has_another_actors_damaged_bytes`, and `deleted_data_leaves_a_damaged_object_once_that_is_repaired`.
+
+**It is open again** (known-37), since the later fix [wrote a wrong read over its object](a-wrong-read-was-written-over-its-object.md). A second look found no safe way for a bucket, and nothing was built.
+A bucket can only replace or delete a whole object, and either destroys the stored bytes. No number of reads shows that those are as damaged as what was read, since all reads may pass one bad cache.
+A copy within the store needs parts of 5 MB. A folder could have zeros written in place, which would be a second way to erase, for one sort of store. A key for each actor would mend both cases, and changes every stored format.

@@ -20,7 +20,7 @@ A tester then set all clocks an hour ahead for a moment. An object of that time 
 
 **What a copy can still do.** It passes if it was made after all those writes, most witnesses were restarted on it, and no proven one reaches the real store. A restart of all nodes
 on it has always passed. What others wrote to the real store in their last seconds is then named as missing, and the runbook says how to copy it.
-Such nodes used to wait, so a second reader listed this as a known issue: `a_copy_that_was_made_as_they_stopped_passes_for_the_store`.
+Such nodes used to wait, so a second reader listed this as a known issue: `known_issue_a_copy_that_was_made_as_they_stopped_is_told_from_the_store`.
 No fix tells that copy from the real store, since it has every object that a running node knows of. The only choice is to wait in both cases, which is the bug above, and is far likelier than a copy of the last seconds. Nothing is lost while both stores are kept.
 
 **Tests.** `restarted_nodes_go_on_though_the_last_proven_one_cannot_reach_the_store`, which was an expected failure, and `they_wait_for_it_on_a_copy_that_lacks_its_last_write`. The simulated operator no longer
@@ -29,3 +29,7 @@ restarts such a node. With the fix held back for a minute, seed 9820757 ran as b
 **Cost.** One object of five bytes for each node, and a new message between peers.
 
 **Another.** Seed 12124946 showed [a node that stayed unproven without the directory](a-node-without-the-directory-stayed-unproven.md).
+
+**A third** (known-22, from a sweep). In seed 622083088 of 9b4b1d2f the restarted nodes waited for ever on the real store. The guess was that the collector had deleted what the witness named, but naming less let copies pass in two stories.
+A print of the keys showed the cause. A neighbour had stored only the second copy of an index when it died, and the askers looked for the first. They now take either, and a later challenge in place of the one that is named.
+The test is `restarted_nodes_find_a_neighbours_last_index_under_either_key`.

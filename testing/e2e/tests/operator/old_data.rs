@@ -236,3 +236,21 @@ fn check_session<const SORT: usize>(cluster: &Cluster) -> Result<()> {
     client.post(Some(3), "order", Order::AddRows(0));
     check!(client.answer()? == 402, "a message was lost, or ran twice")
 }
+
+/// A drained node writes its record no more, so that can be made to look like an old release's.
+#[test]
+fn a_node_is_refused_beside_one_of_another_peer_protocol() -> Result<()> {
+    let cluster = Cluster::start(crate::plan(4))?;
+    cluster.drain("n4")?;
+    cluster.enter()?;
+    let etcdctl = format!("etcdctl --endpoints={}", cluster.directory().endpoints().join(","));
+    let key = format!("decant/member/{}", cluster.status("n4")?.id);
+    let script = format!(
+        "{etcdctl} get --print-value-only {key} | sed s/peer_protocol/unknown/ | {etcdctl} put {key}"
+    );
+    Command::new("sh").args(["-c", &script]).exits_with(0)?;
+    cluster.add(1)?;
+    eventually(|| {
+        has(&cluster.log("n5"), "n4 runs a release of Decant that this node can't talk to")
+    })
+}
