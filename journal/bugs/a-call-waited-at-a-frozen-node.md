@@ -8,4 +8,7 @@
 
 **The test.** `a_call_is_tried_again_while_its_first_try_is_silent`.
 
+**What a tester of this fix found** (a model; tried-starts-2). The second try failed in its handler, the command said so, and the first then ran. A failure now waits for the other tries.
+The test is `a_failure_is_not_final_while_another_try_may_run`.
+
 **The cost.** A slow call opens one more connection every 5 s.

@@ -107,7 +107,24 @@ impl Door {
                     why = reason_in(&text);
                     break;
                 }
-                Ok((status, text)) => return Err(kind_of(status).because(reason_in(&text))),
+                Ok((status, text)) => {
+                    // A failure doesn't use up the key, so a try that is still on its way may yet run.
+                    let mut is_in_doubt = false;
+                    while status != StatusCode::GATEWAY_TIMEOUT
+                        && let Some((_, other)) = tries.next().await
+                    {
+                        is_in_doubt |= match other {
+                            Ok((StatusCode::OK, answer)) => return Ok(answer.trim_end().into()),
+                            Ok((theirs, text)) => theirs != status || is_passing(theirs, &text),
+                            Err(error) => !error.is_connect(),
+                        };
+                    }
+                    if !is_in_doubt {
+                        return Err(kind_of(status).because(reason_in(&text)));
+                    }
+                    why = reason_in(&text);
+                    break;
+                }
                 Err(error) if error.is_builder() => return Err(Kind::Usage.because(cause(&error))),
                 Err(error) => {
                     may_have_run |= !error.is_connect();
