@@ -14,6 +14,9 @@ A node also sends each outcome to its log's replicas, ahead of the batches that 
 **The tests.** Both in `e2e/tests/operator/old_directories.rs`, and `nodes_with_empty_disks_take_a_backup_only_if_the_object_store_vouches_for_it`.
 
 **What is left.** A transaction is lost unnoticed if etcd, its writer and the replicas that heard of it all lose it before the next mark. Nothing then has a trace of it.
-A node that knows the store starts without reading the mark if the store is away, since an outage must not keep crashed nodes down.
+A node that knows the store starts without reading the mark if the store is away, since an outage must not keep crashed nodes down. Its writes may then take the directory past the mark.
 
-**The cost.** A start takes one more transaction and a few requests to the store, or 0.5 s more if the store hangs. A changing directory costs the store about one listing, write and delete a second. Each outcome is two more messages.
+**What a tester of this fix found** (a model; tried-starts-1). Such a node gave the listing only 0.5 s, and then ran old actors. It now waits for up to 5 s, and uses the store for nothing else until it has checked the mark.
+The test is `nodes_with_old_disks_recover_no_actor_before_they_have_read_the_stores_mark`.
+
+**The cost.** A start takes one more transaction and a few requests to the store, or up to 5 s more if the store hangs. A changing directory costs the store about one listing, write and delete a second. Each outcome is two more messages.

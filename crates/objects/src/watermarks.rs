@@ -20,6 +20,11 @@ impl Objects {
         .await
     }
 
+    /// While this is set, the protocol's requests fail as in an outage.
+    pub fn awaits_watermarks(&self) -> &std::sync::atomic::AtomicBool {
+        &self.service.awaits_watermarks
+    }
+
     /// Writes a `new` one, and then deletes the `old` ones.
     pub async fn replace_watermarks(&self, old: Vec<String>, new: String) -> Result<(), Error> {
         self.run(|service| async move {

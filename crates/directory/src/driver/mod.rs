@@ -189,9 +189,13 @@ impl Directory {
 
     /// Whether the directory is reachable, and is known to have reached each of those marks.
     pub fn is_current(&self) -> bool {
+        self.has_reached_watermarks() && self.shared.memory().reachable
+    }
+
+    /// The same, reachable or not.
+    pub fn has_reached_watermarks(&self) -> bool {
         let (own, memory) = (self.watermark(), self.shared.memory());
-        memory.reachable
-            && own.is_some_and(|own| !memory.watermarks.iter().any(|it| it.is_above(own)))
+        own.is_some_and(|own| !memory.watermarks.iter().any(|it| it.is_above(own)))
     }
 
     /// Why the directory can't be used just now, as a sentence for an operator.

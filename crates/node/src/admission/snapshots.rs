@@ -112,7 +112,7 @@ impl SnapshotStore {
         call: impl Fn() -> F,
     ) -> Result<bool, Error> {
         if self.note.is_some() {
-            return Ok(timeout(OLD_NODE_TRIES_FOR, call()).await == Ok(Ok(())));
+            return Ok(timeout(NEW_NODE_TRIES_FOR, call()).await == Ok(Ok(())));
         }
         patiently(call).await.map(|()| true).map_err(|why| self.explain(why))
     }

@@ -3,6 +3,8 @@
 //! A node with an old or empty disk can't tell by itself that a directory is an old one. The store outlasts both. A
 //! mark is a name, so a late write takes none back, and the store needs no conditional write.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use decant_core::api::directory::{LIVE, Outcome, Txn};
 use decant_directory::{Directory, Watermark};
 use decant_objects::{Error, Objects};
@@ -19,6 +21,8 @@ pub(super) async fn check(
 ) -> Result<(), crate::error::Error> {
     let objects = &store.objects;
     if !store.attempt(|| async { read(directory, objects).await.map(drop) }).await? {
+        // It joins, since the cluster may need its disk. But no actor comes from the store under an unchecked directory.
+        objects.awaits_watermarks().store(true, Relaxed);
         return Ok(());
     }
     while !directory.is_current() {
@@ -38,7 +42,11 @@ pub(super) async fn keep(directory: &Directory, objects: &Objects) {
         sleep(SIGN_GAP).await;
         let own = directory.watermark();
         let is_due = (own != raised && due <= Instant::now()) || directory.problem().is_some();
-        if is_due && raise(directory, objects).await.is_ok() {
+        let is_awaited = objects.awaits_watermarks().load(Relaxed);
+        if (is_due || is_awaited) && raise(directory, objects).await.is_ok() {
+            if is_awaited && (directory.has_reached_watermarks() || directory.catch_up().await) {
+                objects.awaits_watermarks().store(!directory.has_reached_watermarks(), Relaxed);
+            }
             let nodes = directory.entries(LIVE).len() as u32;
             (raised, due) = (own, Instant::now() + SIGN_GAP * fastrand::u32(..=2 * nodes));
         }

@@ -42,6 +42,23 @@ fn nodes_with_empty_disks_refuse_an_etcd_that_was_restored_under_its_old_token()
     })
 }
 
+#[test]
+fn nodes_with_old_disks_recover_no_actor_before_they_have_read_the_stores_mark() -> Result<()> {
+    let cluster = Cluster::start(plan(3))?;
+    let nodes = cluster.running();
+    cluster.kill_together(&nodes)?;
+    // As if a long run had followed, which etcd and the disks have lost.
+    let mark = "for it in snapshots/_directory/*-0-*; do cp $it ${it}000; done";
+    in_scratch(&cluster, &format!("{mark}; mv snapshots away"))?;
+    nodes.iter().try_for_each(|node| cluster.restart(node))?;
+    let dead = || Ok::<_, anyhow::Error>(cluster.overview()?.members.len().saturating_sub(3));
+    eventually(|| check!(dead()? == 3, "they have yet to join"))?;
+    in_scratch(&cluster, "mv away snapshots")?;
+    retry(PATIENCE, || has(&cluster.log("n1"), "it is older than the mark"))?;
+    eventually(|| has(&cluster.status("n1")?.problems.concat(), "is yet to be checked"))?;
+    check!(dead()? == 3, "a node was recovered")
+}
+
 /// The others get no change from etcd, so only the node itself can have told them.
 #[test]
 fn a_write_outlasts_etcd_and_the_only_node_that_had_it() -> Result<()> {
