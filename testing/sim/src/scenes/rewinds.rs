@@ -709,14 +709,33 @@ fn matches_are_saved_though_a_disk_is_short_of_room_and_the_store_is_down() {
     save_on_short_disks(|world| world.machines.iter_mut().for_each(|it| it.disk.capacity = None));
 }
 
-/// It depends on the draws, so a pass is only reported.
 #[test]
-fn known_issue_the_saves_of_matches_fill_no_short_disk() {
-    let Err(panic) = std::panic::catch_unwind(|| save_on_short_disks(|_| {})) else {
-        return println!("KNOWN ISSUE did not show");
+fn the_saves_of_matches_fill_no_short_disk() {
+    save_on_short_disks(|_| {});
+}
+
+#[test]
+fn saves_that_exceed_a_disks_reserve_wait_for_the_store() {
+    let many_matches = |it: &mut Plan| {
+        plan(it);
+        (it.actors, it.real_time, it.config.log_trim_bytes) = (160, RealTime(0xaaaa), 64 << 10);
     };
-    let why = panic.downcast_ref::<String>().expect("a story fails with a text");
-    assert!(why.contains("have filled a disk"), "{why}");
+    tell_with(many_matches, |world| {
+        let seats = (0..80).map(|it| world.sit(2 * it + 1)).collect::<Result<Vec<_>, _>>()?;
+        let owner = world.owner(1)?;
+        world.run_for(2 * SECOND)?;
+        world.machines.iter_mut().for_each(|it| it.disk.capacity = Some(500_000));
+        world.objects.down_until = u64::MAX;
+        for deed in [Deed::Nothing, Deed::Nothing, Deed::Resize(9000)] {
+            seats.iter().try_for_each(|seat| world.send_from(*seat, deed.clone()))?;
+            world.run_for(30 * MILLISECOND)?;
+        }
+        world.await_problem(owner, "is nearly full of logs")?;
+        world.run_for(2 * SECOND)?;
+        world.objects.down_until = 0;
+        world.until("the saves", |world| seats.iter().all(|seat| world.is_answered(*seat)))?;
+        world.run_for(2 * SECOND)
+    });
 }
 
 fn save_on_short_disks(afterwards: fn(&mut World)) {
