@@ -1106,7 +1106,8 @@ fn a_coordinator_whose_view_is_old_does_not_call_a_recovered_log_lost() {
 #[test]
 fn a_drain_does_not_wait_for_a_node_that_was_slow_a_while_ago() {
     tell_with(
-        |plan| plan.nodes = 4,
+        // A node that is called sick is replaced before it counts as slow.
+        |plan| (plan.nodes, plan.config.tuning.health.checkup_every) = (4, Duration::from_secs(20)),
         |world| {
             let Writer { replicas: [slow, leaving], .. } = world.writer()?;
             let until = world.now() + SECOND / 2;
