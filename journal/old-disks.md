@@ -18,7 +18,7 @@ If one is later than the log, the actors stop and status says why. A salvage the
 An index alone proves nothing, since it is uploaded while its cut is being committed, and a crash can come between. To hold the whole upload back would cost a salvage the last turns of a
 node that had lost its replicas. So only the index's second copy waits for the commit, and only that counts. Nodes of format 8 didn't wait, so their logs aren't checked.
 
-**What stays.** Turns since the last checkpoint are known only to the log's disks. If those forget them together, every byte that the cluster can read is as after a loss of power at that earlier moment.
+**What stays** has [since been narrowed](bugs/disks-went-back-by-less-than-a-checkpoint.md). Turns since the last checkpoint are known only to the log's disks. If those forget them together, every byte that the cluster can read is as after a loss of power at that earlier moment.
 
 **Tests.** `sim/src/scenes/old_disks.rs`, with trims as rare as among 400 nodes. At b810d9e1 its judge finds an actor running without an acknowledged turn.
 On four real nodes, all disks were set back by 1, 3 and 5 s, once each, and all 100 counters stopped. In the first two runs only this check noticed it. With two disks set back, all answers were right.

@@ -12,6 +12,9 @@
 
 **What failed.** The first note had the number of the file's first frame, and was written after it. Two tests objected: a torn first frame counted as damage, and a batch whose note had failed was on the disk though refused.
 
-**What stays.** A newest file that was cut short, or removed together with the note, looks like a disk that has gone back.
+**A newest file that was cut short** still passed for one with a torn last write. A file now gets its full length as a hole before its first frame, and the note has that length, so no torn write leaves it shorter.
+That costs one more sync for a file that wasn't a spare. A block of zeros after the last frame was turned down, since a cut within a frame leaves such blocks too. The test is `a_newest_file_that_was_cut_short_is_damage`.
+
+**What stays.** A newest file whose end was overwritten, or that was removed together with the note, looks like [a disk that has gone back](disks-went-back-by-less-than-a-checkpoint.md).
 
 **The cost.** One rename and one sync of the folder for each file of 8 MB, for which that one commit waits.

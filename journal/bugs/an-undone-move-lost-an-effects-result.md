@@ -10,6 +10,6 @@ Once the result has come, the node that has it counts as the effect's node. So s
 
 **What was turned down.** To end the wait at the death of the move's source needs no new field. But after two quick moves the effect runs on the first node, and the second's end would repeat it.
 
-**What is left.** A result is still lost if an earlier owner posts it to a target that gives up. That takes two moves within 5 s, and the effect then runs again.
+**What was left.** A result was still lost if an earlier owner posted it to a target that gave up. That is [mended too](a-move-repeated-effects.md).
 
 **The tests** are in `sim/src/scenes/effects.rs`.

@@ -1,13 +1,11 @@
-# Untested drafts for five open bugs
+# What became of the untested drafts for five bugs
 
-[This patch](../attempts/replicas-and-effects-untested.patch) against d9083b66 was **never compiled or run**, and neither were its stories. It lacks at least the exports of `small_zones` and `ZoneId`. All five bugs are open.
+A patch against d9083b66 had drafts that were never compiled. It is spent, and was deleted.
 
-| bug | the idea | the doubt |
+| bug | the draft | what became of it |
 | --- | --- | --- |
-| stress-3: the first node of a zone gets every log | A zone with under an eighth of the nodes is chosen only by the eight writers before it on the ring. | The other logs keep two replicas in one zone. |
-| stress-4: logs chase each other on slow disks | A replica gets two of its writer's own syncs more before it counts as slow. | A disk with more logs is slower than the writer's. A hanging replica is replaced later. |
-| known-45: a drain waits 30 s for a node that was slow | Such nodes are tried again early, one at a time and each once. | |
-| actors-9: a move repeats quick effects | A result that has come ends the deadline, and any number of effects is named before the fence. | It changes the peer protocol. A result that is dropped after its arrival must still lead to a restart. |
-| known-15: two moves repeat an effect | A target that gives up sends the results in its queue to the source. | One that comes later is still lost. |
-
-For stress-2, where a recovery holds a whole log in memory, a limit on logs by the node's memory was turned down. It would shorten the outage of the store that is promised to stop no awake actor.
+| [stress-3](a-zones-first-node-got-every-log.md) | A zone with under an eighth of the nodes is chosen only by the eight writers before it. | Replaced. It left a zone of just over an eighth without any bound. |
+| [stress-4](slow-disks-stopped-a-cluster.md) | A replica gets two of its writer's own syncs more. | Kept in part. It also slowed the replacement of a silent replica. |
+| [known-45](a-drain-waited-for-a-writer.md) | Slow nodes are tried again early, each once. | Kept, with a pause in place of the list. Its story passed without the fix. |
+| [actors-9](a-move-repeated-effects.md) | A result that has come ends the deadline, and any number of effects is named. | Kept in part. A result that only passed through would have been awaited for ever. |
+| [known-15](a-move-repeated-effects.md) | A target that gives up passes its results on. | Kept, at a later step, so that none comes too late for it. |

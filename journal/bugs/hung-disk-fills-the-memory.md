@@ -1,5 +1,7 @@
 # A node whose own disk hung kept its whole log in memory
 
+Its fix and its first test are [superseded](slow-disks-stopped-a-cluster.md): such a disk is now given no more, and doesn't fail.
+
 **How it showed.** In a cluster of three, one node's disk hardly wrote any more while a room on it played on. After 1,500 turns of 1 MB the
 node had 1,538 MB, against 25 MB on the others.
 

@@ -10,6 +10,7 @@
 
 **The test.** `matches_are_saved_though_a_disk_is_short_of_room_and_the_store_is_down`. The import has no test yet.
 
-**What stays.** Such saves and imports can fill a disk again, if together they are larger than its reserve.
+**That let them fill a disk again,** if together they were larger than its reserve (known-16). A disk now also says when half of its reserve is gone, and from then on they wait too.
+`saves_that_exceed_a_disks_reserve_wait_for_the_store` fills a disk without that. Imports take the same path, and have no test of it. The cost is that of this bug, for what exceeds that half: a drain or a stop waits for the store, and an import can land late.
 
 **What failed.** In one seed the story filled a disk after its own check, once the store was back. The saves had taken only 37 KB of the reserve. The likely cause, which wasn't traced, is one visit to a backlog, whose result can exceed a simulated reserve of 200 KB. The story now lifts the disks' limit after its check.

@@ -18,3 +18,16 @@ fails with "no outcome was known"; and the unit test in `etcd/slowness.rs`.
 **Cost.** An outage that follows within 10 s of such slowness is noticed up to 5 s later.
 
 **Second reading.** Read only. Nothing was found.
+
+## No drain ended with answers of 1.8 s
+
+**Found by** the case `a-slow-etcd-stops-drains`.
+
+**Cause.** A claim was given 1.6 s at most, so each was renounced.
+
+**Fix.** It gets twice the time of etcd's last answer, if that is more. The case then mostly failed earlier: 12 s after etcd had slowed down, the order was still refused. Each try had gone over a new connection, whose handshake
+took as long again. The connection that is given up now makes the two slow reads. The drain then took 14 s, in two runs of two.
+
+**Test.** `a_drain_ends_though_each_answer_of_the_directory_takes_two_seconds`. Only the case tests the quicker learning.
+
+**Cost.** If an outage follows answers of over 0.8 s, the actors that it catches in a move wait twice that answer's time, which can exceed 2 s.

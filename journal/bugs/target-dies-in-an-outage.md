@@ -15,6 +15,7 @@ it is acknowledging turns with its own replicas. Going on would make two owners 
 - *Have the target wait for the source's leave before it opens.* The source could then go on until it has given that. But the same doubt begins the moment that it has, so
   the window only moves, and every move's pause grows by a round trip. A source that goes on and then dies would also leave the target unable to know that.
 - *A lease on the claim.* A target that can't renew it would stop a shard that it rightly owns, which puts the directory on the path of messages.
+- *Let a majority of three nodes decide the move, in place of the directory.* That would survive this pair of faults. But the brief has the directory's swap decide, and a swap that is late can land after those three have decided otherwise.
 
 Some one message or write makes the target the owner. A source that doesn't know whether that has taken effect must wait for somebody who does.
 

@@ -1,0 +1,19 @@
+# A drain waited for a writer that had one possible replica left
+
+**Found by** seed 610022590 and the reader of the known issues, a model; known-45 and known-46.
+
+**How it showed.** A drain stood still for 30 s if that node had once been slow. It never ended if the writer had lost its link to that node.
+
+**The causes.** A slow replica is passed over for 30 s. And logs took no detours.
+
+**The fix.** A log that holds a drain up tries the node that was slow longest ago again after 6 s, one at a time. It also looks for a detour to nodes that don't answer, and sends its batches that way until a direct replica can be had.
+
+**What failed.** At first each try could add a segment to a log that wasn't trimmed yet, and two older stories objected. Both tries now wait until the log has one segment.
+Looking for a detour after any loss of a replica made a node without etcd report waiting mail that it didn't have, so only a drain does that.
+
+**What can't be mended.** A writer with no way at all to a substitute, or to etcd and the draining node, still holds the drain, and is named. Only the writer can move its log, and "safe" would leave that log with two copies.
+Three older stories show this by cuts that a detour now gets round. They now also drop detoured batches, and assert what they did.
+
+**The tests.** `a_drain_does_not_wait_for_a_node_that_was_slow_a_while_ago` and `a_drain_ends_though_a_writer_reaches_the_only_other_replica_through_a_third_node`. On real nodes the second drain took 10 s.
+
+**The cost.** Such a log's third copy depends on a third node, which carries its bytes.
