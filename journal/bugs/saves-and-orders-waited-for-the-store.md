@@ -14,3 +14,4 @@
 `saves_that_exceed_a_disks_reserve_wait_for_the_store` fills a disk without that. Imports take the same path, and have no test of it. The cost is that of this bug, for what exceeds that half: a drain or a stop waits for the store, and an import can land late.
 
 **What failed.** In one seed the story filled a disk after its own check, once the store was back. The saves had taken only 37 KB of the reserve. The likely cause, which wasn't traced, is one visit to a backlog, whose result can exceed a simulated reserve of 200 KB. The story now lifts the disks' limit after its check.
+That guess was right: only its time bounded a visit. It now also ends after 4 MB of entries, and `the_saves_of_matches_fill_no_short_disk` keeps the limit.

@@ -440,6 +440,7 @@ fn delete_for_good(Node { setup, actor, .. }: Node) -> Box<super::Report> {
         may_draft: false,
         mail: Vec::new(),
         terms: super::Terms {
+            room_in_the_log: usize::MAX,
             was_taken_back: false,
             room_for_letters: super::LetterRoom { usual: 0, least: 0, laggards: Vec::new() },
             room_to_linger: usize::MAX,

@@ -102,6 +102,7 @@ impl Host {
                 was_taken_back: slot.was_taken_back,
                 room_for_letters,
                 room_to_linger,
+                room_in_the_log: cx.config.burst_bytes() / 2,
                 may_answer_upto,
                 is_outflow_short: self.outflow.is_short(cx),
                 players: self.rates.restrained.clone(),
