@@ -79,8 +79,9 @@ pub(crate) enum Errand {
     Folding,
 }
 
-/// The snapshots that replace some actors' entries in the reading of a log, as far as any could be made.
-pub(crate) type Folded = Vec<(ActorId, Option<Snapshot>)>;
+/// The snapshots that replace some actors' entries in the reading of a log, as far as any could be made. Each
+/// comes with the entry that it can't stand for, if any.
+pub(crate) type Folded = Vec<(ActorId, Option<(Snapshot, Option<Bytes>)>)>;
 
 /// Extents whose checksums were checked.
 pub(crate) type Fetched = Vec<(Extent, ActorId, Result<Bytes, DataError>)>;

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use decant_wire::Address;
 
 use super::state::GameRunner;
+use super::turn::Entry;
 use super::{Actor, Setup};
 use crate::api::errors::Halt;
 use crate::api::game::{Frozen, Game, catching};
 use crate::api::work::{SAVE, Worker};
-use crate::encoding::Rope;
+use crate::encoding::{Rope, encode};
 use crate::stored::Snapshot;
 
 /// A logged state: its last whole form, and the patches since. They share the image's buffers.
@@ -92,8 +93,19 @@ pub(crate) fn fold_image(
     worker: &mut dyn Worker,
     image: &(Snapshot, Rope),
 ) -> Result<Snapshot, Halt> {
+    fold_all_but_fallback(setup, worker, image).map(|(snapshot, _)| snapshot)
+}
+
+/// The same, with an entry for as much of a [fallback](super::fallback) as the image ends with.
+pub(crate) fn fold_all_but_fallback(
+    setup: &Setup,
+    worker: &mut dyn Worker,
+    image: &(Snapshot, Rope),
+) -> Result<(Snapshot, Option<Bytes>), Halt> {
     let mut copy = Actor::restore(&mut GameRunner { setup, worker }, image)?;
     copy.halt().cloned().map_or(Ok(()), Err)?;
     let state = copy.state.saved().expect("it was just restored").fold(&*setup.game)?;
-    Ok(Snapshot { runtime: copy.encode_runtime_state(), state })
+    let part = &copy.fallback[..];
+    let fallback = (!part.is_empty()).then(|| encode(&Entry::Fallback { is_first: true, part }));
+    Ok((Snapshot { runtime: copy.encode_runtime_state(), state }, fallback))
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::state::RecoveredState;
-use crate::actor::{Setup, fold_image};
+use crate::actor::{Setup, fold_all_but_fallback};
 use crate::api::tuning::backups::{BATCH_ACTORS, BATCH_BYTES};
 use crate::api::work::{JobId, Lane};
 use crate::context::Context;
@@ -65,7 +65,7 @@ impl Folding {
                 let (images, setup) =
                     (Vec::from_iter(actors.drain(..).map(contents)), setup.clone());
                 self.step = Step::Folding(cx.spawn(Lane::Bulk, move |worker| {
-                    let mut fold = |image| fold_image(&setup, worker, &image).ok();
+                    let mut fold = |image| fold_all_but_fallback(&setup, worker, &image).ok();
                     let folded =
                         images.into_iter().map(|(id, image)| (id, image.and_then(&mut fold)));
                     JobResult::Folded(folded.collect())
@@ -112,7 +112,11 @@ impl Folding {
         let mut replaced = Vec::new();
         for (id, snapshot) in folded.iter().cloned() {
             match snapshot {
-                Some(snapshot) => replaced.push(state.images.insert(id, Image::new(snapshot))),
+                Some((snapshot, last_entry)) => {
+                    let mut image = Image::new(snapshot);
+                    last_entry.into_iter().for_each(|entry| image.append_whole(entry));
+                    replaced.push(state.images.insert(id, image));
+                }
                 None => _ = self.failed.insert(id),
             }
         }
