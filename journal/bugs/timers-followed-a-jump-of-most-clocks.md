@@ -19,5 +19,9 @@ of the panel at each ping for as long as the clocks were ahead, which opened a t
 
 **What it costs.** After a true pause of all machines, or a correction of most clocks, `cx.now()` is behind until an operator acts. Turns wait for a second after such a jump. Pongs have one more field.
 
-**What is left.** Nodes that all start, or most of them at once, have only their clocks, and wrong ones read exactly like a long stop. A cluster of one node follows its clock, since a laptop's sleep reads like a jump.
+**A gap,** found by a tester of the fix, a model; tried-starts-3. Two of three nodes restarted while the third was paused for 2 s. They took the step, and dragged it along.
+A node that starts now waits up to 10 s for each member that isn't declared dead. So after a loss of power, all turns wait until the machines that stay off are given up.
+The test is `no_timer_fires_early_because_the_only_node_that_has_run_since_a_jump_is_paused`.
+
+**What is left.** Nodes that all start have only their clocks, and wrong ones read exactly like a long stop. A cluster of one node follows its clock, since a laptop's sleep reads like a jump.
 Steps of under a second are followed. `known_issue_a_timer_follows_clocks_that_jump_ahead_while_all_nodes_are_down` shows the first.

@@ -26,8 +26,8 @@ use super::view::View;
 use crate::api::operator::Standing;
 use crate::api::tuning::fleet::CLOCK_PANEL;
 use crate::api::tuning::liveness::{
-    CLOCK_TOLERANCE, CLOCKS_COMPARED, LARGE_STEP, PING_INTERVAL, READING_COUNTS_FOR, SLEW, TICK,
-    WAIT_AFTER_A_JUMP,
+    ABSENT_CLOCKS_COUNT_FOR, CLOCK_TOLERANCE, CLOCKS_COMPARED, LARGE_STEP, PING_INTERVAL,
+    READING_COUNTS_FOR, SLEW, TICK, WAIT_AFTER_A_JUMP,
 };
 use crate::ids::NodeId;
 use crate::time::{Instant, Now, WallTime};
@@ -286,9 +286,13 @@ impl Clock {
     ) {
         let latest = self.most_lead_of_time.map(|lead| at(self.own.instant, lead));
         let is_passed = |it| of_panel.unwrap_or(of_neighbours) > it + LARGE_STEP;
+        let may_step = match self.time {
+            None => expected.is_none() || !self.awaits_a_member(),
+            Some(_) => !self.is_settled,
+        };
         if self.time.is_none() && latest.is_some_and(is_passed) {
             self.time = expected;
-        } else if self.time.is_none() || !self.is_settled {
+        } else if may_step {
             (self.time, expected) = (self.time.max(of_panel), expected.max(of_panel));
         }
         let is_near = |time: &WallTime| expected.is_some_and(|it| *time <= it + LARGE_STEP);
@@ -299,6 +303,14 @@ impl Clock {
         };
         self.time = self.time.max([of_neighbours].into_iter().chain(of_panel).find(is_near));
         self.is_settled = self.is_settled || (of_panel.is_some() && self.has_reached_most_clocks());
+    }
+
+    /// One that is silent, and not yet declared dead, may be the last that has the settled time.
+    fn awaits_a_member(&self) -> bool {
+        let asked = if self.is_small() { self.living() - 1 } else { self.panel.len() };
+        !self.is_settled
+            && self.readings.len() < asked
+            && self.own.instant < self.jumped_at + ABSENT_CLOCKS_COUNT_FOR
     }
 
     fn has_reached_most_clocks(&self) -> bool {

@@ -825,6 +825,23 @@ fn no_timer_fires_early_though_every_node_is_replaced_after_a_jump_of_all_clocks
     });
 }
 
+#[test]
+fn no_timer_fires_early_because_the_only_node_that_has_run_since_a_jump_is_paused() {
+    tell_with(
+        |plan| plan.nodes = 3,
+        |world| {
+            expect_timer_on_time(world, |world| {
+                world.run_for(SECOND)?;
+                set_all_clocks_ahead(world);
+                world.run_for(2 * SECOND)?;
+                world.machines[0].paused_until = world.now() + 2 * SECOND;
+                (1..3).try_for_each(|host| world.crash(host, 0))?;
+                world.run_for(3 * SECOND)
+            })
+        },
+    );
+}
+
 /// The first to start are a bare majority, so the time begins at the earliest of their clocks.
 #[test]
 fn clocks_that_are_behind_as_all_nodes_start_do_not_keep_the_clusters_behind() {
