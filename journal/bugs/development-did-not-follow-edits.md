@@ -12,4 +12,5 @@
 
 **The test.** `an_edited_state_keeps_the_fields_that_it_still_has_at_any_depth`.
 
-**What is left.** After a kill, a logged change to a field that has since been removed still stops its actor.
+**Undoing an edit then halted the actor,** as found by a tester of the fix, a model; tried-starts-5. The store kept the old bytes, with patches for the new shape.
+Under `--dev` every load now counts as a migration, so patches are folded first, and the next turn logs the whole state: `development_mode_keeps_an_actor_through_an_edit_and_its_undoing`.

@@ -208,7 +208,9 @@ impl Kinds {
 impl protocol::Game for Kinds {
     fn migrates(&self, address: &Address, state: &[u8]) -> bool {
         let versions = version_of(state).zip(self.0.get(address.kind()));
-        versions.is_some_and(|(saved, kind)| saved < kind.version())
+        // In development, any load may fit the state to edited types.
+        let may_refit = decant_node::is_development();
+        versions.is_some_and(|(saved, kind)| saved < kind.version() || may_refit)
     }
 
     fn fold(&self, state: &[u8], patches: &[&[u8]]) -> Result<Vec<u8>, String> {

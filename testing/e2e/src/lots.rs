@@ -69,7 +69,8 @@ struct NeededGems {
 }
 
 impl Purse for NeededGems {
-    fn add(&mut self, _: u64) -> (u64, Option<u64>) {
+    fn add(&mut self, amount: u64) -> (u64, Option<u64>) {
+        (self.gold, self.gems) = (self.gold + amount, self.gems + amount);
         (self.gold, Some(self.gems))
     }
 }

@@ -166,7 +166,8 @@ impl RawClient {
         self.reply()
     }
 
-    fn reply<T: DeserializeOwned>(&mut self) -> Result<T, Failure> {
+    /// The next answer.
+    pub fn reply<T: DeserializeOwned>(&mut self) -> Result<T, Failure> {
         self.wait_for(|frame| match frame {
             DoorFrame::Deliver { delivery: Delivery::Answer { body, .. }, .. } => {
                 Some(typed::decode(&body).unwrap())

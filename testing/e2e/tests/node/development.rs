@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{BufRead, BufReader},
     path::Path,
-    process::Stdio,
+    process::{Command, Stdio},
 };
 
 use decant_harness::{
@@ -64,8 +64,7 @@ fn development_mode_works_alone_stays_on_the_loopback_and_leaves_nothing_behind(
 }
 
 /// Starts development mode in this folder, and returns its URL and token too.
-fn start_in(folder: &Path) -> (Process, String, String) {
-    let mut command = tethered(GAME);
+fn start_in(folder: &Path, mut command: Command) -> (Process, String, String) {
     command.args(["--dev", "--port=0", "--data", "kept here"]).current_dir(folder);
     let mut node = Process(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
     let mut lines = BufReader::new(node.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
@@ -80,7 +79,7 @@ fn development_mode_with_a_data_folder_comes_back_with_its_actors_and_keys() {
     let folder = tempfile::tempdir().unwrap();
     let mut first_token = None;
     for (count, signal) in (1..).zip([Signal::INT, Signal::KILL, Signal::INT]) {
-        let (mut node, url, token) = start_in(folder.path());
+        let (mut node, url, token) = start_in(folder.path(), tethered(GAME));
         let mut player = RawClient::at(&url, Connector::Plain);
         player.hello(first_token.get_or_insert(token), None).unwrap();
         player.join("counter/1").unwrap();
@@ -104,5 +103,23 @@ fn development_mode_only_warns_of_a_state_that_has_changed_its_shape() {
         eventually("it exits", || node.0.try_wait().unwrap());
         let log = fs::read_to_string(log).unwrap();
         assert_eq!(log.contains("a cluster would refuse this build"), warns, "{log}");
+    }
+}
+
+#[test]
+fn development_mode_keeps_an_actor_through_an_edit_and_its_undoing() {
+    let folder = tempfile::tempdir().unwrap();
+    let (first, edited) = (("lots-1", None), ("lots-2-gems-unversioned", Some(1)));
+    for (gold, (game, gems)) in (1..).zip([first, edited, first]) {
+        let mut command = tethered(GAME);
+        command.env("SCENARIO_GAME", game);
+        let (mut node, url, token) = start_in(folder.path(), command);
+        let mut player = RawClient::at(&url, Connector::Plain);
+        player.hello(&token, None).unwrap();
+        player.join("lot/1").unwrap();
+        player.post(None, "bid", 1);
+        assert_eq!(player.reply::<(u64, Option<u64>)>(), Ok((gold, gems)));
+        kill_process(Pid::from_child(&node.0), Signal::INT).unwrap();
+        eventually("it exits", || node.0.try_wait().unwrap());
     }
 }
