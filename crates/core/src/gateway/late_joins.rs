@@ -430,6 +430,16 @@ mod tests {
         assert_eq!(door.copies(), [Some(OWNERS_TIME)]);
     }
 
+    /// The door that had its first copy may have released that session.
+    #[test]
+    #[should_panic(expected = "the join expired")]
+    fn known_issue_a_repeated_join_waits_for_a_node_that_is_long_out_of_reach() {
+        let mut door = Door::new(Some("phone"));
+        door.1.paths.doubt(OWNER, Instant(0));
+        door.join(0, 1, Some(0));
+        assert_eq!(door.closes_at(1..300), None, "the join expired");
+    }
+
     #[test]
     fn a_repeat_expires_after_a_pause_that_the_gateways_clock_has_left_out() {
         let mut door = Door::new(Some("phone"));
