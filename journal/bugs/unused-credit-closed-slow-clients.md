@@ -14,3 +14,5 @@ Only the pieces of an unfinished message really take memory. They move to a pool
 **Tests.** `unused_credit_is_taken_back_only_if_others_wait_and_its_node_has_read_all` used to demand the close. It now demands the room, and the connection. `a_message_is_taken_though_its_credit_was_taken_back_while_slow_uploads_have_room` is new.
 
 **Cost.** 8 MiB more at a node. A library whose credit was taken back can be left unread for a while.
+
+**The other reconnects are still untraced.** One small run each of `starved.toml` (3,000 clients, 0.114 cores for 35 s) and `sick-node.toml` (2,000 clients, 5 nodes) had none. Neither was run without the fix, so they don't show that it helps.
