@@ -13,6 +13,7 @@ This is mended as far as anything in the cluster shows the loss. The rest can't 
 - *Witnesses.* Before a node sends an output of a batch to a node that doesn't keep its log, it says that the batch is committed. The receiver writes that ahead of its own next batch. So whoever has logged a letter also has this on its disk.
   A recovery from restarted replicas asks every member. If one knows of a batch that no replica has, all the others are told too, so the actors stay stopped if that one goes.
 - *Bookmarks.* A disk that is behind a bookmark in its machine's memory was only not trusted. It now counts as lost for that run, and a note in its folder keeps that.
+  At first only the bookmark's newest run was named, so one start in between hid the loss. The fix's tester, a model, found that (tried-logs-2). The bookmark now has the end of each run.
 
 **What was turned down.**
 
@@ -24,7 +25,7 @@ This is mended as far as anything in the cluster shows the loss. The rest can't 
 Every byte on the disks, in etcd and in the store is the same, so the nodes act alike in both. In the first they must go on by themselves (promises 7 and 8). So they do in the second.
 Only a write to something that doesn't go back, before each answer, would part the two. That is a fourth replica, and the argument returns if it is restored too.
 
-**What stays.** That case, also if only the log's three disks go back and the lost turns sent nothing to a fourth node. A witness that starts over 3 s after the replicas isn't heard, since a machine that is gone must stop no recovery.
+**What stays.** That case, also if only the log's three disks go back and the lost turns sent nothing to a fourth node. A gateway that loses power before its next sync, up to 0.4 s later, has forgotten what it saw. A witness that starts over 3 s after the replicas isn't heard, since a machine that is gone must stop no recovery.
 
 **The tests** are in `sim/src/scenes/old_disks.rs`, with a `known_issue_` for what stays, and in the store's `tests/damage.rs`. `disks-go-back-together` shows the same on real nodes.
 

@@ -31,3 +31,5 @@ took as long again. The connection that is given up now makes the two slow reads
 **Test.** `a_drain_ends_though_each_answer_of_the_directory_takes_two_seconds`. Only the case tests the quicker learning.
 
 **Cost.** If an outage follows answers of over 0.8 s, the actors that it catches in a move wait twice that answer's time, which can exceed 2 s.
+Its tester, a model, saw 3.6 s (tried-logs-3). That breaks promise 6, and stays open: with answers of 2 s, no claim can both be answered and be given up within 2 s. The old bug was worse, since it
+paused players again and again, and ended no drain. The test is `known_issue_an_outage_of_a_slow_directory_holds_a_moving_actor_for_two_seconds_at_most`.

@@ -15,6 +15,9 @@ use decant_core::ids::{DiskId, NodeId};
 /// The most runs that are remembered. A log outlives so many of one replica only if it is stuck.
 const MOST_RUNS: usize = 16;
 
+/// A run of the node, and how many frames the disk had at its end, if it has ended.
+type Run = (NodeId, Option<u64>);
+
 /// It follows the store's syncs, and any thread may write it down as text.
 #[derive(Debug, Clone)]
 pub struct Bookmark {
@@ -22,7 +25,7 @@ pub struct Bookmark {
     /// How many frames the disk had at the start, if it was sound, and how many it has now.
     pub(crate) found: Option<u64>,
     pub(crate) frames: Arc<AtomicU64>,
-    pub(crate) runs: Vec<NodeId>,
+    pub(crate) runs: Vec<Run>,
     /// The file that is kept up with the syncs.
     pub(crate) copy: Arc<Mutex<Option<File>>>,
 }
@@ -32,8 +35,8 @@ impl Bookmark {
     /// text that the last one left.
     pub fn follow(&mut self, last: &str, me: NodeId) -> Vec<NodeId> {
         let earlier = self.vouch_for(last).unwrap_or_default();
-        self.runs = [me].into_iter().chain(earlier.clone()).take(MOST_RUNS).collect();
-        earlier
+        self.runs = [(me, None)].into_iter().chain(earlier.clone()).take(MOST_RUNS).collect();
+        earlier.into_iter().map(|(run, _)| run).collect()
     }
 
     /// Whether the disk is just where a [copy](Self::copy_to) left off, or at the sync that was then under
@@ -68,29 +71,37 @@ impl Bookmark {
         format!("{:016x} {:016x}", self.disk.0, self.frames.load(Relaxed))
     }
 
-    fn vouch_for(&self, last: &str) -> Option<Vec<NodeId>> {
-        let (frames, runs) = self.parse(last)?;
-        (self.found? >= frames).then_some(runs)
+    fn vouch_for(&self, last: &str) -> Option<Vec<Run>> {
+        self.parse(last).filter(|runs| runs.iter().all(|(_, end)| self.found >= *end))
     }
 
-    /// The run that left this text, if the disk had then got further than it is now.
-    pub(crate) fn undone_run(&self, text: &str) -> Option<NodeId> {
-        let (frames, runs) = self.parse(text)?;
-        (self.found? < frames).then_some(*runs.first()?)
+    /// The runs of this text in which the disk got further than it is now.
+    pub(crate) fn undone_runs(&self, text: &str) -> impl Iterator<Item = NodeId> {
+        let runs = self.found.and(self.parse(text)).into_iter().flatten();
+        runs.filter(|(_, end)| self.found < *end).map(|(run, _)| run)
     }
 
-    /// The frames and runs of a text that is about this disk.
-    fn parse(&self, text: &str) -> Option<(u64, Vec<NodeId>)> {
-        let mut numbers = text.split(' ').map(|number| u64::from_str_radix(number, 16).ok());
-        let (disk, frames) = (DiskId(numbers.next()??), numbers.next()??);
-        let runs: Option<_> = numbers.map(|number| number.map(NodeId)).collect();
-        (disk == self.disk).then_some((frames, runs?))
+    /// The runs of a text that is about this disk, the newest first.
+    fn parse(&self, text: &str) -> Option<Vec<Run>> {
+        let number = |word: &str| u64::from_str_radix(word, 16).ok();
+        let run = |word: &str| {
+            let mut numbers = word.split(':').map(number);
+            Some((NodeId(numbers.next()??), numbers.next().flatten()))
+        };
+        let mut words = text.split(' ');
+        let (disk, frames) = (DiskId(number(words.next()?)?), number(words.next()?)?);
+        let mut runs: Vec<_> = words.map(run).collect::<Option<_>>()?;
+        runs.first_mut()?.1 = Some(frames);
+        (disk == self.disk).then_some(runs)
     }
 }
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.head())?;
-        self.runs.iter().try_for_each(|run| write!(f, " {:x}", run.0))
+        self.runs.iter().try_for_each(|(NodeId(run), end)| match end {
+            Some(end) => write!(f, " {run:x}:{end:x}"),
+            None => write!(f, " {run:x}"),
+        })
     }
 }

@@ -220,7 +220,7 @@ impl Store {
     pub fn undone_runs(&self, bookmarks: &[String]) -> io::Result<Vec<NodeId>> {
         let Shared { bookmark, folder, .. } = &*self.shared;
         let mut runs = folder.undone_runs()?;
-        for run in bookmarks.iter().filter_map(|text| bookmark.undone_run(text)) {
+        for run in bookmarks.iter().flat_map(|text| bookmark.undone_runs(text)) {
             // A disk that takes no writes must still serve its replicas.
             if let Err(error) = folder.note_undone(run) {
                 tracing::warn!(%error, "can't note that the disk has gone back in time");

@@ -242,7 +242,7 @@ fn a_folder_whose_note_lacks_the_length_of_the_newest_file_opens_whole() {
 }
 
 #[test]
-fn a_disk_that_is_behind_a_bookmark_names_that_run_at_every_start() {
+fn a_disk_that_is_behind_a_bookmark_names_its_runs_at_every_start() {
     let (folder, copy) = (written(3), tempdir().unwrap());
     for file in files(folder.path()) {
         fs::copy(&file, copy.path().join(file.file_name().unwrap())).unwrap();
@@ -253,11 +253,15 @@ fn a_disk_that_is_behind_a_bookmark_names_that_run_at_every_start() {
     assert!(disk.write(2, FIRST, SIZE));
     drop(disk);
     let undone = |folder: &TempDir, texts: &[String]| {
-        Disk::open(folder.path()).store.undone_runs(texts).unwrap()
+        let mut runs = Disk::open(folder.path()).store.undone_runs(texts).unwrap();
+        runs.sort();
+        runs
     };
-    let texts = [bookmark.to_string()];
+    let mut next = Disk::open(folder.path()).store.bookmark();
+    next.follow(&bookmark.to_string(), NodeId(6));
+    let texts = [next.to_string()];
     assert_eq!([undone(&folder, &texts), undone(&written(1), &texts)], [[], []]);
-    assert_eq!([undone(&copy, &texts), undone(&copy, &[])], [[NodeId(5)]; 2]);
+    assert_eq!([undone(&copy, &texts), undone(&copy, &[])], [[NodeId(5), NodeId(6)]; 2]);
 }
 
 #[test]

@@ -792,23 +792,25 @@ fn a_crash_during_a_slow_turn_takes_back_no_more_if_its_log_is_folded() {
         plan(it);
         it.config.log_trim_bytes = 4 << 10;
     };
-    tell_with(short_logs, |world| {
-        world.place(MATCH, HOME)?;
-        let seat = world.sit(MATCH)?;
-        world.objects.down_until = u64::MAX;
-        world.ask(seat, Deed::Resize(20_000))?;
-        world.run_for(SECOND / 2)?;
-        world.ask(seat, Deed::Nothing)?;
-        let before = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. }));
-        world.be_shown(seat, Deed::Push)?;
-        world.machines[HOME].next_turn_takes = Some(2 * SECOND);
-        world.send_from(seat, Deed::Nothing)?;
-        world.run_for(SECOND)?;
-        world.power_off(HOME)?;
-        world.objects.down_until = 0;
-        world.until_acknowledged(seat)?;
-        let ran = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. })) - before;
-        ensure!(ran == 3, Rewinds, "two messages took {ran} turns");
-        Ok(())
-    });
+    for bytes in [6000, 7000, 10_000] {
+        tell_with(short_logs, |world| {
+            world.place(MATCH, HOME)?;
+            let seat = world.sit(MATCH)?;
+            world.objects.down_until = u64::MAX;
+            world.ask(seat, Deed::Resize(bytes))?;
+            world.run_for(SECOND / 2)?;
+            world.ask(seat, Deed::Nothing)?;
+            let before = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. }));
+            world.be_shown(seat, Deed::Push)?;
+            world.machines[HOME].next_turn_takes = Some(2 * SECOND);
+            world.send_from(seat, Deed::Nothing)?;
+            world.run_for(SECOND)?;
+            world.power_off(HOME)?;
+            world.objects.down_until = 0;
+            world.until_acknowledged(seat)?;
+            let ran = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. })) - before;
+            ensure!(ran == 3, Rewinds, "two messages took {ran} turns");
+            Ok(())
+        });
+    }
 }
