@@ -28,3 +28,7 @@ and the gap doubles with each that is unanswered beyond 32. The C# writer now re
 **What is left.** That race can still meet the one ping of a quiet second. It now costs a reconnect.
 
 **The cost.** Behind a proxy, a plain client must read a 32nd of a large message in 4 s. One that answers only the last of several pings gets ever fewer between its output.
+
+**That fix brought two false absences back,** as found by its tester, a model; tried-turns-1 and 3. Both need a proxy and a narrow line, and both are open. A plain client that reads a burst of 1 MB at 30 KB a second
+meets gaps of over 4 s (`known_issue_a_long_burst_has_pings_all_through`). And a library that only watches small views at under 16 KB a second says nothing for a whole window.
+The fix stays, since clients that hang up or fall mute are worse. Untried: to hold output back while many pings are unanswered, and to ask for more than one `seen` in a window.

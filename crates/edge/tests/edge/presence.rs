@@ -179,6 +179,26 @@ fn a_burst_brings_too_few_pings_to_pass_for_a_flood() {
     }
 }
 
+/// A proxy hides a download, and a line of 30 KB a second needs 4 s for twelve of these.
+#[test]
+#[should_panic(expected = "messages came without a ping")]
+fn known_issue_a_long_burst_has_pings_all_through() {
+    let server = server();
+    let (mut client, id) = server.connect();
+    server.with(move |edge| {
+        edge.watch(id, false);
+        (0..100).for_each(|_| edge.send(id, Kind::Binary, &[7; 10_000]));
+    });
+    let mut gap = 0;
+    for _ in 0..100 {
+        while client.read().unwrap().is_ping() {
+            gap = 0;
+        }
+        gap += 1;
+        assert!(gap < 12, "{gap} messages came without a ping");
+    }
+}
+
 /// Its pong would wait behind its upload, and it might read nothing meanwhile.
 #[test]
 fn a_client_that_uploads_or_is_left_unread_gets_no_pings_between_its_output() {
