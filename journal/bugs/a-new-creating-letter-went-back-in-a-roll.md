@@ -15,3 +15,6 @@
 **That was mended later.** Each node's record now says which messages create its kinds. An old node parks a letter to a missing actor if an active node of a higher version would let it create that.
 Parking every such letter during a roll would have been simpler, but would hold up the refunds for mistyped ids for as long as a canary runs. A client's message and a call still fail, and can be repeated.
 The test is `so_does_an_old_letter_once_a_node_of_that_release_is_up`. It costs a few names in each node's record.
+
+**That left the letter parked if another message then created the actor,** and its sender's later letters with it, as found by a tester of the fix, a model; tried-turns-2.
+A creation now has the parked inputs tried again: `a_letter_that_was_parked_at_a_missing_actor_is_tried_once_that_is_created`.

@@ -259,6 +259,8 @@ impl RuntimeState {
         }
         if handled && !std::mem::replace(&mut self.started, true) {
             self.life = Life::begun_by(seed);
+            // A letter may have waited only for a release that lets it create the actor.
+            self.parking.try_all_again();
         }
         let deferral = outputs.iter().find_map(|output| match *output {
             Output::Defer { ask, patience } => Some((ask, patience)),

@@ -499,3 +499,18 @@ fn a_backups_state_gets_none_of_an_imports_leniency() {
     };
     assert!(is_taken(false) && !is_taken(true));
 }
+
+#[test]
+fn a_letter_that_was_parked_at_a_missing_actor_is_tried_once_that_is_created() {
+    let mut node = Node::new();
+    let message = Message { name: "pay".into(), body: Bytes::new() };
+    let content = crate::mail::Content::Tell(message, Default::default());
+    let letter = super::parking::Unrun::Letter { from: "bank/1".parse().unwrap(), content };
+    let (parking, why) = (&mut node.actor.runtime.parking, Failure::new(Code::Unknown, ""));
+    assert_eq!(parking.next_to_try(Default::default()), None);
+    parking.add(letter, Default::default(), why, WallTime(0));
+    assert_eq!(parking.next_to_try(Default::default()), None);
+    letter_of(&mut node, Input::Import, Vec::new());
+    let runtime = &mut node.actor.runtime;
+    assert!(runtime.parking.next_to_try(runtime.life).is_some());
+}
