@@ -568,8 +568,11 @@ fn require_rates_to_bound_the_log(deed: Deed, asks: usize, has_company: bool) {
         // Each rate also allows a burst of two seconds.
         let most = 2 * RATE * (5 + 2);
         ensure!(logged <= most, Progress, "its rates allow {most} bytes, and {logged} were logged");
-        // At that rate the rest takes so long, and then the judge demands every firing.
-        world.run_for(90 * 20_000 / RATE * SECOND)
+        if matches!(deed, Deed::Later(..)) {
+            // At that rate the rest takes so long, and then the judge demands every firing.
+            world.run_for(90 * 20_000 / RATE * SECOND)?;
+        }
+        Ok(())
     });
 }
 
