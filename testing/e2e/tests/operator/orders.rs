@@ -244,7 +244,19 @@ fn passing_errors_of_an_object_neither_undo_a_deletion_nor_cut_one_short() -> Re
     let cluster = &Stage::start(plan)?;
     import(cluster, "", line_of(0) + &line_of(1))?.exits_with(0)?;
     decant(cluster, "actor delete --for-good player/0").exits_with(0)?;
-    [0, 1].iter().try_for_each(|number| await_sleep(cluster, &Player::at(number)))?;
+    // It is shown as ended, awake or asleep. But a sweep ranks each of so few actors while it is awake.
+    let owner = cluster.location(&Player::at(0))?.node;
+    let is_awake = || {
+        anyhow::Ok(
+            cluster.status(&owner)?.top_actors.iter().any(|it| it.actor.as_str() == "player/0"),
+        )
+    };
+    eventually(|| {
+        import(cluster, "--replace", line_of(0))?.exits_with(5)?;
+        check!(is_awake()?, "it isn't ranked")
+    })?;
+    eventually(|| check!(!is_awake()?, "it doesn't sleep"))?;
+    await_sleep(cluster, &Player::at(1))?;
     let objects = files_with(&cluster.snapshots_dir(), "player/");
     for path in &objects {
         fs::rename(path, path.with_extension("aside"))?;
