@@ -25,3 +25,6 @@ The test is `no_timer_fires_early_because_the_only_node_that_has_run_since_a_jum
 
 **What is left.** Nodes that all start have only their clocks, and wrong ones read exactly like a long stop. A cluster of one node follows its clock, since a laptop's sleep reads like a jump.
 Steps of under a second are followed. `known_issue_a_timer_follows_clocks_that_jump_ahead_while_all_nodes_are_down` shows the first.
+
+**The fix caused a lesser bug,** found by the same tester; tried-starts-4. Clocks that go back for 30 s and are put right leave the cluster's 1.8 s behind, since it ran slow meanwhile. The fix stays, since early timers are worse.
+The test is `known_issue_the_time_catches_up_with_clocks_that_were_set_back_and_are_right_again`.

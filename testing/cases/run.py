@@ -1,5 +1,6 @@
 """Plays the open bugs of cases.toml on real processes. Each is expected to fail. Needs root.
 
+With --mended it plays those of mended.toml, which must pass.
 `make known-issues` builds what they need first. The logs are in target/cases/logs.
 """
 
@@ -29,15 +30,15 @@ class Case:
     bug: str
     command: str
     control: str
-    fails_with: str
-    is_race: bool
+    fails_with: str | None = None
+    is_race: bool = False
 
 
 class Verdict(Enum):
     SHOWED = "fails as expected"
     MISSED = "is a race, and did not show this time"
-    HELD = "holds without its trigger"
-    MENDED = "PASSES: move it to the regular tests"
+    HELD = "holds"
+    MENDED = "PASSES: move it to mended.toml"
     WRONG = "FAILS FOR ANOTHER REASON"
 
 
@@ -62,7 +63,7 @@ def play(command: str, log: Path) -> tuple[int | None, str]:
 
 
 def judge(case: Case, is_control: bool, code: int | None, words: str) -> Verdict:
-    if is_control:
+    if is_control or case.fails_with is None:
         return Verdict.HELD if code == 0 else Verdict.WRONG
     if code == 0:
         return Verdict.MISSED if case.is_race else Verdict.MENDED
@@ -83,9 +84,11 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="parts of the cases' names; all by default")
     parser.add_argument("--controls", action="store_true", help="leave the triggers out")
+    parser.add_argument("--mended", action="store_true", help="play the cases of mended bugs")
     parser.add_argument("--jobs", type=int, default=3, help="give each about four cores")
     options = parser.parse_args()
-    table = tomllib.loads((HERE / "cases.toml").read_text(encoding="utf-8"))
+    file = HERE / ("mended.toml" if options.mended else "cases.toml")
+    table = tomllib.loads(file.read_text(encoding="utf-8"))
     cases = [
         Case(name, **fields)
         for name, fields in table.items()

@@ -898,3 +898,18 @@ fn a_drained_node_goes_on_comparing_clocks() {
 fn known_issue_a_timer_follows_clocks_that_jump_ahead_while_all_nodes_are_down() {
     tell(|world| expect_timer_on_time(world, jump_while_all_nodes_are_down));
 }
+
+/// It ran slow meanwhile, and to make up for that would fire timers early.
+#[test]
+#[should_panic(expected = "the cluster's is 2 s behind")]
+fn known_issue_the_time_catches_up_with_clocks_that_were_set_back_and_are_right_again() {
+    tell(|world| {
+        for (seconds, lasts) in [(0, 2), (-700, 32), (0, 10)] {
+            set_all_clocks(world, seconds);
+            world.run_for(lasts * SECOND)?;
+        }
+        let warnings = world.status(0)?.warnings.concat();
+        assert!(!warnings.contains("clock"), "{warnings}");
+        Ok(())
+    });
+}
