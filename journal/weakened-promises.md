@@ -8,7 +8,7 @@ What is open or left is among the [known issues](../docs/known-issues.md), and e
 | 1 | Copies of machines and of the store | [Impossible](copies.md) without an operator's word at each restart. Its tests are expected failures again. |
 | 2 | A frozen node's letter runs twice | Restored. |
 | 3 | A reader is closed for its node's slowness | Restored up to three times the retention, unless the actor is on that node. |
-| 4, 40 | Timers follow a jump of clocks | Restored for running nodes. Impossible across a stop of all. |
+| 4, 40 | Timers follow a jump of clocks | Restored for running nodes, at the price of late timers after a pause of all machines. Impossible across a stop of all. |
 | 5 | A stop rewinds a real-time actor | Restored. |
 | 6 | Turns that 0.1.0 left to replay | Restored: such data is refused, unchanged. |
 | 7 | A safe node drains again | Restored. |

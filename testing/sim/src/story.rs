@@ -76,15 +76,18 @@ impl World {
     pub(crate) fn hear_from_every_actor(&mut self) -> Verdict {
         // By now no actor has an excuse for being halted.
         self.objects.was_damaged = false;
-        let ask_all = |world: &mut Self| {
-            world.ask_all((0..world.plan.actors).map(address).chain([registrar()]))?;
-            world.wait_until("the actors don't answer", Self::players_left)
-        };
-        ask_all(self)?;
-        // Only the turns up to an answer count, and a letter that met a recovery may still await its first repeat.
-        if check_actors(&self.history(), true, self.frees_sessions()).is_err() {
+        self.ask_all((0..self.plan.actors).map(address).chain([registrar()]))?;
+        self.wait_until("the actors don't answer", Self::players_left)
+    }
+
+    /// Only the turns up to an answer count, and a letter that met a recovery may still await its first repeat.
+    #[cfg(test)]
+    pub(crate) fn hear_again_if_a_letter_lacks(&mut self) -> Verdict {
+        let lack = check_actors(&self.history(), true, self.frees_sessions()).err();
+        let is_a_letter = |it: &str| it.starts_with("letters from") && it.ends_with("never came");
+        if lack.is_some_and(|it| is_a_letter(&it.detail)) {
             self.run_for(SECOND)?;
-            ask_all(self)?;
+            self.hear_from_every_actor()?;
         }
         Ok(())
     }

@@ -579,20 +579,33 @@ fn a_timer_goes_by_the_clocks_after_a_stop_of_all_nodes() {
 }
 
 /// A virtual machine's monotonic clock may leave a pause out, which then looks like clocks that were set.
+fn pause_all_machines(then: fn(&mut World) -> Verdict) {
+    const PAUSE: u64 = 15 * SECOND;
+    tell_with(
+        |_| {},
+        |world| {
+            world.place(SAVED, 1)?;
+            let (seat, began) = (world.sit(SAVED)?, world.now());
+            world.ask(seat, Deed::Timer { ms: 20_000, repeats: false })?;
+            world.machines.iter_mut().for_each(|it| it.wall_offset = PAUSE as i64);
+            then(world)?;
+            world.until("the timer", |world| world.has_run(is_timer))?;
+            let took = world.now() - began + PAUSE;
+            ensure!(took < 21 * SECOND, Timers, "it fired late, after {took} µs");
+            Ok(())
+        },
+    );
+}
+
 #[test]
 fn an_operator_can_make_up_for_a_pause_of_all_machines() {
-    const PAUSE: u64 = 15 * SECOND;
-    tell(|world| {
-        world.place(SAVED, 1)?;
-        let (seat, began) = (world.sit(SAVED)?, world.now());
-        world.ask(seat, Deed::Timer { ms: 20_000, repeats: false })?;
-        world.machines.iter_mut().for_each(|it| it.wall_offset = PAUSE as i64);
-        set_the_clusters_clock(world)?;
-        world.until("the timer", |world| world.has_run(is_timer))?;
-        let took = world.now() - began + PAUSE;
-        ensure!(took < 21 * SECOND, Timers, "it fired late, after {took} µs");
-        Ok(())
-    });
+    pause_all_machines(set_the_clusters_clock);
+}
+
+#[test]
+#[should_panic(expected = "it fired late")]
+fn known_issue_a_timer_is_on_time_though_all_machines_were_paused_together() {
+    pause_all_machines(|_| Ok(()));
 }
 
 #[test]
@@ -620,7 +633,7 @@ fn a_sleepers_timer_fires_after_a_clock_that_was_an_hour_ahead() {
 #[test]
 fn a_jump_of_all_clocks_loses_nothing_and_ends_no_session() {
     const ENDED: u32 = 3;
-    for years in [10, -10] {
+    for (years, is_ordered) in [(10, true), (10, false), (-10, false)] {
         tell_with(
             |plan| plan.config.erase_within = Duration::from_secs(30),
             |world| {
@@ -633,7 +646,9 @@ fn a_jump_of_all_clocks_loses_nothing_and_ends_no_session() {
                 world.crash(1, 60 * SECOND)?;
                 for seconds in [years * 365 * 24 * 3600, 0] {
                     set_all_clocks(world, seconds);
-                    set_the_clusters_clock(world)?;
+                    if is_ordered {
+                        set_the_clusters_clock(world)?;
+                    }
                     world.run_for(2 * A_ROUND)?;
                     world.ask(seat, Deed::Tell(KEEPER, Deed::Nothing.into()))?;
                 }
@@ -806,6 +821,9 @@ fn one_clock_that_is_behind_holds_up_no_timer_of_three_nodes_that_once_were_more
             (0..2).for_each(|host| {
                 world.machines[host].wall_offset = i64::from(JUMP) * SECOND as i64
             });
+            world.run_for(15 * SECOND)?;
+            let warnings = world.status(0)?.warnings.concat();
+            assert!(warnings.contains("most machines' clocks have jumped"), "{warnings}");
             set_the_clusters_clock(world)
         })
     });
