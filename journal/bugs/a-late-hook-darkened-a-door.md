@@ -16,3 +16,6 @@ No repeat begins once the door is about to leave. A hook that times out is kille
 **The cost.** In those ten minutes a door's move can wait for one call of the hook.
 
 **What is left.** The door is dark until the next repeat, which is up to 2 minutes away, and status doesn't say so.
+
+A tester of the fixes, a model, showed the cost at its worst, as tried-fronts-1: a repeat that hangs holds a drain until the hook's timeout of 180 s, past its deadline. That is open, and the drain does not name the hook.
+If the door left meanwhile, the call could yet take the address from the target, and all of the door's players would hang.

@@ -14,3 +14,6 @@ is still given up, since its actors must be recovered. A refused dial counts onl
 **The tests.** `two_zones_that_lose_only_each_other_give_up_no_node` and the next story, in `sim/src/scenes/zones.rs`.
 
 **The cost.** A killed process is declared dead 100 to 200 ms later. A silent one costs no more time. Two new messages between peers.
+
+**The fix bred a bug,** which a tester of the fixes, a model, found as tried-fronts-2. A node that reached only its replicas now lived on, heard no witness of the nodes that it watches, and after 8 s declared one dead by itself.
+A watcher now asks through its own replicas too. The test is `a_node_that_reaches_only_its_replicas_gives_up_no_other`.

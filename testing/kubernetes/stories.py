@@ -69,7 +69,8 @@ def _go_back_from_a_crash(release: Release) -> None:
     assert len(broken()) == 2, "the roll has gone on"
     release.helm("rollback decant")
     # A StatefulSet replaces nothing while a whole batch is unready.
-    release.kubectl(f"delete pod --ignore-not-found {' '.join(broken())}")
+    # kubectl's own wait can miss the end of a pod whose name is taken again at once.
+    release.kubectl(f"delete pod --wait=false --ignore-not-found {' '.join(broken())}")
     release.settle(6, "game:1")
 
 

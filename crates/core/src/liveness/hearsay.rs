@@ -43,7 +43,9 @@ impl Hearsay {
 
 fn ask(cx: &mut Context, node: NodeId) {
     let watcher = cx.me.id;
-    let keepers = cx.view.member(node).into_iter().flat_map(|it| it.keepers());
+    // The watcher may be the one that is cut off, and live on only by its own replicas.
+    let both = [node, watcher].into_iter().filter_map(|it| cx.view.member(it));
+    let keepers = both.flat_map(|it| it.keepers()).filter(|it| *it != node);
     let witnesses = BTreeSet::from_iter(keepers.chain(watchers::of(&cx.view, node)));
     for witness in witnesses.into_iter().filter(|it| *it != watcher) {
         cx.send(witness, Traffic::Liveness(LivenessMessage::Inquiry { watcher, node }));

@@ -129,6 +129,28 @@ fn nor_do_they_if_a_firewall_between_them_refuses_dials() {
 }
 
 #[test]
+fn a_node_that_reaches_only_its_replicas_gives_up_no_other() {
+    tell_with(
+        |plan| plan.nodes = 12,
+        |world| {
+            world.run_for(2 * SECOND)?;
+            let me = world.node_on(1).expect("it runs");
+            let record = world.directory.keys[&format!("member/{me}")].clone();
+            let others = world.ring_after(1).into_iter();
+            let others = Vec::from_iter(others.filter_map(|it| Some((it, world.node_on(it)?))));
+            for &(host, _) in others.iter().filter(|(_, id)| !record.contains(&id.to_string())) {
+                world.cut(1, host, MINUTE);
+                world.cut(host, 1, MINUTE);
+            }
+            world.run_for(12 * SECOND)?;
+            let dead = others.iter().find(|(_, id)| world.directory.has_given_up(*id));
+            ensure!(dead.is_none(), Undisturbed, "{dead:?} is given up");
+            Ok(())
+        },
+    );
+}
+
+#[test]
 fn no_node_is_called_sick_because_the_zones_are_far_apart() {
     tell_balanced(three_zones, |world| {
         world.network.between_zones = 15 * MILLISECOND;
