@@ -324,12 +324,13 @@ impl World {
             Fault::DirectoryFlaky => self.directory.flaky_until = until,
             Fault::WatchLag => self.machines[host].watch_lags_until = until,
             Fault::DoorFailure => self.machines[host].doors_fail_until = until,
-            Fault::SlowDisk if span.is_multiple_of(3) => {
-                let (until, sync) = (until + 3 * span, span / 2);
-                let slowness = Slowness { until, sync, ..Slowness::default() };
-                self.machines.iter_mut().for_each(|it| it.slowness = slowness);
+            Fault::SlowDisk => {
+                self.machines[host].slow_disk_until = until;
+                if span.is_multiple_of(3) {
+                    let slow_syncs = (until + 3 * span, span / 2);
+                    self.machines.iter_mut().for_each(|it| it.slow_syncs = slow_syncs);
+                }
             }
-            Fault::SlowDisk => self.machines[host].slow_disk_until = until,
             Fault::FailDisk => {
                 if !std::mem::replace(&mut self.machines[host].disk.failing, true) {
                     self.report_failed_disk(host);
@@ -549,7 +550,7 @@ impl World {
             (machine.no_directory_until, machine.watch_lags_until) = (0, 0);
             (machine.slow_disk_until, machine.doors_fail_until, machine.wall_offset) = (0, 0, 0);
             (machine.slow_workers_until, machine.no_store_until) = (0, 0);
-            (machine.slowness, machine.reads) = Default::default();
+            (machine.slowness, machine.reads, machine.slow_syncs) = Default::default();
             if machine.disk.failing {
                 self.stop(host, Death::Killed)?;
             }

@@ -879,7 +879,7 @@ fn drain_a_replica_of_a_lonely_writer(
     world.stand_up(seat)?;
     let others = world.ring_after(1).into_iter().filter(|host| !replicas.contains(host));
     others.rev().skip(spared).for_each(|host| world.cut(1, host, 3600 * SECOND));
-    world.network.drops_detoured_logs = true;
+    world.network.drops_detoured_logs = spared == 0;
     world.order_drain(replicas[0], Command::Drain);
     world.run_for(SECOND / 10)?;
     Ok((id, replicas[0]))

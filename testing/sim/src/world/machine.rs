@@ -42,6 +42,8 @@ pub(crate) struct Machine {
     pub(crate) wall_offset: i64,
     pub(crate) paused_until: Micros,
     pub(crate) slow_disk_until: Micros,
+    /// Until when all disks are slow, and what that adds to each sync.
+    pub(crate) slow_syncs: (Micros, Micros),
     pub(crate) no_directory_until: Micros,
     pub(crate) watch_lags_until: Micros,
     pub(crate) max_actors: u64,
@@ -107,6 +109,7 @@ impl World {
             wall_offset: self.rng.i64(-20_000..20_000),
             paused_until: 0,
             slow_disk_until: 0,
+            slow_syncs: (0, 0),
             no_directory_until: 0,
             watch_lags_until: 0,
             max_actors: 1_000_000,
@@ -528,9 +531,11 @@ impl World {
     fn spin_disk(&mut self, host: Host, id: NodeId) {
         let slow = self.machines[host].slow_disk_until.saturating_sub(self.now());
         let delay = self.plan.sync / 2 + self.rng.u64(..self.plan.sync) + self.rng.u64(..=slow);
-        let (slowness, machine) = (self.slowness_of(host), &mut self.machines[host]);
+        let (now, slowness, machine) =
+            (self.now(), self.slowness_of(host), &mut self.machines[host]);
         let writing = slowness.kilobyte * machine.disk.queued_bytes() as u64 / 1000;
-        let added = slowness.sync + writing + machine.handicap.disk;
+        let with_all = if machine.slow_syncs.0 > now { machine.slow_syncs.1 } else { 0 };
+        let added = slowness.sync + with_all + writing + machine.handicap.disk;
         if slowness.kilobyte > 0 || added > crate::agenda::SECOND {
             machine.disk.begin_whole_sync();
         }
