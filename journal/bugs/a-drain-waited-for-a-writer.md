@@ -10,6 +10,8 @@
 
 **What failed.** At first each try could add a segment to a log that wasn't trimmed yet, and two older stories objected. Both tries now wait until the log has one segment.
 Looking for a detour after any loss of a replica made a node without etcd report waiting mail that it didn't have, so only a drain does that.
+A second reader, a model, saw that two more stories dropped detoured batches without need. Without that, `so_it_does_though_the_draining_node_is_restarted` showed a log that left a working detour for a node behind another cut, and so had two copies.
+It now leaves only for a node that has answered since.
 
 **What can't be mended.** A writer with no way at all to a substitute, or to etcd and the draining node, still holds the drain, and is named. Only the writer can move its log, and "safe" would leave that log with two copies.
 Three older stories show this by cuts that a detour now gets round. They now also drop detoured batches, and assert what they did.

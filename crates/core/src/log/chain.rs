@@ -40,6 +40,7 @@ pub(crate) struct Chain {
     /// The nodes that a link was made to, and that have answered whenever they were asked. Only these
     /// are chosen as replicas.
     linked: BTreeSet<NodeId>,
+    has_a_far_replica: bool,
     /// Since when the log has wanted another replica, and who has yet to answer its search for one.
     searching: TrueSince,
     asked: BTreeSet<NodeId>,
@@ -71,6 +72,7 @@ impl Chain {
             mark: (cx.now.instant, Index(0)),
             laggards: Laggards::default(),
             linked: BTreeSet::new(),
+            has_a_far_replica: false,
             searching: TrueSince::default(),
             asked: BTreeSet::new(),
             linking: TrueSince::default(),
@@ -417,6 +419,16 @@ impl Chain {
     /// Opens the links to the best replicas, and chooses among those that work. Only a repair doesn't wait for that.
     /// The links that happen to exist often lead to draining nodes or into one zone, and such a segment is replaced at once.
     fn choose_among_the_linked(&mut self, cx: &mut Context) -> Option<Choice> {
+        // Other links may be cut too, so a detour that works is left only for a node that has answered since.
+        let is_far = self.replicas().iter().any(|it| cx.paths.has_detour(it.id, cx.now.instant));
+        if !std::mem::replace(&mut self.has_a_far_replica, is_far) && is_far {
+            self.linked = self
+                .linked
+                .iter()
+                .copied()
+                .filter(|it| self.keepers().any(|kept| kept.id == *it))
+                .collect();
+        }
         let best = choice::best(cx, &cx.me, |_| true);
         let others = best.replicas[1..].iter().map(|it| it.id);
         let unlinked = Vec::from_iter(others.filter(|it| !self.linked.contains(it)));
