@@ -22,6 +22,22 @@ Both commits ran each workload twice, in turn, on 32 quiet cores: `decant-lab ru
 The times differ by less than two runs of one commit do. Memory is higher in all six pairs, by about 11% in `heavy-state`, and nobody has traced that.
 The last fixes of stops, orders and the note of a disk's newest file came after c5426c38, and weren't timed. That note adds a sync for each 8 MB of log.
 
+The same with the fixes of format 13, whose twelve runs also passed every check, with no reconnect:
+
+| workload | figure | 9b4b1d2f | 2e8986c8 |
+| --- | --- | --- | --- |
+| `drain-one` | main number, ms | 33.7, 25.5 | 34.0, 25.0 |
+| | drain, s | 3.7, 3.9 | 3.7, 3.7 |
+| | a node's memory, MB | 296, 298 | 309, 300 |
+| `busy-rooms` | main number, ms | 137.3, 91.8 | 156.0, 134.0 |
+| | drain, s | 4.0, 3.9 | 3.9, 3.8 |
+| | a node's memory, MB | 336, 316 | 321, 309 |
+| `heavy-state` | main number, ms | 26.6, 27.4 | 37.1, 32.8 |
+| | drain, s | 3.2, 2.6 | 2.8, 2.8 |
+| | a node's memory, MB | 909, 882 | 864, 877 |
+
+The main number is over a quarter higher in `busy-rooms` and `heavy-state`, in all four pairs. Two runs can't settle that, and nobody has traced it. The 11% of memory didn't show again.
+
 ## Availability
 
 - If at most half of the nodes start again after a stop of all, turns wait 10 s for the other clocks.
@@ -31,12 +47,19 @@ The last fixes of stops, orders and the note of a disk's newest file came after 
 - A command without an answer waits until its order has expired: 17 s, or 65 s for an import.
 - A front's move waits for a packet at the new holder.
 - Deleted data in a damaged object waits for an operator. That promise was given up, to end a loss.
+- After a pause of all machines, timers are late until an operator sets the clock.
+- After a loss of power while a member stays off, turns wait until it is given up, and a recovery up to 3 s more.
+- A killed process is declared dead 100 to 200 ms later.
+- An outage just after slow answers of etcd holds a move's actors for twice such an answer.
+- After a salvage, a letter that may have run holds up its sender's later ones.
+- A player's call with a key mostly takes two more commits. An actor can retain 192 MiB, and not 64. Disks are sized for six logs, and not three.
 
 ## Formats and protocols
 
-The stored format is 12, and reads 8 to 11. The peer protocol is 15, so the upgrade is a stop of all nodes. The client protocol stays 2, with the new frames `recall` and `finish`,
+The stored format is 13, and reads 8 to 12. The store has marks under `_directory/`. The peer protocol is 16, so the upgrade is a stop of all nodes. The client protocol stays 2, with the new frames `recall`, `finish` and `clock`,
 and with fragments of large messages. A letter between nodes has 9 bytes more, and an order about 18 in its actor until it expires.
 
 ## Fixes that bred bugs
 
 Four testers, all models, tried the fixes for under half an hour each. They found 36 bugs, of which the fixes had caused 26. Most of those came from a new refusal or wait that ordinary use also met.
+Five more tried the fixes of format 13. They found 20 bugs, of which the fixes had caused 10 and made one likelier. The other nine were gaps in them.

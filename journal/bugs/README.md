@@ -364,8 +364,10 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [Exports that began together took each other's pages](exports-took-each-others-pages.md)
 - [Exports took turns only for a minute](exports-took-turns-only-for-a-minute.md)
 - [Fetches of tokens hung, came late or came too slowly](fetches-of-tokens-got-in-each-others-way.md)
+- [Fewer pings between the output make readers look away again](fewer-pings-made-readers-look-away.md)
 - [Files that hung took the whole store from every node](files-that-hung-took-all-threads.md)
 - [Four accounts got every player barred whose effect was slow](a-siege-barred-slow-effects.md)
+- [Four gaps in the fixes of liveness, sickness and uploads](gaps-in-the-fixes-of-liveness-and-uploads.md)
 - [Four messages of one player took 2 GB](a-body-swelled-when-it-was-read.md)
 - [Four stories passed only with their ten seeds](stories-that-depended-on-their-draws.md)
 - [From a slow store, large actors never woke](slow-reads.md)

@@ -62,3 +62,5 @@ or if that `welcome` lay unread for as long.
 
 **Two faults of that fix** were found by its tester, a model; tried-sessions-2 and 3. A date that had first been put ahead counted as a sleep, and hid a real one. Now only what the date has shown since the last new join is taken off.
 And a step of the cluster's clock expired joins that were made long after it. A `clock` now also comes before each `again`, so only a step after the join, or in the quarter of `session_timeout` before it, still does that. Both have a case in `resuming.script`.
+
+**Setting the cluster's clock then closed young joins,** as found by a tester of the fix, a model; tried-sessions-3. That is mended unless the clock steps after the join, or within 30 s before it. The tester's case wasn't rerun.

@@ -602,7 +602,8 @@ fn a_players_loud_timers_hold_up_none_once_another_player_has_joined() {
     tell_with(adjust, |world| {
         let eve = world.sit(ROOM)?;
         let soon = Occasion::Timer { ms: 10, repeats: false };
-        world.ask(eve, Deed::Timer { ms: 500, repeats: false })?;
+        // An answer can take longer than this timer, so the loud one doesn't wait for it.
+        world.send_from(eve, Deed::Timer { ms: 500, repeats: false })?;
         world.ask(eve, Deed::Later(soon, Deed::Shout(500_000).into()))?;
         for (is_alone, due) in [(true, 1), (false, 2)] {
             if !is_alone {

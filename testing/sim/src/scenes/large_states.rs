@@ -43,13 +43,20 @@ fn an_actor_runs_on_while_a_slow_link_carries_its_large_image() {
         world.place(KEEPER, 1)?;
         let seat = world.sit_at(1, KEEPER)?;
         world.ask(seat, Deed::Resize(4 << 20))?;
-        let fenced = world.count_steps("fenced");
+        let [offered, fenced] = ["offered", "fenced"].map(|step| world.count_steps(step));
         world.order_move(KEEPER, 2)?;
         world.run_for(2 * SECOND)?;
         (0..3).try_for_each(|_| world.ask(seat, Deed::bulk()))?;
         world.run_for(8 * SECOND)?;
         ensure!(world.count_steps("fenced") == fenced, Undisturbed, "it was stopped for its image");
-        world.run_for(30 * SECOND)?;
+        // The link's delays are random, and it needs 35 to 42 s for the image.
+        let limit = world.now() + 40 * SECOND;
+        while world.count_steps("fenced") == fenced {
+            ensure!(world.now() < limit, Progress, "its image has not arrived");
+            world.run_for(SECOND / 10)?;
+        }
+        ensure!(world.count_steps("offered") == offered + 1, Progress, "the move began again");
+        world.run_for(3 * SECOND)?;
         ensure!(world.owner(KEEPER)? == 2, Progress, "it has not moved");
         Ok(())
     });
