@@ -31,5 +31,6 @@ That of the slow network still compares every segment with its replicas.
 
 `an_actor_runs_on_while_a_slow_link_carries_its_large_image` allowed about 40 s for an image that its own link, whose delays are random, needs 33 to 39 s to carry. So 1 of 40 seeds failed. With the fixes of format 13 it needs 35 to 42 s, which nobody has traced, and 3 of 40 failed.
 It now allows 50 s for the image. In return it demands that the move never begins again, and ends within 3 s of its fence.
+A second reader judged that milder, since it hides the slowdown. So the old limit stays as an open bug, in `known_issue_a_slow_link_carries_a_large_image_within_40_s`.
 
 `a_players_loud_timers_hold_up_none_once_another_player_has_joined` failed for 3 of 40 seeds. It waited for one timer's answer before it set the loud one, so the first could fire before anything held it. Both stories now pass 80 seeds.

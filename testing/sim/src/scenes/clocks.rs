@@ -633,7 +633,7 @@ fn a_sleepers_timer_fires_after_a_clock_that_was_an_hour_ahead() {
 #[test]
 fn a_jump_of_all_clocks_loses_nothing_and_ends_no_session() {
     const ENDED: u32 = 3;
-    for (years, is_ordered) in [(10, true), (10, false), (-10, false)] {
+    for (years, is_ordered) in [(10, true), (10, false), (-10, true), (-10, false)] {
         tell_with(
             |plan| plan.config.erase_within = Duration::from_secs(30),
             |world| {

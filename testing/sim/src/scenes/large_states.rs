@@ -4,9 +4,10 @@ use decant_core::api::operator::Command;
 
 use super::stage::{KEEPER, SAVED, tell, tell_with};
 use crate::agenda::{MILLISECOND, SECOND};
-use crate::check::ensure;
+use crate::check::{Verdict, ensure};
 use crate::game::Deed;
 use crate::plan::Plan;
+use crate::world::World;
 
 #[test]
 fn an_actor_runs_on_while_the_target_of_its_drain_takes_long_to_load_it() {
@@ -34,8 +35,7 @@ fn an_actor_runs_on_while_the_target_of_its_drain_takes_long_to_load_it() {
 }
 
 /// A few large turns wait behind the image, though the actor writes far less than the link carries.
-#[test]
-fn an_actor_runs_on_while_a_slow_link_carries_its_large_image() {
+fn carry_a_large_image(wait: impl Fn(&mut World, [u64; 2]) -> Verdict) {
     let slow_link = |plan: &mut Plan| {
         (plan.latency, plan.config.tuning.handoff.window_bytes) = (100 * MILLISECOND, 4 << 10);
     };
@@ -49,6 +49,15 @@ fn an_actor_runs_on_while_a_slow_link_carries_its_large_image() {
         (0..3).try_for_each(|_| world.ask(seat, Deed::bulk()))?;
         world.run_for(8 * SECOND)?;
         ensure!(world.count_steps("fenced") == fenced, Undisturbed, "it was stopped for its image");
+        wait(world, [offered, fenced])?;
+        ensure!(world.owner(KEEPER)? == 2, Progress, "it has not moved");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_actor_runs_on_while_a_slow_link_carries_its_large_image() {
+    carry_a_large_image(|world, [offered, fenced]| {
         // The link's delays are random, and it needs 35 to 42 s for the image.
         let limit = world.now() + 40 * SECOND;
         while world.count_steps("fenced") == fenced {
@@ -56,8 +65,16 @@ fn an_actor_runs_on_while_a_slow_link_carries_its_large_image() {
             world.run_for(SECOND / 10)?;
         }
         ensure!(world.count_steps("offered") == offered + 1, Progress, "the move began again");
-        world.run_for(3 * SECOND)?;
-        ensure!(world.owner(KEEPER)? == 2, Progress, "it has not moved");
-        Ok(())
+        world.run_for(3 * SECOND)
     });
+}
+
+/// It depends on the draws.
+#[test]
+fn known_issue_a_slow_link_carries_a_large_image_within_40_s() {
+    let story = || carry_a_large_image(|world, _| world.run_for(30 * SECOND));
+    match std::panic::catch_unwind(story).map_err(|it| it.downcast::<String>().unwrap()) {
+        Ok(()) => println!("KNOWN ISSUE did not show"),
+        Err(why) => assert!(why.contains("it has not moved"), "{why}"),
+    }
 }
