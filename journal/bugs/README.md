@@ -381,6 +381,7 @@ its entry, and among the [known issues](../../docs/known-issues.md).
 - [In a user namespace, a drain broke busy connections](a-user-namespace-broke-busy-connections.md)
 - [Inputs that waited for room were still lost at their actor's end](the-last-call-missed-inputs.md)
 - [Jobs that came due together filled the admin ports](jobs-filled-the-admin-ports.md)
+- [Keyed pushes that are never confirmed now and then grow a node by over 100 MB](unconfirmed-keyed-pushes-pass-their-limit.md)
 - [Keys that had become equal were merged under one version](equal-keys-were-merged.md)
 - [Large shapes didn't fit into the directory](large-shapes-did-not-fit-the-directory.md)
 - [Late packets were refused for their timestamps](late-packets-were-refused-for-their-timestamps.md)
