@@ -297,21 +297,45 @@ fn a_disk_that_has_lost_frames_never_has_its_old_id_again() {
     let by_rot = |folder: &Path| flip(folder, FIRST + 1);
     for lose in [by_an_operator, by_rot] {
         let folder = tempdir().unwrap();
-        let mut disk = Disk::open(folder.path());
+        let mut disk = Disk::open_with(folder.path(), WITHOUT_SPARES).unwrap();
         assert!((FIRST..FIRST + 3).all(|index| disk.write(1, index, SIZE)));
+        assert_eq!(files(folder.path()).len(), 1);
         let old = disk.id;
         drop(disk);
         lose(folder.path());
 
         let mut disk = Disk::open(folder.path());
         disk.store.submit(vec![DiskRequest::Forget(segment(1))]);
-        // A store that closes drops what it has yet to write, and only an append is answered.
         assert!(disk.write(2, FIRST, SIZE));
         let new = disk.id;
         drop(disk);
         let disk = Disk::open(folder.path());
         assert!(!disk.inventory.damaged && disk.id == new && new != old);
     }
+}
+
+/// The newest file begins with a list of all replicas, so none can have vanished from an older one.
+#[test]
+fn a_replica_that_has_rotted_in_an_older_file_is_damaged_though_nothing_of_it_is_left() {
+    let folder = tempdir().unwrap();
+    let mut disk = Disk::open_with(folder.path(), WITHOUT_SPARES).unwrap();
+    assert!(disk.write(1, FIRST, SIZE));
+    assert!((FIRST..FIRST + 8).all(|index| disk.write(2, index, SIZE)));
+    assert_eq!(files(folder.path()).len(), 2);
+    let id = disk.id;
+    drop(disk);
+    flip(folder.path(), FIRST);
+
+    let whole = (segment(2), Index(FIRST + 7));
+    for _ in 0..2 {
+        let Disk { inventory, .. } = Disk::open(folder.path());
+        assert!(inventory.damaged);
+        assert_eq!(inventory.segments, [(segment(1), Index(FIRST - 1)), whole]);
+    }
+    Disk::open(folder.path()).store.submit(vec![DiskRequest::Forget(segment(1))]);
+    let disk = Disk::open(folder.path());
+    assert_eq!(disk.inventory, Inventory { segments: vec![whole], ..Inventory::default() });
+    assert_eq!(disk.id, id);
 }
 
 #[test]

@@ -26,6 +26,8 @@ const SMALL: Limits = Limits {
     file_life: Duration::MAX,
     busy_fill_time: Duration::from_secs(60),
 };
+/// A frame goes to a spare file as soon as the janitor has made one. Without that, sizes alone say where it is.
+const WITHOUT_SPARES: Limits = Limits { busy_fill_time: Duration::ZERO, ..SMALL };
 const PATIENCE: Duration = Duration::from_secs(60);
 const FIRST: u64 = 100;
 

@@ -168,7 +168,12 @@ fn a_folder_that_was_copied_while_in_use_opens() {
             let _ = fs::copy(&file, copy.path().join(file.file_name().unwrap()));
         }
         let mut old = Disk::open(copy.path());
-        assert!(old.id == id || old.inventory.segments.is_empty());
+        // A copy can have a frame and lack the one before. It is then another disk, by a note and by nothing else.
+        let note = files(copy.path()).into_iter().find_map(|file| {
+            u64::from_str_radix(file.file_name()?.to_str()?.strip_prefix("lost-frames-")?, 16).ok()
+        });
+        assert!(note.is_none() || old.inventory.damaged);
+        assert!(old.id.0 == id.0 ^ note.unwrap_or(0) || old.inventory.segments.is_empty());
         if let Some(&(_, last)) = old.inventory.segments.first().filter(|it| it.0 == segment(0)) {
             assert!(old.verify(0, FIRST) == last.0 + 1 || old.inventory.damaged);
         }
