@@ -39,4 +39,4 @@ What is open or left is among the [known issues](../docs/known-issues.md), and e
 | 34, 39 | The lists of known issues and of promises | Restored. |
 | 36 | A very slow reader is closed while the pool is full | Open. |
 | 37 | Bad input harms others | Open, with an argument that one process can't prevent it. |
-| 38 | Parked timers end with their actor | Open, and now listed. |
+| 38 | Parked timers end with their actor | [Restored](bugs/failed-timers-ended-with-their-actor.md). |

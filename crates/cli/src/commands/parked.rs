@@ -33,7 +33,7 @@ enum Action {
     Retry {
         #[command(flatten)]
         actors: Actors,
-        /// Also the letters that have come back to an earlier actor at that address, which has ended
+        /// Also those of an earlier actor at that address, which has ended
         #[arg(long)]
         earlier_lives: bool,
     },

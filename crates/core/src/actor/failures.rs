@@ -50,7 +50,7 @@ impl RuntimeState {
             Input::Retry(id) => !self.started && self.parking.get(*id)?.is_orphan_in(self.life),
             _ => false,
         };
-        is_orphan.then(|| Failure::new(Code::Ended, "it came back after its sender had ended"))
+        is_orphan.then(|| Failure::new(Code::Ended, "the actor that it is for has ended"))
     }
 
     /// Changes the failure of a letter that would be parked, if there is no room for that. Marks that of a
@@ -195,12 +195,14 @@ impl RuntimeState {
         }
     }
 
-    /// Parked letters go back when their actor ends, and what it was waiting for ends with it. A
-    /// letter that has come back stays, since it has reached nobody. So does one that may have run.
+    /// Parked letters go back when their actor ends, unless they may have run. What can't go back stays for an operator.
+    ///
+    /// After the [last call](super::last_call), what still waits for room came later than the turn that ends the actor.
+    /// It ends as it would have if neither had had to wait.
     pub(super) fn end_parking(&mut self, sink: &mut Sink) {
-        let ends = |it: &Parked| {
-            !matches!(it.input, Unrun::Letter { content: Content::Undelivered { .. }, .. })
-                && !it.may_have_run()
+        let ends = |it: &Parked| match it.input.can_go_back() {
+            true => !it.may_have_run(),
+            false => waits_for_room(&it.why) && it.is_for_this_life_only(),
         };
         for Parked { input, why, .. } in self.parking.remove_all(ends) {
             let reason = format!("its receiver ended while it was parked: {}", why.reason);
@@ -208,6 +210,7 @@ impl RuntimeState {
         }
         self.parking
             .give_up_waits_for_room(&Failure::new(Code::Ended, "its sender has ended since"));
+        self.parking.outlive_the_actor();
         // None of those that stay is to be tried any more.
         self.parking.cancel_retries();
     }

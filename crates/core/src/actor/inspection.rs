@@ -88,7 +88,7 @@ fn show_parked(actor: &Actor) -> Vec<ParkedInput> {
         let mut input = show_input(id, parked, &mut room);
         if parked.is_orphan_in(actor.runtime.life) {
             input.why = format!(
-                "its sender has ended, so a retry would give it to a later actor at this address, and needs `--earlier-lives`; before that, {}",
+                "the actor that it is for has ended, so a retry would give it to a later actor at this address, and needs `--earlier-lives`; before that, {}",
                 input.why
             );
         }

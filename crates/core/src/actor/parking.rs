@@ -3,7 +3,7 @@
 //! An input leaves an actor only by running, by going back to its sender, or by an operator's word.
 //! Until then it is *parked* here, in the runtime state, and so goes wherever the actor goes. It is
 //! tried again whenever the actor is loaded, since that may be by another build of the game. Only a
-//! letter that may have run already is not, nor one that has come back to an earlier life of the actor.
+//! letter that may have run already is not, nor an *orphan*, which was meant for an earlier life of the actor.
 //!
 //! A letter that this build can't run, or that may have run, waits *in line*: later letters from its sender are parked
 //! behind it, so that they keep their order. Their wait is bounded in size and in time. All other parked
@@ -129,6 +129,13 @@ pub(super) fn waits_for_room(why: &Failure) -> bool {
     why.code == Code::Limited && why.reason.starts_with(WAITS_FOR_ROOM)
 }
 
+/// How the reason of an orphan begins, unless that is a letter which has come back, and so names its life.
+const OUTLIVED: &str = "it has outlived its actor: ";
+
+fn outlived(why: &Failure) -> Failure {
+    Failure::new(Code::Ended, format!("{OUTLIVED}{}", why.reason))
+}
+
 /// Why a letter is parked that has had no try yet.
 pub(super) fn waits_in_line(from: &Address) -> Failure {
     Failure::new(Code::Halted, format!("it waits behind an earlier letter from {from}"))
@@ -145,15 +152,27 @@ impl Parked {
         matches!(self.input, Unrun::Letter { .. }) && may_have_run(&self.why)
     }
 
+    /// Whether it is a timer, a result, an answer or a leave, and no orphan yet.
+    pub(super) fn is_for_this_life_only(&self) -> bool {
+        !self.input.can_go_back() && !self.has_come_back() && !self.has_outlived_its_actor()
+    }
+
+    fn has_come_back(&self) -> bool {
+        matches!(self.input, Unrun::Letter { content: Content::Undelivered { .. }, .. })
+    }
+
+    pub(super) fn has_outlived_its_actor(&self) -> bool {
+        self.why.code == Code::Ended && self.why.reason.starts_with(OUTLIVED)
+    }
+
     pub(super) fn is_orphan_in(&self, life: Life) -> bool {
-        matches!(&self.input, Unrun::Letter { content, .. } if content.is_orphan_in(life))
+        self.has_outlived_its_actor()
+            || matches!(&self.input, Unrun::Letter { content, .. } if content.is_orphan_in(life))
     }
 
     /// Whether it has come back, and the game has said that its handler isn't meant. A later build might not know.
     fn is_turned_down(&self) -> bool {
-        let has_come_back =
-            matches!(self.input, Unrun::Letter { content: Content::Undelivered { .. }, .. });
-        has_come_back && self.why.code == Code::Denied
+        self.has_come_back() && self.why.code == Code::Denied
     }
 
     fn needs_order(&self, life: Life) -> bool {
@@ -350,6 +369,8 @@ impl Parking {
     /// Notes that an input has failed again, and stays.
     pub(super) fn note_failure(&mut self, id: ParkedId, why: Failure) {
         self.end_try(id);
+        let is_orphan = self.get(id).is_some_and(Parked::has_outlived_its_actor);
+        let why = if is_orphan { outlived(&why) } else { why };
         if self.get(id).is_some_and(|it| !it.input.stays_in_line(&why)) {
             self.leave_line(id);
         }
@@ -362,7 +383,10 @@ impl Parking {
         self.end_try(id);
         self.unlist_by_reason(id);
         let parked = self.inputs.remove(&id)?;
-        if let Unrun::Timer { id: timer, .. } = parked.input {
+        // An import may have given an orphan's number to a timer of this life.
+        if let Unrun::Timer { id: timer, .. } = parked.input
+            && !parked.has_outlived_its_actor()
+        {
             self.timers.remove(&timer);
         }
         if let Some(weight) = parked.input.stranded_weight() {
@@ -378,6 +402,16 @@ impl Parking {
 
     pub(super) fn cancel_timer(&mut self, timer: TimerId) {
         self.timers.get(&timer).copied().map(|id| self.remove(id));
+    }
+
+    /// Makes orphans of the timers, results, answers and leaves, as their actor ends.
+    pub(super) fn outlive_the_actor(&mut self) {
+        let its = self.iter().filter(|(_, it)| it.is_for_this_life_only());
+        for (id, why) in Vec::from_iter(its.map(|(id, it)| (id, outlived(&it.why)))) {
+            self.leave_line(id);
+            self.change_reason(id, why);
+        }
+        self.timers.clear();
     }
 
     /// Takes out the inputs that `is_picked` picks, the oldest first.
@@ -475,7 +509,7 @@ impl Parking {
         }
     }
 
-    /// Has all inputs tried again, but for the letters that have come back to an earlier life than this.
+    /// Has all inputs tried again, but for the orphans.
     pub(super) fn order_retry_of(&mut self, life: Life) {
         let meant = self.inputs.values_mut().filter(|it| !it.is_orphan_in(life));
         meant.for_each(|parked| parked.is_ordered |= parked.needs_order(life));

@@ -359,7 +359,10 @@ impl RuntimeState {
                 letters.close(&mut post, to);
             }
             Input::Retry(_) | Input::LastTurn | Input::Import => {}
-            Input::Reset => self.is_deleted_for_good = false,
+            Input::Reset => {
+                self.is_deleted_for_good = false;
+                self.parking.remove_all(|it| it.is_for_this_life_only() && !it.may_have_run());
+            }
             Input::GiveUp(id) => self.give_up_on(id, sink),
             Input::Discard(id) => self.discard(id, sink),
             Input::Delete | Input::DeleteForGood => {

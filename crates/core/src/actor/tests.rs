@@ -78,7 +78,8 @@ impl Game for Texts {
 }
 
 impl Instance for Text {
-    fn turn(&mut self, call: Call<'_>, _: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
+    fn turn(&mut self, call: Call<'_>, turn: &mut Turn<'_>) -> Result<Option<Bytes>, Failure> {
+        turn.outputs.extend((call.name() == "end").then_some(Output::End));
         self.added.extend(call.name().bytes());
         assert_ne!(call.name(), "panic");
         Ok(None)
@@ -413,9 +414,9 @@ fn a_returned_letter_that_waited_for_room_when_its_actor_was_reset_reaches_no_la
     assert_eq!((parking.len(), parking.next_to_try(Default::default())), (1, None));
 }
 
-fn wait_for_room_with_a_timer(node: &mut Node) {
+fn wait_for_room_with(node: &mut Node, timer: &str) {
     letter_of(node, Input::Import, Vec::new());
-    let message = Message { name: "pay".into(), body: Bytes::from_static(&[0xc0]) };
+    let message = Message { name: timer.into(), body: Bytes::from_static(&[0xc0]) };
     let timer = super::parking::Unrun::Timer { id: TimerId(1), message, firings: 1 };
     let why = super::parking::waits_for_room_at(&"bank/1".parse().unwrap());
     node.actor.runtime.parking.add(timer, Default::default(), why, WallTime(0));
@@ -458,17 +459,20 @@ fn delete_for_good(Node { setup, actor, .. }: Node) -> Box<super::Report> {
     Box::new(visit).run(&mut Unwatched, None)
 }
 
-#[test]
-fn what_waits_for_room_runs_before_a_deletion() {
-    let mut node = Node::new();
-    wait_for_room_with_a_timer(&mut node);
-    let report = delete_for_good(node);
+fn inputs_of(report: &super::Report) -> Vec<Input> {
     let rest = &mut &report.entries[..];
     let inputs = std::iter::from_fn(|| take_stored(rest).ok()).filter_map(|entry| match entry {
         Entry::Turn(turn) => Some(turn.input),
         _ => None,
     });
-    let inputs = Vec::from_iter(inputs);
+    inputs.collect()
+}
+
+#[test]
+fn what_waits_for_room_runs_before_a_deletion() {
+    let mut node = Node::new();
+    wait_for_room_with(&mut node, "pay");
+    let inputs = inputs_of(&delete_for_good(node));
     let is_right = matches!(inputs[..], [Input::Retry(_), Input::LastTurn, Input::DeleteForGood]);
     assert!(is_right, "{inputs:?}");
 }
@@ -482,7 +486,7 @@ fn an_actor_that_is_deleted_for_good_sleeps_as_a_tombstone() {
 #[test]
 fn an_export_has_a_timer_that_waits_for_room() {
     let mut node = Node::new();
-    wait_for_room_with_a_timer(&mut node);
+    wait_for_room_with(&mut node, "pay");
     let state = [&decant_data::header::header(1, true)[..], &[0xc0]].concat().into();
     let snapshot = Snapshot { runtime: node.actor.encode_runtime_state(), state };
     let dump = super::dump::dump(&(snapshot, Rope::default())).unwrap().unwrap();
@@ -513,4 +517,55 @@ fn a_letter_that_was_parked_at_a_missing_actor_is_tried_once_that_is_created() {
     letter_of(&mut node, Input::Import, Vec::new());
     let runtime = &mut node.actor.runtime;
     assert!(runtime.parking.next_to_try(runtime.life).is_some());
+}
+
+fn park_a_failed_timer(node: &mut Node) {
+    let message = Message { name: "pay".into(), body: Bytes::new() };
+    let timer = super::parking::Unrun::Timer { id: TimerId(1), message, firings: 1 };
+    let why = Failure::new(Code::Panicked, "");
+    node.actor.runtime.parking.add(timer, Default::default(), why, WallTime(0));
+}
+
+#[test]
+fn a_timer_that_has_outlived_its_actor_is_apart_from_a_later_one_of_its_number() {
+    let mut node = Node::new();
+    letter_of(&mut node, Input::Import, Vec::new());
+    park_a_failed_timer(&mut node);
+    letter_of(&mut node, Input::Timer(TimerId(0)), vec![Output::End]);
+    letter_of(&mut node, Input::Import, Vec::new());
+    park_a_failed_timer(&mut node);
+    assert_eq!(node.actor.parked(), 2);
+    letter_of(&mut node, Input::Timer(TimerId(0)), vec![Output::CancelTimer(TimerId(1))]);
+    assert_eq!(node.actor.parked(), 1);
+
+    // A reset drops what this life has parked, and a deletion drops all.
+    park_a_failed_timer(&mut node);
+    letter_of(&mut node, Input::Reset, vec![Output::End]);
+    assert_eq!(node.actor.parked(), 1);
+    letter_of(&mut node, Input::Delete, vec![Output::End]);
+    assert_eq!(node.actor.parked(), 0);
+}
+
+#[test]
+fn a_cancelled_timer_does_not_fire_though_it_is_due_or_parked() {
+    let (mut node, id) = (Node::new(), TimerId(1));
+    let message = Message { name: "pay".into(), body: Bytes::new() };
+    let repeat = Repeat::CatchingUp(Duration::from_secs(1));
+    letter_of(
+        &mut node,
+        Input::Import,
+        vec![Output::SetTimer { id, after: Duration::ZERO, repeat, message }],
+    );
+    park_a_failed_timer(&mut node);
+    assert_eq!((node.actor.alarm(), node.actor.parked()), (Some(WallTime(0)), 1));
+    letter_of(&mut node, Input::Timer(TimerId(0)), vec![Output::CancelTimer(id)]);
+    assert_eq!((node.actor.alarm(), node.actor.parked()), (None, 0));
+}
+
+#[test]
+fn an_actor_that_a_waiting_input_ends_ahead_of_its_deletion_gets_no_turn_after_that() {
+    let mut node = Node::new();
+    wait_for_room_with(&mut node, "end");
+    let inputs = inputs_of(&delete_for_good(node));
+    assert!(matches!(inputs[..], [Input::Retry(_), Input::DeleteForGood]), "{inputs:?}");
 }

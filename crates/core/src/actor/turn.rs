@@ -157,7 +157,7 @@ pub(crate) enum Entry<'a> {
     Overdue(TimerId, WallTime),
     /// Who has caused all turns of this life, with the next one.
     Author(Author),
-    /// The same as [`RetryOrdered`](Self::RetryOrdered) for all, but for the letters of earlier lives.
+    /// The same as [`RetryOrdered`](Self::RetryOrdered) for all, but for the inputs of earlier lives.
     RetryOfThisLifeOrdered,
     /// A part of a [`fallback`](super::fallback).
     Fallback {
@@ -289,6 +289,15 @@ impl RuntimeState {
             Input::Retry(id) => match self.parking.get(id)?.input {
                 Unrun::Timer { id, ref message, .. } => tell(Sender::Timer(id), message),
                 Unrun::Result { effect, ref result } => tell(Sender::Effect(effect), result),
+                // An operator has given it to this life.
+                Unrun::Letter {
+                    ref from,
+                    content:
+                        Content::Answer { ref then, ref answer, .. }
+                        | Content::DoubtfulAnswer { ref then, ref answer, .. },
+                } if self.parking.get(id)?.has_outlived_its_actor() => {
+                    Call::Answer { from, then, answer: answer.as_ref() }
+                }
                 Unrun::Letter { ref from, ref content } => self.call_of(from, content)?,
                 Unrun::Leave { session, ref client, ref why } => {
                     Call::Leave { session, client, why }

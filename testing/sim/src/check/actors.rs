@@ -31,7 +31,7 @@ pub(crate) fn check_actors(
 ) -> Result<usize, Violation> {
     let (mut post, parked) = (Post::default(), &history.parked);
     for (actor, turns) in history.seen() {
-        let mut pending = Pending::default();
+        let (mut pending, mut outlived) = (Pending::default(), Pending::default());
         let mut ended = true;
         for &(id, turn) in &turns {
             ensure!(ended || !turn.starts() || !at_rest, NothingLost, "{actor} restarted: {id:?}");
@@ -41,9 +41,13 @@ pub(crate) fn check_actors(
                 ensure!(has_run || !at_rest, NothingLost, "{actor}'s effect of {id:?} never ran");
             }
             if turn.starts() {
-                pending = Pending::default();
+                let Pending { timers, effects, .. } = std::mem::take(&mut pending);
+                outlived.timers.extend(timers);
+                outlived.effects.extend(effects);
             }
-            pending.take(id, turn)?;
+            // Only an operator may give a later life what an earlier one had parked.
+            let is_given = history.retried.contains(actor) && outlived.awaits(&turn.input);
+            if is_given { &mut outlived } else { &mut pending }.take(id, turn)?;
             pending.add(turn);
             post.add(history, turn)?;
             ended = turn.ends();
@@ -67,6 +71,14 @@ pub(crate) fn check_actors(
 }
 
 impl Pending {
+    fn awaits(&self, input: &Input) -> bool {
+        match input {
+            Input::Timer(timer) => self.timers.contains_key(timer),
+            Input::Effect(effect) => self.effects.contains_key(effect),
+            _ => false,
+        }
+    }
+
     fn take(&mut self, id: TurnId, turn: &Record) -> Verdict {
         let Record { actor, input, time, .. } = turn;
         let expected = match input {

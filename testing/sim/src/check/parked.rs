@@ -48,7 +48,8 @@ impl Leftovers {
             let is_orphan =
                 matches!(stamp, Stamp::Turn(id, _) if history.is_of_an_earlier_life(id));
             let is_stuck = match (input.sort, &deed) {
-                (ParkedSort::Undelivered, _) if is_orphan => true,
+                (ParkedSort::Undelivered | ParkedSort::Answer, _) if is_orphan => true,
+                (ParkedSort::Timer | ParkedSort::Result, _) if is_orphan => true,
                 (ParkedSort::Undelivered, Deed::Bounce(deed)) => deed.never_runs_in(version),
                 (ParkedSort::Undelivered, _) => false,
                 (ParkedSort::Tell | ParkedSort::Ask, deed) if deed.always_fails() => false,

@@ -1,0 +1,25 @@
+# Parked timers and results ended with their actor
+
+**Found by** a reader of the promises, a model; weakened-38. Promise 1 lets only an operator drop a parked input, and the bounds had been given an exception.
+
+**How it showed.** The handler of a payment's result panics, and the result is parked. The match then calls `cx.end()`, and the result is gone, with the only sign that anything was wrong.
+
+**The cause.** An end kept only the letters that had come back, since only those name their life.
+
+**The fix.** Whatever can't go back stays at the address, as such a letter does. No later life runs it unless an operator says `retry --earlier-lives`. Its reason marks it, so no stored layout changes.
+It gives up its timer's number, since an import may bring that back, and an old log must still number its inputs as it did. A reset and a deletion are an operator's word, and drop it as before.
+
+**What was given up on paper.** Refusing the end while anything is parked would let one bad timer keep a match open for good.
+
+**Two leads that are no bugs.**
+
+- `cx.cancel` drops a firing that is overdue or parked. The manual promises that a cancelled timer doesn't fire. The game has never seen that firing, so for it the timer is still set, and a late one would be the wrong answer.
+- `on_delete` doesn't run if an input that waited for room ends the actor just before. That input came before the order, and had it not waited, the order would have found no actor either.
+  A turn after `cx.end()` would see a state that the game has settled, and could pay its stakes out twice. To skip the input would lose it.
+
+For the same reason an input that waits for room *behind* the one that ends its actor is dropped, as any result is that comes after an end.
+
+**The tests.** The story `what_has_failed_outlives_its_actor_and_runs_in_a_later_life_only_by_order`, and `a_timer_that_has_outlived_its_actor_is_apart_from_a_later_one_of_its_number`.
+The leads are shown by `a_cancelled_timer_does_not_fire_though_it_is_due_or_parked` and `an_actor_that_a_waiting_input_ends_ahead_of_its_deletion_gets_no_turn_after_that`.
+
+**The cost.** An ended actor with such an input keeps a sleeping tombstone, and status names it, until an operator discards it. It counts against the next life's room for parked inputs.
