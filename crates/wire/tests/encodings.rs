@@ -275,6 +275,38 @@ fn a_large_float_may_come_as_its_shortest_digits_and_an_answer_is_never_rounded(
     assert!(typed::decode_exactly::<f32>(&typed::encode(&16777217.25).unwrap()).is_err());
 }
 
+fn map_from_json<K: Ord + serde::de::DeserializeOwned>(json: &str) -> Option<Vec<K>> {
+    let body = json::decode_body(json.as_bytes()).unwrap();
+    let map: std::collections::BTreeMap<K, u8> = typed::decode_from_client(&body).ok()?;
+    Some(map.into_keys().collect())
+}
+
+#[test]
+fn two_spellings_of_a_key_of_bytes_do_not_merge() {
+    for twins in [r#"{"[97]": 1, "a": 2}"#, r#"{"a": 1, "[97]": 2}"#, r#"{"[97]": 1, "[097]": 2}"#]
+    {
+        assert_eq!(map_from_json::<Bytes>(twins), None, "{twins}");
+    }
+    let texts = map_from_json::<Bytes>(r#"{"[+97]": 1, "[97,]": 2, "a": 3}"#).unwrap();
+    assert_eq!(texts, ["[+97]", "[97,]", "a"]);
+
+    type Nested = std::collections::BTreeMap<Bytes, std::collections::BTreeMap<Bytes, u8>>;
+    let body = json::decode_body(br#"{"[1]": {"a": 1}, "[2]": {"[97]": 2}}"#).unwrap();
+    assert_eq!(typed::decode_from_client::<Nested>(&body).unwrap().len(), 2);
+}
+
+#[test]
+fn a_key_of_128_bits_comes_from_json_as_it_went_or_as_its_digits() {
+    let map = std::collections::BTreeMap::from([(7, 1_u8), (u128::MAX, 2)]);
+    let shown = json::encode_body(&typed::encode(&map).unwrap());
+    assert_eq!(map_from_json(&shown), Some(vec![7, u128::MAX]));
+    let digits = format!(r#"{{"7": 1, "{}": 2}}"#, i128::MIN);
+    assert_eq!(map_from_json(&digits), Some(vec![i128::MIN, 7]));
+    for bad in [digits, r#"{"07": 1}"#.into(), shown.replacen('{', r#"{"7": 3, "#, 1)] {
+        assert_eq!(map_from_json::<u128>(&bad), None, "{bad}");
+    }
+}
+
 #[test]
 fn a_key_of_bytes_comes_back_from_json_as_it_went() {
     let keys = [&b""[..], b"\x01\xff", b"[1]"].map(Bytes::from_static);

@@ -1,6 +1,6 @@
 //! Reads what the `writer` writes, and any other MessagePack.
 
-use std::{borrow::Cow, collections::BTreeSet};
+use std::{borrow::Cow, collections::BTreeSet, str::FromStr};
 
 use rmp_serde::MSGPACK_EXT_STRUCT_NAME;
 use serde::de::value::SeqDeserializer;
@@ -58,6 +58,8 @@ pub(crate) struct Reader<'de> {
     last: &'de [u8],
     /// The bytes from the last key on.
     key: &'de [u8],
+    /// Whether the keys of the innermost map are texts of lists of bytes, once one could have been.
+    has_listed_keys: Option<bool>,
     /// The name that the innermost struct or enum gave. `#[data]` lists the retired fields in it,
     /// each after a slash, since serde has no other way to tell a reader of them.
     owner: &'static str,
@@ -85,6 +87,7 @@ impl<'de> Reader<'de> {
             wrappers: 0,
             last: bytes,
             key: &[],
+            has_listed_keys: None,
             owner: "",
             entries: 0,
             parsed: Vec::new(),
@@ -175,6 +178,27 @@ impl<'de> Reader<'de> {
             other => other,
         };
         self.visit(item, to)
+    }
+
+    #[inline]
+    fn is_at_an_outsiders_key(&self) -> bool {
+        self.is_lenient() && self.last.len() == self.key.len()
+    }
+
+    /// JSON has no other keys than texts, so a client's key may be the text of a list of bytes.
+    ///
+    /// A map can't have other keys beside such, since two of those could mean the same.
+    fn listed_key(&mut self, item: Item) -> Result<Option<Vec<u8>>> {
+        if !self.is_at_an_outsiders_key() {
+            return Ok(None);
+        }
+        let bytes = if let Item::Text(text) = item { parse_bytes(text) } else { None };
+        if *self.has_listed_keys.get_or_insert(bytes.is_some()) != bytes.is_some() {
+            return Err(Error::new(
+                "either all keys of a map are lists such as \"[1,2]\", or none is",
+            ));
+        }
+        Ok(bytes)
     }
 
     /// Takes a number for a float that has this many bits of precision. Serde would round any.
@@ -353,15 +377,21 @@ fn as_large_float(number: i128) -> Option<Item<'static>> {
 }
 
 /// Takes only the one way to write each number, so that no two keys become one.
-fn parse_integer(digits: &[u8]) -> Option<Item<'static>> {
+fn parse_digits<T: FromStr + ToString>(digits: &[u8]) -> Option<T> {
     let digits = str::from_utf8(digits).ok()?;
-    let number = digits.parse::<i128>().ok().filter(|it| it.to_string() == digits)?;
+    digits.parse::<T>().ok().filter(|it| it.to_string() == digits)
+}
+
+fn parse_integer(digits: &[u8]) -> Option<Item<'static>> {
+    let number: i128 = parse_digits(digits)?;
     number.try_into().map(Item::Unsigned).or(number.try_into().map(Item::Signed)).ok()
 }
 
 fn parse_bytes(text: &[u8]) -> Option<Vec<u8>> {
-    let numbers = str::from_utf8(text).ok()?.strip_prefix('[')?.strip_suffix(']')?;
-    numbers.split_terminator(',').map(|it| it.parse().ok()).collect()
+    match text.strip_prefix(b"[")?.strip_suffix(b"]")? {
+        [] => Some(Vec::new()),
+        numbers => numbers.split(|it| *it == b',').map(parse_digits).collect(),
+    }
 }
 
 /// This is apart so that its frame isn't on the stack at each level.
@@ -414,13 +444,20 @@ macro_rules! as_they_come {
 macro_rules! wide {
     ($($method:ident => $visit:ident($type:ty),)*) => {$(
         fn $method<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
-            match self.take()? {
-                Item::F64(0.0) if self.is_lenient() => to.visit_u64(0),
-                Item::Bytes(bytes) => match bytes.try_into() {
+            let item = self.take()?;
+            match (self.listed_key(item)?.as_deref(), item) {
+                (Some(bytes), _) | (_, Item::Bytes(bytes)) => match bytes.try_into() {
                     Ok(bytes) => to.$visit(<$type>::from_be_bytes(bytes)),
                     Err(_) => Err(Error::invalid_length(bytes.len(), &"16 bytes")),
                 },
-                other => self.visit(other, to),
+                (_, Item::F64(0.0)) if self.is_lenient() => to.visit_u64(0),
+                (_, Item::Text(digits)) if self.is_at_an_outsiders_key() => {
+                    match parse_digits(digits) {
+                        Some(number) => to.$visit(number),
+                        None => self.visit(item, to),
+                    }
+                }
+                _ => self.visit(item, to),
             }
         }
     )*};
@@ -435,14 +472,9 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         deserialize_bool deserialize_char deserialize_string deserialize_unit
     }
 
-    /// JSON has no other keys than texts, so a client's key may be the text of a list of bytes.
     fn deserialize_bytes<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
         let item = self.take()?;
-        if let Item::Text(text) = item
-            && self.is_lenient()
-            && self.last.len() == self.key.len()
-            && let Some(bytes) = parse_bytes(text)
-        {
+        if let Some(bytes) = self.listed_key(item)? {
             self.budget.fill::<V::Value>()?;
             return to.visit_byte_buf(bytes);
         }
@@ -548,7 +580,10 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         let item = self.take()?;
         let count = if let Item::Map(count) = item { count } else { 0 };
         self.entries += u64::from(count);
-        self.visit_with(count.max(LEAST_IN_A_TREE), item, to)
+        let outer = self.has_listed_keys.take();
+        let map = self.visit_with(count.max(LEAST_IN_A_TREE), item, to);
+        self.has_listed_keys = outer;
+        map
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, to: V) -> Result<V::Value> {
