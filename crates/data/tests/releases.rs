@@ -231,3 +231,15 @@ fn a_text_that_has_become_an_address_is_loaded_only_if_it_keeps_its_spelling() {
     let kept = seen(&["::1", "::2", "::3", "::4", "10.0.0.1"]);
     assert_eq!(Shadowed::<Seen>::load(&kept).unwrap().live.len(), 5);
 }
+
+#[test]
+fn nor_is_a_text_respelled_that_a_later_release_has_logged_in_a_patch() {
+    let follows = |address: &str| {
+        let (old, mut logged) = (vec!["::1".to_owned()], Vec::new());
+        let new = vec!["::1".to_owned(), address.to_owned()];
+        decant_data::patch::diff(&mut logged, &new, &old, usize::MAX).unwrap();
+        let mut state = Shadowed::new(vec![std::net::IpAddr::from(std::net::Ipv6Addr::LOCALHOST)]);
+        state.apply([&logged[..]]).is_ok()
+    };
+    assert_eq!(["::a", "0::A"].map(follows), [true, false]);
+}

@@ -145,7 +145,10 @@ impl From<Game> for App {
     fn from(game: Game) -> Self {
         let (schema, Game { version, mut kinds, effects, listed }) = (game.schema(), game);
         let listed = Arc::new(listed);
-        kinds.0.values_mut().for_each(|kind| *kind = kind.among(listed.clone()));
+        kinds
+            .0
+            .values_mut()
+            .for_each(|kind| *kind = kind.among(listed.clone(), schema.risky_states.clone()));
         let types = kinds.0.values().map(|kind| kind.type_name()).collect();
         let kinds = Arc::new(kinds.with::<Jobs>().with::<Part>().with::<Desk>());
         let effects = Arc::new(Runner(effects, kinds.clone()));

@@ -33,6 +33,7 @@ pub struct Inbox<A: Actor> {
     pub(crate) game: Kinds,
     /// It is empty until the game is complete.
     pub(crate) listed: Arc<Listed>,
+    pub(crate) risky: decant_schema::RiskyStates,
 }
 
 struct Handler<A: Actor> {
@@ -167,9 +168,9 @@ impl<A: Actor> Inbox<A> {
     }
 
     pub(crate) fn of_kind(game: Kinds) -> Self {
-        let (handlers, answers, returns, shapes, exposed, listed) = Default::default();
+        let (handlers, answers, returns, shapes, exposed, listed, risky) = Default::default();
         let mut inbox =
-            Self { handlers, answers, returns, shapes, exposed, view: None, game, listed };
+            Self { handlers, answers, returns, shapes, exposed, view: None, game, listed, risky };
         A::register(&mut inbox);
         if let crate::Create::OnlyBy(names) = A::CREATE
             && let Some(name) = names.iter().find(|name| !inbox.takes(name))

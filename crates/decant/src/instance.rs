@@ -7,7 +7,7 @@ use bytes::Bytes;
 use decant_core::api::calls::Forwarded;
 use decant_core::api::game::{Call, Frozen, Instance, LoadError, Turn};
 use decant_core::api::views::{View, ViewKind};
-use decant_schema::Schema;
+use decant_schema::{RiskyStates, Schema};
 use decant_wire::typed;
 
 use crate::builtin::{desk::Desk, part::Part};
@@ -21,7 +21,7 @@ use crate::{Actor, Client, Code, Context, Create, Failure, Inbox, Message, Sende
 /// Makes and loads the actors of one kind.
 pub(crate) trait Kind: Send + Sync {
     /// The same kind, in a game that lists these types.
-    fn among(&self, listed: Arc<Listed>) -> Arc<dyn Kind>;
+    fn among(&self, listed: Arc<Listed>, risky: RiskyStates) -> Arc<dyn Kind>;
 
     fn create(self: Arc<Self>) -> Box<dyn Instance>;
     fn load(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, LoadError>;
@@ -44,9 +44,9 @@ pub(crate) trait Kind: Send + Sync {
 }
 
 impl<A: Actor> Kind for Inbox<A> {
-    fn among(&self, listed: Arc<Listed>) -> Arc<dyn Kind> {
+    fn among(&self, listed: Arc<Listed>, risky: RiskyStates) -> Arc<dyn Kind> {
         let mut inbox = Self::of_kind(self.game.clone());
-        inbox.listed = listed;
+        (inbox.listed, inbox.risky) = (listed, risky);
         Arc::new(inbox)
     }
 
@@ -116,11 +116,11 @@ impl<A: Actor> Kind for Inbox<A> {
     }
 
     fn import(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
-        Ok(Box::new(Typed { state: State::import(state)?, inbox: self, turns: 0 }))
+        Ok(Box::new(Typed { state: State::import(state, &self.risky)?, inbox: self, turns: 0 }))
     }
 
     fn load(self: Arc<Self>, state: &[u8]) -> Result<Box<dyn Instance>, LoadError> {
-        Ok(Box::new(Typed { state: State::load(state)?, inbox: self, turns: 0 }))
+        Ok(Box::new(Typed { state: State::load(state, &self.risky)?, inbox: self, turns: 0 }))
     }
 }
 

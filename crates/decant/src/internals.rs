@@ -10,6 +10,6 @@ pub fn load<A: Actor>(saved: &[u8]) -> Result<Option<A>, String> {
     if saved.is_empty() {
         return Ok(None);
     }
-    let state = State::<A>::load(saved).map_err(|why| why.to_string())?;
+    let state = State::<A>::load(saved, &Default::default()).map_err(|why| why.to_string())?;
     Ok(state.started.then_some(state.actor.live))
 }

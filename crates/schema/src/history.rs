@@ -183,6 +183,18 @@ impl History {
         })
     }
 
+    /// The lower versions of a state, each with its last shape.
+    pub(crate) fn before(&self, state: &Part) -> impl Iterator<Item = (&Part, &Shape)> {
+        let lower = match state {
+            Part::State { kind, .. } => {
+                let first = Part::State { kind: kind.clone(), version: 0 };
+                Some(self.exact.range(first..state.clone()))
+            }
+            _ => None,
+        };
+        lower.into_iter().flatten().filter_map(|(part, shapes)| Some((part, &shapes.last()?.1)))
+    }
+
     /// Each kind that it has had, with the highest version of its state.
     pub fn kinds(&self) -> BTreeMap<String, u32> {
         let mut kinds = BTreeMap::new();

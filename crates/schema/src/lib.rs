@@ -7,8 +7,10 @@ pub mod clients;
 mod compare;
 mod history;
 mod schema;
+mod stored;
 mod versions;
 
 pub use decant_data::shape::{Definition, Field, Format, Shape, Variant};
 pub use history::{Conflict, History, Record};
 pub use schema::{Part, Schema};
+pub use stored::RiskyStates;

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Shape;
+use crate::{RiskyStates, Shape};
 
 /// Something of a game that is written by one build, and may be read by another.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,22 +30,26 @@ pub enum Part {
 
 /// The parts of one build.
 #[derive(Debug, Clone, Default)]
-pub struct Schema(BTreeMap<Part, Shape>);
+pub struct Schema {
+    parts: BTreeMap<Part, Shape>,
+    /// What the build is to learn from the cluster that admits it.
+    pub risky_states: RiskyStates,
+}
 
 impl Schema {
     /// Adds a part.
     pub fn insert(&mut self, part: Part, shape: Shape) {
-        self.0.insert(part, shape);
+        self.parts.insert(part, shape);
     }
 
     /// Every part, with its shape.
     pub fn parts(&self) -> impl Iterator<Item = (&Part, &Shape)> {
-        self.0.iter()
+        self.parts.iter()
     }
 
     /// The kinds of actor, each with the version of its state.
     pub fn kinds(&self) -> BTreeMap<String, u32> {
-        let states = self.0.keys().filter_map(|part| match part {
+        let states = self.parts.keys().filter_map(|part| match part {
             Part::State { kind, version } => Some((kind.clone(), *version)),
             _ => None,
         });

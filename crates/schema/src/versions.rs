@@ -155,7 +155,7 @@ fn members(format: &Format) -> Vec<(Option<&str>, &Format)> {
 }
 
 /// Looks through names and restrictions, neither of which is in the bytes.
-fn written<'a>(shape: &'a Shape, format: &'a Format) -> &'a Format {
+pub(crate) fn written<'a>(shape: &'a Shape, format: &'a Format) -> &'a Format {
     match shape.resolve(format) {
         Format::Restricted(_, wider) => written(shape, wider),
         plain => plain,

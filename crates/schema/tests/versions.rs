@@ -113,6 +113,37 @@ fn a_new_version_may_change_whatever_cannot_be_misread() {
     }
 }
 
+/// What the default migration to `New` says of this value, in a cluster that has admitted both.
+fn misreading<New: Data>(old: impl Data) -> Result<(), String> {
+    fn part<T: Data>(_: &T) -> (Part, Shape) {
+        state::<T>(1)
+    }
+    let (mut history, mut schema, mut bytes) = (History::default(), Schema::default(), Vec::new());
+    let (own, shape) = state::<New>(2);
+    history.push(Record { game_version: 1, exact: true, parts: vec![part(&old), state::<New>(2)] });
+    schema.insert(own, shape);
+    assert_eq!(history.conflicts(&schema, 2), []);
+    schema.risky_states.learn(&history, &schema);
+    decant_data::codec::save(&mut bytes, &old, usize::MAX).unwrap();
+    schema.risky_states.check("hero", 1, &bytes)
+}
+
+#[test]
+fn a_change_that_milder_rules_have_admitted_stops_only_the_states_that_it_would_misread() {
+    let party = |gold: i128| Party { id: u128::MAX, heroes: Tree::Fork(vec![Tree::Leaf(gold)]) };
+    type Unsigned = Party<u128, Tree<Option<u128>>>;
+    assert_eq!(misreading::<Unsigned>(party(5)), Ok(()));
+    let said = misreading::<Unsigned>(party(-5)).unwrap_err();
+    assert!(said.contains("was i128, and would be another as u128"), "{said}");
+    assert!(misreading::<Map<i128, u8>>(Map::from_iter([(u128::MAX, 1_u8)])).is_err());
+    assert!(misreading::<Option<String>>(Some(7_u128)).is_err());
+    assert_eq!(misreading::<Option<String>>(None::<u128>), Ok(()));
+
+    assert_eq!(misreading::<Map<String, u32>>(Hale { health: 99 }), Ok(()));
+    assert!(misreading::<Map<String, u32>>(Hale { health: 100 }).unwrap_err().contains("`health`"));
+    assert!(misreading::<Opaque<serde_json::Value>>(vec![Hale { health: 100 }]).is_err());
+}
+
 #[test]
 fn a_migration_that_milder_rules_have_admitted_holds_up_no_later_change() {
     let admitted = [state::<(u128, Hale, Hale)>(1), state::<(String, Bare, Needed)>(2)];

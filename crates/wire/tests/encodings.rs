@@ -399,3 +399,15 @@ fn a_hello_of_another_version_is_refused_with_both_versions() {
     let reason = json::decode_client(hello).unwrap_err().to_string();
     assert!(reason.contains("version 3") && reason.contains("version 2"), "{reason}");
 }
+
+/// No cluster admits that change any more. The bytes don't say whether they are an operator's for the old type, or a `None`.
+#[test]
+#[should_panic(expected = "it has become `None`")]
+fn known_issue_a_stored_null_for_a_unit_struct_stays_one_if_that_becomes_an_option() {
+    #[decant_data::data]
+    struct Chest;
+    let body = json::decode_body(b"[null]").unwrap();
+    assert!(decant_data::codec::load_with_nils::<Vec<Chest>>(&body).is_ok());
+    let chests = decant_data::codec::load_with_nils::<Vec<Option<Chest>>>(&body);
+    assert!(!chests.is_ok_and(|it| it[0].is_none()), "it has become `None`");
+}

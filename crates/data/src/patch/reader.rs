@@ -272,7 +272,10 @@ impl<'a> Value<'a> {
         if self.skips_unknown {
             return codec::read_part(self.bytes, levels);
         }
-        Ok((K::deserialize(&mut codec::Reader::new(self.bytes, levels, Source::Saved))?, false))
+        let mut reader = codec::Reader::new(self.bytes, levels, Source::Saved);
+        let value = K::deserialize(&mut reader)?;
+        codec::check_spelling(&value, self.bytes, &reader.parsed)?;
+        Ok((value, false))
     }
 }
 

@@ -27,7 +27,10 @@ pub(super) async fn admit(
     loop {
         let history = add_up(&records)?;
         object(&history, schema, game_version, mode)?;
-        let Some(record) = next_record(&history, schema, game_version) else { return Ok(()) };
+        let Some(record) = next_record(&history, schema, game_version) else {
+            schema.risky_states.learn(&history, schema);
+            return Ok(());
+        };
         let key = format!("{SCHEMA}{:08}", records.len());
         let (expect, write) = (vec![(key.clone(), None)], vec![(key, Some(record.clone()))]);
         match directory.transact(Txn { expect, write }).await {

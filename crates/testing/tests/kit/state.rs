@@ -229,6 +229,30 @@ fn a_higher_version_alone_drops_no_field_of_a_state() {
     assert_eq!(world.ask_as_actor(&Gemless::at(1), Poke), Ok(3));
 }
 
+/// No world admits this change any more, so this one has no world.
+#[test]
+fn a_default_migration_that_milder_rules_have_admitted_changes_no_sign() {
+    use decant::internals::{App, data::codec, data::header::header};
+    use decant_schema::{History, Record};
+
+    thing!(Signed { gold: i128 }, |_this| 0);
+    thing!(Unsigned { gold: u128 }, |_this| 0, {
+        const VERSION: u32 = 2;
+    });
+    let (app, mut history) = (App::from(Game::new(2).actor::<Unsigned>()), History::default());
+    for schema in [&Game::new(1).actor::<Signed>().schema(), &app.schema] {
+        let parts = schema.parts().map(|(part, shape)| (part.clone(), shape.clone())).collect();
+        history.push(Record { game_version: 1, exact: true, parts });
+    }
+    app.schema.risky_states.learn(&history, &app.schema);
+    let loads = |gold| {
+        let mut state = header(1, true).to_vec();
+        codec::save(&mut state, &Signed { gold }, usize::MAX).unwrap();
+        app.game.load(&"thing/1".parse().unwrap(), &state).is_ok()
+    };
+    assert_eq!([5, -5].map(loads), [true, false]);
+}
+
 #[test]
 fn a_games_own_migration_may_round_a_float() {
     thing!(Fine { speed: f64 }, |this| {
