@@ -17,3 +17,5 @@ Logging the copy as an ordinary save needs a race with the worker, whose patch w
 **The cost.** One whole state in the log for each such turn, ten times a second for a node at most, and an entry of format 13.
 
 **What is left.** A fallback comes up to 350 ms after the slow turn began. There is none for a state of over 8 MiB, or while the log is short of room.
+`known_issue_a_crash_during_a_slow_turn_takes_back_no_more_of_a_large_state` shows that. Without the limit, a node whose visits are all late would log a whole large state ten times a second, ahead of every other actor's commits.
+The fix is a fallback that is a patch. For that the host needs a frozen copy of the last logged state too, which each save of every real-time actor would pay for, and a new format. It wasn't built.

@@ -16,3 +16,6 @@ A snapshot is no longer held to that limit. Otherwise a stored chain that loads 
 
 **Such a chain no longer ends its node.** The reader sees how much stack it has used, and fails while there is room for four more links. The actor then halts, and says why.
 The limit of a save would have been simpler, but it is several times lower, and would halt actors that load well. `a_chain_that_was_stored_too_long_for_the_stack_fails_to_load` lengthens one until that happens.
+
+`known_issue_a_chain_that_an_earlier_version_has_stored_loads_however_long_it_is` shows that it still can't be loaded. Nor could it by the version that stored it. A larger stack for the load alone is no fix, since the copies, comparisons and drops of
+each turn recurse too, and 2,048 links of any size have no bound that a thread could be given.

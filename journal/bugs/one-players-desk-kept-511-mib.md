@@ -16,3 +16,5 @@
 
 **That was bounded later.** A player may have eight unanswered calls with keys at one actor, however old they are, and 32 in all: `calls_that_have_long_waited_are_bounded_at_each_actor_and_in_all`.
 So its desk passes its limit by 32 answers at most, and only four stopped actors with eight calls each keep it from others. Backends stay without such a bound.
+
+`known_issue_a_desk_that_is_nearly_full_takes_one_call_at_a_time` shows what is left. An answer may have 4 MiB and a desk 1 MiB, so to reserve room for answers would leave a player one call at a time, and one stopped actor would keep it from all others.

@@ -49,6 +49,18 @@ fn a_chain_that_was_stored_too_long_for_the_stack_fails_to_load() {
 }
 
 #[test]
+#[should_panic(expected = "too much stack")]
+fn known_issue_a_chain_that_an_earlier_version_has_stored_loads_however_long_it_is() {
+    #[data]
+    #[derive(Default)]
+    struct History(Option<Box<(Option<[Board; 2]>, History)>>);
+    let bytes = [[0x92, 0xc0].repeat(2000), vec![0xc0]].concat();
+    let load = move || Shadowed::<History>::load(&bytes).map(drop);
+    let loader = thread::Builder::new().stack_size(codec::STACK_BYTES).spawn(load).unwrap();
+    loader.join().unwrap().unwrap();
+}
+
+#[test]
 fn a_link_may_have_a_large_key() {
     #[data]
     #[derive(Default)]

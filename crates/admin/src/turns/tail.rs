@@ -254,6 +254,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "are neither shown nor counted")]
+    fn known_issue_a_tail_has_the_turns_of_a_node_that_has_just_joined() {
+        let (old, new) = (Tails::default(), Tails::default());
+        let poll = |nodes: &[&Tails], generation, after| {
+            let turns = nodes.iter().flat_map(|it| it.read(&request("7", after)).unwrap());
+            Tail::join((String::new(), Generation(generation)), after, turns.collect(), Vec::new())
+        };
+        let after = poll(&[&old], 1, None).next;
+        run(&new, 2, 5);
+        let Tail { turns, skipped, .. } = poll(&[&old, &new], 2, Some(after));
+        assert!(turns.len() as u64 + skipped == 5, "its turns are neither shown nor counted");
+    }
+
+    #[test]
     fn only_so_many_actors_are_watched_and_none_for_ever() {
         let tails = Tails::default();
         let watch = |key: usize| tails.read(&request(&key.to_string(), None)).is_ok();

@@ -418,6 +418,22 @@ fn calls_that_have_long_waited_are_bounded_at_each_actor_and_in_all() {
     assert_eq!(taken, [8, 8, 8, 8, 0]);
 }
 
+/// An answer's size is known only once its call has run, and then it must be kept.
+#[test]
+#[should_panic(expected = "answers may pass the limit")]
+fn known_issue_a_desk_that_is_nearly_full_takes_one_call_at_a_time() {
+    let mut desk = Desk { receipt_bytes: PLAYER_RECEIPT_BYTES / 2, ..Desk::default() };
+    let is_taken = |key: &u32| {
+        let (to, key) = (Address::new("shop", &key.to_string()).unwrap(), key.to_string());
+        let receipt = Receipt { fingerprint: 0, progress: Progress::Running(Vec::new()) };
+        desk.check_room(&Client::default(), &to, true).is_ok()
+            && desk.receipts.insert(key.clone(), receipt).is_none()
+            && desk.unanswered.insert(key, to).is_none()
+    };
+    let taken = (0..100).filter(is_taken).count();
+    assert!(taken <= 1, "{taken} answers may pass the limit");
+}
+
 #[test]
 fn calls_that_have_long_waited_keep_a_player_from_no_others() {
     let (mut desk, began, to) =

@@ -298,41 +298,44 @@ fn what_has_failed_outlives_its_actor_and_runs_in_a_later_life_only_by_order() {
     const MATCH: u32 = 2;
     let timer = Occasion::Timer { ms: 10, repeats: false };
     for occasion in [timer, Occasion::Result, Occasion::AnswerOf(SAVED)] {
-        tell(|world| {
-            world.place(MATCH, 1)?;
-            let (seat, name) = (world.sit(KEEPER)?, ActorName::Address(address(MATCH)));
-            for deed in [Deed::Later(occasion, Deed::Bug.into()), Deed::End] {
-                world.ask(seat, Deed::Tell(MATCH, deed.into()))?;
-                world.run_for(2 * SECOND)?;
-            }
-            world.history().is_mended = true;
-            world.power_off(1)?;
-            world.start(1);
-            world.sit(MATCH)?;
-            let plain =
-                ParkedOrder { action: ParkedAction::Retry, only: None, earlier_lives: false };
-            world.ask_owner(Command::Treat(name.clone(), Remedy::Parked(plain)))?;
-            world.run_for(SECOND)?;
-            let parked = world.parked_at(MATCH)?;
-            ensure!(
-                parked == 1,
-                NothingLost,
-                "{parked} inputs are parked, and not its {occasion:?}"
-            );
+        tell_with(
+            |_| {},
+            |world| {
+                world.place(MATCH, 1)?;
+                let (seat, name) = (world.sit(KEEPER)?, ActorName::Address(address(MATCH)));
+                for deed in [Deed::Later(occasion, Deed::Bug.into()), Deed::End] {
+                    world.ask(seat, Deed::Tell(MATCH, deed.into()))?;
+                    world.run_for(2 * SECOND)?;
+                }
+                world.history().is_mended = true;
+                world.power_off(1)?;
+                world.start(1);
+                world.sit(MATCH)?;
+                let plain =
+                    ParkedOrder { action: ParkedAction::Retry, only: None, earlier_lives: false };
+                world.ask_owner(Command::Treat(name.clone(), Remedy::Parked(plain)))?;
+                world.run_for(SECOND)?;
+                let parked = world.parked_at(MATCH)?;
+                ensure!(
+                    parked == 1,
+                    NothingLost,
+                    "{parked} inputs are parked, and not its {occasion:?}"
+                );
 
-            world.treat_parked(name, ParkedAction::Retry)?;
-            world.run_for(SECOND)?;
-            let ran = world.history().count_turns(|turn| {
-                turn.actor == address(MATCH)
-                    && matches!(
-                        turn.input,
-                        Input::Timer(_) | Input::Effect(_) | Input::Answer { .. }
-                    )
-            });
-            let left = world.parked_at(MATCH)?;
-            ensure!((ran, left) == (1, 0), OnceInOrder, "{ran} have run, and {left} are left");
-            Ok(())
-        });
+                world.treat_parked(name, ParkedAction::Retry)?;
+                world.run_for(SECOND)?;
+                let ran = world.history().count_turns(|turn| {
+                    turn.actor == address(MATCH)
+                        && matches!(
+                            turn.input,
+                            Input::Timer(_) | Input::Effect(_) | Input::Answer { .. }
+                        )
+                });
+                let left = world.parked_at(MATCH)?;
+                ensure!((ran, left) == (1, 0), OnceInOrder, "{ran} have run, and {left} are left");
+                Ok(())
+            },
+        );
     }
 }
 

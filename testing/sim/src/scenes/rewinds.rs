@@ -761,29 +761,39 @@ fn save_on_short_disks(afterwards: fn(&mut World)) {
     });
 }
 
+fn take_a_slow_turn(bytes: u32, crashes: bool) {
+    tell_with(plan, |world| {
+        world.place(MATCH, HOME)?;
+        let seat = world.sit(MATCH)?;
+        world.ask(seat, Deed::Resize(bytes))?;
+        world.run_for(SECOND / 2)?;
+        world.ask(seat, Deed::Nothing)?;
+        let before = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. }));
+        world.be_shown(seat, Deed::Push)?;
+        world.machines[HOME].next_turn_takes = Some(2 * SECOND);
+        world.send_from(seat, Deed::Nothing)?;
+        world.run_for(SECOND)?;
+        if crashes {
+            world.power_off(HOME)?;
+        }
+        world.until_acknowledged(seat)?;
+        let ran = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. })) - before;
+        ensure!(ran == 2 + usize::from(crashes), Rewinds, "two messages took {ran} turns");
+        Ok(())
+    });
+}
+
 #[test]
 fn a_crash_during_a_slow_turn_takes_back_nothing_that_was_shown_long_before() {
     for (bytes, crashes) in [(100, true), (100_000, true), (100_000, false)] {
-        tell_with(plan, |world| {
-            world.place(MATCH, HOME)?;
-            let seat = world.sit(MATCH)?;
-            world.ask(seat, Deed::Resize(bytes))?;
-            world.run_for(SECOND / 2)?;
-            world.ask(seat, Deed::Nothing)?;
-            let before = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. }));
-            world.be_shown(seat, Deed::Push)?;
-            world.machines[HOME].next_turn_takes = Some(2 * SECOND);
-            world.send_from(seat, Deed::Nothing)?;
-            world.run_for(SECOND)?;
-            if crashes {
-                world.power_off(HOME)?;
-            }
-            world.until_acknowledged(seat)?;
-            let ran = world.turns_of(MATCH, |it| matches!(it, Input::Client { .. })) - before;
-            ensure!(ran == 2 + usize::from(crashes), Rewinds, "two messages took {ran} turns");
-            Ok(())
-        });
+        take_a_slow_turn(bytes, crashes);
     }
+}
+
+#[test]
+#[should_panic(expected = "two messages took 4 turns")]
+fn known_issue_a_crash_during_a_slow_turn_takes_back_no_more_of_a_large_state() {
+    take_a_slow_turn(9 << 20, true);
 }
 
 #[test]
