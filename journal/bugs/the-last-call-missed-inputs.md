@@ -15,3 +15,7 @@ A deletion makes the call first, over several visits if need be. Of a tester's l
 **The tests.** `so_it_does_before_a_later_firing_of_an_earlier_clock_ends_it` and `and_so_does_an_absence` in `kit/backlogs.rs`, `what_waits_for_room_runs_before_a_deletion` and `an_export_has_a_timer_that_waits_for_room`.
 
 **The cost.** An input that came after the ending firing may now run before it. A deletion still drops an input that has to wait for overdue turns, since no fault of the game's may prevent one.
+
+**The last call could go on for ever,** as found by the tester with a record of requests, a model; record-2. The ending letter went back to its queue, and after a letter the timers have their turn.
+If the undone turn was longer than a clock's period, another firing came to wait each time, and each was sent past the backlog's limit. Now the ending input's queue goes first after the call.
+The test is `the_input_that_ends_an_actor_runs_right_after_its_last_call`.

@@ -137,6 +137,8 @@ impl Actor {
         }
         if ends_too_soon {
             self.runtime.begin_last_call(&group.turns[0].input);
+            // If anything ran between that call and this input, it could come to wait too, and so on for ever.
+            self.mailbox.rotate_to(&group.turns[0].input);
             return self.put_back(group);
         }
         for turn in group.turns {

@@ -128,6 +128,15 @@ impl Mailbox {
         }
     }
 
+    /// Has the inputs of this one's kind go first at the next turn.
+    pub(super) fn rotate_to(&mut self, input: &Input) {
+        self.rotation = match input {
+            Input::Timer(_) => 2,
+            Input::Retry(_) | Input::Letter(_) | Input::EffectDone { .. } => 0,
+            _ => 1,
+        };
+    }
+
     /// Whether a session is about to be closed for what it has left unread.
     pub(super) fn sheds(&self) -> bool {
         matches!(self.from_within.all.front(), Some(Input::Leave { .. }))

@@ -422,11 +422,16 @@ fn wait_for_room_with(node: &mut Node, timer: &str) {
     node.actor.runtime.parking.add(timer, Default::default(), why, WallTime(0));
 }
 
-fn delete_for_good(Node { setup, actor, .. }: Node) -> Box<super::Report> {
+fn delete_for_good(node: Node) -> Box<super::Report> {
     use crate::api::actors::{OrderedRemedy, Remedy};
 
+    let remedy = Some(OrderedRemedy { remedy: Remedy::DeleteForGood, order: None }.into());
+    Box::new(super::Visit { remedy, ..visit_of(node) }).run(&mut Unwatched, None)
+}
+
+fn visit_of(Node { setup, actor, .. }: Node) -> super::Visit {
     let (instant, time) = (Instant(0), WallTime(0));
-    let visit = super::Visit {
+    super::Visit {
         setup: Some(setup.into()),
         now: crate::time::Now { instant, wall: time },
         time,
@@ -454,9 +459,8 @@ fn delete_for_good(Node { setup, actor, .. }: Node) -> Box<super::Report> {
         interim_bytes: 0,
         awaits_holders: false,
         chores: Default::default(),
-        remedy: Some(OrderedRemedy { remedy: Remedy::DeleteForGood, order: None }.into()),
-    };
-    Box::new(visit).run(&mut Unwatched, None)
+        remedy: None,
+    }
 }
 
 fn inputs_of(report: &super::Report) -> Vec<Input> {
@@ -568,4 +572,28 @@ fn an_actor_that_a_waiting_input_ends_ahead_of_its_deletion_gets_no_turn_after_t
     wait_for_room_with(&mut node, "end");
     let inputs = inputs_of(&delete_for_good(node));
     assert!(matches!(inputs[..], [Input::Retry(_), Input::DeleteForGood]), "{inputs:?}");
+}
+
+/// A firing in between could come to wait as well, and so would one during each further try.
+#[test]
+fn the_input_that_ends_an_actor_runs_right_after_its_last_call() {
+    let (mut node, effect) = (Node::new(), crate::ids::EffectId(1));
+    let named = |name: &str| Message { name: name.into(), body: Bytes::new() };
+    let (id, after, repeat) = (TimerId(2), Duration::ZERO, Repeat::Never);
+    let firing = Output::SetTimer { id, after, repeat, message: named("tick") };
+    letter_of(
+        &mut node,
+        Input::Import,
+        vec![firing, Output::Effect { id: effect, work: named("") }],
+    );
+    assert_eq!(node.actor.runtime.parking.next_to_try(node.actor.runtime.life), None);
+    let to_bank = Output::Tell { to: "bank/1".parse().unwrap(), message: named("") };
+    letter_of(&mut node, Input::Import, vec![to_bank]);
+    wait_for_room_with(&mut node, "pay");
+    let result = Input::EffectDone { effect, result: named("end"), stamp: Default::default() };
+    node.actor.mailbox.put_back(result);
+
+    let visit = super::Visit { slice: Duration::from_secs(1), ..visit_of(node) };
+    let inputs = inputs_of(&Box::new(visit).run(&mut Unwatched, None));
+    assert!(matches!(inputs[..], [Input::Retry(_), Input::EffectDone { .. }]), "{inputs:?}");
 }
