@@ -74,7 +74,12 @@ pub enum DoorAction {
     AnswerArp(Duration),
     /// Count its connections. Reports `Counted`.
     Count,
-    /// Begin to look at every packet, so that any flow can be held. Reports `Diverted`.
+    /// Report `Visited` when the next connection comes.
+    AwaitVisit,
+    /// Connect to another node's door through the network, and hang up. Reports nothing.
+    Knock,
+    /// Begin to look at every packet, so that any flow can be held. It ends an `Announce` that is still
+    /// under way. Reports `Diverted`.
     Divert,
     /// Choose a batch of at most this many, stop reading it and hold its packets. Reports `Picked`.
     Pick(usize),
@@ -114,6 +119,8 @@ pub enum DoorEvent {
     Opened { room: usize },
     /// The network was told.
     Announced,
+    /// A connection has come.
+    Visited,
     /// This many of its connections have logged in.
     Counted(usize),
     /// No packet reaches its `connections` unseen any more. Of those, `players` have logged in.

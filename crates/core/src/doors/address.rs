@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use crate::api::door::{DoorAction, Ownership};
-use crate::api::tuning::doors::{ANNOUNCE_AGAIN_AFTER, ANSWER_FOR, CONTESTED_FOR};
+use super::vigil::Vigil;
+use crate::api::door::{DoorAction, DoorId, Ownership};
+use crate::api::tuning::doors::{ANNOUNCE_AGAIN_AFTER, ANSWER_FOR, CALL_HOLDS_A_DRAIN_FOR};
 use crate::api::warning::Warning;
 use crate::context::Context;
 use crate::driver::Action;
@@ -16,7 +17,8 @@ enum Step {
     Opening,
     /// It is open, and may be announced from then on.
     Open(Instant),
-    Announcing,
+    /// The network is being told, since then.
+    Announcing(Instant),
 }
 
 #[derive(Debug)]
@@ -27,8 +29,7 @@ pub(super) struct DoorAddress {
     /// When the network was told so.
     announced: Option<Instant>,
     repeat_after: Duration,
-    /// Until when it repeats that, since the network may yet obey a node that has died.
-    contested_until: Instant,
+    vigil: Vigil,
     renew_at: Instant,
     /// How many more connections the node had room for when the door opened.
     room: usize,
@@ -43,7 +44,7 @@ impl DoorAddress {
             wanted: false,
             announced: None,
             repeat_after: ANNOUNCE_AGAIN_AFTER.0,
-            contested_until: Instant(0),
+            vigil: Vigil::default(),
             renew_at: Instant(0),
             room: 0,
             failure: None,
@@ -57,12 +58,33 @@ impl DoorAddress {
     }
 
     pub(super) fn room(&self) -> Option<usize> {
-        matches!(self.step, Step::Open(_) | Step::Announcing).then_some(self.room)
+        matches!(self.step, Step::Open(_) | Step::Announcing(_)).then_some(self.room)
     }
 
-    /// Whether the door is open, and no announcement is under way that could overtake a later one.
-    pub(super) fn is_idle(&self) -> bool {
-        matches!(self.step, Step::Open(_))
+    /// An announcement that is under way could overtake the target's, so only a drain cuts it short.
+    pub(super) fn may_leave(&self, cx: &Context) -> bool {
+        match self.step {
+            Step::Open(_) => true,
+            Step::Announcing(since) => {
+                cx.is_emptying() && cx.is_past(since + CALL_HOLDS_A_DRAIN_FOR)
+            }
+            Step::Closed(_) | Step::Opening => false,
+        }
+    }
+
+    pub(super) fn problem(&self, cx: &Context, door: DoorId) -> Option<String> {
+        let is_dark = self.wanted && self.vigil.is_dark(cx);
+        self.failure.clone().or(is_dark.then(|| match self.step {
+            Step::Announcing(since) => format!(
+                "no client gets in at door {door}, and announcing it has taken {} s so far; see to \
+                 the hook, or drain this node",
+                cx.now.instant.since(since).as_secs()
+            ),
+            _ => format!(
+                "no client gets in at door {door}, though it was announced; see to the firewalls \
+                 and the routes, as docs/doors.md describes"
+            ),
+        }))
     }
 
     pub(super) fn is_announced(&self) -> bool {
@@ -73,16 +95,24 @@ impl DoorAddress {
         self.wanted
     }
 
+    /// Whether an announcement may yet take effect after the next owner's.
     pub(super) fn is_contested(&self, cx: &Context) -> bool {
-        !cx.is_past(self.contested_until)
+        self.vigil.is_kept(cx) || self.failure.is_some() || matches!(self.step, Step::Announcing(_))
     }
 
     /// Notes that a node may have died just after it announced the address. Forwarders go by generations, and aren't fooled.
     pub(super) fn contest(&mut self, cx: &Context) {
         if cx.config.front.is_none() {
-            (self.contested_until, self.repeat_after) =
-                (cx.after(CONTESTED_FOR), ANNOUNCE_AGAIN_AFTER.0);
+            self.vigil.begin(cx);
+            self.repeat_after = ANNOUNCE_AGAIN_AFTER.0;
         }
+    }
+
+    pub(super) fn visited(&mut self, cx: &Context) {
+        if self.vigil.is_in_doubt(cx) {
+            self.repeat_after = ANNOUNCE_AGAIN_AFTER.0;
+        }
+        self.vigil.note_visit();
     }
 
     pub(super) fn take(&mut self) {
@@ -107,6 +137,7 @@ impl DoorAddress {
 
     pub(super) fn give_up(&mut self) {
         (self.wanted, self.announced, self.renew_at) = (false, None, Instant(0));
+        self.vigil.note_visit();
         self.repeat_after = ANNOUNCE_AGAIN_AFTER.0;
     }
 
@@ -117,7 +148,7 @@ impl DoorAddress {
     }
 
     pub(super) fn announced(&mut self, cx: &Context) {
-        if self.step == Step::Announcing {
+        if matches!(self.step, Step::Announcing(_)) {
             (self.step, self.failure) = (Step::Open(Instant(0)), None);
             self.announced = self.wanted.then_some(cx.now.instant);
         }
@@ -126,7 +157,7 @@ impl DoorAddress {
     pub(super) fn failed(&mut self, cx: &mut Context, ownership: Ownership, reason: String) {
         self.step = match self.step {
             Step::Opening => Step::Closed(cx.after(cx.config.tuning.doors.reopen_after)),
-            Step::Announcing => Step::Open(cx.after(cx.config.tuning.doors.reopen_after)),
+            Step::Announcing(_) => Step::Open(cx.after(cx.config.tuning.doors.reopen_after)),
             Step::Closed(_) | Step::Open(_) => return,
         };
         let warning = Warning::DoorNotServed { door: ownership.door, why: reason };
@@ -135,7 +166,7 @@ impl DoorAddress {
     }
 
     /// A node without a lease may have been declared dead, so it neither announces an address nor
-    /// answers for one. It repeats an announcement only if the door `stays`, or that could overtake the target's.
+    /// answers for one. It announces only a door that `stays`, or that could overtake the target's announcement.
     pub(super) fn advance(
         &mut self,
         cx: &mut Context,
@@ -154,11 +185,15 @@ impl DoorAddress {
             self.renew_at = cx.after(span / cx.config.tuning.doors.renewals);
             cx.act(Action::Door(ownership, DoorAction::AnswerArp(span)));
         }
+        if !stays {
+            return self.vigil.note_visit();
+        }
+        self.vigil.advance(cx, ownership);
         let is_owed = self.announced.is_none() || self.failure.is_some();
         if matches!(self.step, Step::Open(at) if cx.is_past(at))
-            && (is_owed || (stays && self.is_contested(cx) && self.begin_repeat(cx)))
+            && (is_owed || (self.vigil.is_in_doubt(cx) && self.begin_repeat(cx)))
         {
-            self.step = Step::Announcing;
+            self.step = Step::Announcing(cx.now.instant);
             cx.act(Action::Door(ownership, DoorAction::Announce));
         }
     }

@@ -17,6 +17,7 @@ mod repairs;
 mod sizes;
 #[cfg(test)]
 mod tests;
+mod vigil;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -133,7 +134,7 @@ impl Doors {
     }
 
     pub(crate) fn problems(&self, cx: &Context) -> impl Iterator<Item = String> {
-        let unserved = self.here.values().filter_map(|door| door.address.failure.clone());
+        let unserved = self.here.iter().filter_map(|(id, door)| door.address.problem(cx, *id));
         let unreachable = self.departures().filter_map(|departure| departure.problem(cx));
         unserved.chain(unreachable).chain(self.repairs.problem(cx.now.instant))
     }
@@ -190,6 +191,9 @@ impl Doors {
         let mut address = old.map_or_else(DoorAddress::new, |old| old.address);
         let role = match record.source {
             Some(source) if source == cx.me.id => {
+                if address.is_contested(cx) {
+                    address.contest(cx);
+                }
                 Role::Leaving(Departure::new(cx, ownership, record.owner, address.is_contested(cx)))
             }
             Some(source) => Role::Arriving(Arrival::new(ownership, source)),
@@ -240,6 +244,7 @@ impl Doors {
                 return warning.into_iter().for_each(|it| cx.warn(it));
             }
             DoorEvent::Announced => address.announced(cx),
+            DoorEvent::Visited => return address.visited(cx),
             DoorEvent::Failed(reason) if !is_restoring => {
                 address.failed(cx, ownership, reason.clone())
             }
@@ -262,6 +267,9 @@ impl Doors {
         ownership: Ownership,
         message: DoorMessage,
     ) {
+        if matches!(message, DoorMessage::Knock) {
+            return cx.act(Action::Door(ownership, DoorAction::Knock));
+        }
         if let DoorMessage::Orphaned { source } = message {
             let Ownership { door, generation } = ownership;
             if self.record(cx, door).is_none_or(|known| known.generation < generation) {
@@ -326,8 +334,8 @@ impl Doors {
             if self.record(cx, next.door) != last {
                 continue;
             }
-            let is_idle = self.here.get(&next.door).is_some_and(|door| door.address.is_idle());
-            if next.source.map_or(may_claim, |_| may_give && is_idle && departures < most) {
+            let may_leave = self.here.get(&next.door).is_some_and(|it| it.address.may_leave(cx));
+            if next.source.map_or(may_claim, |_| may_give && may_leave && departures < most) {
                 departures += 1;
                 self.write(cx, last, next);
             }
@@ -366,9 +374,8 @@ impl Doors {
                 departure.check_hold_point(cx, &mut self.holds);
             }
             let was_busy = is_busy(door);
-            let stays = !matches!(door.role, Role::Leaving(_))
-                && self.writing.get(&door.record.door).is_none_or(|(_, it)| it.owner == cx.me.id)
-                && !door.record.is_given_up(&cx.view);
+            let stays =
+                !matches!(door.role, Role::Leaving(_)) && !door.record.is_given_up(&cx.view);
             door.address.advance(cx, door.record.ownership(), lease_until, stays);
             // A door that failed to open is opened again, which would drop its frozen sockets.
             let may_leave = may_start && door.address.room().is_some();

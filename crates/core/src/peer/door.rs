@@ -23,6 +23,8 @@ pub(crate) enum DoorMessage {
     Orphaned {
         source: NodeId,
     },
+    /// From a door's owner to any node: connect to it, as a client would.
+    Knock,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -32,12 +32,18 @@ pub(super) struct Door {
     pub(super) diversion: Option<Diversion>,
     /// Whether packets may come straight here, and overtake those that the source passes on.
     pub(super) is_announced: bool,
+    /// Whether the next connection is to be reported.
+    pub(super) awaits_visit: bool,
     pub(super) restored: Vec<(ConnectionId, Dormant)>,
 }
 
 impl Door {
     pub(super) fn accept(&mut self, table: &mut Table, now: Instant) {
         let door = self.ownership.door.0;
+        // One that the node has no room or no time for has come all the same.
+        if self.listener.due.is_some() && mem::take(&mut self.awaits_visit) {
+            table.events.push_back(EdgeEvent::Door(self.ownership, DoorEvent::Visited));
+        }
         self.listener.accept(table, now, |table, socket, client| {
             let SocketAddr::V4(client) = client else { unreachable!("doors are IPv4") };
             let id =

@@ -4,6 +4,7 @@ use std::{
     io,
     os::unix::process::CommandExt,
     process::{Command, Stdio},
+    sync::atomic::{AtomicBool, Ordering},
     thread,
     time::{Duration, Instant},
 };
@@ -17,6 +18,16 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 impl Hook {
     /// Runs `command... VERB ADDRESS GENERATION` to its end.
     pub(crate) fn run(&self, verb: &str, ownership: Ownership) -> io::Result<()> {
+        self.run_unless(verb, ownership, &AtomicBool::new(false))
+    }
+
+    /// The same, but it is killed once it `is_called_off`.
+    pub(super) fn run_unless(
+        &self,
+        verb: &str,
+        ownership: Ownership,
+        is_called_off: &AtomicBool,
+    ) -> io::Result<()> {
         let (program, arguments) =
             self.command.split_first().ok_or(io::Error::other("the hook is empty"))?;
         let failure =
@@ -29,7 +40,7 @@ impl Hook {
             .spawn()
             .map_err(|error| failure(format!("can't be started: {error}")))?;
         let deadline = Instant::now() + self.timeout;
-        while Instant::now() < deadline {
+        while Instant::now() < deadline && !is_called_off.load(Ordering::Relaxed) {
             match child.try_wait()? {
                 Some(status) if status.success() => return Ok(()),
                 Some(status) => return Err(failure(format!("ended with {status}"))),
@@ -39,7 +50,10 @@ impl Hook {
         // A program that the hook has started must not act after a later call.
         crate::kernel::kill_group(&child)?;
         child.wait()?;
-        Err(failure(format!("took more than {:?}; see the setting hook_timeout_s", self.timeout)))
+        Err(failure(match is_called_off.load(Ordering::Relaxed) {
+            true => "was called off, since the door leaves".into(),
+            false => format!("took more than {:?}; see the setting hook_timeout_s", self.timeout),
+        }))
     }
 }
 
@@ -64,5 +78,15 @@ mod tests {
         let mut said = String::new();
         listener.accept().unwrap().0.read_to_string(&mut said).unwrap();
         assert_eq!(said, "");
+    }
+
+    #[test]
+    fn a_hook_that_is_called_off_is_not_waited_for() {
+        let command = ["sh", "-c", "sleep 20"].map(String::from).into();
+        let door = DoorId("10.0.0.1:443".parse().unwrap());
+        let hook = Hook { command, timeout: Duration::from_secs(180) };
+        let ownership = Ownership { door, generation: Generation(1) };
+        let error = hook.run_unless("announce", ownership, &AtomicBool::new(true)).unwrap_err();
+        assert!(error.to_string().contains("called off"), "{error}");
     }
 }

@@ -181,6 +181,9 @@ impl Doors {
             let failure = DoorEvent::Failed(format!("can't listen on {address}: {error}"));
             return table.events.push_back(EdgeEvent::Door(ownership, failure));
         }
+        if action == DoorAction::Knock {
+            return self.worker.submit(ownership, Job::Knock);
+        }
         let Some(door) = self.open.get_mut(&ownership.door) else { return };
         door.ownership = ownership;
         match action {
@@ -200,6 +203,8 @@ impl Doors {
                 let counted = DoorEvent::Counted(table.players_at(address));
                 table.events.push_back(EdgeEvent::Door(ownership, counted));
             }
+            DoorAction::AwaitVisit => door.awaits_visit = true,
+            DoorAction::Knock => unreachable!("that needs no open door"),
             DoorAction::Divert => self.worker.submit(ownership, Job::Divert),
             DoorAction::Pick(most) => {
                 door.diversion.iter_mut().for_each(|it| it.pick_wanted = Some(most))
@@ -244,6 +249,7 @@ impl Doors {
             listener,
             diversion: None,
             is_announced: false,
+            awaits_visit: false,
             restored: Vec::new(),
         };
         self.open.insert(ownership.door, door);

@@ -6,6 +6,7 @@ use std::{
     net::{Ipv4Addr, SocketAddrV4, TcpStream, UdpSocket},
     sync::{
         Arc,
+        atomic::{AtomicBool, Ordering},
         mpsc::{self, RecvTimeoutError},
     },
     thread::{self, JoinHandle},
@@ -41,6 +42,7 @@ pub(super) enum Job {
     FindHalfOpen,
     Announce,
     Probe,
+    Knock,
     /// The door is closed. It is withdrawn if it was announced.
     Close,
     CloseTap(Tap),
@@ -144,12 +146,20 @@ fn is_on_this_machine(client: &SocketAddrV4) -> bool {
     source.is_ok_and(|it| it.ip() == *client.ip())
 }
 
+/// A door's calls of the hook.
+struct Calls {
+    /// The last one, which waits for those before it.
+    thread: JoinHandle<()>,
+    is_announcement: bool,
+    /// Ends the announcements among them.
+    are_called_off: Arc<AtomicBool>,
+}
+
 struct State {
     interface: String,
     announcer: Announcer,
     reporter: Reporter,
-    /// The last run of the hook for each door, and whether it was an announcement.
-    hooks: BTreeMap<DoorId, (JoinHandle<()>, bool)>,
+    hooks: BTreeMap<DoorId, Calls>,
     /// The route that each open door must have.
     routes: BTreeMap<DoorId, (Ownership, Route)>,
     /// Each door's clients on this very machine, which have [shortcuts](netlink::set_shortcut).
@@ -215,6 +225,9 @@ impl State {
                 self.reporter.report(ownership, Ok(Report::Delivering));
             }
             Job::Divert => {
+                if let Some(calls) = self.hooks.get_mut(&ownership.door) {
+                    std::mem::take(&mut calls.are_called_off).store(true, Ordering::Relaxed);
+                }
                 let tap =
                     Tap::open(&self.interface, address).map_err(cannot("read its packets"))?;
                 self.reporter.report(ownership, Ok(Report::Tapped(tap)));
@@ -245,6 +258,8 @@ impl State {
                     report(Err(error));
                 }
             }
+            // The door's owner sees whether it comes.
+            Job::Knock => _ = spawn("decant-probe", move || _ = probe(ownership.door.0)),
             Job::Announce => match self.announcer.clone() {
                 Announcer::Arp(arp) => {
                     self.announce_by_arp(arp, ownership).map_err(cannot("announce it by ARP"))?
@@ -258,8 +273,7 @@ impl State {
                 let clients = self.own_clients.remove(&ownership.door).unwrap_or_default();
                 Self::set_shortcuts(ownership.door, &clients, false);
                 discarded?;
-                let announced =
-                    self.hooks.get(&ownership.door).is_some_and(|(_, announced)| *announced);
+                let announced = self.hooks.get(&ownership.door).is_some_and(|it| it.is_announcement);
                 if let (Announcer::Hook(hook), true) = (self.announcer.clone(), announced) {
                     self.run_hook(hook, ownership, false)?;
                 }
@@ -287,16 +301,18 @@ impl State {
     /// Hooks of different doors run side by side, and those of one door in order.
     fn run_hook(&mut self, hook: Hook, ownership: Ownership, announce: bool) -> io::Result<()> {
         let (previous, reporter) = (self.hooks.remove(&ownership.door), self.reporter.clone());
+        let are_called_off = previous.as_ref().map_or_else(Arc::default, |it| it.are_called_off.clone());
+        let flag = are_called_off.clone();
         let thread = spawn("decant-hook", move || {
-            let _ = previous.map(|(thread, _)| thread.join());
+            let _ = previous.map(|it| it.thread.join());
             if announce {
-                let result = hook.run("announce", ownership);
+                let result = hook.run_unless("announce", ownership, &flag);
                 reporter.report(ownership, result.map(|()| Report::Announced));
             } else if let Err(error) = hook.run("withdraw", ownership) {
                 tracing::warn!(door = %ownership.door, "{error}");
             }
         })?;
-        self.hooks.insert(ownership.door, (thread, announce));
+        self.hooks.insert(ownership.door, Calls { thread, is_announcement: announce, are_called_off });
         Ok(())
     }
 }

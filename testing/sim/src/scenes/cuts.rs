@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use decant_core::api::door::DoorId;
 use decant_core::api::operator::{Command, Phase};
+use decant_core::ids::NodeId;
 
 use super::stage::{KEEPER, SAVED, Seat, tell, tell_with};
 use crate::agenda::{MILLISECOND, Micros, SECOND};
@@ -178,6 +179,68 @@ fn a_door_returns_though_the_cloud_obeys_its_dead_target_late() {
 #[test]
 fn it_does_so_too_if_it_has_moved_on_meanwhile() {
     tell_with(with_doors, |world| obey_a_dead_target(world, |_| {}));
+}
+
+/// n1 dies, and a minute passes. Returns its door, that door's new machine, and the dead node.
+fn inherit_a_door(world: &mut World) -> Result<(DoorId, Host, NodeId), Violation> {
+    let doors = world.plan.config.doors.doors.clone();
+    world.run_for(2 * SECOND)?;
+    let door = doors.into_iter().find(|it| world.machine_behind(*it) == Some(1));
+    let (door, dead) = (door.expect("each node has one"), world.node_on(1).expect("it runs"));
+    world.power_off(1)?;
+    world.run_for(60 * SECOND)?;
+    Ok((door, world.machine_behind(door).expect("another node has claimed it"), dead))
+}
+
+#[test]
+fn a_door_without_clients_is_back_within_seconds_however_late_the_cloud_obeys() {
+    tell_with(with_doors, |world| {
+        let (door, heir, dead) = inherit_a_door(world)?;
+        for _ in 0..4 {
+            world.assign_late(door, dead);
+            world.run_for(7 * SECOND)?;
+            ensure!(world.machine_behind(door) == Some(heir), Progress, "the door is dark");
+            world.run_for(3 * SECOND)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_hook_that_would_hang_is_not_called_for_an_address_that_is_there() {
+    tell_with(with_doors, |world| {
+        let (_, heir, _) = inherit_a_door(world)?;
+        world.hang_hooks_at(&[heir]);
+        world.run_for(125 * SECOND)?;
+        let problems = world.all_problems()?;
+        ensure!(!problems.contains("door"), Undisturbed, "status has {problems:?}");
+        world.order_drain(heir, Command::Drain);
+        world.until_safe(heir, 8 * SECOND)?;
+        world.hang_hooks_at(&[]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_dark_door_whose_hook_hangs_is_named_and_a_drain_takes_it_away() {
+    tell_with(with_doors, |world| {
+        let (door, heir, dead) = inherit_a_door(world)?;
+        let caller = world.node_on(heir).expect("it runs");
+        world.hang_hooks_at(&[heir]);
+        world.assign_late(door, dead);
+        world.run_for(7 * SECOND)?;
+        let problems = world.status(heir)?.problems.concat();
+        let is_named = problems.contains(&format!("no client gets in at door {door}"));
+        ensure!(is_named, Progress, "status has {problems:?}");
+        world.order_drain(heir, Command::Drain);
+        world.until_safe(heir, 20 * SECOND)?;
+        world.hang_hooks_at(&[]);
+        // The call that was cut short takes effect after all.
+        world.assign_late(door, caller);
+        world.run_for(7 * SECOND)?;
+        ensure!(world.machine_behind(door).is_some(), Progress, "the door is dark");
+        Ok(())
+    });
 }
 
 #[test]

@@ -19,6 +19,7 @@ pub(super) struct Door {
     ownership: Ownership,
     /// Whether packets that no socket here takes are passed on.
     passing: bool,
+    awaits_visit: bool,
     /// The picked or frozen sockets of a source, or the restored ones of a target.
     batch: Vec<ConnectionId>,
 }
@@ -33,6 +34,8 @@ pub(super) struct Doors {
     are_routed: bool,
     /// The machines that restore no socket, as if they had all the connections that they can hold.
     full: Vec<Host>,
+    /// The machines whose announcements never end.
+    hung_hooks: Vec<Host>,
 }
 
 impl Doors {
@@ -76,6 +79,11 @@ impl World {
     }
 
     #[cfg(test)]
+    pub(crate) fn hang_hooks_at(&mut self, hosts: &[Host]) {
+        self.doors.hung_hooks = hosts.to_vec();
+    }
+
+    #[cfg(test)]
     pub(crate) fn machine_behind(&mut self, door: DoorId) -> Option<Host> {
         self.route_to(door).map(|(_, host)| host)
     }
@@ -97,7 +105,16 @@ impl World {
             self.post(host, Event::Door(door.ownership, DoorEvent::Packets(vec![pack(&flow)])));
             return Ok(());
         }
+        self.visit(id, node);
         self.take_in(host, flow)
+    }
+
+    fn visit(&mut self, id: DoorId, node: NodeId) {
+        let door = self.doors.open.get_mut(&(id, node)).expect("the network has led there");
+        if std::mem::take(&mut door.awaits_visit) {
+            let event = Event::Door(door.ownership, DoorEvent::Visited);
+            self.post(self.hosts[&node], event);
+        }
     }
 
     pub(super) fn announced(&mut self, node: NodeId, ownership: Ownership) {
@@ -129,8 +146,21 @@ impl World {
                 Some(DoorEvent::Failed("the node is full".into()))
             }
             Open => {
-                self.doors.open.insert(key, Door { ownership, passing: false, batch: Vec::new() });
+                let door = Door { ownership, passing: false, awaits_visit: false, batch: Vec::new() };
+                self.doors.open.insert(key, door);
                 Some(DoorEvent::Opened { room: 1000 })
+            }
+            Announce if self.doors.hung_hooks.contains(&host) => None,
+            AwaitVisit => {
+                self.doors.open.entry(key).and_modify(|door| door.awaits_visit = true);
+                None
+            }
+            Knock => {
+                let reached = self.route_to(ownership.door);
+                if let Some((owner, _)) = reached.filter(|it| !self.are_parted(host, it.1)) {
+                    self.visit(ownership.door, owner);
+                }
+                None
             }
             Announce => {
                 let delay = self.delay() << self.rng.u8(..6);

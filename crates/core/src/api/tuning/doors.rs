@@ -35,6 +35,12 @@ pub(crate) const ANSWER_FOR: Duration = ms(900);
 pub(crate) const ANNOUNCE_AGAIN_AFTER: (Duration, Duration) = (secs(2), secs(120));
 /// For so long after a node has lost a door in a failure, the network may yet obey its last announcement.
 pub(crate) const CONTESTED_FOR: Duration = secs(600);
+/// Meanwhile the owner looks this often whether a connection has come.
+pub(crate) const VIGIL_ROUND: Duration = secs(1);
+/// A door is dark after so many such rounds without one.
+pub(crate) const DARK_AFTER_ROUNDS: u32 = 4;
+/// A drain waits so long for a call of the hook. Then the door leaves, and its target announces it.
+pub(crate) const CALL_HOLDS_A_DRAIN_FOR: Duration = secs(10);
 /// A player waits for the whole of its batch, on both nodes, so a batch is small. It grows only
 /// where round trips are so long that small ones couldn't keep the pace.
 pub(crate) const BATCH_SIZES: (usize, usize) = (12, 512);
