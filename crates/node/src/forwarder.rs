@@ -69,7 +69,7 @@ pub fn forward(config: &ForwarderConfig) -> Result<(), Error> {
             }
             ForwarderEnding::Refused(why) => return Err(ConfigError::key("front", why).into()),
             ForwarderEnding::Removed => {
-                tracing::warn!("it was removed, since most nodes didn't hear it, and joins again");
+                tracing::warn!("it was removed, since it didn't reach the nodes, and joins again");
                 thread::sleep(PAUSE_AFTER_A_CRASH);
             }
         }

@@ -49,6 +49,56 @@ async def one_link():
     )
 
 
+async def blocked_port():
+    """One machine's firewall drops the tunnel's packets, and later lets them pass again."""
+    sort, machine = arg("sort", "held"), arg("machine", "n2")
+    c = await Cluster(sort).start(*NODES, *(["f1", "f2"] if sort == "held" else []))
+    players = await crowd(c.addresses)
+    if TRIGGER:
+        sh(f"""ip netns exec {machine} nft 'table ip cut {{
+            chain i {{ type filter hook input priority -400; udp dport 7401 drop; }}
+        }}'""")
+    await asyncio.sleep(20)
+    failed, hung = await failed_logins(c.addresses, 40), harmed(players)
+    problems = await c.status()
+    sh(f"ip netns exec {machine} nft 'add table ip cut; delete table ip cut'")
+    is_back = await wait_for(lambda: len({it["owner"] for it in c.view()["doors"]}) == 4, 20)
+    verdict(
+        failed or hung or not is_back,
+        f"{hung} of 24 players hang, and {failed} of 40 logins failed; the slowest answer took "
+        f"{max(it.slowest for it in players):.1f} s; all nodes have doors afterwards: {is_back}; "
+        f"status: {problems}",
+    )
+
+
+async def hung_hook():
+    """The cloud obeys a dead node late, and the hook of its door's new node hangs. That is drained."""
+    put(
+        "hook",
+        f'[ -e {DIR}/broken-$2 ] && exec sleep 1000\nexec {os.path.abspath("fronts/hook")} "$@"\n',
+    )
+    Cluster.hook_of = lambda _, machine: ["/bin/sh", f"{DIR}/hook", DIR, ip(machine)]
+    c = await Cluster("doors", hook=True, doors=10).start(*NODES, "n5")
+    owners = lambda: {it["address"].split(":")[0]: it["owner"] for it in c.view()["doors"]}
+    door = next(door for door, owner in owners().items() if owner == "n4")
+    c.switch_off("n4")
+    await c.settle()
+    heir, players = owners()[door], await crowd(c.addresses)
+    put(f"broken-{ip(heir)}", "")
+    if TRIGGER:
+        sh(f"ip -n router route replace {door}/32 via {ip('n4')}")
+    await asyncio.sleep(9)
+    problems = await c.status()
+    code, _ = await c.cli("drain", heir)
+    failed = await failed_logins(c.addresses, 20)
+    ended = sum(bool(it.ended) for it in players)
+    verdict(
+        code != 0 or failed or ended or (door in problems) != bool(TRIGGER),
+        f"the drain's exit code: {code}; {ended} of 24 connections ended, and {failed} of 20 logins "
+        f"failed; status before it: {problems}",
+    )
+
+
 async def unread_log():
     """The only forwarder's log goes into a pipe that is full. It is told to stop."""
     c = await Cluster("held").start(*NODES[:3])
@@ -91,6 +141,8 @@ async def idle_holder():
 CASES = {
     "late_hook": late_hook,
     "one_link": one_link,
+    "blocked_port": blocked_port,
+    "hung_hook": hung_hook,
     "unread_log": unread_log,
     "idle_holder": idle_holder,
 }

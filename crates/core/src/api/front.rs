@@ -66,6 +66,11 @@ impl Layout {
         self.inside(2)
     }
 
+    /// Where the kernel of every node answers, whether or not it has a door.
+    pub fn echo(&self) -> SocketAddrV4 {
+        SocketAddrV4::new(self.inside(3), self.address.port())
+    }
+
     fn inside(&self, offset: u32) -> Ipv4Addr {
         Ipv4Addr::from_bits(self.network.to_bits() | offset)
     }
@@ -101,6 +106,8 @@ pub struct Steering {
     pub seed: Option<u32>,
     /// The machine that gets each door's packets.
     pub owners: BTreeMap<DoorId, Ipv4Addr>,
+    /// The machine that gets the packets for the [echo](Layout::echo).
+    pub echo: Option<Ipv4Addr>,
     /// The machine through which its own doors' replies leave. With a shared front they leave directly.
     pub exit: Option<Ipv4Addr>,
     /// While the front moves, a second machine, which gets a copy of each reply.
@@ -120,7 +127,7 @@ pub enum FrontAction {
     AnswerArp(Duration),
     /// Connect to a door through the tunnel. Reports `Probed`.
     Probe(Ownership),
-    /// Try to connect to a door, or to the public address. Reports `Knocked`.
+    /// Try to connect to a door, to the echo, or to the public address. Reports `Knocked`.
     Knock(SocketAddrV4),
     /// Wait this long for a packet to the public address. Reports `Listened`.
     Listen(Duration),

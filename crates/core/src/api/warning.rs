@@ -48,6 +48,8 @@ pub enum Warning {
     RoutingLost { why: String },
     #[error("can't take the public address: {why}")]
     FrontNotTaken { why: String },
+    #[error("leaving the public address to another forwarder: {why}")]
+    FrontGivenUp { why: String },
     #[error("removing the forwarder {name}, which most nodes no longer hear")]
     RemovingForwarder { name: String },
     #[error(

@@ -202,6 +202,15 @@ impl Backend {
             )
         }));
         let holder = self.record.name(self.record.holder);
+        let hears_it = self.silent(cx).all(|id| Some(id) != self.record.holder);
+        let is_blocked = hears_it && self.record.unreached.contains(&cx.me.id);
+        problems.extend(holder.as_ref().filter(|_| is_blocked).map(|name| {
+            format!(
+                "the forwarder {name} doesn't reach it through the tunnel, so it gets no door; let \
+                 UDP port {} pass between them",
+                self.record.layout.tunnel_port
+            )
+        }));
         let layouts = holder.as_ref().zip(cx.config.front);
         problems.extend(layouts.and_then(|(name, own)| own.conflict(name, &self.record.layout)));
         if speaks_for_all(cx) {

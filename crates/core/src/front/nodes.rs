@@ -75,6 +75,10 @@ impl Nodes {
         self.listed().filter_map(host_of).chain(self.reports.values().map(|it| it.host)).collect()
     }
 
+    pub(super) fn host(&self, node: NodeId) -> Option<Ipv4Addr> {
+        self.listed().find(|it| it.id == node).and_then(host_of)
+    }
+
     /// Whether no other forwarder can have removed this one. That takes most nodes' word that it is
     /// silent, and most have heard it within their lease. They say how many they are, since this view may be old.
     pub(super) fn grant_a_lease(&self, now: Instant) -> bool {
@@ -103,9 +107,16 @@ impl Nodes {
 
     /// A node in reach that doesn't yet send its replies to this record's holder.
     pub(super) fn one_behind(&self, record: &FrontRecord) -> Option<&Identity> {
-        let is_current =
-            |it: &NodeReport| it.is_steered && it.record.generation >= record.generation;
         let mut reached = self.listed().filter(|node| !record.unreached.contains(&node.id));
-        reached.find(|node| !self.reports.get(&node.id).is_some_and(|it| is_current(it)))
+        reached.find(|node| !self.reports.get(&node.id).is_some_and(|it| follows(it, record)))
     }
+
+    /// The machines that do.
+    pub(super) fn steered_hosts(&self, record: &FrontRecord) -> BTreeSet<Ipv4Addr> {
+        self.reports.values().filter(|it| follows(it, record)).map(|it| it.host).collect()
+    }
+}
+
+fn follows(report: &NodeReport, record: &FrontRecord) -> bool {
+    report.is_steered && report.record.generation >= record.generation
 }

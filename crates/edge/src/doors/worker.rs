@@ -273,7 +273,8 @@ impl State {
                 let clients = self.own_clients.remove(&ownership.door).unwrap_or_default();
                 Self::set_shortcuts(ownership.door, &clients, false);
                 discarded?;
-                let announced = self.hooks.get(&ownership.door).is_some_and(|it| it.is_announcement);
+                let announced =
+                    self.hooks.get(&ownership.door).is_some_and(|it| it.is_announcement);
                 if let (Announcer::Hook(hook), true) = (self.announcer.clone(), announced) {
                     self.run_hook(hook, ownership, false)?;
                 }
@@ -301,7 +302,8 @@ impl State {
     /// Hooks of different doors run side by side, and those of one door in order.
     fn run_hook(&mut self, hook: Hook, ownership: Ownership, announce: bool) -> io::Result<()> {
         let (previous, reporter) = (self.hooks.remove(&ownership.door), self.reporter.clone());
-        let are_called_off = previous.as_ref().map_or_else(Arc::default, |it| it.are_called_off.clone());
+        let are_called_off =
+            previous.as_ref().map_or_else(Arc::default, |it| it.are_called_off.clone());
         let flag = are_called_off.clone();
         let thread = spawn("decant-hook", move || {
             let _ = previous.map(|it| it.thread.join());
@@ -312,7 +314,8 @@ impl State {
                 tracing::warn!(door = %ownership.door, "{error}");
             }
         })?;
-        self.hooks.insert(ownership.door, Calls { thread, is_announcement: announce, are_called_off });
+        self.hooks
+            .insert(ownership.door, Calls { thread, is_announcement: announce, are_called_off });
         Ok(())
     }
 }

@@ -93,6 +93,7 @@ impl Upkeep {
         Ok(match &self.config.outside {
             None => {
                 tunnel::route_packets_from(doors)?
+                    | tunnel::add_address(self.device(), *layout.echo().ip())?
                     | tunnel::route_packets_to((layout.copy_hop(), 32))?
             }
             Some(outside) => {
@@ -123,6 +124,7 @@ impl Upkeep {
             ((Ipv4Addr::UNSPECIFIED, 0), route(exit)),
         ];
         let doors = steering.owners.iter().map(|(door, to)| ((*door.0.ip(), 32), route(Some(*to))));
-        replies.into_iter().chain(doors).collect()
+        let echo = steering.echo.map(|to| ((*self.config.layout.echo().ip(), 32), route(Some(to))));
+        replies.into_iter().chain(doors).chain(echo).collect()
     }
 }

@@ -9,7 +9,7 @@ use super::stage::{SAVED, tell_with};
 use crate::agenda::{Micros, SECOND};
 use crate::check::{Verdict, ensure};
 use crate::game::Deed;
-use crate::world::World;
+use crate::world::{Host, World};
 
 pub(super) fn layout() -> Layout {
     crate::forwarders::layout(10)
@@ -18,8 +18,13 @@ pub(super) fn layout() -> Layout {
 /// Tells a story with two forwarders, the first of which holds the address. Unless the story says
 /// otherwise, no door may be out of reach at any moment.
 fn tell(story: fn(&mut World, [usize; 2]) -> Verdict) {
+    tell_with_rebalancing(false, story);
+}
+
+fn tell_with_rebalancing(rebalance: bool, story: fn(&mut World, [usize; 2]) -> Verdict) {
     tell_with(
         |plan| {
+            plan.config.rebalance = rebalance;
             plan.config.front = Some(layout());
             plan.config.doors.doors = layout().all_doors().collect();
         },
@@ -184,6 +189,58 @@ fn a_node_that_is_cut_from_the_holder_gives_its_doors_away_and_can_be_drained() 
         }
         world.front.machines[holder].cuts.clear();
         Ok(())
+    });
+}
+
+fn doors_of(world: &World, host: Host) -> usize {
+    let node = world.node_on(host).expect("it runs").to_string();
+    let doors = world.directory.keys.iter().filter(|it| it.0.starts_with("door/"));
+    doors.filter(|it| it.1.contains(&node)).count()
+}
+
+#[test]
+fn a_node_whose_tunnel_is_blocked_has_no_door_until_it_is_open_and_status_says_so() {
+    tell_with_rebalancing(true, |world, [holder, _]| {
+        let began = world.now();
+        world.front.without_tunnel = Some(1);
+        world.until_whole()?;
+        let took = world.now() - began;
+        ensure!(took < 8 * SECOND, Progress, "its players have waited for {took} us");
+        // The next holder gives it no door either.
+        world.tell_to_leave(holder);
+        world.until_left(holder)?;
+        world.run_for(20 * SECOND)?;
+        let problems = world.status(1)?.problems.concat();
+        ensure!(problems.contains("through the tunnel"), Progress, "it says {problems:?}");
+        world.front.without_tunnel = None;
+        world.until("its next door", |world| doors_of(world, 1) > 0)
+    });
+}
+
+#[test]
+fn a_holder_whose_own_tunnel_is_blocked_gives_way_and_moves_no_door() {
+    tell(|world, [holder, reserve]| {
+        let shares = |world: &World| Vec::from_iter((0..5).map(|host| doors_of(world, host)));
+        let before = shares(world);
+        world.front.machines[holder].no_tunnel_until = Micros::MAX;
+        world.until_whole()?;
+        ensure!(world.front.at == Some(reserve), Progress, "the address has stayed");
+        ensure!(shares(world) == before, Undisturbed, "doors have moved");
+        Ok(())
+    });
+}
+
+#[test]
+fn the_only_forwarder_stays_then_and_says_so() {
+    tell(|world, [holder, reserve]| {
+        world.tell_to_leave(reserve);
+        world.until_left(reserve)?;
+        world.front.must_be_whole = false;
+        world.front.machines[holder].no_tunnel_until = world.now() + 15 * SECOND;
+        world.run_for(14 * SECOND)?;
+        let problems = world.all_problems()?;
+        ensure!(problems.contains("no node answers"), Progress, "status has {problems:?}");
+        world.until_whole()
     });
 }
 

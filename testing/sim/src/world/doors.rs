@@ -146,7 +146,8 @@ impl World {
                 Some(DoorEvent::Failed("the node is full".into()))
             }
             Open => {
-                let door = Door { ownership, passing: false, awaits_visit: false, batch: Vec::new() };
+                let door =
+                    Door { ownership, passing: false, awaits_visit: false, batch: Vec::new() };
                 self.doors.open.insert(key, door);
                 Some(DoorEvent::Opened { room: 1000 })
             }

@@ -132,10 +132,15 @@ impl World {
     }
 
     fn route_from(&self, number: usize, door: DoorId) -> Option<(NodeId, Host)> {
+        let there = self.front.machines[number].kernel.owners.get(&door)?;
+        self.tunnel(number, there).filter(|(node, _)| self.doors.is_open(door, *node))
+    }
+
+    /// The node at this address, if the forwarder's packets get there and the replies get back.
+    fn tunnel(&self, number: usize, there: &Ipv4Addr) -> Option<(NodeId, Host)> {
         let machine = Some(&self.front.machines[number]).filter(|it| it.process.is_some())?;
-        let (here, there) = (address_of(number), machine.kernel.owners.get(&door)?);
-        let host = Host::from(there.octets()[3]);
-        let node = self.node_on(host).filter(|node| self.doors.is_open(door, *node))?;
+        let (here, host) = (address_of(number), Host::from(there.octets()[3]));
+        let node = self.node_on(host)?;
         let Steering { senders, exit, second_exit, .. } = self.front.kernels.get(&node)?;
         let is_let_in = senders.contains(&here)
             && machine.kernel.senders.contains(there)
@@ -293,7 +298,11 @@ impl World {
                 if let Some(holder) = self.front.at.filter(|it| is_public && *it != number) {
                     self.front.machines[holder].was_knocked_at = true;
                 }
-                let was_answered = self.route_from(number, DoorId(at)).is_some();
+                let is_echo = self.plan.config.front.is_some_and(|it| it.echo() == at);
+                let was_answered = match self.front.machines[number].kernel.echo {
+                    Some(there) if is_echo => self.tunnel(number, &there).is_some(),
+                    _ => self.route_from(number, DoorId(at)).is_some(),
+                };
                 (MILLISECOND, FrontEvent::Knocked { at, was_answered })
             }
             FrontAction::Listen(span) => {

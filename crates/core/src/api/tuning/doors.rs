@@ -77,6 +77,12 @@ pub(crate) const REPAIR_SHOWN_FOR: Duration = secs(600);
 /// A node gives its doors away once it and the holder of the front have not heard each other for so long. One that
 /// is frozen has been declared dead by then.
 pub(crate) const UNREACHED_AFTER: Duration = ms(3500);
+/// How often the holder knocks at each node through the tunnel.
+pub(crate) const TUNNEL_ROUND: Duration = secs(1);
+/// A node gives its doors away too once a knock, and then so many echoes, have had no answer.
+pub(crate) const LOST_ECHOES: u32 = 2;
+/// After so many rounds in which no node answers, the holder says so, and then leaves the address to another.
+pub(crate) const DEAF_AFTER_ROUNDS: (u32, u32) = (2, 5);
 /// How long no packet must have come to a forwarder that has given the front up, before it may go.
 pub(crate) const FRONT_QUIET_TIME: Duration = secs(1);
 /// The same for a node of a shared front, where only silence shows that the balancer pins no client

@@ -54,6 +54,11 @@ impl Forwarder {
             None
         } else if !self.nodes.grant_a_lease(now) {
             Some("too few nodes answer it, so it neither announces the address nor answers ARP; see to the network".into())
+        } else if self.tunnels.are_silent() {
+            let port = self.layout.tunnel_port;
+            Some(format!(
+                "no node answers through its tunnel, so no client gets in; let UDP port {port} pass"
+            ))
         } else {
             self.record.source.and(self.trial.problem(&self.kernel.applied))
         }

@@ -2,6 +2,7 @@
 
 mod address;
 mod trial;
+mod tunnels;
 mod writing;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -9,6 +10,7 @@ use std::mem;
 use std::net::SocketAddrV4;
 
 use self::trial::{Check, Trial};
+use self::tunnels::Tunnels;
 use self::writing::Writing;
 use super::announcement::Announcement;
 use super::ebb::Ebb;
@@ -65,6 +67,7 @@ pub struct Forwarder {
     askers: BTreeMap<DoorId, (NodeId, Probe)>,
     announcement: Option<Announcement>,
     trial: Trial,
+    tunnels: Tunnels,
     /// The newest [`ForwarderReport::announced`] of another forwarder.
     taken_by_another: Option<(Generation, bool)>,
     ebb: Ebb,
@@ -96,6 +99,7 @@ impl Forwarder {
             askers: BTreeMap::new(),
             announcement: None,
             trial: Trial::default(),
+            tunnels: Tunnels::default(),
             taken_by_another: None,
             ebb: Ebb::Unknown,
             writing: Writing::default(),
@@ -168,17 +172,32 @@ impl Forwarder {
         }
         if self.is_listed() && mem::take(&mut self.resteer) {
             let (senders, owners) = (self.nodes.hosts(), self.nodes.routes.owners());
-            let steering =
-                Steering { senders, owners, seed: Some(self.record.seed), ..Steering::default() };
+            let (seed, echo) = (Some(self.record.seed), self.tunnels.echo());
+            let steering = Steering { senders, owners, seed, echo, ..Steering::default() };
             self.actions.extend(self.kernel.want(steering));
         }
         if now >= self.next_tick {
             self.next_tick = now + TICK;
             self.nodes.note_silences(now);
+            self.try_tunnels(now);
             self.write_record(now);
             self.tend_address(now);
             self.report(now);
         }
+    }
+
+    /// Only the holder gets replies. While the address moves, the trial does the knocking.
+    fn try_tunnels(&mut self, now: Instant) {
+        let is_settled = self.record.holder == Some(self.me.id) && self.record.source.is_none();
+        if !is_settled || !self.nodes.grant_a_lease(now) {
+            return self.tunnels = Tunnels::default();
+        }
+        let unreached = self.record.unreached.iter().filter_map(|it| self.nodes.host(*it));
+        let (applied, echo) = (&self.kernel.applied, self.layout.echo());
+        let steered = self.nodes.steered_hosts(&self.record);
+        let knocks = self.tunnels.tick(now, (applied, echo), &steered, &unreached.collect());
+        self.resteer |= applied.echo != self.tunnels.echo();
+        knocks.into_iter().for_each(|at| self.act(FrontAction::Knock(at)));
     }
 
     fn is_listed(&self) -> bool {
@@ -275,6 +294,9 @@ impl Forwarder {
                     let result = result.map_err(|why| format!("can't connect to it there ({why})"));
                     self.answer_probe(asker, probe, result);
                 }
+            }
+            FrontEvent::Knocked { at, was_answered } if self.record.source.is_none() => {
+                self.tunnels.knocked(at, at == self.layout.echo(), was_answered)
             }
             // Only the new holder can tell who has answered at the public address.
             FrontEvent::Knocked { at, was_answered } => {

@@ -9,6 +9,7 @@ use crate::cluster::front_record::FrontRecord;
 use crate::cluster::records;
 use crate::driver::Action;
 use crate::front::ebb::Ebb;
+use crate::front::host_of;
 use crate::time::Instant;
 
 #[derive(Debug, Default)]
@@ -85,6 +86,13 @@ impl Forwarder {
             || (next.source == Some(me) && self.ebb != Ebb::Quiet);
         match self.order {
             Order::Stay if next.is_vacant() && self.is_fit(now) => next.claim(me),
+            // Its next run joins as a reserve.
+            Order::Stay if self.tunnels.is_deaf() && next.forwarders.len() > 1 => {
+                self.problem_as_holder(now).into_iter().for_each(|why| {
+                    self.warn(Warning::FrontGivenUp { why });
+                });
+                next.remove(me)
+            }
             Order::Stay => {}
             Order::Leave if is_needed && !self.nodes.are_none() => {
                 next.forwarders.iter_mut().for_each(|it| it.is_leaving |= it.id == me)
@@ -93,8 +101,13 @@ impl Forwarder {
         }
         if next.holder == Some(me) && self.nodes.grant_a_lease(now) {
             // Clients may still come by way of the source.
-            next.unreached.retain(|it| next.source.is_some() || self.nodes.misses(*it, now));
-            next.unreached.extend(self.nodes.unreached(now));
+            let Self { nodes, tunnels, .. } = &*self;
+            let is_mute = |node| nodes.host(node).is_some_and(|it| !tunnels.is_open(it));
+            next.unreached
+                .retain(|it| next.source.is_some() || nodes.misses(*it, now) || is_mute(*it));
+            let blocked =
+                nodes.listed().filter(|it| host_of(it).is_some_and(|it| tunnels.is_blocked(it)));
+            next.unreached.extend(nodes.unreached(now).chain(blocked.map(|it| it.id)));
         }
         next
     }
