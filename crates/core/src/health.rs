@@ -4,13 +4,16 @@
 //! Each node judges only itself, once a round, by its own [`Vitals`] and those that come with its
 //! neighbours' pongs. What is slow for all of them stands out for none. The verdict goes into the
 //! node's standing in the directory, where the [placer](crate::placer) of every node reads it.
+//!
+//! A node empties itself only if its actors would be better off elsewhere. So distance, and slowness that
+//! has come with its own work, empty none.
 
 use std::time::Duration;
 
 use crate::api::operator::{Health, Standing};
 use crate::api::tuning::health::{
     BUSY_BYTES, BUSY_LATENESS, BUSY_LINK_BYTES, BUSY_SYNC, EMPTIES_AT, MOST_DOUBLINGS,
-    NODES_PER_EMPTYING, PROBATION, REST, SICK_AT, STANDS_OUT,
+    NARROW_LINK_BYTES, NODES_PER_EMPTYING, PROBATION, QUICK_ROUNDS, REST, SICK_AT, STANDS_OUT,
 };
 use crate::api::tuning::objects::STORE_AWAY_AFTER;
 use crate::api::warning::Warning;
@@ -33,6 +36,8 @@ pub(crate) struct Checkup {
     symptom: String,
     is_busy: bool,
     lacks_the_store: bool,
+    /// What it has sent its peers in an average round without a symptom.
+    quickly_sent_bytes: u64,
 }
 
 impl Checkup {
@@ -42,6 +47,8 @@ impl Checkup {
         self.rest = self.rest.saturating_sub(1);
         let found = usual(peers).and_then(|usual| Some((symptom(mine, &usual)?, usual)));
         let Some((symptom, usual)) = found else {
+            self.quickly_sent_bytes =
+                (self.quickly_sent_bytes * (QUICK_ROUNDS - 1) + mine.sent_bytes) / QUICK_ROUNDS;
             self.score = self.score.saturating_sub(1);
             (self.is_sick, self.is_kept) =
                 if self.score == 0 { (false, false) } else { (self.is_sick, self.is_kept) };
@@ -55,7 +62,7 @@ impl Checkup {
             || mine.bytes > BUSY_BYTES.max(2 * usual.bytes);
         // Among disks at their limit, one log more makes a long queue, and none could take that log.
         self.is_busy |= usual.sync > BUSY_SYNC && mine.sync > usual.sync * STANDS_OUT.0;
-        self.is_busy |= fills_its_link(mine, &usual);
+        self.is_busy |= fills_its_link(mine, &usual, self.quickly_sent_bytes);
         self.lacks_the_store = lacks_the_store(mine, &usual);
         self.is_busy &= !self.lacks_the_store;
         self.symptom = symptom;
@@ -133,6 +140,8 @@ fn usual(peers: &[Vitals]) -> Option<Vitals> {
     }
     (peers.len() > 1).then(|| Vitals {
         round_trip: median(peers, |it| it.round_trip),
+        lag: median(peers, |it| it.lag),
+        distance: None,
         sync: median(peers, |it| it.sync),
         commit: median(peers, |it| it.commit),
         lateness: median(peers, |it| it.lateness),
@@ -143,6 +152,7 @@ fn usual(peers: &[Vitals]) -> Option<Vitals> {
         loop_cpu: median(peers, |it| it.loop_cpu),
         store_refuses_for: median(peers, |it| it.store_refuses_for),
         since_served: median(peers, |it| it.since_served),
+        refused_bytes: None,
     })
 }
 
@@ -155,9 +165,14 @@ fn symptom(mine: &Vitals, usual: &Vitals) -> Option<String> {
         (mine.saturating_sub(excused) > most)
             .then(|| format!("{what} {} ms, against {} ms", mine.as_millis(), usual.as_millis()))
     };
+    let distance = mine.distance.map_or(Duration::ZERO, |it| it + usual.lag);
     compare("it is short of CPU time: its work waits", |it| it.lateness, Duration::ZERO)
-        .or_else(|| compare("its round trips take", |it| it.round_trip, usual.lateness))
+        .or_else(|| compare("its round trips take", |it| it.round_trip, usual.lateness + distance))
         .or_else(|| compare("its disk's syncs take", |it| it.sync, usual.lateness))
+        .or_else(|| {
+            let bytes = mine.refused_bytes?;
+            Some(format!("the object store fails its uploads of {bytes} bytes, and takes theirs"))
+        })
         .or_else(|| {
             let seconds = mine.store_refuses_for.as_secs();
             lacks_the_store(mine, usual).then(|| {
@@ -169,14 +184,16 @@ fn symptom(mine: &Vitals, usual: &Vitals) -> Option<String> {
 }
 
 /// Whether it sends far more than its peers do, and only its round trips stand out.
-fn fills_its_link(mine: &Vitals, usual: &Vitals) -> bool {
-    mine.sent_bytes > BUSY_LINK_BYTES.max(2 * usual.sent_bytes)
+fn fills_its_link(mine: &Vitals, usual: &Vitals, quickly_sent_bytes: u64) -> bool {
+    let much = (2 * quickly_sent_bytes).clamp(NARROW_LINK_BYTES, BUSY_LINK_BYTES);
+    mine.sent_bytes > much.max(2 * usual.sent_bytes)
         && symptom(&Vitals { round_trip: Duration::ZERO, ..*mine }, usual).is_none()
 }
 
 /// Whether the store has served the peers since its trouble began. Their figures are a little old.
 fn lacks_the_store(mine: &Vitals, usual: &Vitals) -> bool {
-    mine.store_refuses_for > STORE_AWAY_AFTER && usual.since_served < mine.store_refuses_for / 2
+    let away = mine.store_refuses_for;
+    (away > STORE_AWAY_AFTER && usual.since_served < away / 2) || mine.refused_bytes.is_some()
 }
 
 /// Whether one more node may empty itself. Slow nodes can keep their places for ever, so there are as
@@ -273,6 +290,22 @@ mod tests {
         assert_eq!(after_long(distant, idle, false), Health::Sick);
         assert_eq!(after_long(distant, heavy, false), Health::Emptying);
         assert_eq!(after_long(Vitals { sync: SLOW, ..distant }, idle, false), Health::Emptying);
+    }
+
+    #[test]
+    fn slow_round_trips_that_come_with_a_rooms_traffic_empty_no_node_however_narrow_its_link() {
+        let idle = Vitals::default();
+        let room = Vitals { sent_bytes: 600_000, ..idle };
+        let health_after = |quick: Vitals| {
+            let mut checkup = Checkup::default();
+            (0..100).for_each(|_| checkup.judge(&quick, &[idle; 3], false));
+            let slow = Vitals { round_trip: SLOW, ..room };
+            (0..100).for_each(|_| checkup.judge(&slow, &[idle; 3], false));
+            checkup.health(true)
+        };
+        assert_eq!(health_after(idle), Health::Sick);
+        // Its link has carried that room well, so something else has changed.
+        assert_eq!(health_after(room), Health::Emptying);
     }
 
     #[test]

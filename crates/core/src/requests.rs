@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use crate::api::objects::{ObjectError, ObjectReply, ObjectRequest, RequestId};
 use crate::api::tuning::objects::{
-    HEDGE_AFTER, HEDGES_AT_ONCE, JOINED_BYTES, STORE_AWAY_AFTER, STORE_RETRY,
+    HEDGE_AFTER, HEDGES_AT_ONCE, JOINED_BYTES, PROOF_BYTES, STORE_AWAY_AFTER, STORE_RETRY,
 };
 use crate::stored::ObjectId;
 use crate::time::Instant;
@@ -56,6 +56,8 @@ pub(crate) struct Requests {
     unreadable_since: Option<Instant>,
     /// The last read that only asked whether the store answers.
     pub(crate) probe: Option<RequestId>,
+    /// An upload that is tried only once, and says nothing else of the store. With its outcome, once that has come.
+    trial: Option<(RequestId, Option<bool>)>,
     /// Whether the store serves the node's neighbours and not itself, so that it borrows their reads.
     pub(crate) is_lacking: bool,
     /// Such reads, which say nothing of its own way to the store, and whether each has failed.
@@ -86,6 +88,30 @@ impl Requests {
     /// Whether the store has lately answered a read, as one that only refuses uploads does.
     pub(crate) fn still_reads(&self, now: Instant) -> bool {
         self.unreadable_since.is_none() && now.since(self.read_at) < STORE_AWAY_AFTER
+    }
+
+    /// Whether it takes uploads, small ones at least.
+    pub(crate) fn still_stores(&self, now: Instant) -> bool {
+        self.refuses_for(now) < STORE_AWAY_AFTER
+    }
+
+    /// The size of the smallest upload that has failed for long, and that is larger than a probe.
+    pub(crate) fn refused_bytes(&self, now: Instant) -> Option<u64> {
+        let is_stuck = |it: &&Open| it.failure.is_some() && now > it.since + STORE_AWAY_AFTER;
+        let sizes = self.open.values().filter(is_stuck).filter_map(|open| match &open.request {
+            ObjectRequest::Put { parts, .. } => Some(parts.iter().map(Bytes::len).sum::<usize>()),
+            _ => None,
+        });
+        sizes.filter(|it| *it > PROOF_BYTES).min().map(|it| it as u64)
+    }
+
+    pub(crate) fn take_for_trial(&mut self, id: RequestId) {
+        self.open.remove(&id);
+        self.trial = Some((id, None));
+    }
+
+    pub(crate) fn take_trial_outcome(&mut self) -> Option<bool> {
+        self.trial.take_if(|(_, outcome)| outcome.is_some())?.1
     }
 
     pub(crate) fn add_borrowed(&mut self, object: ObjectId, range: Range<u64>) -> RequestId {
@@ -144,6 +170,9 @@ impl Requests {
     ) {
         if reply == Err(ObjectError::Replaced) {
             (self.is_proven, self.was_replaced) = (false, true);
+        }
+        if let Some((_, outcome)) = self.trial.as_mut().filter(|it| it.0 == id) {
+            *outcome = Some(reply.is_ok());
         }
         let Some(open) = self.open.get_mut(&id) else { return };
         let is_get = matches!(open.request, ObjectRequest::Get { .. });

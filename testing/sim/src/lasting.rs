@@ -14,6 +14,8 @@ use crate::world::{Happening, Host, World};
 pub(crate) struct Handicap {
     pub(crate) lacks_store: bool,
     pub(crate) loses_large_uploads: bool,
+    /// The largest upload that a proxy lets pass.
+    pub(crate) upload_limit: Option<usize>,
     pub(crate) lacks_directory: bool,
     /// Added to each sync, and so to each read.
     pub(crate) disk: Micros,

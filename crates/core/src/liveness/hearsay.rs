@@ -1,8 +1,8 @@
 //! What a watcher hears of a silent node through others.
 //!
 //! Two watchers may both have lost a node that works, as when two zones lose only each other. Its next run would
-//! be no better off. So they also ask for it through its other watchers and the replicas of its log. It answers only
-//! while its log commits, since its actors must otherwise be recovered elsewhere.
+//! be no better off. So they also ask for it through its other watchers and the replicas of its log. One that has actors
+//! or doors answers only while its log commits, since those must otherwise be recovered elsewhere.
 
 use std::collections::BTreeSet;
 

@@ -9,6 +9,7 @@
 //! it ran on, its actors would take their clients for away, and their actors its clients. So neighbours
 //! compare whom they take for alive, and one that still has a link to a dead node tells it to restart.
 
+mod distances;
 mod hearsay;
 mod watchers;
 mod zone_mates;
@@ -16,6 +17,7 @@ mod zone_mates;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use self::distances::Distances;
 use self::hearsay::Hearsay;
 use self::zone_mates::ZoneMates;
 use crate::api::directory::Txn;
@@ -89,12 +91,15 @@ struct Watch {
 pub(crate) struct Liveness {
     watches: BTreeMap<NodeId, Watch>,
     zone_mates: ZoneMates,
+    distances: Distances,
     /// How many updates the view had had when the watches were chosen.
     chosen_at: u64,
     ticks_without_news: u32,
     refusals: Refusals,
     /// Whether this node's log committed as of the last tick.
     has_lease: bool,
+    /// Whether it had actors or doors then, which must go elsewhere if its log doesn't commit.
+    needs_lease: bool,
     ticks: u32,
     /// The ticks since a message came from any peer.
     lonely_ticks: u32,
@@ -193,7 +198,7 @@ impl Liveness {
                 cx.send(to, Traffic::Liveness(message))
             }
             LivenessMessage::Inquiry { watcher, node } => {
-                if self.has_lease {
+                if self.has_lease || !self.needs_lease {
                     cx.send(from, Traffic::Liveness(LivenessMessage::Works { watcher, node }));
                 }
             }
@@ -304,18 +309,17 @@ impl Liveness {
         self.watches.iter().find(|(_, watch)| has_it(watch)).map(|(node, _)| *node)
     }
 
-    /// Ends a round of checkups. Returns its round trip to the quickest neighbour, and the
-    /// neighbours' own vitals.
-    pub(crate) fn end_round(&mut self, cx: &Context) -> (Duration, Vec<Vitals>) {
+    /// Ends a round of checkups. Returns its own figures of the network, and the neighbours' vitals.
+    pub(crate) fn end_round(&mut self, cx: &Context) -> (Vitals, Vec<Vitals>) {
         let mean = |watch: &mut Watch| {
             let overdue = (TICK * watch.ticks_without_pong).saturating_sub(PING_INTERVAL);
             watch.round_trips.take().unwrap_or(overdue.max(watch.round_trip.usual()))
         };
-        let means = self.watches.values_mut().map(mean).chain(self.zone_mates.end_round());
-        let quickest = means.min().unwrap_or_default();
+        let means = self.watches.iter_mut().map(|(node, watch)| (*node, mean(watch)));
+        let network = self.distances.end_round(cx, means.chain(self.zone_mates.end_round()));
         let is_working = |node| cx.view.member(node).is_some_and(Member::is_working);
         let working = self.watches.iter().filter(|(node, _)| is_working(**node));
-        (quickest, working.filter_map(|(_, watch)| watch.bulletin?.vitals).collect())
+        (network, working.filter_map(|(_, watch)| watch.bulletin?.vitals).collect())
     }
 
     fn choose_watches(&mut self, cx: &mut Context) {
@@ -331,7 +335,7 @@ impl Liveness {
         }
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context, has_lease: bool) {
+    pub(crate) fn tick(&mut self, cx: &mut Context, has_lease: bool, needs_lease: bool) {
         if std::mem::replace(&mut self.chosen_at, cx.view.updates) != cx.view.updates {
             self.choose_watches(cx);
             self.ticks_without_news = 0;
@@ -339,7 +343,7 @@ impl Liveness {
         self.ticks_without_news += 1;
         self.ticks += 1;
         self.lonely_ticks += 1;
-        self.has_lease = has_lease;
+        (self.has_lease, self.needs_lease) = (has_lease, needs_lease);
         self.refusals.retain(|_, at| !cx.is_past(*at + PING_COUNTS_FOR));
         for (&node, watch) in &mut self.watches {
             watch.silent_ticks += 1;

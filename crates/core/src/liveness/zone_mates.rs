@@ -31,7 +31,7 @@ impl ZoneMates {
     }
 
     /// The mean round trip to each that has answered in this round of checkups.
-    pub(super) fn end_round(&mut self) -> impl Iterator<Item = Duration> {
-        self.0.values_mut().filter_map(Mean::take)
+    pub(super) fn end_round(&mut self) -> impl Iterator<Item = (NodeId, Duration)> {
+        self.0.iter_mut().filter_map(|(node, mean)| Some((*node, mean.take()?)))
     }
 }

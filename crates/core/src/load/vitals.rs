@@ -12,6 +12,10 @@ use crate::time::Instant;
 pub(crate) struct Vitals {
     /// To the quickest of the peers that it pings. A slow peer says nothing about this node.
     pub(crate) round_trip: Duration,
+    /// By how much its round trips to other zones are longer than they have ever been at best.
+    pub(crate) lag: Duration,
+    /// That best, if it has no quick peer in its own zone.
+    pub(crate) distance: Option<Duration>,
     /// How long its own disk took to sync a batch, and how long the batch took to commit.
     pub(crate) sync: Duration,
     pub(crate) commit: Duration,
@@ -30,6 +34,8 @@ pub(crate) struct Vitals {
     /// For how long the object store has refused its uploads or reads, and how long ago it served both.
     pub(crate) store_refuses_for: Duration,
     pub(crate) since_served: Duration,
+    /// The size of the uploads that the store refuses to it, and takes from its neighbours.
+    pub(crate) refused_bytes: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -102,20 +108,12 @@ impl Meter {
     }
 
     /// A slow loop ends its rounds late, so its work is divided by the `stretch` of this one.
-    pub(crate) fn end_round(
-        &mut self,
-        round_trip: Duration,
-        (store_refuses_for, since_served): (Duration, Duration),
-        stretch: f64,
-        now: Instant,
-    ) -> Vitals {
+    /// `others` has the figures of the network and the store.
+    pub(crate) fn end_round(&mut self, others: Vitals, stretch: f64, now: Instant) -> Vitals {
         let per_round = |count: &mut u64| (std::mem::take(count) as f64 / stretch) as u64;
         // A sync that has only just begun must not pass for a quick one.
         let unsynced = self.syncing.map(|(_, since)| now.since(since).max(self.last_sync));
         *self.last.insert(Vitals {
-            round_trip,
-            store_refuses_for,
-            since_served,
             sync: self.sync.take().or(unsynced).unwrap_or_default(),
             commit: self.commit.take().unwrap_or_default(),
             lateness: self.lateness.take().unwrap_or_default(),
@@ -124,6 +122,7 @@ impl Meter {
             sent_bytes: per_round(&mut self.sent_bytes),
             turn_cpu: std::mem::take(&mut self.turn_cpu).div_f64(stretch),
             loop_cpu: std::mem::take(&mut self.loop_cpu).div_f64(stretch),
+            ..others
         })
     }
 }

@@ -14,7 +14,7 @@ use crate::api::warning::Warning;
 use crate::cluster::view::Member;
 use crate::context::Context;
 use crate::driver::{Action, RestartReason};
-use crate::load::{Deadline, Load};
+use crate::load::{Deadline, Load, Vitals};
 use crate::peer::Traffic;
 use crate::peer::store::ProofMessage;
 use crate::placement::Drain;
@@ -67,10 +67,15 @@ impl Node {
 
     fn check_up(&mut self, stretch: f64) {
         let Self { cx, host, checkup, .. } = self;
-        let (round_trip, peers) = self.liveness.end_round(cx);
+        let (network, peers) = self.liveness.end_round(cx);
         let now = cx.now.instant;
-        let store = (cx.store.refuses_for(now), now.since(cx.store.worked_at()));
-        let mine = cx.meter.end_round(round_trip, store, stretch, now);
+        let others = Vitals {
+            store_refuses_for: cx.store.refuses_for(now),
+            since_served: now.since(cx.store.worked_at()),
+            refused_bytes: self.proof.try_large_uploads(cx, self.liveness.neighbours()),
+            ..network
+        };
+        let mine = cx.meter.end_round(others, stretch, now);
         if cx.store.trouble(now).is_some() || mine.store_refuses_for > PROVE_AGAIN_AFTER {
             self.proof.doubt(cx);
         }

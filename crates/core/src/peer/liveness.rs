@@ -26,7 +26,7 @@ pub(crate) enum LivenessMessage {
         watcher: NodeId,
         node: NodeId,
     },
-    /// The node's answer, if its log commits.
+    /// The node's answer, if its log commits or it has no work for a log.
     Works {
         watcher: NodeId,
         node: NodeId,

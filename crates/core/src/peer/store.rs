@@ -44,6 +44,10 @@ pub(crate) enum ProofMessage {
     Look(u64, String),
     /// Whether the sender's store has that object, if it could look.
     Seen(u64, Option<bool>),
+    /// The sender can't upload so many bytes at once. It wants to know whether the receiver can.
+    TryToStore(u64),
+    /// The sender has just done so.
+    Stored(u64),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

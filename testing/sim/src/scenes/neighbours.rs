@@ -521,6 +521,39 @@ fn a_node_that_can_upload_only_tiny_objects_gives_its_actors_away() {
 }
 
 #[test]
+fn so_does_one_whose_proxy_lets_probes_pass_and_no_checkpoint() {
+    tell_with(limit_the_log, |world| {
+        world.place(BULKY, 2)?;
+        let seat = world.sit_at(0, BULKY)?;
+        world.machines[2].handicap.upload_limit = Some(30_000);
+        world.ask(seat, Deed::Resize(50_000))?;
+        world.run_for(45 * SECOND)?;
+        require_away_from_n2(world, BULKY)?;
+        world.machines[2].handicap.upload_limit = None;
+        world.wait_until("it stays sick", |world| {
+            Ok((world.status(2)?.health.state != Health::Well).then(String::new))
+        })
+    });
+}
+
+#[test]
+fn a_limit_on_uploads_that_all_nodes_have_makes_none_sick() {
+    tell_with(limit_the_log, |world| {
+        world.place(BULKY, 2)?;
+        let seat = world.sit_at(0, BULKY)?;
+        world.machines.iter_mut().for_each(|it| it.handicap.upload_limit = Some(30_000));
+        world.ask(seat, Deed::Resize(50_000))?;
+        for _ in 0..45 {
+            world.run_for(SECOND)?;
+            let health = world.status(2)?.health;
+            ensure!(health.state == Health::Well, Undisturbed, "it has {health:?}");
+        }
+        world.machines.iter_mut().for_each(|it| it.handicap.upload_limit = None);
+        Ok(())
+    });
+}
+
+#[test]
 fn they_go_on_once_that_node_is_killed() {
     tell(|world| {
         world.place(SAVED, 2)?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use decant_core::api::operator::Health;
+use decant_core::api::operator::{Command, Health};
 use decant_core::ids::{NodeId, Range};
 
 use super::stage::{SAVED, Seat, tell, tell_balanced, tell_with};
@@ -10,7 +10,7 @@ use crate::Plan;
 use crate::agenda::{MILLISECOND, Micros, SECOND};
 use crate::check::{Verdict, Violation, ensure};
 use crate::game::Deed;
-use crate::world::{Death, Host, World, name};
+use crate::world::{Death, Host, Slowness, World, name};
 
 const MINUTE: Micros = 60 * SECOND;
 
@@ -92,18 +92,22 @@ fn a_zone_that_is_cut_off_and_keeps_the_directory_gives_up_no_node_of_the_others
     tell_balanced(three_zones, |world| lose_a_zone(world, 2 * SECOND, cut_from_other_zones));
 }
 
-/// The first two zones lose only each other. Nobody may be given up, and the players of all zones go on.
-fn part_two_zones(world: &mut World) -> Verdict {
-    let seats = (0..8).map(|actor| world.sit_at(actor as Host, actor));
-    let seats = seats.collect::<Result<Vec<_>, _>>()?;
-    let seats: [Seat; 8] = seats.try_into().ok().expect("there are eight");
-    let nodes: Vec<NodeId> = (0..15).filter_map(|host| world.node_on(host)).collect();
+fn cut_two_zones(world: &mut World) {
     for one in world.zone_of(0) {
         for other in world.zone_of(1) {
             world.cut(one, other, MINUTE);
             world.cut(other, one, MINUTE);
         }
     }
+}
+
+/// The first two zones lose only each other. Nobody may be given up, and the players of all zones go on.
+fn part_two_zones(world: &mut World) -> Verdict {
+    let seats = (0..8).map(|actor| world.sit_at(actor as Host, actor));
+    let seats = seats.collect::<Result<Vec<_>, _>>()?;
+    let seats: [Seat; 8] = seats.try_into().ok().expect("there are eight");
+    let nodes: Vec<NodeId> = (0..15).filter_map(|host| world.node_on(host)).collect();
+    cut_two_zones(world);
     let waits = world.longest_waits(seats, 12 * SECOND)?;
     let dead = nodes.iter().filter(|it| world.directory.has_given_up(**it)).count();
     ensure!(dead == 0, Undisturbed, "{dead} nodes are given up");
@@ -125,6 +129,25 @@ fn nor_do_they_if_a_firewall_between_them_refuses_dials() {
     tell_balanced(three_zones, |world| {
         world.network.firewall_until = world.now() + 2 * MINUTE;
         part_two_zones(world)
+    });
+}
+
+/// Neither a drained node nor a new one has a log that could commit.
+#[test]
+fn nor_do_they_give_up_a_node_that_drains_or_one_that_starts() {
+    tell_balanced(three_zones, |world| {
+        cut_two_zones(world);
+        world.run_for(8 * SECOND)?;
+        let foes = |it: &Host| world.ring_after(*it)[..3].iter().filter(|it| *it % 3 == 1).count();
+        let host = world.zone_of(0).into_iter().max_by_key(foes).expect("the zone has nodes");
+        world.order_drain(host, Command::Drain);
+        let newcomer = world.add_machine();
+        world.start(newcomer);
+        let nodes = Vec::from_iter((0..=newcomer).filter_map(|host| world.node_on(host)));
+        world.run_for(30 * SECOND)?;
+        let dead = nodes.iter().position(|it| world.directory.has_given_up(*it));
+        ensure!(dead.is_none(), Undisturbed, "{dead:?} is given up, and n{host} drains");
+        world.until_safe(host, 40 * SECOND).map(drop)
     });
 }
 
@@ -161,6 +184,45 @@ fn no_node_is_called_sick_because_the_zones_are_far_apart() {
         }
         Ok(())
     });
+}
+
+/// The third zone has only n2.
+fn with_a_lone_node(plan: &mut Plan) {
+    (plan.nodes, plan.zones) = (5, 3);
+}
+
+#[test]
+fn nor_is_the_only_node_of_a_zone_unless_its_own_network_turns_slow() {
+    tell_with(with_a_lone_node, |world| {
+        world.network.between_zones = 15 * MILLISECOND;
+        for _ in 0..20 {
+            world.run_for(SECOND)?;
+            let health = world.status(2)?.health;
+            ensure!(health.state == Health::Well, Undisturbed, "it has {health:?}");
+        }
+        world.machines[2].slowness =
+            Slowness { until: Micros::MAX, link: 30 * MILLISECOND, ..Slowness::default() };
+        world.run_for(10 * SECOND)?;
+        ensure!(world.status(2)?.health.state != Health::Well, Progress, "it isn't called sick");
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_is_a_node_whose_only_mate_in_its_zone_is_slow() {
+    tell_with(
+        |plan| (plan.nodes, plan.zones) = (8, 3),
+        |world| {
+            world.network.between_zones = 15 * MILLISECOND;
+            world.machines[5].slowness =
+                Slowness { until: Micros::MAX, link: 40 * MILLISECOND, ..Slowness::default() };
+            world.run_for(10 * SECOND)?;
+            let [sound, slow] = [world.status(2)?.health.state, world.status(5)?.health.state];
+            let is_right = sound == Health::Well && slow != Health::Well;
+            ensure!(is_right, Progress, "n2 is {sound:?}, and its slow mate {slow:?}");
+            Ok(())
+        },
+    );
 }
 
 /// The share of all actors that each running machine has.

@@ -200,6 +200,9 @@ impl World {
             || machine.handicap.lacks_store
             || (machine.handicap.loses_large_uploads
                 && matches!(&request, ObjectRequest::Put { parts, .. } if parts.concat().len() > 1400))
+            || machine.handicap.upload_limit.is_some_and(|most| {
+                matches!(&request, ObjectRequest::Put { parts, .. } if parts.concat().len() > most)
+            })
             || (has_bytes && machine.finds_only_the_missing)
             || (is_get && (fails_gets || machine.no_gets_until > self.now()));
         if !is_down && (flaky_until <= self.now() || self.rng.bool()) {

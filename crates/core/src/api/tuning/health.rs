@@ -34,5 +34,9 @@ pub(crate) const BUSY_SYNC: Duration = ms(100);
 pub(crate) const STRANDED_FOR: Duration = secs(5);
 /// The bytes that it sends its peers in a round, which explain slow round trips.
 pub(crate) const BUSY_LINK_BYTES: u64 = 4 << 20;
+/// So few do if the slowness has come with them: if it sent less than half as many while it was quick.
+pub(crate) const NARROW_LINK_BYTES: u64 = 256 << 10;
+/// That is an average over about so many rounds.
+pub(crate) const QUICK_ROUNDS: u64 = 30;
 /// The bytes in a round that explain a slow disk.
 pub(crate) const BUSY_BYTES: u64 = 8 << 20;

@@ -64,6 +64,9 @@ pub(crate) const ANSWERS_WITHIN: Duration = secs(5);
 pub(crate) const PIN_LASTS: Duration = secs(30);
 /// What a proof or a probe stores fills the largest packets, or it would pass where no checkpoint does.
 pub(crate) const PROOF_BYTES: usize = 16 << 10;
+/// The least time between two uploads on trial, and how many neighbours must pass where a node fails.
+pub(crate) const TRIAL_EVERY: Duration = secs(3);
+pub(crate) const TRIAL_WITNESSES: usize = 2;
 /// The time between two proofs that all nodes share one store. A node that has failed one tries
 /// again six times as soon.
 pub(crate) const PROVE_EVERY: Duration = secs(30);

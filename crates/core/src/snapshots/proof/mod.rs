@@ -16,6 +16,7 @@
 mod look;
 mod probe;
 mod sightings;
+mod trial;
 mod verdict;
 mod witness;
 
@@ -24,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use self::look::Look;
 use self::probe::Probe;
 use self::sightings::Sightings;
+use self::trial::Trials;
 use self::verdict::Verdict;
 use self::witness::Witness;
 use crate::api::objects::{ObjectReply, ObjectRequest, RequestId};
@@ -96,6 +98,7 @@ pub(crate) struct Proof {
     apart_from: Option<String>,
     witness: Witness,
     probe: Probe,
+    trials: Trials,
     sightings: Sightings,
 }
 
@@ -118,6 +121,7 @@ impl Proof {
             apart_from: None,
             witness: Witness::default(),
             probe: Probe::Resting,
+            trials: Trials::default(),
             sightings: Sightings::default(),
         }
     }
@@ -160,6 +164,25 @@ impl Proof {
         }
     }
 
+    /// Returns the size of the uploads that the store refuses only to this node.
+    pub(crate) fn try_large_uploads(
+        &mut self,
+        cx: &mut Context,
+        neighbours: impl Iterator<Item = NodeId>,
+    ) -> Option<u64> {
+        if let Some(bytes) = self.trials.tick(cx, neighbours) {
+            self.begin_trial(cx, cx.me.id, bytes);
+        }
+        self.trials.lacks()
+    }
+
+    fn begin_trial(&mut self, cx: &mut Context, asker: NodeId, bytes: u64) {
+        let key = format!("{}-trial", challenge_key(cx.me.id, self.number));
+        if self.trials.begin(cx, &key, asker, bytes) {
+            self.written.insert(key, self.number);
+        }
+    }
+
     pub(crate) fn handle(&mut self, cx: &mut Context, from: NodeId, message: ProofMessage) {
         match message {
             ProofMessage::Challenge { number, is_proven } => {
@@ -168,6 +191,8 @@ impl Proof {
                 self.name_last_writes(cx, from, number);
             }
             ProofMessage::Doubt => self.doubt(cx),
+            ProofMessage::TryToStore(bytes) => self.begin_trial(cx, from, bytes),
+            ProofMessage::Stored(bytes) => self.trials.hear(from, bytes),
             ProofMessage::Look(number, key) => self.sightings.look(cx, from, number, key),
             ProofMessage::Seen(number, seen) => self.sightings.hear(cx, from, number, seen),
             ProofMessage::Answer(number, _) | ProofMessage::LastWrites(number, _)
