@@ -98,6 +98,9 @@ pub enum DoorAction {
     Probe,
     /// Report `Traced` behind all packets that have come. A later one may take its place.
     Trace(Tracer),
+    /// So many connections follow the next batch. That fails unless they fit too, and else their room is kept
+    /// from other clients until the next batch, `Open` or `Close`.
+    Expect(usize),
     /// Make silent sockets of these images, in place of any earlier batch. Reports `Restored`.
     Restore(Vec<Bytes>),
     /// Let the restored sockets send and receive. Its connections are not paused.

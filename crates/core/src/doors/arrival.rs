@@ -87,13 +87,14 @@ impl Arrival {
         }
         match request {
             Request::Ping => self.report_ready(cx, address),
-            Request::Restore(number, _) if number <= self.newest => {}
-            Request::Restore(number, frozen) => {
+            Request::Restore(number, ..) if number <= self.newest => {}
+            Request::Restore(number, frozen, rest) => {
                 self.newest = number;
                 let (sockets, sessions) =
                     frozen.into_iter().map(|it| (it.socket, it.session)).unzip();
                 self.batch = Some(SilentBatch { number, sessions, connections: None });
                 self.restoring += 1;
+                cx.act(Action::Door(self.ownership, DoorAction::Expect(rest)));
                 cx.act(Action::Door(self.ownership, DoorAction::Restore(sockets)));
             }
             Request::Inject(packets) if packets.is_empty() => {}

@@ -53,6 +53,11 @@ impl Batches {
         self.size_for_the_floor(cx) <= useful.clamp(2 * BATCH_SIZES.0, BATCH_SIZES.1) * doors
     }
 
+    /// How many of the door's players follow the next batch, which has so many `sockets`.
+    pub(super) fn rest_after(&self, sockets: usize) -> usize {
+        self.door_size.unwrap_or(0).saturating_sub(self.sockets + sockets)
+    }
+
     pub(super) fn add(&mut self, sockets: usize, picked: Instant, released: Instant) {
         if sockets > 0 {
             self.sockets += sockets;

@@ -471,7 +471,8 @@ impl Departure {
         let parts = frozen.iter().flat_map(|it| it.session.iter().chain([&it.socket]));
         self.batch_bytes = parts.map(Bytes::len).sum();
         self.number.0 += 1;
-        self.send(cx, Request::Restore(self.number, frozen));
+        let rest = self.batches.rest_after(frozen.len());
+        self.send(cx, Request::Restore(self.number, frozen, rest));
         self.enter(cx, Stage::Sent { restored: false });
     }
 }

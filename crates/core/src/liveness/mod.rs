@@ -22,9 +22,9 @@ use self::hearsay::Hearsay;
 use self::zone_mates::ZoneMates;
 use crate::api::directory::Txn;
 use crate::api::tuning::liveness::{
-    CLOCKS_COMPARED, DEATH_SHOWS_WITHIN, MOST_TIMEOUT_STRETCH, PING_COUNTS_FOR, PING_INTERVAL,
-    ROUND_TRIPS_PER_TIMEOUT, TICK, TICKS_BETWEEN_PINGS, TIMEOUTS_ALONE, TIMEOUTS_BUSY,
-    TIMEOUTS_CUT_OFF, TIMEOUTS_STALLED, TIMEOUTS_STARTING, WITNESSES_OF_A_REFUSAL,
+    CLOCKS_COMPARED, DEATH_SHOWS_WITHIN, LOSS_COUNTS_FOR, MOST_TIMEOUT_STRETCH, PING_COUNTS_FOR,
+    PING_INTERVAL, ROUND_TRIPS_PER_TIMEOUT, TICK, TICKS_BETWEEN_PINGS, TIMEOUTS_ALONE,
+    TIMEOUTS_BUSY, TIMEOUTS_CUT_OFF, TIMEOUTS_STALLED, TIMEOUTS_STARTING, WITNESSES_OF_A_REFUSAL,
 };
 use crate::api::tuning::recovery::WAIT_FOR_SEALS;
 use crate::api::warning::Warning;
@@ -70,6 +70,9 @@ struct Watch {
     is_stalled: bool,
     /// When its machine was last found not to acknowledge them.
     unreachable_at: Instant,
+    /// The same as of its last pong, and for how many ticks on end it has been so since.
+    lossy_at: Option<Instant>,
+    unreachable_ticks: u32,
     seconded_until: Instant,
     /// Ticks of the silence before another watcher last vouched for the node.
     vouched_ticks: u32,
@@ -146,6 +149,7 @@ impl Liveness {
                         round_trip,
                         round_trips,
                         unreachable_at,
+                        lossy_at: Some(unreachable_at).filter(|it| *it != Instant::default()),
                         ..Watch::default()
                     };
                     std::mem::replace(watch, fresh).stop(cx);
@@ -227,6 +231,7 @@ impl Liveness {
     pub(crate) fn note_link(&mut self, cx: &Context, node: NodeId, is_acknowledged: bool) {
         let Some(watch) = self.watches.get_mut(&node) else { return };
         watch.is_stalled = is_acknowledged;
+        watch.unreachable_ticks = if is_acknowledged { 0 } else { watch.unreachable_ticks + 1 };
         if !is_acknowledged {
             watch.unreachable_at = cx.now.instant;
         }
@@ -411,7 +416,11 @@ impl Watch {
     /// How long the node may be silent. What makes this node's own work wait, such as a busy machine or a
     /// surge, may well slow that one too.
     fn timeout(&self, cx: &Context, member: &Member) -> Duration {
-        let (least, slowest) = (cx.config.failure_timeout, self.round_trip.timeout());
+        let least = cx.config.failure_timeout;
+        // Slow pongs over a sound path were its process's, and excuse no machine that has stopped acknowledging.
+        let is_lossy = self.lossy_at.is_some_and(|at| !cx.is_past(at + LOSS_COUNTS_FOR));
+        let is_off = !is_lossy && TICK * self.unreachable_ticks >= least;
+        let slowest = self.round_trip.timeout().filter(|_| !is_off);
         let extra = slowest.unwrap_or_default().saturating_mul(ROUND_TRIPS_PER_TIMEOUT);
         let timeout = match is_starting(member) {
             true => least * TIMEOUTS_STARTING,

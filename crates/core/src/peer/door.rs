@@ -31,7 +31,8 @@ pub(crate) enum DoorMessage {
 pub(crate) enum Request {
     /// Asks whether the target is running and has opened the door.
     Ping,
-    Restore(BatchNumber, Vec<FrozenConnection>),
+    /// With the number of players that are still to follow.
+    Restore(BatchNumber, Vec<FrozenConnection>, usize),
     /// Packets for connections that were released, or that are new. There may be none.
     Inject(Vec<Bytes>),
     /// No connection is left at the source, so the target should announce the address.

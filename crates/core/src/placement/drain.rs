@@ -47,6 +47,8 @@ struct Run {
     /// Since when the node has had no actors and no connections.
     unloaded: TrueSince,
     is_unloaded: bool,
+    /// Whether nothing is left, but for clients that have connected and not yet said hello.
+    is_bare: bool,
     empty: bool,
     connections_cut: u64,
     subjects_cut: Vec<String>,
@@ -99,6 +101,7 @@ impl Drain {
                 at_start,
                 unloaded: TrueSince::default(),
                 is_unloaded: false,
+                is_bare: false,
                 empty: false,
                 connections_cut: 0,
                 subjects_cut: Vec::new(),
@@ -223,7 +226,8 @@ impl Drain {
     }
 
     fn review_entrance(&mut self, cx: &mut Context) {
-        let (entrance, action) = match (self.is_over(), self.is_refusing(), self.entrance) {
+        let is_bare = self.run.as_ref().is_some_and(|run| run.is_bare);
+        let (entrance, action) = match (is_bare, self.is_refusing(), self.entrance) {
             (true, _, Entrance::Open | Entrance::Refusing) => {
                 (Entrance::Closing, Action::CloseEntrance)
             }
@@ -322,7 +326,10 @@ impl Drain {
         let Some(run) = &mut self.run else { return };
         run.unloaded.note(cx.now.instant, remains.actors == 0 && remains.connections == 0);
         run.is_unloaded = remains.connections == 0 && !cx.view.names(cx.me.id);
-        run.empty = is_empty(cx, remains);
+        run.is_bare = is_empty(cx, remains);
+        // A balancer tries no other node for a client that has connected, so that is served.
+        let awaits_hellos = run.refusing_since.is_some() && self.entrance != Entrance::Closed;
+        run.empty = run.is_bare && (run.empty || !awaits_hellos);
         run.safe_at.take_if(|_| !run.empty);
         let seen = self
             .record
@@ -473,4 +480,28 @@ fn late_writers(cx: &Context, run: &Run) -> Option<String> {
              if that lasts, look at their links to the directory and to all other nodes"
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::config::{Config, Identity};
+    use crate::ids::NodeId;
+    use crate::time::{Now, WallTime};
+
+    #[test]
+    fn a_drain_is_not_over_for_a_client_that_says_hello_while_the_entrance_closes() {
+        let now = Now { instant: Instant(0), wall: WallTime(0) };
+        let cx = &mut Context::new(Config::default(), Identity::for_test(NodeId(1)), 0, now);
+        let (mut drain, nothing) = (Drain::default(), Remains::default());
+        drain.begin(cx, nothing, Deadline::none(&cx.config.tuning, now.instant));
+        drain.set_refusing(cx, true);
+        for remains in [nothing, Remains { connections: 1, ..nothing }, nothing] {
+            drain.review(cx, remains, true);
+            assert!(!drain.is_over());
+        }
+        drain.note_entrance_closed();
+        drain.review(cx, nothing, true);
+        assert!(drain.is_over());
+    }
 }

@@ -35,6 +35,9 @@ pub(super) struct Door {
     /// Whether the next connection is to be reported.
     pub(super) awaits_visit: bool,
     pub(super) restored: Vec<(ConnectionId, Dormant)>,
+    /// How many connections follow the next batch, and for how many room is kept.
+    pub(super) expected: usize,
+    pub(super) promised: usize,
 }
 
 impl Door {
@@ -126,13 +129,16 @@ impl Door {
     }
 
     pub(super) fn restore(&mut self, images: &[Bytes], table: &mut Tables) {
+        let kept = self.promised + self.restored.len();
         self.drop_restored(table);
         // The room that the source was told of may have gone to logins since.
-        let restored: io::Result<Vec<_>> = if table.make_room(images.len()) {
+        let restored: io::Result<Vec<_>> = if table.make_room(images.len() + self.expected) {
             images.iter().map(|image| table.restore(image)).collect()
         } else {
             Err(io::Error::other("the node has all the connections that it can hold"))
         };
+        self.promised = if restored.is_ok() { self.expected } else { kept };
+        table.promised += self.promised;
         let event = match restored {
             Ok(restored) => {
                 self.restored = table.reserve(restored);
@@ -164,7 +170,9 @@ impl Door {
         }
     }
 
+    /// Frees the room that is kept for the rest too.
     pub(super) fn drop_restored(&mut self, table: &mut Tables) {
+        table.promised -= mem::take(&mut self.promised);
         self.restored.drain(..).for_each(|(id, _)| table.free_reserved(id));
     }
 

@@ -227,6 +227,7 @@ impl Doors {
             DoorAction::Lag(lag) => {
                 table.note_passage(address, lag.and_then(|lag| Instant::now().checked_sub(lag)))
             }
+            DoorAction::Expect(rest) => door.expected = rest,
             DoorAction::Restore(images) => door.restore(&images, table),
             DoorAction::Wake => table.wake(mem::take(&mut door.restored)),
             DoorAction::Inject(packets) => door.inject(&packets, &self.kernel),
@@ -251,6 +252,8 @@ impl Doors {
             is_announced: false,
             awaits_visit: false,
             restored: Vec::new(),
+            expected: 0,
+            promised: 0,
         };
         self.open.insert(ownership.door, door);
         Ok(())

@@ -392,3 +392,18 @@ fn the_targets_own_machine_keeps_a_connection_from_during_the_move_and_forgets_t
         "timeout 30 sh -c 'while ip neighbour show 10.0.0.100 | grep -q lladdr; do sleep 0.1; done'",
     );
 }
+
+#[test]
+fn the_room_that_is_kept_for_the_rest_of_a_door_goes_to_no_other_client() {
+    let limits = Limits { max_connections: 3, ..Limits::default() };
+    let Some([source, target]) = two_hosts_with(limits, None) else { return };
+    source.divert_to(&target);
+    let fits = |rest| {
+        target.act(DoorAction::Expect(rest));
+        matches!(target.ask(DoorAction::Restore(Vec::new())), DoorEvent::Restored(_))
+    };
+    assert_eq!([4, 3, 4].map(fits), [false, true, false]);
+    let mut latecomer = target.0.with(|edge| clients::dial(edge.local_address()));
+    assert_eq!(latecomer.read(&mut [0]).unwrap(), 0);
+    assert_eq!(target.ask(DoorAction::Open), DoorEvent::Opened { room: 3 });
+}

@@ -283,7 +283,30 @@ fn the_rest_of_a_door_hands_over_once_its_target_is_full() {
     });
 }
 
-/// No room is reserved for a door, and a move that has released sockets can't be undone.
+#[test]
+fn plain_clients_hold_up_no_drain_though_logins_fill_their_doors_target() {
+    tell_with(with_doors, |world| {
+        world.place(SAVED, 0)?;
+        for _ in 0..200 {
+            let player = world.add_player(true);
+            world.try_to_sit(player, SAVED)?;
+        }
+        world.run_for(SECOND)?;
+        world.order_drain(1, Command::Drain);
+        let target =
+            world.until_a_door_moves(1, |moved, step| moved > 0 && step.ends_with("sockets"))?;
+        // In a plan without faults, a reconnect fails the story.
+        world.plan.faults.clear();
+        world.crowd(target);
+        world.until_safe(1, 10 * SECOND)?;
+        world.take_sockets_again();
+        world.plan.faults.push(Fault::Crash);
+        Ok(())
+    });
+}
+
+/// It refuses even the sockets that it has kept room for, as when it has run out of files. A move that has
+/// released sockets can't be undone.
 #[test]
 #[should_panic(expected = "fails to take the sockets of door")]
 fn known_issue_plain_clients_hold_up_no_drain_though_their_doors_target_fills_up() {

@@ -305,6 +305,22 @@ fn a_quick_node_that_gets_no_cpu_time_for_over_two_seconds_is_not_given_up() {
 }
 
 #[test]
+fn a_node_whose_process_has_just_been_slow_is_given_up_soon_once_its_machine_is_off() {
+    tell(|world| {
+        let (seat, node) = (busy_seat(world)?, world.node_on(1).expect("it runs"));
+        for _ in 0..4 {
+            world.machines[1].paused_until = world.now() + 2 * SECOND;
+            world.run_for(2300 * MILLISECOND)?;
+        }
+        ensure!(!world.directory.has_given_up(node), Undisturbed, "n1 is given up");
+        world.power_off(1)?;
+        let [wait] = world.longest_waits([seat], 6 * SECOND)?;
+        ensure!(wait < 3 * SECOND, Progress, "a wait of {wait} µs");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_node_that_refuses_only_one_peer_is_not_given_up() {
     tell_with(
         |_| {},

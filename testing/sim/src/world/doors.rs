@@ -20,6 +20,9 @@ pub(super) struct Door {
     /// Whether packets that no socket here takes are passed on.
     passing: bool,
     awaits_visit: bool,
+    /// How many sockets follow the next batch, and how many more it has kept room for.
+    expected: usize,
+    promised: usize,
     /// The picked or frozen sockets of a source, or the restored ones of a target.
     batch: Vec<ConnectionId>,
 }
@@ -34,6 +37,8 @@ pub(super) struct Doors {
     are_routed: bool,
     /// The machines that restore no socket, as if they had all the connections that they can hold.
     full: Vec<Host>,
+    /// Those at which logins have taken all room that wasn't kept for a door.
+    crowded: Vec<Host>,
     /// The machines whose announcements never end.
     hung_hooks: Vec<Host>,
 }
@@ -94,7 +99,21 @@ impl World {
     }
 
     #[cfg(test)]
+    pub(crate) fn crowd(&mut self, host: Host) {
+        self.doors.crowded.push(host);
+    }
+
+    /// Whether a batch of so many sockets, and the rest of its door, have room.
+    fn makes_room(&mut self, host: Host, key: (DoorId, NodeId), kept: usize, count: usize) -> bool {
+        let Some(door) = self.doors.open.get_mut(&key) else { return true };
+        let fits = !self.doors.crowded.contains(&host) || count + door.expected <= kept;
+        door.promised = if fits { door.expected } else { kept };
+        fits
+    }
+
+    #[cfg(test)]
     pub(crate) fn take_sockets_again(&mut self) {
+        self.doors.crowded.clear();
         self.doors.full.clear();
     }
 
@@ -134,6 +153,7 @@ impl World {
         let (host, key) = (self.hosts[&node], (ownership.door, node));
         let is_open = self.doors.open.get(&key).is_some_and(|door| door.ownership == ownership);
         ensure!(is_open || action != Divert, Contract, "n{host} diverts unopened {ownership:?}");
+        let kept = self.doors.open.get(&key).map_or(0, |it| it.promised + it.batch.len());
         if matches!(action, Open | Restore(_) | Close) {
             self.take_batch(key).into_iter().for_each(|id| self.socket(id).stage = Stage::Gone);
         }
@@ -142,12 +162,21 @@ impl World {
             Open | Announce | Divert | Restore(_) if failing => {
                 Some(DoorEvent::Failed("the kernel refused".into()))
             }
-            Restore(_) if self.doors.full.contains(&host) => {
+            Restore(ref images)
+                if self.doors.full.contains(&host)
+                    || !self.makes_room(host, key, kept, images.len()) =>
+            {
                 Some(DoorEvent::Failed("the node is full".into()))
             }
             Open => {
-                let door =
-                    Door { ownership, passing: false, awaits_visit: false, batch: Vec::new() };
+                let door = Door {
+                    ownership,
+                    passing: false,
+                    awaits_visit: false,
+                    expected: 0,
+                    promised: 0,
+                    batch: Vec::new(),
+                };
                 self.doors.open.insert(key, door);
                 Some(DoorEvent::Opened { room: 1000 })
             }
@@ -175,6 +204,10 @@ impl World {
             Count => Some(DoorEvent::Counted(self.live_at(host, ownership.door).len())),
             Trace(tracer) => Some(DoorEvent::Traced(tracer)),
             Lag(_) => None,
+            Expect(rest) => {
+                self.doors.open.entry(key).and_modify(|door| door.expected = rest);
+                None
+            }
             Probe => {
                 let reached = self.route_to(ownership.door).map(|(node, _)| node);
                 if reached == Some(node) {

@@ -39,6 +39,8 @@ pub(crate) const TIMEOUTS_BUSY: u32 = 6;
 /// How many timeouts are allowed to a silent node whose machine still acknowledges its pings. Its process is
 /// there, and is starved or frozen. A frozen one must still be replaced within 5 s.
 pub(crate) const TIMEOUTS_STALLED: u32 = 2;
+/// A path counts as lossy for this long after it has held up a ping.
+pub(crate) const LOSS_COUNTS_FOR: Duration = ms(30_000);
 /// A view that doesn't show a death this long after its timeout may be stale.
 pub(crate) const DEATH_SHOWS_WITHIN: Duration = ms(700);
 /// How many timeouts a node gets to make its first links.

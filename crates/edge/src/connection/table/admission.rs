@@ -30,8 +30,9 @@ impl Table {
         true
     }
 
+    /// With the room that is promised to doors.
     fn used(&self) -> usize {
-        self.common.used.load(Relaxed)
+        self.common.used.load(Relaxed) + self.promised
     }
 
     /// The kernel hands out the lowest free descriptor, so a new one shows how many are in use.
