@@ -17,4 +17,4 @@ Handing the address to the reserve mends no cut from both forwarders, and makes 
 
 **The cost.** One more field in the front's record, which an older record lacks and needs not have. A starved node that says nothing for 3.5 s loses its doors too.
 
-**What is left.** The players wait for about 4 s, and for their next retransmission. A firewall that blocks only the tunnel's port at one node is noticed only when a door or the address moves.
+**What is left.** The players wait for about 4 s, and for their next retransmission. A firewall that blocks only the tunnel's port has [its own entry](a-blocked-tunnel-shut-players-out.md).

@@ -14,4 +14,13 @@
 
 **The test.** `a_node_that_can_upload_only_tiny_objects_gives_its_actors_away`, and the script `testing/cases/cells/uploads.py`.
 
-**What is left.** A proxy that lets 16 KB pass, and refuses larger bodies to one node only. Status has a problem then, but the node isn't sick.
+**What was left.** A proxy that lets 16 KB pass, and refuses larger bodies to one node only. Status had a problem then, but the node wasn't sick.
+
+**The second fix.** No fixed size will do. A node whose larger upload has failed for 5 s stores as many bytes on trial, which rules out the object's own fault. If that fails, its neighbours try the same size.
+It lacks the store once two of them have passed and its next trial has failed again. A trial is made once, and counts for nothing else.
+
+**Rejected.** Larger probes: a probe is repeated until it passes, so a limit that all nodes share would have spread from neighbour to neighbour as an outage.
+
+**Its tests.** `so_does_one_whose_proxy_lets_probes_pass_and_no_checkpoint`, and the next story for a limit that all share.
+
+**Its cost.** While a large upload is stuck and small ones pass, that node and its neighbours each upload as many bytes at most every 3 s. Two more messages between peers.

@@ -17,3 +17,6 @@ is still given up, since its actors must be recovered. A refused dial counts onl
 
 **The fix bred a bug,** which a tester of the fixes, a model, found as tried-fronts-2. A node that reached only its replicas now lived on, heard no witness of the nodes that it watches, and after 8 s declared one dead by itself.
 A watcher now asks through its own replicas too. The test is `a_node_that_reaches_only_its_replicas_gives_up_no_other`.
+
+**And it had a gap,** which the same tester found as tried-fronts-3. A drained node has closed its log and a new one has none yet, so neither had the lease without which a node didn't answer. Both were declared dead.
+The lease matters only for what would have to be recovered, so a node without shards, doors or moves now answers without one. The test is `nor_do_they_give_up_a_node_that_drains_or_one_that_starts`. It costs nothing.
