@@ -18,3 +18,4 @@ Turning the one echo to each node in turn: with 400 nodes a round would take ove
 **The cost.** Each node accepts one connection a second from the holder. If all nodes block the port, two forwarders take the address in turn, about every 6 s.
 
 **What is left.** Nothing tries the tunnels of a shared front. Its nodes send their replies straight to the clients, so a knock gets none, and each of them would have to try all others.
+`known_issue_a_node_of_a_shared_front_whose_tunnel_is_blocked_gives_its_doors_away` shows that.

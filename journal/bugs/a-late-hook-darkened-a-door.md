@@ -23,11 +23,12 @@ If the door left meanwhile, the call could yet take the address from the target,
 **The second fix: look before announcing.** Both rests came of repeating blindly. The owner of a contested door now looks each second whether a connection has come, and has three neighbours knock if none has.
 It announces again only after 5 s without one, and status then names the door. So a door that is in order costs no call of the hook, and a dark one is back in seconds.
 A drain kills a call that has run for 10 s, and the door leaves as a contested one. That is now safe enough, since a late effect of the killed call is noticed like any other. A leaving door is no longer announced by its source.
+A dark door whose hook has failed goes to another node by itself.
 
 **Rejected.** Letting the neighbour say whether its knock was accepted: the kernel of a frozen node accepts it too. Watching all doors for ever: it would notice a new firewall as well, but every idle door of every cluster would be knocked at.
 
-**Its tests.** `a_door_without_clients_is_back_within_seconds_however_late_the_cloud_obeys` and the next two stories, `a_hook_that_is_called_off_is_not_waited_for`, and the case `a-hung-hook-holds-a-drain`.
+**Its tests.** `a_door_without_clients_is_back_within_seconds_however_late_the_cloud_obeys` and the next three stories, `a_hook_that_is_called_off_is_not_waited_for`, and the case `a-hung-hook-holds-a-drain`.
 
 **Its cost.** For ten minutes an idle door gets three connections every 2 s. A drain of a door's heir can restart a slow first announcement. One more message between peers.
 
-**What is left now.** A node whose hook fails keeps a dark door until it is drained. Status says so.
+**What is left now.** A hook that hangs keeps a dark door until `hook_timeout_s` or a drain, since it may only be slow. Status says so.

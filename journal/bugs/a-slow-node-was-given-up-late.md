@@ -15,3 +15,4 @@
 **The cost.** A starved node that is also cut off for 2 s is given up, as a quick one is.
 
 **What is left.** A node that was slow and then freezes, or that had a lossy path, still gets up to 15 s. Until then it looks just as it did while it was slow.
+`known_issue_a_node_that_has_just_been_slow_is_given_up_in_time_if_it_freezes` shows that.

@@ -12,3 +12,6 @@
 
 **What is left.** A starved node's moving sockets can still stay frozen for 10 s. No shorter limit was tried. The limit also decides whether a batch gets through at all, and a starved source needs several passes
 to thaw one, so a change needs runs of `starved.toml` on a quiet machine.
+
+A second reading found no gain in one. A batch stays frozen for long only if its round trip is that long. Taken back sooner, it is frozen again as soon as the target answers a ping, so the same players wait twice, or for ever.
+A source without CPU time can't keep any limit. The libraries don't give up meanwhile, since a node answers no probe for a socket that it is moving. `known_issue_a_batch_is_thawed_within_five_seconds_however_slow_the_last_ones_were` shows the wait.

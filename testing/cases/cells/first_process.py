@@ -1,5 +1,5 @@
 """A node is process 1, as in the Dockerfile and the chart. It gets one SIGTERM `after` so many
-seconds of its start, while the bucket takes 0.2 s for each answer."""
+seconds of its start, while the bucket takes 0.2 s for each answer. The game's `main` first `loads_ms`."""
 
 import os
 import signal
@@ -13,6 +13,7 @@ from rig import ADD
 cluster = on_bucket(3)
 cluster.ask_all(range(100), "add", ADD)
 Bucket.fault = lambda self, kind: time.sleep(0.2)
+os.environ["LOADS_MS"] = arg("loads_ms", "0")
 cluster.start(
     "n4", wrapper=["unshare", "-mpf", "--mount-proc", "--kill-child"], flags=["--supervised"]
 )

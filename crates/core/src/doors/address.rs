@@ -72,6 +72,11 @@ impl DoorAddress {
         }
     }
 
+    /// Whether no client gets in, and this node has failed to change that.
+    pub(super) fn is_forlorn(&self, cx: &Context) -> bool {
+        self.failure.is_some() && self.vigil.is_dark(cx) && self.may_leave(cx)
+    }
+
     pub(super) fn problem(&self, cx: &Context, door: DoorId) -> Option<String> {
         let is_dark = self.wanted && self.vigil.is_dark(cx);
         self.failure.clone().or(is_dark.then(|| match self.step {

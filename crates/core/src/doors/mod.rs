@@ -321,6 +321,13 @@ impl Doors {
                 cx.act(Action::Door(door.record.ownership(), DoorAction::Count));
             }
         }
+        let is_forlorn = |it: &&Door| matches!(it.role, Role::Serving) && it.address.is_forlorn(cx);
+        if let Some(last) = self.here.values().find(is_forlorn).map(|door| door.record)
+            && let Some(target) = planner::draw_a_taker(cx)
+        {
+            let next = DoorRecord::after(last.door, Some(last), target, Some(cx.me.id));
+            self.write(cx, Some(last), next);
+        }
         let mut departures =
             self.departures().filter(|it| !it.is_idle()).count() + self.writing.len();
         let most = cx.config.tuning.doors.max_departures;

@@ -39,6 +39,12 @@ fn takers(cx: &Context) -> Vec<NodeId> {
     takers.iter().map(|it| it.id()).collect()
 }
 
+/// Any of them but this node.
+pub(super) fn draw_a_taker(cx: &mut Context) -> Option<NodeId> {
+    let others = Vec::from_iter(takers(cx).into_iter().filter(|it| *it != cx.me.id));
+    cx.random.choice(others)
+}
+
 /// Whether this node's doors find no taker. Failures may come of a passing fault, so the nodes are tried
 /// again if the deadline leaves time for that.
 pub(super) fn offers_in_vain(cx: &Context) -> bool {

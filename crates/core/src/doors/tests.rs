@@ -133,6 +133,18 @@ fn a_target_that_is_always_slow_costs_one_retry() {
     }
 }
 
+/// Plain clients may give up meanwhile.
+#[test]
+#[should_panic(expected = "it is still frozen")]
+fn known_issue_a_batch_is_thawed_within_five_seconds_however_slow_the_last_ones_were() {
+    let mut source = Source::diverted();
+    let batch = source.send_batch();
+    source.stall_ms(3000);
+    source.hear(Answer::Restored(batch));
+    source.send_batch();
+    assert_eq!(source.after_ms(5000), [DoorAction::Thaw], "it is still frozen");
+}
+
 #[test]
 fn the_answer_for_a_batch_that_was_given_back_releases_nothing() {
     let mut source = Source::diverted();

@@ -207,6 +207,19 @@ fn a_door_without_clients_is_back_within_seconds_however_late_the_cloud_obeys() 
 }
 
 #[test]
+fn a_dark_door_leaves_a_node_whose_hook_fails() {
+    tell_with(with_doors, |world| {
+        let (door, heir, dead) = inherit_a_door(world)?;
+        world.fail_hooks_at(&[heir]);
+        world.assign_late(door, dead);
+        world.run_for(10 * SECOND)?;
+        ensure!(world.machine_behind(door).is_some(), Progress, "the door is dark");
+        world.fail_hooks_at(&[]);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_hook_that_would_hang_is_not_called_for_an_address_that_is_there() {
     tell_with(with_doors, |world| {
         let (_, heir, _) = inherit_a_door(world)?;

@@ -45,6 +45,16 @@ fn a_drain_is_not_safe_while_the_balancer_sends_its_node_packets() {
     });
 }
 
+/// Nothing tries the tunnels between the nodes.
+#[test]
+#[should_panic(expected = "a way to every door doesn't come")]
+fn known_issue_a_node_of_a_shared_front_whose_tunnel_is_blocked_gives_its_doors_away() {
+    tell(|world| {
+        world.front.without_tunnel = Some(1);
+        world.until_whole()
+    });
+}
+
 #[test]
 fn a_drain_is_not_safe_while_one_node_has_the_old_routes() {
     tell(|world| {

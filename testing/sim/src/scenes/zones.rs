@@ -306,18 +306,35 @@ fn a_quick_node_that_gets_no_cpu_time_for_over_two_seconds_is_not_given_up() {
 
 #[test]
 fn a_node_whose_process_has_just_been_slow_is_given_up_soon_once_its_machine_is_off() {
-    tell(|world| {
-        let (seat, node) = (busy_seat(world)?, world.node_on(1).expect("it runs"));
-        for _ in 0..4 {
-            world.machines[1].paused_until = world.now() + 2 * SECOND;
-            world.run_for(2300 * MILLISECOND)?;
-        }
-        ensure!(!world.directory.has_given_up(node), Undisturbed, "n1 is given up");
-        world.power_off(1)?;
-        let [wait] = world.longest_waits([seat], 6 * SECOND)?;
-        ensure!(wait < 3 * SECOND, Progress, "a wait of {wait} µs");
+    strike_after_pauses(3 * SECOND, |world| world.power_off(1));
+}
+
+/// It looks just as it did while it was slow.
+#[test]
+#[should_panic(expected = "a wait of")]
+fn known_issue_a_node_that_has_just_been_slow_is_given_up_in_time_if_it_freezes() {
+    strike_after_pauses(5 * SECOND, |world| {
+        world.machines[1].paused_until = world.now() + 20 * SECOND;
         Ok(())
     });
+}
+
+fn strike_after_pauses(limit: Micros, strike: fn(&mut World) -> Verdict) {
+    tell_with(
+        |_| {},
+        |world| {
+            let (seat, node) = (busy_seat(world)?, world.node_on(1).expect("it runs"));
+            for _ in 0..4 {
+                world.machines[1].paused_until = world.now() + 2 * SECOND;
+                world.run_for(2300 * MILLISECOND)?;
+            }
+            ensure!(!world.directory.has_given_up(node), Undisturbed, "n1 is given up");
+            strike(world)?;
+            let [wait] = world.longest_waits([seat], 6 * SECOND)?;
+            ensure!(wait < limit, Progress, "a wait of {wait} µs");
+            Ok(())
+        },
+    );
 }
 
 #[test]

@@ -41,6 +41,8 @@ pub(super) struct Doors {
     crowded: Vec<Host>,
     /// The machines whose announcements never end.
     hung_hooks: Vec<Host>,
+    /// And those whose announcements fail.
+    failing_hooks: Vec<Host>,
 }
 
 impl Doors {
@@ -86,6 +88,11 @@ impl World {
     #[cfg(test)]
     pub(crate) fn hang_hooks_at(&mut self, hosts: &[Host]) {
         self.doors.hung_hooks = hosts.to_vec();
+    }
+
+    #[cfg(test)]
+    pub(crate) fn fail_hooks_at(&mut self, hosts: &[Host]) {
+        self.doors.failing_hooks = hosts.to_vec();
     }
 
     #[cfg(test)]
@@ -181,6 +188,9 @@ impl World {
                 Some(DoorEvent::Opened { room: 1000 })
             }
             Announce if self.doors.hung_hooks.contains(&host) => None,
+            Announce if self.doors.failing_hooks.contains(&host) => {
+                Some(DoorEvent::Failed("the hook has failed".into()))
+            }
             AwaitVisit => {
                 self.doors.open.entry(key).and_modify(|door| door.awaits_visit = true);
                 None

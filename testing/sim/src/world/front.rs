@@ -128,7 +128,9 @@ impl World {
         );
         let node = self.node_on(host).filter(|node| self.doors.is_open(door, *node))?;
         let mut senders = self.front.kernels.get(&node)?.senders.iter();
-        senders.any(|it| Host::from(it.octets()[3]) == first).then_some((node, host))
+        let is_blocked = self.front.without_tunnel == Some(host) && first != host;
+        (senders.any(|it| Host::from(it.octets()[3]) == first) && !is_blocked)
+            .then_some((node, host))
     }
 
     fn route_from(&self, number: usize, door: DoorId) -> Option<(NodeId, Host)> {
