@@ -280,10 +280,11 @@ fn every_machine_restores_what_is_deleted_of_its_tunnel_and_says_so() -> Result<
     )
 }
 
+/// The tunnel itself is open, or the target would give its doors away.
 #[test]
-fn a_drain_is_not_safe_while_a_firewall_blocks_the_tunnel_to_a_target() -> Result<()> {
+fn a_drain_is_not_safe_while_a_firewall_blocks_the_doors_of_a_target() -> Result<()> {
     let Some(cluster) = start(plan(""))? else { return Ok(()) };
-    let rules = "table ip closed { chain input { type filter hook input priority 0; udp dport 7401 drop; }; }";
+    let rules = "table ip closed { chain input { type filter hook input priority 0; ip daddr 198.18.0.16-198.18.15.255 drop; }; }";
     cluster.network_of("n2")?.run("nft", rules)?;
     cluster.command("n1", Command::Drain)??;
     wait_for_complaint(&cluster, "can't connect to it there")?;
