@@ -137,6 +137,8 @@ fn a_connection_moves_with_full_buffers_both_ways() {
         assert!(std::time::Instant::now() < deadline, "stuck at {received} of {sent}");
         let _ = client.flush();
         match client.read() {
+            // A socket that has moved is pinged until its kernel has had an acknowledgement.
+            Ok(ping) if ping.is_ping() => continue,
             Ok(echo) => assert!(echo.into_data() == message(received), "echo {received} differs"),
             Err(tungstenite::Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => continue,
             Err(error) => panic!("{error}"),
@@ -382,6 +384,8 @@ fn the_targets_own_machine_keeps_a_connection_from_during_the_move_and_forgets_t
     a.divert_to(&b);
     a.send_batch(&b);
     a.release(&b);
+    // The hosts' links would go with the network that this thread leaves.
+    let _bridge = std::fs::File::open("/proc/thread-self/ns/net").unwrap();
     let namespace = b.0.with(|_| std::fs::File::open("/proc/thread-self/ns/net").unwrap());
     nix::sched::setns(namespace, nix::sched::CloneFlags::CLONE_NEWNET).unwrap();
     let mut client = clients::connect(DOOR);
