@@ -411,3 +411,27 @@ fn the_room_that_is_kept_for_the_rest_of_a_door_goes_to_no_other_client() {
     assert_eq!(latecomer.read(&mut [0]).unwrap(), 0);
     assert_eq!(target.ask(DoorAction::Open), DoorEvent::Opened { room: 3 });
 }
+
+#[test]
+fn the_downloads_that_a_door_brings_cost_no_client_its_connection() {
+    const BYTES: usize = 5_000_000;
+    let Some([a, b]) = two_hosts(None) else { return };
+    let begin_downloads = |host: &Host| {
+        [(); 3].map(|()| {
+            let mut client = clients::connect(DOOR);
+            assert_echoes(&mut client, "hello");
+            let connection = loop {
+                if let EdgeEvent::Message { connection, .. } = host.0.next() {
+                    break connection;
+                }
+            };
+            host.0.with(move |edge| edge.send(connection, Kind::Binary, &vec![7; BYTES]));
+            client
+        })
+    };
+    let brought = begin_downloads(&a);
+    assert_eq!(a.move_door(&b), 3);
+    for mut client in brought.into_iter().chain(begin_downloads(&b)) {
+        assert_eq!(clients::read_data(&mut client).len(), BYTES);
+    }
+}

@@ -28,7 +28,6 @@ struct Image {
     tcp: TcpImage,
     input: BytesMut,
     output: BytesMut,
-    set_aside: usize,
     tls: Option<Vec<u8>>,
     websocket: WebSocket,
     tag: u32,
@@ -130,7 +129,7 @@ impl Table {
     }
 
     pub(crate) fn restore(&self, image: &[u8]) -> io::Result<Dormant> {
-        let Image { flow, origin, tcp, input, output, set_aside, tls, websocket, tag, silence } =
+        let Image { flow, origin, tcp, input, output, tls, websocket, tag, silence } =
             postcard::from_bytes(image).map_err(io::Error::other)?;
         let tls = match (tls, &self.reader.acceptor) {
             (Some(secrets), Some(acceptor)) => {
@@ -140,14 +139,10 @@ impl Table {
             (None, _) => None,
         };
         let socket = SilentSocket::restore(tcp, flow.door, flow.client)?;
-        Ok(Dormant {
-            socket,
-            stream: Stream { input, output, written: 0, set_aside, websocket, tls },
-            flow,
-            origin,
-            tag,
-            silence,
-        })
+        let mut stream = Stream { input, output, written: 0, set_aside: 0, websocket, tls };
+        // Its source had room for that. It comes whatever waits here, and so is no client's fault.
+        stream.set_aside = stream.output_memory();
+        Ok(Dormant { socket, stream, flow, origin, tag, silence })
     }
 
     /// Puts a restored connection in its reserved slot.
@@ -199,7 +194,7 @@ fn pack(connection: Connection) -> io::Result<Bytes> {
     let (tcp, mut output) = repair::freeze(socket)?;
     output.extend_from_slice(&stream.output);
     let (input, websocket) = (mem::take(&mut stream.input), stream.websocket);
-    let (set_aside, silence) = (stream.set_aside, presence.save());
-    let image = Image { flow, origin, tcp, input, output, set_aside, tls, websocket, tag, silence };
+    let silence = presence.save();
+    let image = Image { flow, origin, tcp, input, output, tls, websocket, tag, silence };
     Ok(postcard::to_stdvec(&image).map_err(io::Error::other)?.into())
 }
