@@ -102,7 +102,7 @@ fn a_connection_moves_at_every_stage_and_in_the_middle_of_records_and_frames() {
         let (from, to) = if n.is_multiple_of(2) { (&a, &b) } else { (&b, &a) };
         assert_eq!(from.move_door(to), 1);
     }
-    assert_eq!(client.read().unwrap(), "hello".into());
+    assert_eq!(clients::read_data(&mut client), "hello".into());
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn output_that_was_lost_on_its_way_is_sent_again_by_the_target() {
     a.0.with(move |edge| edge.send(connection, Kind::Binary, &[7; 100_000]));
     assert_eq!(a.move_door(&b), 1);
     shell("ip rule del pref 0");
-    assert!(client.read().unwrap().into_data() == [7; 100_000][..]);
+    assert!(clients::read_data(&mut client).into_data() == [7; 100_000][..]);
 }
 
 #[test]
@@ -174,11 +174,11 @@ fn a_batch_that_is_given_back_goes_on_under_its_old_id_and_the_target_stays_sile
     }
     client.send("while frozen".into()).unwrap();
     a.act(DoorAction::Thaw);
-    assert_eq!(client.read().unwrap(), "while frozen".into());
+    assert_eq!(clients::read_data(&mut client), "while frozen".into());
     drop(b);
     a.open();
     a.0.with(move |edge| edge.send(connection, Kind::Text, b"same id"));
-    assert_eq!(client.read().unwrap(), "same id".into());
+    assert_eq!(clients::read_data(&mut client), "same id".into());
     assert_echoes(&mut clients::connect(DOOR), "a newcomer");
 }
 
@@ -197,7 +197,7 @@ fn a_source_that_dies_after_a_release_resets_nothing() {
     client.send("to a dead process".into()).unwrap();
     thread::sleep(SILENCE);
     b.announce();
-    assert_eq!(client.read().unwrap(), "to a dead process".into());
+    assert_eq!(clients::read_data(&mut client), "to a dead process".into());
     drop(namespace);
 }
 
@@ -324,7 +324,7 @@ fn a_gap_in_reception_just_after_a_move_costs_no_retransmit_timeout() {
     }
     shell("ip rule del pref 0");
     let began = std::time::Instant::now();
-    assert_eq!(client.read().unwrap(), "first".into());
+    assert_eq!(clients::read_data(&mut client), "first".into());
     assert!(began.elapsed() < Duration::from_secs(3), "it took {:?}", began.elapsed());
 }
 
