@@ -4,6 +4,8 @@
 //! the mirror is right whatever was lost, repeated or sent by an earlier owner. A change that doesn't fit
 //! or finds no room is dropped. Once there is room, the channel's attach asks for one patch to the present.
 
+use std::collections::VecDeque;
+
 use decant_wire::{Channel, Delivery, DoorFrame, Message};
 use serde::{Deserialize, Serialize};
 
@@ -25,10 +27,10 @@ pub(super) struct Mirror {
     serial: u64,
     written: Version,
     confirmed: Version,
-    /// The weight of what was written after the confirmed version.
-    unconfirmed: usize,
-    /// The version that the client was asked to confirm, and the part of that weight which this covers.
-    asked: Option<(Version, usize)>,
+    /// The versions that the client was asked to confirm, each with the weight that was written since the one before.
+    asked: VecDeque<(Version, usize)>,
+    /// The weight of what was written after the last of them.
+    unasked: usize,
     /// Whether the client's last frame of this view was a `stale`.
     is_stale: bool,
     /// The room for the answer to an ask.
@@ -52,7 +54,8 @@ enum Flow {
 
 impl Mirror {
     fn has_room(&self) -> bool {
-        self.asked.is_none() || self.unconfirmed < VIEW_WINDOW_BYTES
+        self.asked.iter().map(|(_, weight)| weight).sum::<usize>() + self.unasked
+            < VIEW_WINDOW_BYTES
     }
 
     fn note_gap(&mut self) {
@@ -64,18 +67,19 @@ impl Mirror {
     /// Returns whether the client is to confirm this version.
     fn note_written(&mut self, version: Version, weight: usize) -> bool {
         (self.written, self.flow, self.is_stale) = (version, Flow::Live, false);
-        self.unconfirmed += weight;
-        let asks = self.asked.is_none() && self.unconfirmed >= CONFIRM_VIEWS_BYTES;
+        self.unasked += weight;
+        let asks = self.unasked >= CONFIRM_VIEWS_BYTES;
         if asks {
-            self.asked = Some((version, self.unconfirmed));
+            self.asked.push_back((version, std::mem::take(&mut self.unasked)));
         }
         asks
     }
 
     /// Returns whether that is news.
     fn confirm(&mut self, version: Version) -> bool {
-        let Some((_, weight)) = self.asked.take_if(|it| it.0 == version) else { return false };
-        (self.confirmed, self.unconfirmed) = (version, self.unconfirmed - weight);
+        let Some(place) = self.asked.iter().position(|it| it.0 == version) else { return false };
+        self.asked.drain(..=place);
+        self.confirmed = version;
         true
     }
 

@@ -6,8 +6,9 @@ use super::ms;
 
 /// A door writes no more views to a client that has so much of them unconfirmed. The client protocol says so.
 pub(crate) const VIEW_WINDOW_BYTES: usize = 64 << 10;
-/// It asks for a confirmation after so much, and the actor then forgets the earlier versions.
-pub(crate) const CONFIRM_VIEWS_BYTES: usize = 16 << 10;
+/// It asks for a confirmation each time that it has written so much, and the actor then forgets the earlier versions.
+/// Behind a proxy, only those show that a client reads on.
+pub(crate) const CONFIRM_VIEWS_BYTES: usize = 8 << 10;
 /// A chain of patches ends once they have more bytes than its whole view, and than this.
 pub(crate) const LEAST_CHAIN_BYTES: usize = 4 << 10;
 /// It also ends after so many patches, since dropping it takes stack for each.
