@@ -21,3 +21,16 @@ Such a look makes the missing desk and ends it at once. If a subject does use bo
 A handler may judge its caller by `backend`, so no check at the desk can make that safe. The repeat now gets 504, which says that the call has run, and its desk keeps that.
 
 **What is left.** Such a repeat doesn't get the same answer. And a player with a backend's name can forestall a `public` call whose key and body it knows, which the backend learns by the 504. That can't be avoided if the call is to run only once.
+
+## Why the rest has no fix
+
+A node can't tell the subject's server, whose one token lacks `backend`, from a player who has that subject. Both send the same bytes under the same claims. For a call that was first made without `backend`, its repeat with it can get three things.
+
+| the repeat | is wrong if the first caller was |
+| --- | --- |
+| runs | the server, since the call then runs twice |
+| gets the first answer | a player, since the handler's refusal of that player then passes for the backend's answer |
+| is told that the call has run | neither, though a player has then forestalled it |
+
+In the other order, the backend's answer would reach a player past `admit`. Asking `admit` first doesn't help, since the handler may judge by `backend` too, and `Client` is plain data whose reading nobody sees.
+So the 504 stays, as the only response that is true in both cases. `known_issue_a_backends_call_is_answered_though_a_token_without_backend_has_made_it_first` shows it.

@@ -18,3 +18,13 @@
 So its desk passes its limit by 32 answers at most, and only four stopped actors with eight calls each keep it from others. Backends stay without such a bound.
 
 `known_issue_a_desk_that_is_nearly_full_takes_one_call_at_a_time` shows what is left. An answer may have 4 MiB and a desk 1 MiB, so to reserve room for answers would leave a player one call at a time, and one stopped actor would keep it from all others.
+
+## Why the rest stays
+
+An answer's size shows only once its call has run, and it must then be kept. So a strict limit must reserve 4 MiB for each running call. A player's 1 MiB would allow none, and each desk of a backend 32,
+so that the calls which wait at one halted actor would stop all payments. Two other ways were worked through, and not built.
+
+- To count a running call at the size of the desk's largest answer so far. The first wave has no answer yet, and that is the attack.
+- To drop the answers beyond the limit, and give their repeats 504. That trades a bounded excess, or a backend's parked answers, for a lost answer.
+
+The test is `known_issue_a_desk_has_room_for_the_answers_of_all_calls_that_it_lets_run`.

@@ -11,9 +11,9 @@ use decant_core::api::calls::{Call, DESK, Forwarded, IdempotencyKey, Outcome, de
 use decant_core::api::game::has_run;
 use decant_core::api::once::{self, ONCE};
 use decant_core::api::tuning::calls::{
-    ACTORS_OF_A_PLAYER, BACKEND_RECEIPT_BYTES, DESK_SWEEP, PLAYER_RECEIPT_BYTES, RECEIPT_BYTES,
-    RECEIPTS_KEPT, RUNNING_KEY_COUNTS_FOR, RUNNING_KEYS_OF_A_PLAYER, UNANSWERED_KEYS_OF_A_PLAYER,
-    WAITING_REPEATS,
+    ACTORS_OF_A_PLAYER, BACKEND_RECEIPT_BYTES, DESK_SWEEP, DESK_SWEEP_LEEWAY, PLAYER_RECEIPT_BYTES,
+    RECEIPT_BYTES, RECEIPTS_KEPT, RUNNING_KEY_COUNTS_FOR, RUNNING_KEYS_OF_A_PLAYER,
+    UNANSWERED_KEYS_OF_A_PLAYER, WAITING_REPEATS,
 };
 use decant_core::api::tuning::limits::MAX_BODY_BYTES;
 use decant_data::data;
@@ -50,6 +50,12 @@ pub(crate) struct Desk {
     /// The twins that had no key at all. They needn't be asked until they have asked here.
     #[data(added)]
     empty_twins: Set<Address>,
+    /// When it started, or was last swept.
+    #[data(added)]
+    swept_at: Option<SystemTime>,
+    /// The beginnings of the last periods that were swept on time. Receipts age only in those, since the clock can step.
+    #[data(added)]
+    whole_periods: Set<SystemTime>,
 }
 
 /// Asks a twin whether a call has run.
@@ -79,6 +85,9 @@ struct Unmade {
 #[data]
 struct Receipt {
     fingerprint: u128,
+    /// A hash of the same that no chosen body can match. The receipts of earlier versions have none.
+    #[data(added)]
+    digest: Option<u64>,
     progress: Progress,
 }
 
@@ -131,6 +140,7 @@ impl Actor for Desk {
     }
 
     fn on_start(&mut self, cx: &mut Context<Self>) {
+        self.swept_at = Some(cx.now());
         cx.tick(DESK_SWEEP, Missed::Skip, Sweep);
     }
 
@@ -148,7 +158,7 @@ impl HandleLater<Call> for Desk {
         let known =
             call.key.as_ref().and_then(|key| Some((self.receipts.get_mut(&key.text)?, key)));
         match known {
-            Some((receipt, key)) if receipt.fingerprint != key.fingerprint => {
+            Some((receipt, key)) if !receipt.is_for(&call, key) => {
                 cx.answer(asker, Outcome::KeyIsTaken);
             }
             Some((Receipt { progress: Progress::Ended(outcome), .. }, _)) => {
@@ -191,10 +201,12 @@ impl HandleLater<Look> for Desk {
 impl Desk {
     fn forward(
         &mut self,
-        Call { to, name, body, key }: Call,
+        call: Call,
         asker: Asker<Call>,
         cx: &mut Context<Self>,
     ) -> Result<(), Failure> {
+        let digest = call.key.as_ref().map(|_| digest_of(&call));
+        let Call { to, name, body, key } = call;
         let from @ Sender::Session(session, client) = cx.sender() else {
             return Err(Failure::new(Code::Denied, "only a door makes calls"));
         };
@@ -223,8 +235,8 @@ impl Desk {
         if let Some(IdempotencyKey { text, fingerprint }) = key {
             self.begun.extend((!backend).then(|| (text.clone(), cx.now())));
             self.unanswered.extend((!backend).then(|| (text.clone(), to)));
-            self.receipts
-                .insert(text, Receipt { fingerprint, progress: Progress::Running(vec![asker]) });
+            let progress = Progress::Running(vec![asker]);
+            self.receipts.insert(text, Receipt { fingerprint, digest, progress });
         }
         Ok(())
     }
@@ -349,13 +361,13 @@ impl Desk {
         outcome: Option<Outcome>,
         now: SystemTime,
     ) -> Vec<Asker<Call>> {
-        let Some(Receipt { fingerprint, progress: Progress::Running(askers) }) =
+        let Some(Receipt { fingerprint, digest, progress: Progress::Running(askers) }) =
             self.receipts.remove(&key)
         else {
             unreachable!("it was just seen to run");
         };
         if let Some(outcome) = outcome {
-            let receipt = Receipt { fingerprint, progress: Progress::Ended(outcome) };
+            let receipt = Receipt { fingerprint, digest, progress: Progress::Ended(outcome) };
             self.receipt_bytes += receipt.weight(&key);
             self.by_age.insert((now, key.clone()));
             self.receipts.insert(key, receipt);
@@ -381,7 +393,15 @@ fn id_of(desk: &Address, key: &str, fingerprint: u128) -> u64 {
     once::id_of(&[desk.as_str().as_bytes(), key.as_bytes(), &fingerprint.to_le_bytes()])
 }
 
+fn digest_of(Call { to, name, body, .. }: &Call) -> u64 {
+    once::id_of(&[to.as_str().as_bytes(), name.as_bytes(), body])
+}
+
 impl Receipt {
+    fn is_for(&self, call: &Call, key: &IdempotencyKey) -> bool {
+        self.fingerprint == key.fingerprint && self.digest.is_none_or(|it| it == digest_of(call))
+    }
+
     fn weight(&self, key: &str) -> u64 {
         let outcome = match &self.progress {
             Progress::Ended(Outcome::Answer(body)) => body.len(),
@@ -395,12 +415,53 @@ impl Receipt {
 impl Handle<Sweep> for Desk {
     fn handle(&mut self, _: Sweep, cx: &mut Context<Self>) {
         self.called.clear();
-        while self.by_age.first().is_some_and(|(ended, _)| *ended + RECEIPTS_KEPT <= cx.now()) {
+        self.drop_old_receipts(cx.now());
+        self.end_if_idle(cx);
+    }
+}
+
+impl Desk {
+    fn drop_old_receipts(&mut self, now: SystemTime) {
+        let is_whole = |began: &SystemTime| {
+            now.duration_since(*began).is_ok_and(|it| it.abs_diff(DESK_SWEEP) <= DESK_SWEEP_LEEWAY)
+        };
+        self.whole_periods.extend(self.swept_at.replace(now).filter(is_whole));
+        // One more, since a step within a period doesn't show.
+        if self.whole_periods.len() as u64 <= RECEIPTS_KEPT.as_secs() / DESK_SWEEP.as_secs() {
+            return;
+        }
+        let long_ago = self.whole_periods.pop_first().expect("they were just counted");
+        while self.by_age.first().is_some_and(|(ended, _)| *ended <= long_ago) {
             let (_, key) = self.by_age.pop_first().expect("it was just seen");
             let receipt = self.receipts.remove(&key).expect("each key has its receipt");
             self.receipt_bytes -= receipt.weight(&key);
         }
-        self.end_if_idle(cx);
+    }
+}
+
+/// The call ends a minute before a sweep, and the clock steps just after that sweep.
+#[test]
+fn no_step_of_the_clock_takes_from_the_day_for_which_a_receipt_is_kept() {
+    use std::time::Duration;
+    let at = |minutes: u64| SystemTime::UNIX_EPOCH + Duration::from_secs(60 * minutes);
+    for step in [0, 30, 59, 61, 90, 26 * 60, 26 * 60 + 59, 1_000_000] {
+        let mut desk = Desk { swept_at: Some(at(0)), ..Desk::default() };
+        let progress = Progress::Running(Vec::new());
+        desk.receipts.insert("key".into(), Receipt { fingerprint: 0, digest: None, progress });
+        desk.end_receipt("key".into(), Some(Outcome::KeyIsTaken), at(59));
+        desk.drop_old_receipts(at(60));
+        let mut sweeps = (60 + step..).filter(|it| *it > 60 && (it % 60 == 0 || *it == 60 + step));
+        let dropped_at = sweeps.find(|minute| {
+            if step >= 60 || minute % 60 == 0 {
+                desk.drop_old_receipts(at(*minute));
+            }
+            desk.receipts.is_empty()
+        });
+        let kept = dropped_at.unwrap() - step - 59;
+        assert!(
+            (24 * 60..=27 * 60).contains(&kept),
+            "kept for {kept} minutes with a step of {step}"
+        );
     }
 }
 
@@ -444,4 +505,35 @@ fn calls_that_have_long_waited_keep_a_player_from_no_others() {
         desk.check_room(&Client::default(), &to, true).is_ok()
     });
     assert_eq!(has_room, [false, true]);
+}
+
+/// A fingerprint is XXH3 without a secret, so a caller can choose a body that has another's.
+#[test]
+fn a_call_with_anothers_key_and_fingerprint_is_no_repeat_of_it() {
+    let key = IdempotencyKey { text: "order-1".into(), fingerprint: 7 };
+    let [first, other] = ["sword", "crown"].map(|body| Call {
+        to: "shop/1".parse().unwrap(),
+        name: "buy".into(),
+        body: body.into(),
+        key: Some(key.clone()),
+    });
+    let progress = Progress::Running(Vec::new());
+    let receipt = Receipt { fingerprint: 7, digest: Some(digest_of(&first)), progress };
+    assert!(receipt.is_for(&first, &key) && !receipt.is_for(&other, &key));
+    assert!(Receipt { digest: None, ..receipt }.is_for(&first, &key), "an old receipt was lost");
+}
+
+/// Each answer must be kept, and its size shows only once its call has run.
+#[test]
+#[should_panic(expected = "may have to keep")]
+fn known_issue_a_desk_has_room_for_the_answers_of_all_calls_that_it_lets_run() {
+    let (mut desk, to) = (Desk::default(), "shop/1".parse().unwrap());
+    let backend = Client { backend: true, ..Client::default() };
+    while desk.receipts.len() < 1000 && desk.check_room(&backend, &to, true).is_ok() {
+        let progress = Progress::Running(Vec::new());
+        let receipt = Receipt { fingerprint: 0, digest: None, progress };
+        desk.receipts.insert(desk.receipts.len().to_string(), receipt);
+    }
+    let bytes = (desk.receipts.len() * MAX_BODY_BYTES) as u64;
+    assert!(bytes <= BACKEND_RECEIPT_BYTES, "it may have to keep {} MiB", bytes >> 20);
 }

@@ -198,6 +198,19 @@ fn a_call_with_a_key_runs_once_though_only_one_token_of_its_subject_has_backend(
     Ok(())
 }
 
+/// The first caller may as well be a player who has a backend's subject.
+#[test]
+#[should_panic(expected = "the backend's call got 504")]
+fn known_issue_a_backends_call_is_answered_though_a_token_without_backend_has_made_it_first() {
+    let cluster = &Stage::start(crate::plan(3)).unwrap();
+    let [first, second] = [false, true].map(|backend| {
+        let token = cluster.token("shop", &["*"], backend);
+        post(cluster, &token, "counter/1/add", "Idempotency-Key: 1\r\n", "null").unwrap().0
+    });
+    assert_eq!(first, 200);
+    assert!(second == 200, "the backend's call got {second}");
+}
+
 #[test]
 fn a_players_calls_count_against_its_limit_on_new_actors() -> Result<()> {
     let cluster = &Stage::start(crate::plan(3).with(&["limits.player.new_actors_per_hour=2"]))?;

@@ -12,6 +12,8 @@ pub const RECEIPTS_KEPT: Duration = secs(24 * 3600);
 pub const SALVAGE_NOTED_EVERY: Duration = secs(30);
 /// A desk drops its old receipts this often. It is also the span in which it counts a player's actors.
 pub const DESK_SWEEP: Duration = secs(3600);
+/// A sweep that is more than this off its period may follow a step of the clock.
+pub const DESK_SWEEP_LEEWAY: Duration = secs(60);
 /// A backend's calls are spread over so many desks. Changing it would lose their receipts.
 pub(crate) const DESKS_OF_A_BACKEND: u64 = 64;
 /// A player's desk takes no new key while its receipts weigh this much.
