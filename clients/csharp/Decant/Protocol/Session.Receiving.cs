@@ -44,7 +44,7 @@ namespace Decant.Protocol
             else if (frame is DoorFrame.Notice notice) Events.Enqueue(new SessionEvent.Noticed { Notice = notice });
             else if (frame is DoorFrame.Handover handover) StartHandover(now, handover);
             else if (frame is DoorFrame.Pong) heartbeat.AwaitsPong = false;
-            else if (frame is DoorFrame.Clock clock) CompareClocks(clock.Millis - now);
+            else if (frame is DoorFrame.Clock clock) CompareClocks(clock.Millis - now, Never);
             else if (frame is DoorFrame.Behind behind) heartbeat.BehindUntil = now + behind.Seconds * 1000;
             else if (frame is DoorFrame.Error error && IsFinal(error.Code) && !(current.HadExpiredToken && AwaitsFetch(now, error.Code)))
                 Fail(error.Code, error.Reason);

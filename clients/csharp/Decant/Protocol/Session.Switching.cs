@@ -38,6 +38,9 @@ namespace Decant.Protocol
         /// </summary>
         public bool Renews;
 
+        /// <summary>A right date and the cluster's clock differ by no more than this over a sleep.</summary>
+        const double DateLeewayMs = 10000;
+
         Spare spare;
         CatchingUp catchingUp;
         /// <summary>The connection that a handover has left, or null.</summary>
@@ -52,12 +55,21 @@ namespace Decant.Protocol
         /// <summary>Whether there is no connection, or no more hope for it.</summary>
         bool IsLost(double now) => current == null || now >= (heartbeat.SilentSince ?? now) + LongestSilenceMs;
 
-        /// <summary>What the cluster's clock has gained on this one was slept, whatever the date says.</summary>
-        void CompareClocks(double lead)
+        /// <summary>
+        /// What the cluster's clock has gained on this one was slept, whatever the date says. It only seems to have lost
+        /// the time for which it may have lain unread. A date that has gained far more was put ahead, so what it showed
+        /// before a join explains nothing.
+        /// </summary>
+        void CompareClocks(double lead, double unread)
         {
-            slept += Math.Max(0, lead - leadMs - noticedSleep);
-            leadMs = lead;
-            noticedSleep = 0;
+            var known = leadMs ?? lead;
+            var gain = Math.Max(0, lead - known);
+            var wasPutAhead = noticedSleep > gain + unread + DateLeewayMs;
+            var noticed = Math.Min(gain, wasPutAhead ? noticedSinceJoin : noticedSleep);
+            slept += gain - noticed;
+            noticedSleep = Math.Min(noticedSleep - noticed, unread);
+            noticedSinceJoin = Math.Min(noticedSinceJoin, noticedSleep);
+            leadMs = Math.Min(known + gain, lead + unread);
         }
 
         void HandleGreeting(double now, long link, DoorFrame frame)
@@ -65,7 +77,7 @@ namespace Decant.Protocol
             var error = frame as DoorFrame.Error;
             if (frame is DoorFrame.Busy busy) dialer.AvoidDoor(now, busy.Millis);
             if (error != null && error.Code == Code.Unavailable) tokens.NoteUnavailable();
-            if (frame is DoorFrame.Welcome && offeredLeadMs != null) CompareClocks(offeredLeadMs.Value);
+            if (frame is DoorFrame.Welcome && offeredLeadMs != null) CompareClocks(offeredLeadMs.Value, now + slept - helloAt);
             offeredLeadMs = null;
             if (frame is DoorFrame.Welcome welcome) HandleWelcome(now, link, welcome);
             else if (frame is DoorFrame.Clock clock) offeredLeadMs = clock.Millis - now;

@@ -57,10 +57,11 @@ namespace Decant.Protocol
         double ackAt = Never;
         /// <summary>The time that the clock has left out. It counts only for the age of a join.</summary>
         double slept;
-        /// <summary>The part of it that the date has shown since the last clock, and since the last new join.</summary>
-        double noticedSleep;
-        /// <summary>How far the last clock that a door has told was ahead of ours.</summary>
-        double leadMs = double.PositiveInfinity;
+        /// <summary>The part of it that the date has shown and no clock yet, and the part of that since the last new join.</summary>
+        double noticedSleep, noticedSinceJoin;
+        double helloAt;
+        /// <summary>How far the cluster's clock is known to be ahead of ours.</summary>
+        double? leadMs;
         /// <summary>The same at the door that is being dialled. One that refuses may not know the time.</summary>
         double? offeredLeadMs;
 
@@ -133,6 +134,7 @@ namespace Decant.Protocol
         {
             if (dialer.Link != link) return;
             dialer.ExpectAnswer(now);
+            helloAt = now + slept;
             var token = tokens.ForHello(MustHandOver && !IsLost(now));
             // A door that refuses new logins must not take a second try for a resume.
             var hello = new ClientFrame.Hello { Token = token, Session = name, Epoch = wasConnected ? link : 1, Window = ReceiveWindow, Clock = true };
@@ -192,7 +194,7 @@ namespace Decant.Protocol
             foreach (var next in frames)
             {
                 if (next.Frame is ClientFrame.Join join) join.Repeat = channels.Find(join.Channel)?.DateJoin(now + slept);
-                if (next.Frame is ClientFrame.Join first && first.Repeat == null) noticedSleep = 0;
+                if (next.Frame is ClientFrame.Join first && first.Repeat == null) noticedSinceJoin = 0;
             }
             output.AddRange(frames);
             frames.Clear();
@@ -203,6 +205,7 @@ namespace Decant.Protocol
         {
             slept += milliseconds;
             noticedSleep += milliseconds;
+            noticedSinceJoin += milliseconds;
         }
 
         /// <summary>Without a connection nothing is kept, since the next starts every channel afresh.</summary>

@@ -44,6 +44,8 @@ const HANDOVER_MS = 60_000;
 
 /** The most times that `patienceMs` doubles. */
 const MAX_SILENCES = 5;
+/** A right date and the cluster's clock differ by no more than this over a sleep. */
+const DATE_LEEWAY_MS = 10_000;
 
 /** The connection in use. */
 interface Current {
@@ -91,10 +93,12 @@ export class Session {
   #ackAt = Infinity;
   /** The time that `now` has left out. It counts only for the age of a join. */
   #sleptMs = 0;
-  /** The part of it that the date has shown since the last clock, and since the last new join. */
+  /** The part of it that the date has shown and no clock yet, and the part of that since the last new join. */
   #noticedSleepMs = 0;
-  /** How far the last clock that a door has told was ahead of `now`. */
-  #leadMs = Infinity;
+  #noticedSinceJoinMs = 0;
+  /** How far the cluster's clock is known to be ahead of `now`. */
+  #leadMs: number | undefined;
+  #helloAt = 0;
   /** The same at the door that is being dialled. One that refuses may not know the time. */
   #offeredLeadMs: number | undefined;
   /** Frames that don't count against the window. */
@@ -179,6 +183,7 @@ export class Session {
   handleSleep(sleptMs: number): void {
     this.#sleptMs += sleptMs;
     this.#noticedSleepMs += sleptMs;
+    this.#noticedSinceJoinMs += sleptMs;
   }
 
   /** Replaces the token for all later messages, on the open connection and on later ones. */
@@ -205,6 +210,7 @@ export class Session {
   handleOpened(now: number, link: number): void {
     if (this.#dialer.link !== link) return;
     this.#dialer.expectAnswer(now);
+    this.#helloAt = now + this.#sleptMs;
     const session = this.options.name;
     const token = this.#tokens.forHello(this.#mustHandOver && !this.#isLost(now));
     // A door that refuses new logins must not take a second try for a resume.
@@ -313,7 +319,7 @@ export class Session {
           ? this.fail(frame)
           : this.#hangUp(now, link);
       case "clock":
-        return this.#compareClocks(frame.millis - now);
+        return this.#compareClocks(frame.millis - now, Infinity);
       case "welcome":
       case "busy":
         return this.#hangUp(now, link);
@@ -349,7 +355,7 @@ export class Session {
       if (frame.type !== "join") continue;
       const repeat = this.#channels.get(frame.channel)?.dateJoin(now + this.#sleptMs);
       if (repeat !== undefined) frame.repeat = repeat;
-      else this.#noticedSleepMs = 0;
+      else this.#noticedSinceJoinMs = 0;
     }
     if (this.#current) {
       for (let next; (next = this.#channels.nextFrame());) {
@@ -379,16 +385,26 @@ export class Session {
     if (frame.type === "error" && isFinal(frame)) return this.#handleRefusal(now, link, frame);
     if (frame.type === "error" && frame.code === "unavailable") this.#tokens.noteUnavailable();
     if (frame.type !== "welcome") return this.#hangUp(now, link);
-    if (this.#offeredLeadMs !== undefined) this.#compareClocks(this.#offeredLeadMs);
+    if (this.#offeredLeadMs !== undefined)
+      this.#compareClocks(this.#offeredLeadMs, now + this.#sleptMs - this.#helloAt);
     this.#offeredLeadMs = undefined;
     this.#handleWelcome(now, link, frame);
   }
 
-  /** What the cluster's clock has gained on this one was slept, whatever the date says. */
-  #compareClocks(leadMs: number): void {
-    this.#sleptMs += Math.max(0, leadMs - this.#leadMs - this.#noticedSleepMs);
-    this.#leadMs = leadMs;
-    this.#noticedSleepMs = 0;
+  /**
+   * What the cluster's clock has gained on this one was slept, whatever the date says. It only seems to have lost
+   * the time for which it may have lain unread. A date that has gained far more was put ahead, so what it showed
+   * before a join explains nothing.
+   */
+  #compareClocks(leadMs: number, unreadMs: number): void {
+    const known = this.#leadMs ?? leadMs;
+    const gain = Math.max(0, leadMs - known);
+    const wasPutAhead = this.#noticedSleepMs > gain + unreadMs + DATE_LEEWAY_MS;
+    const noticed = Math.min(gain, wasPutAhead ? this.#noticedSinceJoinMs : this.#noticedSleepMs);
+    this.#sleptMs += gain - noticed;
+    this.#noticedSleepMs = Math.min(this.#noticedSleepMs - noticed, unreadMs);
+    this.#noticedSinceJoinMs = Math.min(this.#noticedSinceJoinMs, this.#noticedSleepMs);
+    this.#leadMs = Math.min(known + gain, leadMs + unreadMs);
   }
 
   #handleCatchingUp(

@@ -91,6 +91,8 @@ impl<V: Data> Follower for watch::Sender<Latest<V>> {
                 fits = view::apply(&mut value, body).is_ok();
                 *latest = Latest { value: fits.then_some(value), fault: None };
             } else {
+                // A view that it couldn't hold may fit now.
+                fits = latest.fault.is_none();
                 return false;
             }
             true
@@ -190,6 +192,17 @@ mod tests {
     use decant_wire::{Code, Failure};
 
     use super::*;
+
+    #[test]
+    fn a_change_of_a_view_that_did_not_fit_its_type_asks_for_the_whole() {
+        let (follower, latest) = watch::channel(Latest::<u8> { value: None, fault: None });
+        assert!(follower.follow(false, &[]), "the first whole view is still on its way");
+        assert!(follower.follow(true, &typed::encode(&1000).unwrap()));
+        assert!(matches!(latest.borrow().view(), Err(Error::Body(_))));
+        assert!(!follower.follow(false, &[]), "the mirror would never go on");
+        assert!(follower.follow(true, &typed::encode(&7).unwrap()));
+        assert_eq!(latest.borrow().view().unwrap(), Some(&7));
+    }
 
     #[test]
     fn a_view_that_was_stale_is_news_though_it_is_the_same() {

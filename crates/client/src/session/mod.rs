@@ -85,9 +85,11 @@ pub struct Session {
     ack_at: Option<Instant>,
     /// The time that `now` has left out. It counts only for the age of a join.
     slept: Duration,
-    /// The part of it that the date has shown since the last clock, and since the last new join.
+    /// The part of it that the date has shown and no clock yet, and the part of that since the last new join.
     noticed_sleep: Duration,
-    /// The last clock that a door has told, and when.
+    noticed_since_join: Duration,
+    hello_at: Instant,
+    /// What the cluster's clock is known to have reached, and by when.
     clocks: Option<(Duration, Instant)>,
     /// The same from the door that is being dialled. One that refuses may not know the time.
     offered_clock: Option<(Duration, Instant)>,
@@ -123,6 +125,8 @@ impl Session {
             ack_at: None,
             slept: Duration::ZERO,
             noticed_sleep: Duration::ZERO,
+            noticed_since_join: Duration::ZERO,
+            hello_at: now,
             clocks: None,
             offered_clock: None,
             frames: VecDeque::new(),
@@ -209,6 +213,7 @@ impl Session {
     pub fn handle_opened(&mut self, now: Instant, link: Link) {
         if self.dialer.is_dialling(link) {
             self.dialer.expect_answer(now);
+            self.hello_at = now + self.slept;
             let shows_pass = self.must_hand_over() && !self.is_lost(now);
             let token = self.tokens.for_hello(shows_pass);
             // A door that refuses new logins must not take a second try for a resume.
@@ -245,6 +250,7 @@ impl Session {
     pub fn handle_sleep(&mut self, slept: Duration) {
         self.slept += slept;
         self.noticed_sleep += slept;
+        self.noticed_since_join += slept;
     }
 
     /// When to call [`Self::handle_timeout`]. Calling it early does no harm.
@@ -292,7 +298,7 @@ impl Session {
         if let Some((_, ClientFrame::Join { channel, repeat, .. })) = &mut frame {
             *repeat = self.channels.update(*channel, |it| it.date_join(now + self.slept)).flatten();
             if repeat.is_none() {
-                self.noticed_sleep = Duration::ZERO;
+                self.noticed_since_join = Duration::ZERO;
             }
         }
         self.heartbeat.expect(now, self.channels.is_expecting());

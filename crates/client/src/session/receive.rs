@@ -8,6 +8,8 @@ use super::{ACK_DELAY, Event, Link, Session, channel::ChannelState};
 
 /// A node that wants a handover asks again well within this time.
 const HANDOVER_TIME: Duration = Duration::from_secs(60);
+/// A right date and the cluster's clock differ by no more than this over a sleep.
+const DATE_LEEWAY: Duration = Duration::from_secs(10);
 
 impl Session {
     /// A frame arrived. Those of a link that was hung up are ignored, and will come again.
@@ -39,12 +41,19 @@ impl Session {
         }
     }
 
-    /// What the cluster's clock has gained on this one was slept, whatever the date says.
-    pub(super) fn compare_clocks(&mut self, (theirs, ours): (Duration, Instant)) {
-        let noticed = std::mem::take(&mut self.noticed_sleep);
-        if let Some((their_last, our_last)) = self.clocks.replace((theirs, ours)) {
-            self.slept += theirs.saturating_sub(their_last + (ours - our_last) + noticed);
-        }
+    /// What the cluster's clock has gained on this one was slept, whatever the date says. It only seems to have
+    /// lost the time for which it may have lain `unread`. A date that has gained far more was put ahead, so what it
+    /// showed before a join explains nothing.
+    pub(super) fn compare_clocks(&mut self, (theirs, ours): (Duration, Instant), unread: Duration) {
+        let known = self.clocks.map_or(theirs, |(reached, by)| reached + (ours - by));
+        let gain = theirs.saturating_sub(known);
+        let was_put_ahead = self.noticed_sleep > unread.saturating_add(gain + DATE_LEEWAY);
+        let noticed =
+            gain.min(if was_put_ahead { self.noticed_since_join } else { self.noticed_sleep });
+        self.slept += gain - noticed;
+        self.noticed_sleep = unread.min(self.noticed_sleep - noticed);
+        self.noticed_since_join = self.noticed_since_join.min(self.noticed_sleep);
+        self.clocks = Some((known.clamp(theirs, theirs.saturating_add(unread)), ours));
     }
 
     /// A resume brings small frames first, and then the large one that the last connection was given
@@ -110,7 +119,7 @@ impl Session {
             }
             DoorFrame::Piece { .. } => {}
             DoorFrame::Clock { millis } => {
-                self.compare_clocks((Duration::from_millis(millis), now))
+                self.compare_clocks((Duration::from_millis(millis), now), Duration::MAX)
             }
             // A late answer, from when this connection was the spare.
             DoorFrame::Gone | DoorFrame::Alive | DoorFrame::Flowing => {}
